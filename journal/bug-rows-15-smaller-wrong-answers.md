@@ -27,3 +27,6 @@ The tests are in `plain_answers.rs` and `kept_writes.rs`, in `crates/circlestore
 **Cost.** In a store that has a dropped column or a hidden key, the text of a query with `*` is read once more. So is a statement that names an FTS table which the app fills. It is refused even if it only sorts by the device's rowid.
 
 **Attacked.** The subquery missed `ORDER BY (2)` and `ORDER BY +2`. It also took a keyword that was an alias for a clause, and showed in the names of result columns. These are fixed, with a test in `plain_answers.rs`.
+
+A view that showed a device's rowid under another name got round the refusal for FTS tables. The views that a statement names now count as part of it: `a_view_does_not_pass_one_of_the_devices_own_rowids_to_a_search_index`.
+Queries and triggers of FTS tables with external content give what they gave at e911abe3, except for a counted `*` beside a subquery with no alias, as above.

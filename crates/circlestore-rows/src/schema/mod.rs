@@ -189,6 +189,19 @@ impl Schema {
             .any(|it| matches!(it, StepKind::View(name) if may_name(sql, name)))
     }
 
+    /// The definitions of the views that a text may name, and of those that these may name.
+    fn views_behind<'a>(&'a self, sql: &'a str) -> Vec<&'a str> {
+        let steps = self.install.iter().rev().zip(self.views_and_triggers());
+        let (mut unnamed, mut texts) = (Vec::from_iter(steps), vec![sql]);
+        let mut next = 0;
+        while let Some(&text) = texts.get(next) {
+            next += 1;
+            let is_named = |it: &mut (_, &StepKind)| matches!(it.1, StepKind::View(name) if may_name(text, name));
+            texts.extend(unnamed.extract_if(.., is_named).map(|it| it.0.as_str()));
+        }
+        texts.split_off(1)
+    }
+
     /// The last steps, among which those are.
     fn views_and_triggers(&self) -> impl Iterator<Item = &StepKind> {
         self.installs

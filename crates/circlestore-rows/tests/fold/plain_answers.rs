@@ -143,6 +143,30 @@ fn a_statement_that_takes_one_of_the_devices_own_rowids_for_a_search_indexs_is_r
     }
 }
 
+#[test]
+fn a_view_does_not_pass_one_of_the_devices_own_rowids_to_a_search_index() {
+    let mut device = Device::new(
+        "CREATE TABLE page (slug TEXT PRIMARY KEY); CREATE TABLE post (id INTEGER PRIMARY KEY);
+         CREATE VIRTUAL TABLE found USING fts5(body);
+         CREATE VIEW numbered AS SELECT rowid AS number, slug FROM page;
+         CREATE VIEW renamed AS SELECT number AS n, slug FROM numbered;
+         CREATE VIEW posts AS SELECT rowid AS n FROM post",
+        &[],
+    );
+    for sql in [
+        "INSERT INTO found (rowid, body) SELECT number, slug FROM numbered",
+        "INSERT INTO found (rowid, body) SELECT n, slug FROM renamed",
+        "DELETE FROM found WHERE rowid IN (SELECT n FROM renamed)",
+    ] {
+        assert_eq!(device.refusal(sql), "SqlNotAllowed", "{sql}");
+    }
+    device.write(
+        "INSERT INTO post VALUES (7); INSERT INTO found (rowid, body) SELECT n, 'x' FROM posts",
+    );
+    device.commit();
+    assert_eq!(device.read("SELECT rowid FROM found"), ["7"]);
+}
+
 /// `player` has a dropped column, and `tag` a hidden key.
 fn with_hidden_columns() -> Device {
     let mut device = Device::new(

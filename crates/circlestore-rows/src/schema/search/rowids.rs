@@ -31,7 +31,14 @@ impl Schema {
             let insert = statement.outermost(TK_INTO).next();
             let insert = insert.map(|into| Insert::after(statement, into));
             let is_table = |it: &str| self.table_named(it).is_some() || index_named(it).is_some();
-            let uses = uses_of_rowids(statement, insert.as_ref(), is_table);
+            let mut uses = uses_of_rowids(statement, insert.as_ref(), is_table);
+            for view in self.views_behind(statement.text()) {
+                uses.extend(uses_of_rowids(
+                    SchemaSource::new(view).whole(),
+                    None,
+                    is_table,
+                ));
+            }
             let is_local = |(table, name): &(String, String)| {
                 (self.table_named(table)).is_some_and(|it| {
                     it.rowid == Rowid::Local
