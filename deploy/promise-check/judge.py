@@ -325,7 +325,8 @@ class Judge:
     def rests_on_a_loss(self, item, parts):
         """Whether an earlier item of its device, which did not apply, put in a row that it edits or references, or took a child from a row that it deletes."""
         keys, floor = set(footprint(parts)) | self.model.touched, self.floor(item)
-        deletes = any(it[0] == "delete" for changes in parts.values() for it in changes)
+        deleted = {(aud, table, row["id"]) for aud, changes in parts.items() for change, table, row in changes if change == "delete" and "id" in row}
+        deleted.update((aud, table, row["id"]) for aud, table, row in self.model.cascaded)
         for earlier in self.made[item["phone"]]:
             if earlier["id"] == item["id"]:
                 return False
@@ -337,9 +338,9 @@ class Judge:
                     return True
             elif any(change in ("insert", "new key") and (aud, plain(table), row.get("to", row.get("id"))) in keys for change, table, aud, row in earlier["changes"]):
                 return True
-            elif deletes and self.intended(earlier):
+            elif deleted and self.intended(earlier):
                 left = [(aud, table, seen) for change, table, aud, row, seen, _ in earlier["reads"] if seen and (earlier["shape"] == "new key" or change == "update" and reference(table)[0] in row)]
-                if any(keys & set(footprint({aud: [(None, table, seen)]})) for aud, table, seen in left):
+                if any((aud, parent := reference(table)[0], seen.get(parent)) in deleted for aud, table, seen in left):
                     return True
 
     def is_contended(self, item, parts, touched=None):
