@@ -197,8 +197,11 @@ impl World {
         let obstacle = self.phones[phone].app.syncer.obstacle();
         // Only someone who is no admin waits, since an admin could come back and revoke her devices.
         let is_admin = user_of(phone).is_some_and(|it| self.checker.members.admins.contains(&it));
+        let is_alone = (self.present().into_iter()).all(|it| user_of(it) == user_of(phone))
+            && !self.checker.members.has_an_admin_with_an_id();
         matches!(obstacle, Some(Error::SchemaUnconfirmed))
             && !is_admin
+            && !is_alone
             && (self.present().into_iter())
                 .all(|it| user_of(it) == user_of(phone) || lacks_the_store(it))
     }

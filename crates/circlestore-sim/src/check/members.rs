@@ -884,6 +884,12 @@ impl Members {
             .map(|(id, code)| (*id, code.maker, code.user))
     }
 
+    /// Whether any admin has a device or an unused code.
+    pub fn has_an_admin_with_an_id(&self) -> bool {
+        let codes = self.codes.values().map(|code| &code.user);
+        (self.devices.values().chain(codes)).any(|user| self.admins.contains(user))
+    }
+
     /// The custodian is a user from when she is named, though her key may never leave its safe.
     pub fn users_ever(&self) -> impl Iterator<Item = UserId> {
         self.ever_joined.iter().copied().chain(self.custodian)
