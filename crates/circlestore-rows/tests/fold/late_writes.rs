@@ -425,6 +425,32 @@ const BRING_BACK: [&str; 2] = [
     "UPDATE price SET amount = cents; ALTER TABLE price DROP cents",
 ];
 
+/// Logs have such writes, and must replay to the rows that their readers have.
+#[test]
+fn a_late_value_still_applies_after_migrations_that_are_not_revised() {
+    use circlestore_protocol::{Identity, Migration, MigrationTerms};
+    for route in 0..2 {
+        let mut device = Member::new(PRICES).device;
+        device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+        let migrate = |device: &mut crate::device::Device, ddl| {
+            device.migrate(ddl);
+            let terms = MigrationTerms::Chained {
+                destroy: true,
+                follows: Default::default(),
+                salt: Default::default(),
+            };
+            let admin = Identity::from_seed(Default::default());
+            let signed = Migration::sign(Default::default(), &admin, ddl, terms);
+            device.rows.originals().keep_original(&signed).unwrap();
+        };
+        migrate(&mut device, COPY_OUT[route]);
+        let late = device.make(REPRICE);
+        migrate(&mut device, BRING_BACK[route]);
+        assert_eq!(device.loss(&late), None);
+        assert_eq!(device.read("SELECT amount FROM price"), ["7"]);
+    }
+}
+
 #[test]
 fn a_value_that_misses_only_the_second_half_of_a_conversion_is_converted_or_loses() {
     let both = "UPDATE price SET amount = 7, cents = 700";
