@@ -15,3 +15,6 @@ This holds within one audience. A delete in the store cannot name a circle's wri
 
 **Attacked.** A child whose key holds the reference gets its new parent by a delete and an insert, and so does one that is moved to another audience. Neither was noted. A deleted row now counts if its write also inserts into that table.
 `a_delete_depends_on_the_write_that_took_its_rows_child_to_another_key_or_circle`, in `crates/circlestore-rows/tests/fold/capture.rs`, failed before.
+
+The ancestors are noted when the child leaves. So the child was still lost if a second write put the emptied row under another parent, and a third deleted that one. The second write now loses with the first,
+even if no delete follows. `a_row_is_put_under_another_parent_only_if_the_write_that_took_its_child_applies`, in the same file, failed before.

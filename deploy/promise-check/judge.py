@@ -323,9 +323,10 @@ class Judge:
         return max([it["position"] for it in self.progress[item["phone"]] if it["t"] < item["began"]], default=0)
 
     def rests_on_a_loss(self, item, parts):
-        """Whether an earlier item of its device, which did not apply, put in a row that it edits or references, or took a child from a row that it deletes."""
+        """Whether an earlier item of its device, which did not apply, put in a row that it edits or references, or took a child from a row that it deletes or gives another parent."""
         keys, floor = set(footprint(parts)) | self.model.touched, self.floor(item)
-        deleted = {(aud, table, row["id"]) for aud, changes in parts.items() for change, table, row in changes if change == "delete" and "id" in row}
+        deleted = {(aud, table, row["id"]) for aud, changes in parts.items() for change, table, row in changes if "id" in row
+                   and (change == "delete" or change == "update" and reference(table)[1] == "cascade" and row.get(reference(table)[0]))}
         deleted.update((aud, table, row["id"]) for aud, table, row in self.model.cascaded)
         for earlier in self.made[item["phone"]]:
             if earlier["id"] == item["id"]:

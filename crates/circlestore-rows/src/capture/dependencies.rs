@@ -4,7 +4,8 @@
 //! the winner's row of the same key.
 //!
 //! A delete builds on the writes that have given its row's children other parents. If one of those loses,
-//! the delete would take rows that its author had moved out of its way.
+//! the delete would take rows that its author had moved out of its way. So does a write that gives such a row
+//! another parent, whose delete would take them too.
 //!
 //! A restore or an undo also builds on any write that has changed what it passes over. It is worked out
 //! from the rows in view, and would be incomplete if that write lost.

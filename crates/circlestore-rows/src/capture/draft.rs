@@ -30,8 +30,8 @@ pub struct Draft {
     pub inserted: InsertedRows,
     /// The existing rows that each part edits or references.
     pub(super) used: BTreeSet<(Audience, Fingerprint)>,
-    /// The rows that it deletes and that can have children, [as emptied](Fingerprint::of_emptied). Needed only
-    /// until it is queued.
+    /// The rows that can have children and that it deletes, or puts in reach of another row's cascade,
+    /// [as emptied](Fingerprint::of_emptied). Needed only until it is queued.
     #[serde(skip)]
     pub(super) deleted: Vec<(Audience, Fingerprint)>,
     /// Needed only until it is queued.
@@ -112,7 +112,18 @@ impl Draft {
         } else {
             self.inserted.0.push(fingerprint);
         }
-        if edit.new.is_none() && !tables.catalog().referenced_keys(table.id).is_empty() {
+        // The new parent's delete could not tell that the row had been emptied under its former one.
+        let is_exposed = edit.old.is_some()
+            && table.references.iter().any(|it| {
+                it.on_delete == OnDelete::Cascade
+                    && it.holds_at(LATEST)
+                    && edit.changes_any(&it.columns)
+                    && it.values(row).is_some()
+                    && it.parent_audience(row, audience) == Some(audience)
+            });
+        if (edit.new.is_none() || is_exposed)
+            && !tables.catalog().referenced_keys(table.id).is_empty()
+        {
             self.deleted
                 .push((audience, Fingerprint::of_emptied(table, row)));
         }

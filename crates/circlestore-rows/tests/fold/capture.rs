@@ -254,6 +254,32 @@ fn a_delete_depends_on_the_write_that_took_its_rows_child_to_another_key_or_circ
 }
 
 #[test]
+fn a_row_is_put_under_another_parent_only_if_the_write_that_took_its_child_applies() {
+    let schema = "CREATE TABLE ward (id TEXT PRIMARY KEY);
+        CREATE TABLE patient (id TEXT PRIMARY KEY, name TEXT, ward TEXT REFERENCES ward ON DELETE CASCADE);
+        CREATE TABLE visit (id TEXT PRIMARY KEY, patient TEXT REFERENCES patient ON DELETE CASCADE)";
+    for (change, depends) in [
+        ("ward = 'closing' WHERE id = 'double'", true),
+        ("ward = NULL, name = 'x' WHERE id = 'double'", false),
+        ("ward = 'closing' WHERE id = 'rosa'", false),
+    ] {
+        let mut device = Device::new(schema, &[]);
+        device.write(
+            "INSERT INTO ward VALUES ('east'), ('closing'); INSERT INTO visit VALUES ('v', NULL);
+             INSERT INTO patient (id, ward) VALUES ('double', 'east'), ('rosa', 'east'); UPDATE visit SET patient = 'double'",
+        );
+        let first = device.draft("UPDATE visit SET patient = 'rosa'").unwrap();
+        assert!(device.show(&Entry::new(first.parts.clone())).0.applied());
+        let mut dependencies = Dependencies::default();
+        dependencies.note(WriteId([1; 8]), &first.inserted);
+        let mut second = (device.draft(&format!("UPDATE patient SET {change}"))).unwrap();
+        dependencies.fill(&mut second);
+        let after = &second.parts[&Audience::Store].after;
+        assert_eq!(after.len(), usize::from(depends), "{change}");
+    }
+}
+
+#[test]
 fn a_dependency_follows_a_reference_to_any_unique_key_under_its_collation() {
     let schema = "CREATE TABLE ward (id TEXT PRIMARY KEY, code TEXT UNIQUE COLLATE NOCASE);
         CREATE TABLE bed (id TEXT PRIMARY KEY, ward TEXT REFERENCES ward (code))";
