@@ -16,3 +16,5 @@ It does not become a conflict. `SET NULL` is what the schema asks for, and every
 
 **Attacked.** A record was forgotten if it expired while an undecided write hid its row or had set the reference, although that write could still lose. Such writes are now taken off first.
 `a_nulled_reference_is_not_forgotten_for_a_write_that_may_yet_lose` tests that.
+
+[Random histories across an upgrade](random-histories-across-an-upgrade.md), with a retention of 3 s, found no device that disagreed after renewals, migrations and undos.

@@ -17,3 +17,5 @@ Checkpoints leave such renewed records out, since they would show outsiders that
 
 **Still open.** A restore does not bring such a parent back, and a device that joins after the retention cannot undo its delete. The circle's own rows are all kept.
 Keeping the parent in the conflicts would change the digest for deletes that logs already hold, and no mark on a new write was built for that. `a_restore_brings_back_a_parent_of_any_size` is expected to fail.
+
+**Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had `SET DEFAULT` with undos, also of deletes that e911abe3 had folded, and all devices agreed. They had no very large parents.

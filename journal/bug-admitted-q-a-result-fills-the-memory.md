@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_query_whose_result_would_fill_the_memory_fails_by_name`, in `crates/circlestore-rows/tests/fold/costs.rs`.
 
 **Cost.** A larger result must be read in pieces. The bound is the same on every device, so one with less memory than that can still run out. It does not cover SQLite's own sorting, or an SDK's copy of the rows.
+
+**Attacked.** By reading only. Nothing was found beyond the limits above.

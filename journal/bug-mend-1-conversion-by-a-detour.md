@@ -24,3 +24,5 @@ Status: fixed.
 **Tests.** The last four in `crates/circlestore-rows/tests/fold/late_writes.rs`. Three failed without the fix, and the fourth has a conversion that must still be repeated.
 
 **Cost.** Rules of format 6, for migrations that have [the mark](bug-check-1-lost-migration-called-malformed.md), so logs that exist keep their verdicts. A folder's schema has three more kinds of side effect. More late writes lose, with their content kept.
+
+**Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) found no device that disagreed, and no log of e911abe3 that replays otherwise. They do not compare a late value with plain SQLite.

@@ -11,6 +11,12 @@ Status: partly fixed.
 **Test.** `a_row_that_is_too_large_to_come_back_keeps_no_other_from_it`, in `crates/circlestore-rows/tests/fold/large_rows.rs`.
 
 **Still open.** The row itself stays deleted, and the test after that one shows it. Its content is in `circlestore_deletions` for the retention. A restore that needs it as a parent still fails whole.
-To bring it back, a write would have to carry a piece of a value. That needs a new kind of change, with rules for conflicts and for migrations that come between the pieces. None was built.
+
+**What was tried.** A new kind of write appended a piece to the stored value, if that still had the hash which its author had read. By itself it brought back a value of 3.2 MB, and the expected failure passed.
+But every reader sees the value cut short until the last piece. If a migration converted the column first, or someone edited it meanwhile, the other pieces lost. The row then kept 0.4 or 0.8 MB for good, with no conflict to show it.
+That is worse than a row which stays deleted and is counted in `left`, so it was taken out.
+
+The pieces would have to wait outside the row, in state that digests and checkpoints cover, until one write joins them. That has not been built.
+Keeping each such deleted row as a conflict would let a restore name it, but a delete would then no longer erase it.
 
 **Cost.** None.

@@ -13,3 +13,5 @@ So the row was counted, and noted for the next delta checkpoint, as one of the d
 **Test.** `the_author_of_an_insert_that_has_followed_a_copy_confirms_it_in_the_new_table`, in `crates/circlestore-rows/tests/fold/late_writes.rs`, failed without the fix.
 
 **Cost.** The undo of such a write keeps its values. The fix does not mend a digest that is already wrong.
+
+**Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had late inserts across rebuilds and changes of key, and no digest differed.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_late_update_of_a_column_that_is_referenced_again_loses_as_schema_changed`, in `crates/circlestore-rows/tests/fold/late_writes.rs`, failed without the fix.
 
 **Cost.** A rule of format 6, for migrations that have [the mark](bug-check-1-lost-migration-called-malformed.md).
+
+**Attacked.** By reading only. The new rule names a loss and applies nothing, and it asks for the mark of the latest reference's migration, which a checkpoint carries. Nothing was found.

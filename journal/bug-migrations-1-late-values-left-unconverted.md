@@ -21,3 +21,5 @@ A late value also loses to the overwrite of a column that a migration once read 
 A column without a merge rule that no migration has drawn on still takes the late value after an overwrite. If the app itself had copied its values out, that cannot be told from a backfill.
 
 **Attacked.** A conversion through an alias got round it: [breaker-1](bug-breaker-1-conversion-through-an-alias.md), now fixed.
+
+[Random histories across an upgrade](random-histories-across-an-upgrade.md) found nothing more. `a_late_value_still_applies_after_migrations_that_are_not_revised` now holds the older verdict in place.

@@ -24,3 +24,5 @@ By reading, a record is also not renewed if it expires while an undecided restor
 **Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The tests in `crates/circlestore-rows/tests/fold/undeleting.rs` that have `whose_delete_applied` or `write_rule` in their names are for the other deletes. `a_row_under_a_write_rule_does_not_come_back_from_behind_a_mebibyte_of_conflicts` is expected to fail.
 
 **Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts, and 4 MiB of deletions if it finds one there. Behind more conflicts, once they are resolved, such a delete can be undone only on a device that had completed its search. When a circle's deletions expire, its set-aside rows are read once. No format changes.
+
+**Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had deletes of rows that were set aside, restores and undos, and all devices agreed. They had no moves, no write rules and no mebibyte of conflicts.

@@ -12,3 +12,5 @@ No row was harmed, but the device needed another load plan.
 **Test.** `a_delta_checkpoint_loads_across_a_rebuild_that_adds_a_unique_constraint_with_a_conflict_clause`, in `crates/circlestore-rows/tests/fold/checkpoints.rs`, failed before the fix.
 
 **Cost.** A delta checkpoint's new rows each take one more lookup, in a table that is nearly always empty. No format changes.
+
+**Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had such rebuilds, with a device that slept through them, and every load ended with the right rows. Which loads were deltas was not recorded.

@@ -12,3 +12,5 @@ The conflicts stay, so the same delete did so each time.
 **Test.** `deleting_a_row_that_was_set_aside_again_and_again_takes_no_more_room`, in `crates/circlestore-rows/tests/fold/undeleting.rs`.
 
 **Cost.** Of two writes that delete such a row, only the first can be undone, as with any other row. No format changes.
+
+**Attacked.** By reading only. What a repeated delete can still add is its own keys, which its author pays for. Nothing was found.

@@ -23,6 +23,32 @@ A fix often needs a change to a test or to the simulation's checker, and such a 
 
 The other changes follow a format or a renamed function, turn an expected failure into a test, or check more. No limit, timing or seed was changed, and each mutant drops the rule that it did.
 
+## After 1445309d
+
+Someone who had written none of them read the changes that their authors had listed, up to 462ec8a9.
+
+| change | why it was too loose | now |
+| --- | --- | --- |
+| The promise check lets a delete depend on a lost write that moved a child (a3ebc3f7). | Any delete was excused if its write touched the child or the former parent. | The former parent must be a row that the write removes, or puts under another parent. Fourteen kept records have the same verdicts. |
+| A lone user may wait for a witness while an admin's only id is on no phone (b48510c7). | It did not ask whether any admin had an id. | It does. |
+| The fold tests' `Member` signs its migrations with the mark. | No test of late writes was left with the older rules, which existing logs need. | `a_late_value_still_applies_after_migrations_that_are_not_revised`. |
+
+Looser, by a documented rule:
+
+- An add may be rejected as `Superseded` once a snapshot has forgotten a later confirmation in that circle.
+- In the promise check, the heir's reset has up to ten syncs to apply (4239078c). The 30 s before were a wait, and no check.
+- Two tests of the merge budget went with the budget.
+
+As strict as before:
+
+- The oracle keeps a lost `Refill` as it keeps an `Edit`. Such writes were edits before.
+- bc45254f, 488c0a22 and c2286167 each put one exact expectation in the place of another.
+- The locker's `twin` (4239078c) leaves the model only where it equals the id.
+- A guard on the store is told by the same set of guards. The protocol's reader still refuses a variant that no page lists.
+- No block is paired with writes that the device has dropped. The lying relay's plot and the reworded mutant do what they did.
+
+The others turn an expected failure into a test, or check more. The new fault of a refused sync takes half of the draws of a full disk, and both must still occur.
+
 ## Random commands
 
 `attacks/random_members.rs` makes honest changes of members at random, never with `destroy`, and lets devices race. Odd seeds also restore the relay. It then checks that each circle has a reader, that nobody who is out has a key in use, and that every outbox is empty.

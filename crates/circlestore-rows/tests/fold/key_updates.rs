@@ -125,3 +125,14 @@ fn the_action_of_a_key_update_spares_a_reference_that_the_statement_makes_after_
         )
     });
 }
+
+// Known issue mend-2.
+#[test]
+#[should_panic(expected = "SET id = id - 1")]
+fn the_action_of_a_key_update_spares_a_reference_that_is_assigned_the_value_which_it_had() {
+    let schema = "CREATE TABLE node (id INTEGER PRIMARY KEY, next INTEGER REFERENCES node ON UPDATE CASCADE)";
+    let everything = "SELECT json_array(id, next) FROM node ORDER BY id";
+    crate::plain_sqlite::assert_transactions_agree(schema, everything, (1, 2), |_| {
+        "INSERT INTO node VALUES (1, NULL), (2, 1); UPDATE node SET id = id - 1, next = iif(id = 2, 1, NULL)".into()
+    });
+}
