@@ -348,3 +348,51 @@ The three classes above are still there. 98032 has [a test that is expected to f
 
 400134 and 400300 belong with 111434. Both have a relay whose flow window starts at 128 bytes, and a link that delays each message by a random time. The device is still making progress when the minute ends.
 In the first a newcomer loads 17 or so padded checkpoints of 32 KiB each. In the second several devices catch up in turn on a log of nearly 800 entries. The limit has not been raised.
+
+## Fewer excuses, and 11,125 fresh seeds
+
+A review found that the checker let several kinds of misbehaviour pass. These checks replace those excuses.
+
+| what passed | what is asked now |
+| --- | --- |
+| A change could be rejected under any name once anyone had left anything, or if its commit had gone unanswered. | The cause that the name gives must have held since the change was made (`check/rejections.rs`). |
+| One liar excused a missing key in every audience, and the join with nobody online was skipped. | She must have spoiled a wrap or a back chain of that audience. The join is skipped only if she has spoiled one. |
+| Any audience could end beyond repair. | A key or a checkpoint of it, or of the store, must have been withheld or false. |
+| A scrubbing could be put off for ever. | None may be owed at the end. |
+| Nothing looked at the content of an item that was `rejected` or `unknown`. | It must still be there. A move, a restore or an undo is excepted, since it keeps only keys. |
+| After a reset, either verdict on a write passed for good. | A device that still reads the write's audiences must end with the one that stands. |
+
+Two excuses are left. If the whole store is beyond repair, no outbox need drain. And a write on a restored or copied device may end as `unknown`, unless it was made after a restore that the device was sure to notice.
+The simulated disk now also refuses a sync while its process lives.
+
+These seeds then ran, in a debug build. **Eleven of the 11,125 fresh ones failed. No sweep of 20,000 has been run on this code.**
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| b7b5a0a8 | 200,000 to 202,069 | 1 |
+| 88e17fa0, with the check of verdicts after a reset | 202,070 to 204,369 | 3 |
+| 66f72223 | 204,370 to 207,224 | 3 |
+| 488c0a22 | 207,225 to 208,629 | 3 |
+| 462ec8a9 | 208,630 to 211,124 | 1 |
+| 462ec8a9 | 0 to 999 | 0 |
+| ccdeccfb | 0 to 999 | 0 |
+| 04d57d25 | 0 to 999 | 0 |
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 200140 | the system | [A lost write's cause went unnamed](bug-sim-15-lost-for-no-named-cause.md). It is fixed. |
+| 203209 | the system | [A new device refused an honest snapshot](bug-sim-16-snapshot-by-a-manager-with-a-pass.md). It is fixed. |
+| 208548 | the system | [A change that may have been logged was rejected](bug-sim-17-logged-change-called-rejected.md). It is fixed. The old excuse for rejections would have hidden it. |
+| 202572 | the system | [A restored backup gave up a new write](bug-seeds-3-copy-gives-up-a-new-write.md) while its circle lacked a key. That is partly fixed. |
+| 208320 | the system | A device took the whole minute to drain about 280 items over a slow link. **It is not fixed.** |
+| 202630 | the simulation | The lying relay meant to drop a write, and picked the snapshot that had followed it. So nothing was dropped. That may explain 55554 too. |
+| 205483 | the model | A late write pointed a row at a deleted parent, and the reference was nulled. An undo rightly gives back the one from before that write. |
+| 206457 | the oracle | When it started again after a reset, it judged an old migration by the present need for consent. |
+| 206594 | the checker | A write rightly waited for a second witness, while the only admin's id was on no phone. The checker knew that only of an admin with a code. |
+| 207505 | the checker | It paired a block with writes that had answered an earlier greeting, which the device drops. |
+| 210695 | the checker | The new check of rejections wanted a removal's author to be out of the circle and no admin at the same time. She had been removed, added again, and then stood down. |
+
+The six faults of the simulation are corrected, and their seeds held when they were replayed with the corrections. They have no staged tests.
+
+**What is left.** A write that must be withdrawn waits for the verdicts before it, so such an outbox drains at about one write to a round trip. In 208320 the last item applied 0.2 s before the minute ended, and the device then still had a vouch to send.
+The limit has not been raised. Two cases of 202572's bug remain, and the oracle of 153871 has not been corrected.
