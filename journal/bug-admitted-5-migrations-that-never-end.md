@@ -15,7 +15,14 @@ Status: partly fixed.
 
 No rule can stop the first and spare honest apps. A backfill of two million rows needs its steps, and a verdict cannot depend on how long a step takes on one device.
 
-For the second, these remedies were weighed, and none was built.
+For the second, a limit on lengths was built and taken out again. It ran an index's query with `SQLITE_LIMIT_LENGTH` at 2 MiB, which is the size of one write, so a lower one would leave out honest values. It failed in two ways, measured on a busy machine with one stored value of 1 MB:
+
+- One call of `instr` still took 73 seconds, and a query can make as many as it likes.
+- A list of linear functions would not help. 3,000 calls of `upper` took 16 seconds, and one commit's budget has steps for millions.
+
+Patterns are limited to 2,000 bytes already. So each call must be charged for its own arguments, also inside views, and a device must list the rows that it leaves out. Today it leaves out silently those that are beyond the budget of steps.
+
+These other remedies were weighed, and not built.
 
 | option | why not |
 | --- | --- |

@@ -13,4 +13,8 @@ Status: partly fixed.
 **Cost.** The folder has one more table, and a commit runs one more small statement.
 
 **What is left.** The fold of one write still holds all the rows that it reaches in memory, on every reader, and a queued write's undo is encoded in memory before it is cut. Ending that needs a fold that works in slices, and it has not been built.
+
+A shorter way was tried, and taken out again: a cascade kept only each row's keys and references. That ends the growth of the undo, but the deleted values are needed after the verdict: for the digest, for the conflicts of rows that are set aside,
+for the record from which a delete is undone, and to take a queued write off. Sixteen of the fold's first 229 tests changed their outcome, with wrong rows among them. Each of those uses would have to read its rows from disk, where a write that loses must find them too.
+
 `a_small_delete_does_not_hold_all_the_rows_that_it_reaches_in_memory`, in `crates/circlestore-rows/tests/fold/costs.rs`, is expected to fail.

@@ -9,7 +9,11 @@ Status: partly fixed.
 **Fix.** From format 6, of a lost part's changes that name no known table or no key, only the first is kept, whichever rule the part lost by. No honest write has such a change.
 
 Still open: a lost write of well-formed deletes takes five or six bytes a change, and each is still a conflict. Those must be kept, so the remedy is to charge a writer by her changes, which a relay cannot count.
-Any other rule about which conflicts are kept would change the digest of logs that exist, and a mark on new writes would not bind her, so it needs a new store format. Storing conflicts more densely needs none, but apps query them as a table, and that has not been built.
+Any other rule about which conflicts are kept would change the digest of logs that exist, and a mark on new writes would not bind her, so it needs a new store format.
+
+Denser storage needs no new format. It was tried, and taken out again: one table for what a write's conflicts share, one for their contents, and a view in the place of `circlestore_conflicts`.
+A small delete then took 26 bytes on disk instead of 97. But a conflict's content names each column, so an insert of twenty NULLs, with a byte for each in the log, took 512 bytes instead of 585.
+A writer would send those instead, and lose nothing. The content is hashed and apps read it as text, so it would have to be rebuilt for each query. The sandbox also refused apps the view, which reads private tables.
 
 **Test.** `from_format_6_a_malformed_write_takes_little_more_room_than_it_had_in_the_log` in `crates/circlestore-rows/tests/fold/peers_bytes.rs`. The test after it shows what is open.
 
