@@ -1,18 +1,25 @@
-# admitted-u: a relay can pass a dropped write off as `applied`
+# admitted-u: a relay could pass a dropped write off as `applied`
 
-Status: open.
+Status: partly fixed.
 
-**How it shows.** A device has been copied, as by a restored backup. A relay gives one copy a receipt for its write, and logs a write of the other copy's in its place. It hides that from the first, which then loads a checkpoint past the position.
-Its write is `applied`, and is in nobody's rows.
+**How it showed.** A device has been copied, as by a restored backup. A relay gives one copy a receipt for its write, and logs a write of the other copy's in its place. It hides that from the first, which then loads a checkpoint past the position.
+Its write was `applied`, and was in nobody's rows. It needed no copy either: the relay could log the device's next write, and give no receipt for that.
 
-**The cause.** A checkpoint lists only the writes that lost. The author checks that it counts at least as many of her writes as she has had saved, and another copy's count as hers.
+**The cause.** A checkpoint lists only the writes that lost. The author checked that it counts at least as many of her writes as she has had saved, and any write with her signature counted.
 
-**What would fix it.** Nothing was built.
+**The fix.** A checkpoint also has a hash of each author's write ids. The device now works out what the count and the hash should be (`sync/receive/expected_writes.rs`). If they are otherwise, a write with no record of a loss ends `saved` with `NoVerdict`.
 
-- A checkpoint also has a hash of each author's write ids. The author could compare it with her own, but only where the counts are equal, and the relay can log two of the other copy's writes.
-- Where the count is higher she could answer `NoVerdict`. But an honestly restored backup always meets a higher count, and would lose its verdicts.
-- The relay could list the ids that the hash is made of, so that she finds her own among them. That needs a new message, and relays would have to keep every id.
+The comparison uses no position. So it also covers the count's other gap, that nothing is checked until the audience has reached the device's latest saved write, as after a reset.
+That case was not staged. A device that reads the store again shows nothing until it is back where it was, unless a missing key stops it on the way.
 
-[The security model](../docs/internals/security/relays.md#a-relay-alone) names a second case, after a reset, which was only read. `check_own_writes` checks nothing until the audience has reached the device's latest saved write, and earlier writes can get their verdicts before that.
+**What is left.**
 
-**The test.** `a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_place`, in `circlestore/tests/attacks/drops.rs`, is expected to fail.
+- In store format 5 a withdrawn write is not in the hash, and a device does not record how a write went out. So if one of its writes may have lost meanwhile, only the count is compared. That must now be equal, but one write can still stand in for one.
+- A restart brings writes back in its own way. Nothing is compared in an audience until the restart has ended and the device has had a verdict or a load there. The same holds at first in a folder that an earlier version wrote.
+
+**The tests.** `a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_place` and `a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a_receipt`, in `circlestore/tests/attacks/drops.rs`. Both fail without the fix.
+`nor_does_it_beside_a_write_that_lost` shows what is left in format 5, and is expected to fail. The simulation allows the new `NoVerdict` only on a device that has been copied.
+
+**The cost.** An honestly restored backup loses the verdicts of its queued writes, if the other copy sent them and wrote on, and one checkpoint holds it all. The writes that build on them still go ahead.
+To spare it, relays would have to keep and list every id. A device that was never copied can lose a verdict only in the case above that was not staged, or if it had signed a write, rejected it, and then lost the receipts.
+A folder has one more record for each audience that the device writes to, and updates it with each verdict.

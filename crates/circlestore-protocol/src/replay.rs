@@ -55,7 +55,7 @@ pub struct WritesHash(pub [u8; 8]);
 
 impl WritesHash {
     /// The hash of this list, followed by another.
-    pub(crate) fn followed_by(self, next: Self) -> Self {
+    pub fn followed_by(self, next: Self) -> Self {
         if next == Self::default() {
             self
         } else {

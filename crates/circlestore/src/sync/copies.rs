@@ -272,6 +272,13 @@ pub(in crate::sync) fn reject_passed_writes(
         }
     }
     (changes.into_iter()).try_for_each(|id| batch.finish_in_doubt(id))?;
+    // If the device has no copy, and only its receipts were lost, these are in the log.
+    for &id in &writes {
+        let item = batch.database.outbox().item(id);
+        if item.is_some_and(|it| it.may_be_signed && outbox::is_passed(batch.database, it)) {
+            super::receive::expected_writes::count_through(batch, id)?;
+        }
+    }
     let mut writes = writes.into_iter();
     batch.reject_each(|_| writes.next().map(|id| (id, Rejection::Superseded)))
 }

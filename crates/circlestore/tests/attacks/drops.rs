@@ -2,14 +2,14 @@
 
 use circlestore::{CheckpointRules, Device, Error, Position, Result, SyncStatus, Tampering};
 use circlestore_protocol::{
-    Entry,
-    message::{EntryReceipt, ToDevice},
+    Body, Entry, StoreFormat,
+    message::{EntryReceipt, ToDevice, ToRelay},
 };
 
 use crate::{
     mallory::Mallory,
     script::{Script, force},
-    stage::{Stage, column, eager, run},
+    stage::{SCHEMA, Stage, column, eager, run},
 };
 
 /// How Ben's circle comes to the end of the load.
@@ -75,7 +75,15 @@ fn load_past(
         }
         _ => {}
     });
-    stage.sync_with(ben, |_, _| {})
+    // A write that has had no receipt is sent again, and gets no answer.
+    stage.sync_with(ben, |_, messages| {
+        messages.retain(|message| match message {
+            ToRelay::Submit { submission, .. } => {
+                !submission.entry.write().is_some_and(|it| it.has_sequence())
+            }
+            _ => true,
+        })
+    })
 }
 
 #[test]
@@ -189,32 +197,126 @@ fn a_lost_write_does_not_pass_for_applied_by_a_false_position() {
     );
 }
 
-// Known issue admitted-u.
+/// The states of a device's writes, with their errors.
+fn outcomes(device: &Device) -> Vec<circlestore::Value> {
+    let sql = "SELECT concat_ws(' ', state, error) FROM circlestore_outbox WHERE kind = 'write' ORDER BY seq";
+    column(device, sql)
+}
+
 #[test]
-#[should_panic(expected = "a dropped write is applied")]
 fn a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_place() {
-    let mut stage = Stage::new();
-    let (ada, copy) = (stage.ada.clone(), Mallory::hired(&mut stage));
-    let ben = copy.device.clone();
+    for (in_store, route) in [
+        (true, Route::BroughtAlong),
+        (false, Route::BroughtAlong),
+        (false, Route::Reloaded),
+    ] {
+        // The relay logs as many of the other copy's writes as it drops, or more. Or it is honest.
+        for others in [1, 2, 0] {
+            let mut stage = Stage::new();
+            let (ada, copy) = (stage.ada.clone(), Mallory::hired(&mut stage));
+            let ben = copy.device.clone();
+            let circle = stage.circle(&ada, &[&ben]).to_string();
+            stage.sync(&[&ben]);
+            let audience = if in_store { "store" } else { &circle };
+            let insert = format!("INSERT INTO note (audience) VALUES ('{audience}')");
+            run(&ben, &insert);
+            stage.sync(&[&ben]);
+            run(&ben, &insert);
+            let (script, sent) = Script::begin(&stage, &ben, Vec::new());
+            let position = script.head.next();
+            drop(script);
+            // Another copy of the device has the same keys, and gives its own writes the same numbers.
+            let mut other = sent[0].clone();
+            for index in 0..others {
+                if index > 0 {
+                    other.stamp = other.stamp.followed_by(other.stamp.id);
+                    if let Body::Write(write) = &mut other.body {
+                        write.write_sequence += 1;
+                    }
+                }
+                other.stamp.id.0[index] ^= 1;
+                copy.sign(&mut other);
+                force(&mut stage, other.clone());
+            }
+            if others == 0 {
+                force(&mut stage, other);
+            }
+
+            let _ = load_past(&mut stage, &ben, &circle, (&sent, position), route);
+            let last = if others == 0 {
+                "applied"
+            } else {
+                "saved NoVerdict"
+            };
+            assert_eq!(
+                outcomes(&ben),
+                ["applied".into(), last.into()],
+                "{in_store} {others}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a_receipt() {
+    for (in_store, route) in [
+        (true, Route::BroughtAlong),
+        (false, Route::BroughtAlong),
+        (false, Route::Reloaded),
+    ] {
+        let (mut stage, ben, circle) = ward();
+        let audience = if in_store { "store" } else { &circle };
+        let insert = format!("INSERT INTO note (audience) VALUES ('{audience}')");
+        (0..2).for_each(|_| run(&ben, &insert));
+        let (script, sent) = Script::begin(&stage, &ben, Vec::new());
+        let position = script.head.next();
+        drop(script);
+        // Ben, who was never copied, knows of one more saved write, and the checkpoint counts one more.
+        force(&mut stage, sent[1].clone());
+
+        let _ = load_past(&mut stage, &ben, &circle, (&sent[..1], position), route);
+        assert_eq!(outcomes(&ben)[1], "saved NoVerdict".into(), "{in_store}");
+    }
+}
+
+/// In a store of format 5, a relay logs Ben's first write, and his third in the place of his second.
+fn outcome_of_a_replaced_write_in_format_5(first_loses: bool) -> circlestore::Value {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     let circle = stage.circle(&ada, &[&ben]).to_string();
     stage.sync(&[&ben]);
-    run(&ben, "INSERT INTO notice VALUES ('lunch', NULL)");
+    for meal in ["lunch", "tea", "supper"] {
+        run(&ben, &format!("INSERT INTO notice VALUES ('{meal}', NULL)"));
+    }
     let (script, sent) = Script::begin(&stage, &ben, Vec::new());
     let position = script.head.next();
     drop(script);
-    // Another copy of the device has the same keys, and gives its own write the same numbers.
-    let mut other = sent[0].clone();
-    other.stamp.id.0[0] ^= 1;
-    copy.sign(&mut other);
-    force(&mut stage, other);
-
+    if first_loses {
+        run(&ada, "INSERT INTO notice VALUES ('lunch', NULL)");
+        stage.sync(&[&ada]);
+    }
+    force(&mut stage, sent[0].clone());
+    force(&mut stage, sent[2].clone());
     let _ = load_past(
         &mut stage,
         &ben,
         &circle,
-        (&sent, position),
+        (&sent[..2], position),
         Route::BroughtAlong,
     );
-    let state = column(&ben, "SELECT state FROM circlestore_outbox");
-    assert_ne!(state, ["applied".into()], "a dropped write is applied");
+    outcomes(&ben).remove(1)
+}
+
+#[test]
+fn a_later_write_does_not_stand_in_for_a_dropped_one_in_format_5() {
+    let outcome = outcome_of_a_replaced_write_in_format_5(false);
+    assert_eq!(outcome, "saved NoVerdict".into());
+}
+
+// Known issue admitted-u.
+#[test]
+#[should_panic(expected = "a dropped write is applied")]
+fn nor_does_it_beside_a_write_that_lost() {
+    let outcome = outcome_of_a_replaced_write_in_format_5(true);
+    assert_ne!(outcome, "applied".into(), "a dropped write is applied");
 }

@@ -238,6 +238,9 @@ impl<'a> ReceiveBatch<'a> {
         state: ItemState,
         error: Option<&'static str>,
     ) -> Result<()> {
+        if state != ItemState::Rejected {
+            super::expected_writes::count_through(self, id)?;
+        }
         self.prepare_to_finish(id, state);
         self.events
             .extend(outbox::finish_item(self.database, id, state, error)?);

@@ -3,6 +3,7 @@
 
 pub(super) mod batch;
 pub(super) mod circles;
+pub(super) mod expected_writes;
 pub(super) mod inbound;
 pub(super) mod own_writes;
 pub(super) mod reopened;

@@ -6,7 +6,7 @@
 
 use circlestore_protocol::{Audience, CircleId, Position, Rosters, WriteId, message::Budget};
 
-use super::batch::ReceiveBatch;
+use super::{batch::ReceiveBatch, expected_writes};
 use crate::{
     ItemState, OutboxItem, Result, Tampering,
     storage::{Item, OwnWrites, Sql, outbox},
@@ -128,5 +128,5 @@ pub(in crate::sync) fn check_own_writes(
         }
         None => {}
     }
-    Ok(())
+    expected_writes::start_from_state(batch, audience)
 }

@@ -5,8 +5,12 @@
 use circlestore_protocol::{Audience, CircleId, Identity, Position, WriteId};
 use circlestore_rows::Loss;
 
-use super::{batch::ReceiveBatch, circles, own_writes, reopened};
-use crate::{ItemState, Result, storage::Awaited, sync::sync_state::SyncState};
+use super::{batch::ReceiveBatch, circles, expected_writes, own_writes, reopened};
+use crate::{
+    ItemState, Result,
+    storage::{Awaited, outbox},
+    sync::sync_state::SyncState,
+};
 
 /// The store and its ready circles have been loaded to `target`.
 pub(in crate::sync) fn learn_loaded_verdicts(
@@ -20,7 +24,11 @@ pub(in crate::sync) fn learn_loaded_verdicts(
             item.losses_seen.clone(),
         ))
     });
-    for (id, position, losses_seen) in passed.collect::<Vec<_>>() {
+    let passed: Vec<_> = passed.collect();
+    for (id, ..) in &passed {
+        expected_writes::count_through(batch, *id)?;
+    }
+    for (id, position, losses_seen) in passed {
         crate::sync::restart::keeping::note_own_unread(batch, id, position, Some(target))?;
         let (ready, hidden): (Vec<_>, Vec<_>) = losses_seen.into_iter().partition(|(it, _)| {
             it.circle().is_none_or(|circle| {
@@ -158,25 +166,30 @@ fn shows_past(
 ///
 /// Each audience comes with how far this device had seen its losses when it made the write. If
 /// a later one has been pruned, that may have been this write's, so having no record does not
-/// show that it applied.
+/// show that it applied. Nor does it unless one of the audiences is [sure to have the write](expected_writes).
 fn read_verdict(
     batch: &mut ReceiveBatch<'_>,
     id: WriteId,
     reached: Position,
     audiences: &[(Audience, u64)],
 ) -> Result<()> {
-    let rows = batch.database.rows();
-    let mut is_forgotten = false;
+    let (mut is_forgotten, mut may_be_dropped) = (false, !audiences.is_empty());
     for &(audience, losses_seen) in audiences {
-        is_forgotten |= !rows.losses().has_losses_since(audience, losses_seen)?;
+        let losses = batch.database.rows().losses();
+        is_forgotten |= !losses.has_losses_since(audience, losses_seen)?;
+        may_be_dropped &= expected_writes::are_in_doubt(batch, audience)?;
     }
     match recorded_loss(batch, id, reached, audiences.iter().map(|it| it.0))? {
-        None if is_forgotten => {
+        None if is_forgotten || may_be_dropped => {
             batch.finish_item(id, ItemState::Saved, None)?;
             batch
                 .events
                 .extend(batch.database.awaited().give_up_verdict(id)?);
-            Ok(())
+            // With an honest relay it has applied, and a restored backup must not lose what it builds on that.
+            match is_forgotten {
+                true => Ok(()),
+                false => outbox::free_dependents(batch.database, id),
+            }
         }
         None => batch.finish_item(id, ItemState::Applied, None),
         Some(loss) => batch.finish_item(id, ItemState::Lost, Some(loss.name())),
@@ -203,7 +216,7 @@ pub(in crate::sync) fn take_loaded_verdict(
 }
 
 /// The most specific loss that these audiences record for one of this device's writes.
-fn recorded_loss(
+pub(super) fn recorded_loss(
     batch: &ReceiveBatch<'_>,
     id: WriteId,
     reached: Position,

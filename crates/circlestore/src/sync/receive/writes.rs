@@ -415,6 +415,8 @@ fn conclude(
     if verdicts.is_empty() {
         return Ok(());
     }
+    let was_queued = batch.database.outbox().item(id).is_some();
+    let audiences = Vec::from_iter(verdicts.iter().filter(|_| was_queued).map(|it| it.0));
     batch.events.push(Event::Decided {
         author,
         id,
@@ -422,20 +424,22 @@ fn conclude(
         verdicts,
     });
     // A queued write that another device gives back may have parts that are yet to come.
-    if entry.sequence_proof().is_none() && batch.database.outbox().item(id).is_some() {
-        Ok(())
-    } else if copies::is_own_in_block(batch, author, id) {
+    if entry.sequence_proof().is_none() && was_queued {
+        return Ok(());
+    }
+    if copies::is_own_in_block(batch, author, id) {
         // Another copy's entry for the write may have applied just before this copy withdrew it.
         let is_withdrawn = entry.write().is_some_and(|it| it.is_withdrawn());
         if is_withdrawn && outbox::has_applied(batch.database, id)? {
             return Ok(());
         }
-        batch.finish_item(id, state, error)
+        batch.finish_item(id, state, error)?;
     } else if copies::is_by_a_relative(batch.sync_state, &batch.identity, author) {
-        copies::adopt_verdict(batch, id, state, error)
+        copies::adopt_verdict(batch, id, state, error)?;
     } else {
-        Ok(())
+        return Ok(());
     }
+    (audiences.into_iter()).try_for_each(|it| super::expected_writes::start_from_state(batch, it))
 }
 
 /// Starts again from the log's first entry, with no rows. It keeps the outbox.

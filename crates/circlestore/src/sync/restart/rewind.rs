@@ -17,7 +17,7 @@ use crate::{
     storage::{Database, Durability, Item, Sql, Task, outbox},
     sync::{
         connection::greeting::{ConnectionPurpose, Invited},
-        receive::{batch::ReceiveBatch, reopened, writes},
+        receive::{batch::ReceiveBatch, expected_writes, reopened, writes},
     },
 };
 
@@ -189,6 +189,7 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
 
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     reopened::forget(batch.database)?;
+    expected_writes::forget(batch.database)?;
     writes::replay_store(batch)?;
     let shown = batch.database.directory().shown_circles()?;
     batch.database.directory().clear()?;

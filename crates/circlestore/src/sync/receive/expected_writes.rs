@@ -1,0 +1,170 @@
+//! Whether a state that this device has loaded holds its saved writes, and no others in their place.
+//!
+//! A [count](super::own_writes) cannot show that. A relay can make it come out right by logging a write
+//! that the device has rejected, or that another copy of the device has made. But the state also has a hash
+//! of the ids of each author's writes, so the device works out what that should be.
+//!
+//! A difference proves nothing against the relay, since a restored backup meets one too. It only means
+//! that a write with no record of a loss may never have been logged.
+
+use circlestore_protocol::{Audience, Position, StoreFormat, WriteId, WritesHash};
+use serde::{Deserialize, Serialize};
+
+use super::batch::ReceiveBatch;
+use crate::{
+    Result,
+    storage::{Database, Sql},
+};
+
+/// How the name of each audience's record starts.
+const EXPECTED: &str = "expected writes in ";
+
+/// What an audience has had from this device, if it has had just the writes that the device knows of.
+#[derive(Serialize, Deserialize)]
+struct Expected {
+    /// Where the device enrolled under the id that these writes bear.
+    author: Position,
+    /// The `seq` of the last item that is counted.
+    through: i64,
+    /// How many restarts there had been. `None` if the numbers say nothing: a restart brings writes back in
+    /// its own way, and a folder of an earlier version has made writes that nobody counted.
+    restarts: Option<usize>,
+    count: u64,
+    hash: WritesHash,
+    /// Where the device was when it made the first of the writes that may be in format 5.
+    in_format_5_after: Option<Position>,
+}
+
+impl Expected {
+    /// That of an id which has written nothing.
+    fn nothing(batch: &ReceiveBatch<'_>) -> Self {
+        Self {
+            author: batch.sync_state.rosters.enrolment(batch.identity.id()),
+            through: 0,
+            restarts: Some(0),
+            count: 0,
+            hash: WritesHash::default(),
+            in_format_5_after: None,
+        }
+    }
+
+    fn load(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<Self> {
+        let nothing = Self::nothing(batch);
+        let Some(stored) = batch.database.get::<Self>(&name(audience))? else {
+            let state = batch.checkpoint_state(audience);
+            let has_written = state.is_some_and(|(it, _)| it.own.count > 0);
+            return Ok(Self {
+                restarts: nothing.restarts.filter(|_| !has_written),
+                ..nothing
+            });
+        };
+        // A former id's writes still matter while they wait for their circle. The new id's are then added
+        // to them, which matches no state.
+        let is_needed = stored.author == nothing.author
+            || match audience.circle() {
+                Some(circle) => !batch.database.awaited().awaited_in(circle)?.is_empty(),
+                None => false,
+            };
+        Ok(if is_needed { stored } else { nothing })
+    }
+}
+
+fn name(audience: Audience) -> String {
+    format!("{EXPECTED}{audience}")
+}
+
+/// Counts an item that is said to be in the log, after the saved ones before it. A load may finish them
+/// in another order than the log's.
+pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
+    let Some(item) = batch.database.outbox().item(id) else {
+        return Ok(());
+    };
+    let last = item.seq;
+    for audience in item.task.written() {
+        let mut expected = Expected::load(batch, audience)?;
+        if last <= expected.through {
+            continue;
+        }
+        let items = batch.database.outbox().items();
+        let first = items.partition_point(|it| it.seq <= expected.through);
+        for item in items.range(first..).take_while(|it| it.seq <= last) {
+            if (item.saved.is_some() || item.id == id) && item.task.written().contains(&audience) {
+                let store = batch.sync_state.rosters.store();
+                if store.format_at(item.rights_needed_after()) < StoreFormat::SIX {
+                    expected.in_format_5_after.get_or_insert(item.made_at);
+                }
+                expected.count += 1;
+                expected.hash = expected.hash.followed_by(WritesHash(item.id.0));
+            }
+        }
+        expected.through = last;
+        batch.database.put(&name(audience), &expected)?;
+    }
+    Ok(())
+}
+
+/// Whether the audience's state leaves it open which of the counted writes are in it.
+pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
+    let expected = Expected::load(batch, audience)?;
+    let restarts = batch.sync_state.rosters.restarts().all().len();
+    let found = (batch.database.rows().sequences()).sequence_numbers(audience, expected.author)?;
+    let differs = found.write_count != expected.count
+        || found.writes_hash != expected.hash && !may_lack_withdrawn(batch, audience, &expected)?;
+    Ok(differs && expected.restarts == Some(restarts))
+}
+
+/// In format 5 a write is left out of the hash if it went out as withdrawn. It has then lost.
+fn may_lack_withdrawn(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+    expected: &Expected,
+) -> Result<bool> {
+    let Some(after) = expected.in_format_5_after else {
+        return Ok(false);
+    };
+    let losses = batch.database.rows().losses();
+    let since = after.next()..=Position(i64::MAX.cast_unsigned());
+    Ok(losses.verdicts_start(audience)? > after
+        || !losses
+            .losses_by(audience, batch.identity.id(), since)?
+            .is_empty())
+}
+
+/// Goes on from the audience's state as it is, unless a counted write has yet to get its verdict from a load.
+pub(super) fn start_from_state(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+    let Expected { through, .. } = Expected::load(batch, audience)?;
+    let items = batch.database.outbox().items().iter();
+    let mut counted = items.take_while(|it| it.seq <= through);
+    if counted.any(|it| it.saved.is_some() && it.task.written().contains(&audience)) {
+        return Ok(());
+    }
+    let author = batch.sync_state.rosters.enrolment(batch.identity.id());
+    let found = (batch.database.rows().sequences()).sequence_numbers(audience, author)?;
+    // Most devices never write to most of their circles.
+    if through == 0 && found.write_count == 0 && !has_restarted(batch) {
+        return Ok(());
+    }
+    let restarts = batch.sync_state.rosters.restarts();
+    let reached = batch.database.progress().data.position;
+    let are_over = (restarts.latest()).is_none_or(|it| it.until.is_some_and(|end| end <= reached));
+    let expected = Expected {
+        author,
+        through,
+        restarts: are_over.then_some(restarts.all().len()),
+        count: found.write_count,
+        hash: found.writes_hash,
+        in_format_5_after: None,
+    };
+    batch.database.put(&name(audience), &expected)
+}
+
+fn has_restarted(batch: &ReceiveBatch<'_>) -> bool {
+    let restarts = batch.sync_state.rosters.restarts();
+    restarts.latest().is_some()
+}
+
+/// For a device that leaves its log for one that lacks some of its writes.
+pub(in crate::sync) fn forget(database: &Database) -> Result<()> {
+    let sql = "DELETE FROM circlestore__meta WHERE name GLOB ? || '*'";
+    database.run(sql, [EXPECTED]).map(drop)
+}
