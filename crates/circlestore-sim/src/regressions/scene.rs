@@ -49,6 +49,21 @@ pub fn stage_with_checkpoints(
     retention: Duration,
     act: impl FnOnce(&mut World, CircleId) -> Checked,
 ) {
+    play(with_checkpoints(retention), users, act);
+}
+
+/// The same, with a loss window of one write.
+pub fn stage_with_a_short_loss_window(
+    users: usize,
+    retention: Duration,
+    act: impl FnOnce(&mut World, CircleId) -> Checked,
+) {
+    let mut mix = with_checkpoints(retention);
+    mix.loss_window = Some(1);
+    play(mix, users, act);
+}
+
+fn with_checkpoints(retention: Duration) -> Mix {
     let rules = CheckpointRules {
         first_weight: 3,
         delta_weight: 3,
@@ -65,7 +80,7 @@ pub fn stage_with_checkpoints(
         chunk_cache_bytes: 0,
         ..mix.limits
     };
-    play(mix, users, act);
+    mix
 }
 
 fn play(mix: Mix, users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {

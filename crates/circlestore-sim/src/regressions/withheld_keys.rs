@@ -26,14 +26,18 @@ fn stage_with_a_closed_epoch(
     act: impl FnOnce(&mut World, CircleId) -> Checked,
 ) {
     stage_with_checkpoints(5, retention, |world, circle| {
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| {
-            device.add_members(circle, &[guest], false)
-        })?;
-        world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;
-        world.let_pass(500)?;
+        close_an_epoch(world, circle)?;
         act(world, circle)
     });
+}
+
+fn close_an_epoch(world: &mut World, circle: CircleId) -> Checked {
+    let guest = world.user(GUEST);
+    world.change(FOUNDER, |device| {
+        device.add_members(circle, &[guest], false)
+    })?;
+    world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;
+    world.let_pass(500)
 }
 
 impl World {
@@ -200,42 +204,75 @@ fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
     });
 }
 
+/// The outcome of the accomplice's only write.
+fn accomplices_outcome(world: &World) -> String {
+    let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'write'";
+    let rows = crate::catalog::select::<1>(world.phones[ACCOMPLICE].device(), sql, &[]);
+    rows.unwrap().concat().concat()
+}
+
+/// The accomplice's write loses to one that a reset voids while the accomplice is away.
+fn void_a_winner(world: &mut World, circle: CircleId) -> Checked {
+    let insert = format!("INSERT INTO note (audience, id) VALUES ('{circle}', 'twice')");
+    world.let_the_liar_publish(circle)?;
+    world.take_offline(ACCOMPLICE);
+    world.execute(ACCOMPLICE, &insert)?;
+    world.execute(LIAR, &insert)?;
+    world.let_pass(500)?;
+    world.open_an_epoch_for_all(circle)?;
+    world.let_pass(500)?;
+    // The accomplice would give the key to whoever has just asked.
+    [FOUNDER, NURSE, GUEST]
+        .into_iter()
+        .for_each(|phone| world.take_offline(phone));
+    world.let_pass(500)?;
+    world.phones[ACCOMPLICE].offline_until = 0;
+    world.until(|world| accomplices_outcome(world) == "lost")?;
+    world.send_the_liar_away();
+
+    world.change(FOUNDER, |device| {
+        device.reset_with(circle.into(), circlestore::Allow::DESTROY)
+    })?;
+    world.phones[FOUNDER].offline_until = 0;
+    world.phones[NURSE].offline_until = 0;
+    world.let_pass(2_000)?;
+    Ok(())
+}
+
 #[test]
 fn a_write_that_had_lost_to_a_voided_one_ends_applied_although_a_checkpoint_passes_over_it() {
     stage_with_a_closed_epoch(NEVER, |world, circle| {
-        let insert = format!("INSERT INTO note (audience, id) VALUES ('{circle}', 'twice')");
-        let state = |world: &World| {
-            let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'write'";
-            let rows = crate::catalog::select::<1>(world.phones[ACCOMPLICE].device(), sql, &[]);
-            rows.unwrap().concat().concat()
-        };
-        world.let_the_liar_publish(circle)?;
-        world.take_offline(ACCOMPLICE);
-        world.execute(ACCOMPLICE, &insert)?;
-        world.execute(LIAR, &insert)?;
-        world.let_pass(500)?;
-        world.open_an_epoch_for_all(circle)?;
-        world.let_pass(500)?;
-        // The accomplice would give the key to whoever has just asked.
-        [FOUNDER, NURSE, GUEST]
-            .into_iter()
-            .for_each(|phone| world.take_offline(phone));
-        world.let_pass(500)?;
-        world.phones[ACCOMPLICE].offline_until = 0;
-        world.until(|world| state(world) == "lost")?;
-        world.send_the_liar_away();
-
-        world.change(FOUNDER, |device| {
-            device.reset_with(circle.into(), circlestore::Allow::DESTROY)
-        })?;
-        world.phones[FOUNDER].offline_until = 0;
-        world.phones[NURSE].offline_until = 0;
-        world.let_pass(2_000)?;
+        void_a_winner(world, circle)?;
         (0..16).try_for_each(|_| world.insert(FOUNDER, &[circle.into()]))?;
         world.let_pass(2_000)?;
         world.stop_faults();
         world.settle()?;
-        assert_eq!(state(world), "applied");
+        assert_eq!(accomplices_outcome(world), "applied");
+        Ok(())
+    });
+}
+
+// Known issue reset-1.
+#[test]
+#[should_panic(expected = "it keeps a verdict that no longer stands")]
+fn a_verdict_that_a_reset_has_turned_round_does_not_outlast_the_records_of_losses() {
+    super::scene::stage_with_a_short_loss_window(5, NEVER, |world, circle| {
+        close_an_epoch(world, circle)?;
+        void_a_winner(world, circle)?;
+        for round in 0..4 {
+            let insert = format!("INSERT INTO note (audience, id) VALUES ('{circle}', 'n{round}')");
+            world.execute(FOUNDER, &insert)?;
+            world.execute(NURSE, &insert)?;
+            (0..8).try_for_each(|_| world.insert(FOUNDER, &[circle.into()]))?;
+            world.let_pass(2_000)?;
+        }
+        world.stop_faults();
+        world.settle()?;
+        assert_ne!(
+            accomplices_outcome(world),
+            "lost",
+            "it keeps a verdict that no longer stands"
+        );
         Ok(())
     });
 }

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position, WriteId};
+use circlestore_rows::Loss;
 
-use super::batch::ReceiveBatch;
+use super::{batch::ReceiveBatch, verdicts};
 use crate::{
     ItemState, Result,
     storage::{Database, Sql, outbox},
@@ -47,15 +48,29 @@ pub(super) fn settle(
         return Ok(());
     };
     let losses = own_losses(batch, audience, first, reached.min(last))?;
-    for &(_, id, error) in &losses {
-        if outbox::has_applied(batch.database, id)? {
+    for &(position, id, error) in &losses {
+        // A copy's withdrawn entry may have lost all along, beside the entry by which the write applied.
+        let is_a_copys = error == Loss::DeviceCopied.name() && had_lost.contains_key(&position);
+        if !is_a_copys && outbox::has_applied(batch.database, id)? {
             batch.finish_item(id, ItemState::Lost, Some(error))?;
         }
     }
     let known_after = batch.database.rows().losses().verdicts_start(audience)?;
     for (position, id) in had_lost {
         let is_known = known_after < position && position <= reached;
-        if is_known && losses.iter().all(|(_, lost, _)| *lost != id) {
+        // It has applied only if none of its other parts has lost.
+        let circles = batch
+            .sync_state
+            .held
+            .iter()
+            .filter(|(_, it)| it.load.is_none());
+        let others = circles
+            .map(|(it, _)| Audience::from(*it))
+            .chain([Audience::Store]);
+        if is_known
+            && losses.iter().all(|(_, lost, _)| *lost != id)
+            && verdicts::recorded_loss(batch, id, reached, others)?.is_none()
+        {
             batch.finish_item(id, ItemState::Applied, None)?;
         }
     }
