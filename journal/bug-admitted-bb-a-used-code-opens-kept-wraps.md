@@ -20,3 +20,5 @@ Refusing links in scripts by default would break every script that links a devic
 `a_used_link_opens_no_key_that_seals_the_stores_later_writes` is expected to fail.
 
 **Cost.** One opening for each of the user's circles at each join, which counts against her daily budget. A custodian is in every circle, so her join can use that up in a very large store.
+
+**Attacked.** Only read. A joiner who vanishes has logged a whole opening or none, and opens none without the key before it, so no circle waits for her. Nothing was found.

@@ -1,6 +1,6 @@
 # heirs-1: removals on both sides of a restore took a circle's last member
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** In two ways, with no `--destroy`.
 
@@ -14,5 +14,16 @@ A device does not make removals again if they would empty a circle which the for
 
 **Tests.** In `attacks/restored_members.rs`: `an_admins_removal_waits_until_a_restored_log_shows_whether_another_member_is_still_there`, `a_removal_that_waits_for_the_gate_holds_up_none_that_need_not` and `a_lost_removal_is_not_made_again_if_it_would_now_take_a_circles_last_member`.
 
-**Cost.** Such a removal waits for the gate, as the circle's new writes do. Someone who had been removed can end as a circle's only member, with the rows of the backup.
-A relay whose folder was only copied back has no gate at first, so the first case remains possible there. Nothing tells that relay that it is old.
+**Cost.** Such a removal waits for the gate, as the circle's new writes do.
+
+**What is left.** Each has a test in the same file that is expected to fail.
+
+- Someone who had been removed can end as a circle's only member, with the rows of the backup, although her removal was shown as applied. That breaks P83 as it was first made.
+  A manager can bring it about, even behind the gate, by removing the others before the restart. Their devices then erase the circle, with any lost writes that only they had.
+  Once they have, the only other outcome is to erase the circle, as before. Holding managers' removals at the gate too would leave them unable to shut anyone out meanwhile, and was not built.
+  The test is `a_lost_removal_holds_although_its_user_has_since_removed_everyone_else`.
+- A relay whose folder was only copied back has no gate at first, so the first case still loses the circle there. Nothing tells that relay that it is old.
+  The test is `a_circle_outlasts_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied_back`.
+
+**Attacked.** Staged: she reads nothing that was written after her removal, even if she adds her remover again, who then writes (`a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it`).
+Only read: accomplices whom she adds, invited members, and the custodian. Someone new whom she adds does write for her, as in any circle that she manages.

@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** In `attacks/restored_members.rs`: `a_device_that_had_read_further_erases_itself_whoever_ends_it_on_the_restored_log` and `a_code_that_a_restore_has_brought_back_erases_no_device_that_knows_better`.
 
 **Cost.** The device erases the writes that only it could have given back, as it does when an admin revokes it. It still stays as it is if the code was made without `--destroy` and it has the only copy of a circle.
+
+**Attacked.** A staged attack found [last-1](bug-last-1-a-forgotten-link-erases-a-device.md). The rest was only read. A relay alone can sign no revocation, and an erased device keeps its outbox.

@@ -13,3 +13,5 @@ A device passes over a lost change that is refused for want of consent, and prop
 **Tests.** In `attacks/restored_members.rs`: `an_admin_cannot_empty_a_circle_alone_by_passing_her_change_off_as_a_lost_one`, `a_lost_revocation_that_has_come_to_need_consent_is_proposed` and `where_consent_is_required_a_lost_handover_still_comes_back_whole`.
 
 **Cost.** If the restored log has since left its user alone in a circle, a lost revocation waits for a second admin, and so does the restart.
+
+**Attacked.** Only read. Consent is judged for the change's first author, whom the carrier cannot choose without that device's signature. Nothing was found.

@@ -14,3 +14,5 @@ The blocking Python device knows which thread is inside a transaction, and fails
 `test_a_write_on_the_device_inside_a_transaction_does_not_apply_without_it` in `test_blocking.py`. Kotlin and Swift have no test of their own.
 
 **Cost.** In asyncio, Kotlin and Swift an unrelated call that waited behind such a transaction fails as well, having changed nothing.
+
+**Attacked.** Only read. Nothing was found.

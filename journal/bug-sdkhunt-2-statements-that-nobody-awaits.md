@@ -14,3 +14,5 @@ device, which refuses it. An exception in `onWrite` is reported as uncaught, lik
 **Test.** "a transaction whose statements are not awaited applies whole or not at all" in `truthful.test.js`, and the last three tests of `drizzle.test.js`.
 
 **Cost.** A transaction whose callback returns before its statements have run waits for one timer before it commits.
+
+**Attacked.** Only read. Nothing was found.

@@ -14,3 +14,5 @@ misspelt options. In a SQLAlchemy URL, `autocommit=False` turned autocommit on, 
 **Test.** "a key, a number or an option that would be ignored is refused" in `truthful.test.js`, `test_autocommit_must_be_true_or_false` and `UrlTest`.
 
 **Cost.** A browser's device that was made with such a key is encrypted with the browser's own, and opens only with none.
+
+**Attacked.** Only the checks of commands' options and of the URL were read, and not those of keys. Nothing was found.

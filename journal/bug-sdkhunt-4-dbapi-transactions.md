@@ -18,3 +18,5 @@ A change to the schema still commits the open write, as the guide says, since a 
 **Test.** The last six tests of `sdk/python/tests/test_dbapi.py`.
 
 **Cost.** A connection that is dropped with a change to the schema unsent waits for its verdict. An error is then only printed.
+
+**Attacked.** Only read. Nothing was found.

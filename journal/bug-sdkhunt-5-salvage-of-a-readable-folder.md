@@ -12,3 +12,5 @@ Status: fixed.
 **Test.** `a_salvage_drops_no_commit_for_damage_that_no_page_depends_on`, in `crates/circlestore-pages/tests/pages/decay.rs`.
 
 **Cost.** A salvage that finds a bad record reads up to the whole file once more.
+
+**Attacked.** Only read. Nothing was found.

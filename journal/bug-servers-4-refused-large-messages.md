@@ -14,3 +14,5 @@ And the size of a read was checked only before it. After a header, one read took
 `only_a_strangers_first_message_may_be_large`, in `server/socket.rs`. All failed before.
 
 **Cost.** A large enrolment keeps its place until its device hangs up, or for 2 s more.
+
+**Attacked.** Only read, for an honest client that sends a second large message before it is known. None was found.

@@ -14,3 +14,5 @@ The temporary copy has one name, and each run deletes it first. `backup` fails w
 `the_loss_of_all_of_etcd_stops_the_store_until_it_is_resumed_from_the_archive`. Both failed before.
 
 **Cost.** One more file, which version 5 ignores.
+
+**Attacked.** Only read. A run with `--store` also clears the mark, and the folder then counts as a backup of the stores that it has. Nothing else was found.

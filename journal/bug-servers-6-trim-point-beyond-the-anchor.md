@@ -12,3 +12,5 @@ The circle's latest manifest had gone with that file, and the chunks of its earl
 **Test.** `the_anchor_moves_past_each_checkpoint_that_a_trim_point_comes_to_stand_on`, in the relay's `copies.rs`. It failed before.
 
 **Cost.** A store in which only circles are busy now also writes an anchor about once in each retention.
+
+**Attacked.** Only the change was read. Nothing was found.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `TestAnEmptyEtcdMemberKeepsAnOverrideUntilTheSurvivorRuns` failed before.
 
 **Cost.** None.
+
+**Attacked.** Only read. The member waits only while no other runs with a log, and one that is told to found the cluster does not wait. Nothing was found.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `TestAnOperatorCanRebuildFromAPrimaryThatNobodyHeardOf`. The same steps failed before.
 
 **Cost.** None.
+
+**Attacked.** Only read. The old log counts only on an operator's `alone`, and only while both others answer that they wait with no log. One that is down or still reading its disk does not count. Nothing was found.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_relay_that_is_killed_while_it_creates_its_log_starts_again`, in `end_to_end/failing_calls.rs`. It failed before.
 
 **Cost.** None.
+
+**Attacked.** Only read. Nothing was found.

@@ -15,3 +15,5 @@ In a circle from before format 6 it can leave the appointment out. In any circle
 
 **Limits.** A device can also meet such a snapshot after it has joined, if it had not yet got that circle's roster. Its user may have left the circle before she used the link, and have been added again.
 It then stops with the same error, and must be linked again.
+
+**Attacked.** Only read. The same snapshots are refused as before, and only the error differs.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `one_failed_sync_does_not_put_off_the_merge_that_ends_a_purge`, in `crates/circlestore-sim/src/regressions/purges.rs`. It fails without the fix.
 
 **Cost.** A disk that keeps failing is written to once more in each run of the app.
+
+**Attacked.** Only read. A second failure pauses, so it cannot loop. Nothing was found.

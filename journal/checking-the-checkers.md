@@ -49,6 +49,19 @@ As strict as before:
 
 The others turn an expected failure into a test, or check more. The new fault of a refused sync takes half of the draws of a full disk, and both must still occur.
 
+## The last fixes of members and servers
+
+Someone who had written none of them read the changes to tests in 0307671c, 714bf986, 04d57d25, 79a87c0c and b5225384.
+
+Looser:
+
+- `random_members.rs` lets a user whose removal was lost read a circle if she is its only reader. That is exactly what is left of [heirs-1](bug-heirs-1-a-restart-takes-the-last-member.md), which now has a test that is expected to fail.
+- It asks of a circle that was made in the lost part only that it is `ready` for someone. That excuses more than it must, since it would not notice if that circle lost its note while its writer stayed.
+- The relay's test device and the lab's light devices let an admin be sent spare wraps. Nobody else may be, and the first checks whose they are.
+
+As strict as before: audit-4's test stages its removal with `destroy`, audit-3's tests withhold the spare wraps, the lab's devices start with all keys, and one wait of the elections' tests moved unchanged.
+audit-7's expected failure and half of admitted-bb's became tests, and the test of the loss of etcd checks more.
+
 ## Random commands
 
 `attacks/random_members.rs` makes honest changes of members at random, never with `destroy`, and lets devices race. Odd seeds also restore the relay. It then checks that each circle has a reader, that nobody who is out has a key in use, and that every outbox is empty.

@@ -3,7 +3,7 @@
 //! Afterwards each circle has a reader unless a revocation took her, nobody who is out has a key in use,
 //! and every outbox is empty. Ids and keys are random too, so a seed repeats only the commands.
 //! The odd seeds restore the relay. A circle that was made in the lost part may then be empty, if all who had its rows are out.
-//! And a removal from that part is undone where its user would be the circle's last member.
+//! And a removal from that part is undone where its user would be the circle's last member: see the known issue heirs-1.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

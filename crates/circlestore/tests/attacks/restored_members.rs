@@ -1,15 +1,19 @@
 //! Who has a circle, and who is in the store, once a restored log has got its lost changes back.
 
+use std::{cell::RefCell, rc::Rc};
+
 use circlestore::{Allow, CircleId, Device, Invitation, SyncStatus, UserId, WriteId};
 use circlestore_protocol::{
-    Denial, Intent, Rejection, RestartStep, Rosters,
-    message::{Refusal, ToRelay},
+    Audience, Denial, Identity, Intent, Keyring, Rejection, RestartStep, Rosters, SnapshotTerms,
+    Submission,
+    message::{Refusal, ToDevice, ToRelay},
 };
 
 use crate::{
     mallory::Mallory,
     restarts::{failure, restart, restore, with_code},
     restore_gate::restore_by_command,
+    script::force,
     stage::{Stage, column, run},
 };
 
@@ -203,6 +207,179 @@ fn a_code_that_a_restore_has_brought_back_erases_no_device_that_knows_better() {
         assert_eq!(failure(&mut stage, &ann), "RelayRolledBack");
         assert_eq!(column(&ann, NOTES), ["warfarin".into()]);
     }
+}
+
+/// Ann's roster has forgotten a link that she cancelled. A relay goes back to when that was good, and can
+/// also log it late enough to pass for a new one.
+#[test]
+fn a_cancelled_link_erases_no_device_that_has_forgotten_it() {
+    let kept = [0, 20].map(|delay| {
+        let mut stage = Stage::new();
+        let [mut admin, mut owner] = [(); 2].map(|()| Mallory::hired(&mut stage));
+        let (ada, ann) = (stage.ada.clone(), owner.device.clone());
+        ada.set_admin(user(&admin.device)[0], true).unwrap();
+        stage.sync(&[&ada, &ann]);
+        let circle = stage.circle(&ann, &[]);
+        let note = format!("INSERT INTO note VALUES ('{circle}', 'n', 'warfarin')");
+        run(&ann, &note);
+        stage.sync(&[&ann, &ada]);
+        let backup = stage.engine.backup();
+        let code = ann.link(Invitation::WEEK).unwrap().code;
+        stage.sync(&[&ann]);
+        let logged = stage.engine.full_records(ann.store()).pop().unwrap();
+        let link = Submission {
+            entry: logged.record.entry.clone(),
+            wraps: logged.wraps.iter().map(|it| it.wrap.clone()).collect(),
+        };
+        ann.revoke(&[], &[code.id()]).unwrap();
+        stage.sync(&[&ann]);
+        let audience = Audience::Store;
+        let terms = SnapshotTerms {
+            horizon: admin.rosters(&stage).chain(audience).unwrap().last(),
+            forgets: vec![code.id()],
+        };
+        let snapshot = admin.change(&stage, &Intent::Snapshot { audience, terms });
+        force(&mut stage, snapshot.entry);
+        stage.sync(&[&ann]);
+
+        restore(&mut stage, &backup);
+        for id in 0..delay {
+            run(&ada, &format!("INSERT INTO notice VALUES ('{id}', '{id}')"));
+            stage.sync(&[&ada]);
+        }
+        owner.submit(&mut stage, link).unwrap();
+        let thief = with_code(&code);
+        stage.sync(&[&thief]);
+        thief.revoke(&[], &[ann.id()]).unwrap();
+        stage.sync(&[&thief]);
+        restart(&mut stage);
+        try_sync(&mut stage, &[&ann]);
+        column(&ann, NOTES).len()
+    });
+    assert_eq!(kept, [1, 1]);
+}
+
+#[test]
+fn a_device_that_had_read_further_erases_itself_for_one_that_was_linked_since_the_restore() {
+    let (mut stage, [ada, ann, _], _) = with_a_circle(true);
+    let other = stage.link(&ann);
+    stage.sync(&[&other, &ada]);
+    let backup = stage.engine.backup();
+    run(&ann, "INSERT INTO notice VALUES ('lost', '1')");
+    stage.sync(&[&ann]);
+    restore(&mut stage, &backup);
+
+    let newest = stage.link(&other);
+    stage.sync(&[&newest]);
+    newest.revoke(&[], &[ann.id()]).unwrap();
+    stage.sync(&[&newest]);
+    restart(&mut stage);
+    try_sync(&mut stage, &[&ann]);
+    assert_eq!(column(&ann, NOTES), []);
+}
+
+#[test]
+fn an_admin_is_sent_no_spare_wrap_that_a_code_opens() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(false);
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let noted = sent.clone();
+    stage.lie = Box::new(move |message| {
+        if let ToDevice::Rosters { wraps, .. } = message {
+            (noted.borrow_mut()).extend(wraps.iter().filter(|it| it.is_spare()).cloned());
+        }
+    });
+    let link = bea.link(Invitation::WEEK).unwrap().code;
+    let paper_key = bea.paper_key().unwrap().code;
+    stage.sync(&[&bea, &ann]);
+    ann.add_members(circle, &user(&bea), false).unwrap();
+    stage.sync(&[&ann, &ada]);
+    let made = ada.invite_replacement(user(&bea)[0], Invitation::WEEK);
+    let replacement = made.unwrap().code;
+    stage.sync(&[&ada, &with_code(&replacement)]);
+    let second = stage.link(&ada);
+    stage.sync(&[&second, &ada]);
+
+    let sent = sent.take();
+    assert_eq!(
+        Vec::from_iter(sent.iter().map(|it| it.recipient)),
+        [bea.id()]
+    );
+    let mut reader = Mallory::hired(&mut stage);
+    let rosters = reader.rosters(&stage);
+    for code in [link, paper_key, replacement] {
+        let identity = Identity::from_seed(code.seed);
+        let gained = Keyring::default().accept(&identity, rosters, &sent[0]);
+        assert_eq!(gained, []);
+    }
+}
+
+/// In the lost part Bea removes Ann, and then writes. On the restored log Ann removes Bea.
+fn with_crossed_removals() -> (Stage, [Device; 3], CircleId) {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    ann.add_members(circle, &user(&bea), true).unwrap();
+    stage.sync(&[&ann, &bea]);
+    let backup = stage.engine.backup();
+    bea.remove_members(circle, &user(&ann)).unwrap();
+    let note = format!("INSERT INTO note VALUES ('{circle}', 'm', 'about Ann')");
+    run(&bea, &note);
+    stage.sync(&[&bea, &ada]);
+    restore_by_command(&mut stage, &backup);
+    ann.remove_members(circle, &user(&bea)).unwrap();
+    try_sync(&mut stage, &[&ann]);
+    restart(&mut stage);
+    (stage, [ada, ann, bea], circle)
+}
+
+#[test]
+fn a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it() {
+    for has_seen_her_own in [true, false] {
+        let (mut stage, [ada, ann, bea], circle) = with_crossed_removals();
+        if has_seen_her_own {
+            try_sync(&mut stage, &[&bea]);
+        }
+        ann.add_members(circle, &user(&bea), false).unwrap();
+        try_sync(&mut stage, &[&ann, &bea]);
+        let note = format!("INSERT INTO note VALUES ('{circle}', 'l', 'later')");
+        let _ = bea.execute(&note, &[]);
+        try_sync(&mut stage, &[&bea, &ann, &ada, &bea, &ann]);
+        let notes = column(&ann, NOTES);
+        assert!(notes.iter().all(|it| *it == "warfarin".into()), "{notes:?}");
+    }
+}
+
+// Known issue heirs-1.
+#[test]
+#[should_panic(expected = "the removed member has the circle")]
+fn a_lost_removal_holds_although_its_user_has_since_removed_everyone_else() {
+    let (mut stage, [ada, ann, bea], _) = with_crossed_removals();
+    try_sync(&mut stage, &[&bea, &ada, &ann]);
+    assert_eq!(column(&ann, NOTES), [], "the removed member has the circle");
+}
+
+// Known issue heirs-1.
+#[test]
+#[should_panic(expected = "nobody reads the circle")]
+fn a_circle_outlasts_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied_back() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let cy = stage.hire("Cy");
+    ada.set_admin(user(&cy)[0], true).unwrap();
+    stage.sync(&[&ada, &cy]);
+    let backup = stage.engine.backup();
+    let made = ada.invite_replacement(user(&ann)[0], Invitation::WEEK);
+    let replacement = with_code(&made.unwrap().code);
+    stage.sync(&[&ada, &replacement, &ada]);
+    restore(&mut stage, &backup);
+
+    cy.remove_members(circle, &user(&bea)).unwrap();
+    try_sync(&mut stage, &[&cy]);
+    restart(&mut stage);
+    try_sync(&mut stage, &[&cy, &ann, &bea, &replacement]);
+    let notes = [&ann, &bea, &replacement].map(|it| column(it, NOTES));
+    assert_eq!(
+        notes.concat(),
+        ["warfarin".into()],
+        "nobody reads the circle"
+    );
 }
 
 /// Makes `admin` a second admin, of a store that requires consent.

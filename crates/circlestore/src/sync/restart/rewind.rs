@@ -159,18 +159,25 @@ fn may_end(former: &Rosters, restored: &Rosters, actor: DeviceId, me: DeviceId) 
     let Some(user) = former.store().principal(me).map(|it| it.user) else {
         return false;
     };
+    // A roster forgets only what has ended. Where `restored` has forgotten less, something that `former` lacks may be
+    // one of those. Its position would prove nothing, since a relay can log an old entry late.
+    let is_known_or_new = |id: DeviceId| {
+        former.store().principal(id).is_some()
+            || restored.horizon(Audience::Store) >= former.horizon(Audience::Store)
+    };
     let is_a_good_replacement = |id: DeviceId| {
         let code = restored.store().principal(id);
         let code = code.filter(|it| it.user == user && it.is_for_another());
         let was = former.store().principal(id);
         code.and_then(|it| it.maker()).is_some_and(|it| is_a_known_admins(former, restored, it))
             && was.is_none_or(|it| it.span.until.is_none())
-            // A roster forgets only the codes that have ended.
-            && (was.is_some() || code.is_some_and(|it| it.span.from > former.horizon(Audience::Store)))
+            && is_known_or_new(id)
             // This device then has the only copy of a circle.
             && !(restored.safely_replaced(id).is_some() && former.relies_on(user))
     };
-    known_user(former, restored, actor).is_some_and(|it| it == user || former.store().is_admin(it))
+    // No roster forgets an admin's devices.
+    let may_revoke = |it| former.store().is_admin(it) || (it == user && is_known_or_new(actor));
+    known_user(former, restored, actor).is_some_and(may_revoke)
         || restored
             .store()
             .sponsor_of(actor)
