@@ -442,7 +442,7 @@ impl Rosters {
             require(
                 *recipients == self.newcomers_digest(circle, users, position)
                     || (returned.is_some()
-                        && self.digest_before_copies(circle, users, position) == Some(*recipients)),
+                        && self.names_earlier_devices((circle, users), recipients, position)),
                 Denial::Stale,
             )
         };

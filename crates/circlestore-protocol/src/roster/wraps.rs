@@ -58,22 +58,38 @@ impl Rosters {
         )
     }
 
-    /// The same for a change that is given back, without the copies of devices that have enrolled since the restart.
-    /// A copy can do that by itself, ahead of the change, and it has its original's keys anyway.
-    pub(super) fn digest_before_copies(
+    /// Whether a change that is given back names these users' devices, but for some that they have linked or copied
+    /// since the restart. Each of those must descend from one that it names, which could pass the key on anyway.
+    pub(super) fn names_earlier_devices(
         &self,
-        circle: CircleId,
-        users: &[UserId],
+        (circle, users): (CircleId, &[UserId]),
+        recipients: &Hash,
         position: Position,
-    ) -> Option<Hash> {
-        let restart = self.restarts().open_at(position)?.position;
-        let mut holders = self.key_holders(circle, users.iter().copied(), position);
-        holders.retain(|id| {
-            (self.store.principal(*id))
-                .is_none_or(|it| it.origin.is_none() || it.span.from < restart)
-        });
-        (self.store.format_at(position) >= crate::StoreFormat::SIX)
-            .then(|| digest("recipients", &holders))
+    ) -> bool {
+        /// Each costs a digest of all the devices.
+        const MOST_CUTS: usize = 64;
+        let restart = self.restarts().open_at(position);
+        let Some(restart) =
+            restart.filter(|_| self.store.format_at(position) >= crate::StoreFormat::SIX)
+        else {
+            return false;
+        };
+        let holders = self.key_holders(circle, users.iter().copied(), position);
+        let principals = || (holders.iter()).filter_map(|id| self.store.principal(*id));
+        let is_it = |is_left_out: &dyn Fn(&crate::Principal) -> bool| {
+            let (others, named): (Vec<DeviceId>, Vec<_>) = (holders.iter())
+                .partition(|id| self.store.principal(**id).is_some_and(is_left_out));
+            digest("recipients", &named) == *recipients
+                && others.iter().all(|id| {
+                    (self.store.own_ancestors(*id)).any(|it| named.binary_search(&it).is_ok())
+                })
+        };
+        let mut cuts = Vec::from_iter(principals().map(|it| it.span.from));
+        cuts.retain(|it| *it > restart.position);
+        cuts.sort_unstable();
+        // A copy can enrol ahead of a lost device that the change names.
+        is_it(&|it| it.origin.is_some() && it.span.from > restart.position)
+            || (cuts.iter().take(MOST_CUTS)).any(|cut| is_it(&|it| it.span.from >= *cut))
     }
 
     /// The wraps that a change, which [`Self::decide`] allows, must come with now.

@@ -90,7 +90,14 @@ impl OwedPlace {
 
     /// Its position in the log that the device left when it rewound for this time, if it is from that one.
     pub fn position_at(self, rewinds: u32) -> Option<Position> {
-        (self.era == -i64::from(rewinds)).then_some(Position(self.position.cast_unsigned()))
+        let (log, position) = self.in_lost_log();
+        (log == rewinds).then_some(position)
+    }
+
+    /// The number of the rewind by which the device left its log, and its position there.
+    pub fn in_lost_log(self) -> (u32, Position) {
+        let log = u32::try_from(self.era.unsigned_abs()).unwrap_or(u32::MAX);
+        (log, Position(self.position.cast_unsigned()))
     }
 }
 

@@ -1,12 +1,12 @@
 //! Devices that return to a restored log before its lost changes of members have.
 
-use circlestore::{Invitation, Value};
+use circlestore::{Device, Invitation, Value};
 
 use crate::{
     backups::{Ward, take},
     restarts::{NOTES, failure, note, restart, with_team},
     restore_gate::restore_by_command,
-    stage::{column, run},
+    stage::{Stage, column, run},
 };
 
 #[test]
@@ -63,12 +63,13 @@ fn a_lost_add_comes_back_although_a_copy_of_its_users_device_has_returned_first(
     assert_eq!(column(&cleo, members), both, "the add has not come back");
 }
 
-// Known issue check-8.
-#[test]
-#[should_panic(expected = "the add has not come back")]
-fn a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restore() {
+/// The lost part has Dan's add, who has a phone and a laptop. Before it is back, `meanwhile` changes his devices and
+/// returns one. Returns the notes that this one has in the end.
+fn add_after(meanwhile: impl Fn(&mut Stage, [Device; 2]) -> Device) -> Vec<Value> {
     let (mut stage, [_, ben, _], circle) = with_team();
     let dan = stage.hire("Dan");
+    let laptop = stage.link(&dan);
+    stage.sync(&[&laptop, &dan]);
     run(&ben, &note(circle, "dose"));
     stage.sync(&[&ben]);
     let backup = stage.engine.backup();
@@ -78,9 +79,29 @@ fn a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restore
 
     restore_by_command(&mut stage, &backup);
     restart(&mut stage);
-    let tablet = stage.link(&dan);
-    stage.sync(&[&tablet, &ben, &dan]);
-    let notes = column(&dan, NOTES);
+    let device = meanwhile(&mut stage, [dan, laptop]);
+    stage.sync(&[&device, &ben, &device]);
+    column(&device, NOTES)
+}
+
+#[test]
+fn a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restart() {
+    let notes = add_after(|stage, [phone, _]| {
+        let tablet = stage.link(&phone);
+        stage.sync(&[&tablet]);
+        stage.link(&tablet)
+    });
+    assert_eq!(notes, ["dose".into()], "the add has not come back");
+}
+
+// Known issue check-8.
+#[test]
+#[should_panic(expected = "the add has not come back")]
+fn a_lost_add_comes_back_although_its_user_has_revoked_a_device_since_the_restart() {
+    let notes = add_after(|_, [phone, laptop]| {
+        phone.revoke(&[], &[laptop.id()]).unwrap();
+        phone
+    });
     assert_eq!(notes, ["dose".into()], "the add has not come back");
 }
 
@@ -127,4 +148,85 @@ fn a_write_from_after_a_lost_closing_and_a_lost_reopening_applies() {
     restart(&mut stage);
     stage.sync(&[&cleo, &ben]);
     assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
+
+/// Cleo's first sync after the first restart is cut off after any number of steps.
+#[test]
+fn a_write_from_after_a_lost_closing_and_reopening_applies_after_a_second_restore() {
+    for steps in 1..20 {
+        let (mut stage, [_, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        ben.close_circle(circle).unwrap();
+        stage.sync(&[&ben]);
+        ben.reopen_circle(circle).unwrap();
+        stage.sync(&[&ben, &cleo]);
+        run(&cleo, &note(circle, "dose"));
+
+        restore_by_command(&mut stage, &backup);
+        restart(&mut stage);
+        stage.crash_after(&cleo, steps, |_, _| {});
+        restore_by_command(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&cleo, &ben]);
+        assert_eq!(column(&ben, NOTES), ["dose".into()], "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_purge_that_waits_for_a_lost_add_is_made_once_that_cannot_let_its_user_in() {
+    for does_the_manager_return in [false, true] {
+        let (mut ward, ben) = Ward::new(false);
+        let (ada, cleo) = (ward.stage.ada.clone(), ward.stage.hire("Cleo"));
+        let (circle, user) = (ward.stage.circle(&cleo, &[&ben]), [ben.user().unwrap()]);
+        ward.stage.sync(&[&ada, &ben]);
+        let backup = ward.stage.engine.backup();
+        cleo.remove_members(circle, &user).unwrap();
+        ward.stage.sync(&[&cleo]);
+        cleo.add_members(circle, &user, false).unwrap();
+        run(
+            &cleo,
+            &format!("INSERT INTO stock VALUES ('{circle}', 'pills', 1)"),
+        );
+        ward.stage.sync(&[&cleo, &ben]);
+        cleo.remove_members(circle, &user).unwrap();
+        ward.stage.sync(&[&cleo]);
+        let kept = |ward: &Ward| {
+            let mut count = 0;
+            ward.open("ben", |connection| {
+                for table in [
+                    "kept_circle_writes",
+                    "kept_store_writes",
+                    "owed_writes",
+                    "former_keys",
+                    "former_rows",
+                    "keys",
+                ] {
+                    let sql = format!(
+                        "SELECT count(*) FROM circlestore__{table} WHERE audience = '{circle}'"
+                    );
+                    count += connection
+                        .query_row(&sql, [], |row| row.get::<_, i64>(0))
+                        .unwrap();
+                }
+            });
+            count
+        };
+
+        restore_by_command(&mut ward.stage, &backup);
+        restart(&mut ward.stage);
+        ward.stage.crash_after(&ben, 200, |_, _| {});
+        assert!(kept(&ward) > 0);
+        if does_the_manager_return {
+            ward.stage.sync(&[&cleo]);
+        } else {
+            ada.end_restart().unwrap();
+            ward.stage.sync(&[&ada]);
+        }
+        ward.stage.crash_after(&ben, 200, |_, _| {});
+        assert_eq!(
+            kept(&ward),
+            0,
+            "the manager returns: {does_the_manager_return}"
+        );
+    }
 }

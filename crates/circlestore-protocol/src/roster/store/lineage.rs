@@ -9,6 +9,17 @@ use super::StoreRoster;
 use crate::{CodeKind, DeviceId, Position, Principal, Rosters, StoreChange};
 
 impl StoreRoster {
+    /// The devices of its own user through which a device or a code came in, the nearest first.
+    pub(crate) fn own_ancestors(&self, id: DeviceId) -> impl Iterator<Item = DeviceId> {
+        let parent = move |id: &DeviceId| {
+            let child = self.principal(*id)?;
+            let parent = child.maker().or_else(|| self.linked_by(*id))?;
+            let it = self.principal(parent)?;
+            (it.user == child.user && it.span.from < child.span.from).then_some(parent)
+        };
+        std::iter::successors(parent(&id), parent)
+    }
+
     /// What a revocation by `author` must name beside `named`, in order to end all that descends from them.
     ///
     /// It spares those in `keep`, the author, and the devices through which the author came in, each with

@@ -3,7 +3,7 @@
 //! A write is rejected if its right has lapsed since it was made. A change that is given back gets a new position,
 //! so it would count as later than a write whose author had read it, and had read that the lapse was over.
 
-use circlestore_protocol::{Audience, Entry, Position};
+use circlestore_protocol::{Audience, Entry, Position, Rosters};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,13 +15,13 @@ const RECORD: &str = "lapses";
 /// How many owed changes are read from the disk at once.
 const AT_ONCE: usize = 256;
 
-/// What the items that were queued at the latest rewind had seen.
+/// What the queued items had seen of the logs that the device has left. Each log has the number of that rewind.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Lapses {
-    /// The `seq` of the last item of each run, with how far in the lost log those had seen the rosters.
-    seen: Vec<(i64, Position)>,
-    /// The changes to circles that are back, each with its position in the lost log and in this one.
-    returned: Vec<(Audience, Position, Position)>,
+    /// For each log, the `seq` of the last item of each run, with how far those had seen its rosters.
+    seen: Vec<(u32, i64, Position)>,
+    /// The changes to circles that are back, each with its place in a lost log and its position in this one.
+    returned: Vec<(Audience, (u32, Position), Position)>,
 }
 
 impl Lapses {
@@ -30,53 +30,64 @@ impl Lapses {
     }
 
     /// Comes before the outbox forgets its positions in the log that the device leaves.
-    pub fn at_rewind(database: &Database) -> Result<Self> {
-        let mut lapses = Self::default();
-        for item in database.outbox().items() {
+    pub fn note_rewind(&mut self, database: &Database, log: u32) -> Result<()> {
+        let items = database.outbox().items();
+        self.returned.clear();
+        (self.seen).retain(|run| items.iter().any(|it| it.seq <= run.1));
+        for item in items {
             let seen = item.rights_needed_after();
-            lapses.seen.pop_if(|it| it.1 == seen);
-            lapses.seen.push((item.seq, seen));
+            self.seen.pop_if(|it| (it.0, it.2) == (log, seen));
+            self.seen.push((log, item.seq, seen));
         }
-        database.put(RECORD, &lapses).map(|()| lapses)
+        database.put(RECORD, self)
     }
 
-    /// Follows a change that the rosters have just taken. The device has rewound so many times.
+    /// Follows a change that the rosters have just taken.
     pub fn follow(
         &mut self,
         database: &Database,
-        rewinds: u32,
+        rosters: &Rosters,
         position: Position,
         entry: &Entry,
     ) -> Result<()> {
-        let roster = entry.roster().filter(|it| it.audience != Audience::Store);
+        let roster = entry.roster();
         let Some((audience, first)) =
             roster.and_then(|it| Some((it.audience, it.returned.as_ref()?)))
         else {
             return Ok(());
         };
+        // Any other change would only hide a lapse that is new.
+        let (user, before) = (database.progress().user, Position(position.0 - 1));
+        let circle = audience.circle().and_then(|it| rosters.circle(it));
+        let meets_a_lapse = circle.zip(user).is_some_and(|(circle, user)| {
+            circle.left_since(user, before)
+                || circle.closed_since(before)
+                || circle.demoted_since(user, before)
+        });
+        if !meets_a_lapse {
+            return Ok(());
+        }
         let mut after = OwedPlace::START;
-        while !self.seen.is_empty() {
+        loop {
             let owed = database.kept_entries().owed_changes(after, AT_ONCE)?;
             let found =
-                (owed.iter()).find(|it| it.audience == audience && it.kept.first == **first);
-            if let Some(found) = found {
-                let lost_at = found.place.position_at(rewinds);
-                self.returned
-                    .extend(lost_at.map(|it| (audience, it, position)));
-                return database.put(RECORD, self);
+                (owed.iter()).filter(|it| it.audience == audience && it.kept.first == **first);
+            (self.returned).extend(found.map(|it| (audience, it.place.in_lost_log(), position)));
+            match owed.last() {
+                Some(last) => after = last.place,
+                None => return database.put(RECORD, self),
             }
-            let Some(last) = owed.last() else { break };
-            after = last.place;
         }
-        Ok(())
     }
 
     /// Where the latest change to a circle is now, of those that an item had seen and that have come back.
     pub fn seen_by(&self, item: &Item, audience: Audience) -> Position {
-        let seen = (self.seen.iter())
-            .find(|it| it.0 >= item.seq)
-            .map(|it| it.1);
-        let returned = (self.returned.iter()).filter(|it| it.0 == audience && Some(it.1) <= seen);
+        // An item that was queued after a rewind comes after all that the device had read until then.
+        let has_seen = |(log, position): (u32, Position)| {
+            let run = (self.seen.iter()).find(|it| it.0 == log && it.1 >= item.seq);
+            run.is_none_or(|it| position <= it.2)
+        };
+        let returned = (self.returned.iter()).filter(|it| it.0 == audience && has_seen(it.1));
         returned.map(|it| it.2).max().unwrap_or_default()
     }
 }

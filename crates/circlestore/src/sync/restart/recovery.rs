@@ -122,7 +122,7 @@ impl Recovery {
         rosters: &Rosters,
         (position, entry): (Position, &Entry),
     ) -> Result<()> {
-        (self.lapses).follow(database, self.rewinds, position, entry)?;
+        (self.lapses).follow(database, rosters, position, entry)?;
         self.follow(database, rosters, |it| it.follow_change(rosters, entry))
     }
 
@@ -169,8 +169,8 @@ impl Recovery {
         database.put(NO_ADMIN, &self.was_no_admin)?;
         // Those restatings were in the log that it leaves. It may never read that they have ended.
         waiting::forget(database, |_| true)?;
-        self.lapses = Lapses::at_rewind(database)?;
         self.rewinds += 1;
+        self.lapses.note_rewind(database, self.rewinds)?;
         self.latest = Some(rewind);
         self.list_former_rows(database)?;
         database.put(RECORD, self).map(|()| self.rewinds)
