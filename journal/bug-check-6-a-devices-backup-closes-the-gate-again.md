@@ -14,3 +14,5 @@ So a lifted claim closes the gate again from the next restart until its author h
 **Cost.** Writes wait between the copy's two greetings. If it never makes the second, they wait until another copy greets or an admin restarts. After a second loss by copying a folder back, the gate is open between the restarting device's rewind and its restart.
 
 **Test.** `an_admins_backup_from_before_the_restart_does_not_close_the_gate_again`, in `crates/circlestore/tests/attacks/restore_gate.rs`, failed without the fix. The two tests before it have a manager's copy, and the second restart.
+
+**Attacked.** By reading. Only a greeting under the same id lifts a claim, so no other device can open the gate. No relay of e911abe3 wrote a gate, so its layout binds no older folder.

@@ -11,3 +11,5 @@ Its sync times out, and the write ends `rejected` as `AccessLost`, although nobo
 **Fix.** It gives back its user's entry too (`sync/restart/changes.rs`). That costs nothing.
 
 **Test.** `a_write_from_after_a_lost_entry_by_a_pass_applies`, in `crates/circlestore/tests/attacks/restart_rosters.rs`, failed without the fix.
+
+**Attacked.** By reading. The rosters judge an entry that comes back as they did at first, whoever carries it, so its user gains nothing by carrying it herself. No fault was found.

@@ -25,4 +25,4 @@ A giver awaits a migration's verdict before she judges the writes behind it. If 
 
 **The cost.** Three more records in a folder of version 6, after a rewind. Those writes must be typed in again. A spanning write can lose although its circle's part did not need the migration.
 
-**Attacked.** By reading, and with generated histories whose lost part adds columns. That found the write in the wrong unit, and [restart-1](bug-restart-1-a-restart-waits-for-a-witness.md).
+**Attacked.** By reading, and with generated histories whose lost part adds columns. That found the write in the wrong unit, and [restart-1](bug-restart-1-a-restart-waits-for-a-witness.md). The later fixes were read again, and a third of over a thousand more generated histories had a lost migration. That found nothing new.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_restart_finishes_although_it_gives_back_another_admins_migration`, in `attacks/restarts.rs`, failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading. Only a giver who is no admin can still wait for a witness, and nobody waits for her to resume. No fault was found.

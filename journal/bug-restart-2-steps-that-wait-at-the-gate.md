@@ -15,3 +15,5 @@ Status: fixed.
 `an_end_that_was_queued_for_an_earlier_restart_does_not_end_the_next` and `another_managers_false_claim_does_not_open_a_circle_that_waits_beyond_the_restart`.
 
 **Cost.** None.
+
+**Attacked.** By reading the gate for a claim that outlasts its restart, and an end that passes a later restart. The generated histories close the gate in half of their restores, and none hung. No fault was found.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_member_who_had_not_read_an_undo_does_not_set_its_rows_aside_again`, in `attacks/restart_order.rs`. The generated histories failed without the fix.
 
 **Cost.** A former conflict also keeps its position.
+
+**Attacked.** Its test fails with the fix undone. After a second restore the undo names positions of the first log, so the rows were set aside again. That is fixed under [restart-7](bug-restart-7-conflicts-that-differ-after-a-correction.md).

@@ -17,3 +17,5 @@ Deleting and inserting each such parent again was not built. It would set aside 
 
 **Cost.** A new tag and a new kind of page in the store's format. An admin's device keeps a copy of its reference history after a rewind, and a restating sends the lost part of that.
 It has the limits of a correction. It also needs a member who had read some of the lost part.
+
+**Attacked.** Both tests fail with the fix undone. Over a thousand more generated histories with crashes, a quarter of them restated, showed no row under the wrong parent.

@@ -13,3 +13,5 @@ A move of its parent lost in the circle that it left, and applied in the other, 
 The generated histories failed in both ways without the fix.
 
 **Cost.** A rule of the fold in format 6, for a tag that no earlier log has. An index with an expression or a condition still counts for its whole table.
+
+**Attacked.** Both tests fail with the fix undone. A new write that deletes from the table still makes the insert lose, which is what remains of [restart-7](bug-restart-7-conflicts-that-differ-after-a-correction.md).

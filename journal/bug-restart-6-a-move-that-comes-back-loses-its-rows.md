@@ -13,3 +13,5 @@ And a member left alone only the rows that an unread write had changed, not thos
 **Test.** `a_lost_move_keeps_its_row_as_a_conflict_if_a_new_row_has_taken_its_place`, in `attacks/restart_order.rs`. Seed 2226 of the generated histories with crashes failed without the fix.
 
 **Cost.** A third value of `Undisputed` in the store's format. A store of format 5 keeps the fault.
+
+**Attacked.** Its test fails with the fix undone. No move lost a row in over a thousand more generated histories. A correction did, after a second restore, which is fixed under [restart-7](bug-restart-7-conflicts-that-differ-after-a-correction.md).

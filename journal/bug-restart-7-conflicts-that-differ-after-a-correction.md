@@ -1,13 +1,24 @@
 # restart-7: a circle's conflicts can differ after its correction
 
-Status: open.
+Status: partly fixed.
 
-**How it shows.** About one in a hundred of the generated histories with crashes ends with other conflicts than it would have had without the restore. In those that were looked at, the circle's rows were right.
-A conflict is left that had been restored or dismissed, or a row that had been set aside is there as an insert and its updates. Whoever restores such a conflict can bring back what had been dismissed, or apply a write twice.
+**How it showed.** About one in a hundred of the generated histories with crashes ended with other conflicts than it would have had without the restore. All members had the same ones.
+A conflict was left that had been restored or dismissed, or a row that had been set aside was there as an insert and its updates. After a second restore, a row could also be set aside again, or be deleted with no conflict to keep it.
 
-**Causes.** Two were traced. A restore that finds a row in its way resolves nothing, and a correction dismisses only rows that were set aside and updates that found none (seed 2048).
-And of two members who correct at the same time, the one who had read less can have the last word on a conflict (seed 2188). Others follow a second restore, after which nobody can tell who had read further (seeds 1092, 2063 and 3095).
+**Causes and fixes.**
 
-**What was tried.** The changes for [restart-5](bug-restart-5-a-lost-write-meets-a-row-that-should-be-gone.md) and [restart-6](bug-restart-6-a-move-that-comes-back-loses-its-rows.md) made the rows right in these histories. Nothing was built for the conflicts.
+- A restore that finds a row in its way resolves nothing. A correction now dismisses the conflicts of a write that had none left (seed 2048).
+- A member took her correction for logged if the circle had grown by as much. Another member's write could make up for one that was refused. She now checks her own last entry too (2188).
+- After a second restore, whoever had read the second log further had the last word, although her rows might hold what nobody had corrected yet. Former rows from an earlier log now count for more, once the log has all the other's writes. She also gives way about her conflicts (1092, 2063). A correction that her rows already hold does not count (7694).
+- A write that was new in the second log kept whatever conflicts it met in the third (2063).
+- An undo names positions of the log that first had it. After a second restore, a member who had not read it now leaves all her conflicts to its giver (5131).
+- A member could keep rows that another had yet to correct, and then delete one that only that correction would have brought. She now deletes none there that no conflict keeps (4218).
 
-**Test.** `a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way`, in `attacks/restart_order.rs`, is expected to fail. `RESTART_SEEDS=FIRST..END` runs those seeds of `restart_histories.rs`.
+**What remains.** A lost insert can lose as `UniqueTaken` to a row that should be gone, if a new write has deleted from that table or a row of it is in dispute. Seeds 3095 and 6193 end so. Its values stay in the conflicts, with the later updates of its row.
+The giver has only the keys of such rows, and cannot tell that none of them holds the value. Nothing was built for that.
+Seed 7102 does too. And after a second restore an extra conflict can stay, as in seed 7773, which was not traced. That seed passed before the last two fixes, which were kept because they save rows.
+
+**Tests.** `a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way`, in `attacks/restart_order.rs`, failed without the fix. So did the seeds that two tests of `restart_histories.rs` now name.
+`a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_from_its_table` is expected to fail. `RESTART_SEEDS=FIRST..END` runs other seeds.
+
+**Cost.** A few more records in a folder during a restart. If the member who had yet to correct never returns after a second restore, a row that had been dismissed can stay.

@@ -15,3 +15,5 @@ This replaces the two rules by which managers and fellow members kept some of th
 **Tests.** `a_write_to_the_store_stays_behind_one_that_its_author_had_read`, in `attacks/restart_order.rs`, failed without the fix. `a_write_to_a_busy_store_stays_behind_one_that_its_author_had_read` is expected to fail.
 
 **Cost.** Every device stores each write to the store that it reads, as an admin's did already. That is half a megabyte, or the latest write if that is larger, and more wear on the flash of a busy store's phones. It was not timed.
+
+**Attacked.** By reading, and with the generated histories. Context holds only the store's part of a write, with the store's key, so a removed member keeps nothing of a circle in it. A revoked device erases it. No fault was found.

@@ -62,6 +62,16 @@ Looser:
 As strict as before: audit-4's test stages its removal with `destroy`, audit-3's tests withhold the spare wraps, the lab's devices start with all keys, and one wait of the elections' tests moved unchanged.
 audit-7's expected failure and half of admitted-bb's became tests, and the test of the loss of etcd checks more.
 
+## The tests of a restart
+
+The changes that came with restart-1 to restart-6, check-6 to check-9 and returns-1 were read in the same way, and are as strict as before.
+
+- Several tests and scenes need a write that no device has kept. A large write now crowds it out of the context, and their assertions are the same.
+- The generated histories keep their seeds, and gain a person, crashes and migrations. They ignore an added column's default in a conflict, and a restated circle's lost writes. Only new stories have either.
+- A restart that gives back another admin's migration must now finish without a wait, which asks more.
+
+Each fix of restart-3 to restart-6 was also undone by itself. Its hand-written tests then failed, and no other in their file did.
+
 ## Random commands
 
 `attacks/random_members.rs` makes honest changes of members at random, never with `destroy`, and lets devices race. Odd seeds also restore the relay. It then checks that each circle has a reader, that nobody who is out has a key in use, and that every outbox is empty.

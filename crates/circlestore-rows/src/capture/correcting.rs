@@ -95,6 +95,9 @@ impl<'a> Corrector<'a> {
             unwanted: Vec::new(),
         };
         it.contest_children_of_lost_deletes()?;
+        if circle.is_unfinished()? {
+            it.contest_last_copies(circle)?;
+        }
         it.settle_references()?;
         it.compare_conflicts(circle)?;
         Ok(Some(it))
@@ -191,6 +194,21 @@ impl<'a> Corrector<'a> {
         }
         for (key, (table, row)) in &self.present {
             if links_of(table, row).any(|it| spared.contains(&it.1)) {
+                self.marks.insert(key.clone(), RowMark::Contested);
+            }
+        }
+        Ok(())
+    }
+
+    /// A row that the former state has neither as a row nor as a conflict may be one that a correction had yet to bring.
+    fn contest_last_copies(&mut self, circle: FormerCircle<'_>) -> Result<()> {
+        let orphans = circle.orphans()?;
+        let changes = orphans.iter().map(|it| &it.orphan.change);
+        let kept: BTreeSet<_> = (changes.filter(|it| matches!(it, RowChange::Insert { .. })))
+            .filter_map(|it| self.tables.key_named_by(self.audience, it))
+            .collect();
+        for key in self.present.keys() {
+            if !self.former.contains_key(key) && !kept.contains(key) {
                 self.marks.insert(key.clone(), RowMark::Contested);
             }
         }
@@ -301,8 +319,19 @@ impl<'a> Corrector<'a> {
         );
         for together in filed.chunk_by(|a, b| a.kept.position == b.kept.position) {
             let (position, write) = (together[0].kept.position, together[0].write);
-            let stays = circle.write_mark(write)? == Some(WriteMark::KeepsConflicts)
-                || together.iter().any(|it| it.orphan.is_none());
+            let (mark, has_others) = (
+                circle.write_mark(write)?,
+                together.iter().any(|it| it.orphan.is_none()),
+            );
+            // A restore that finds a row in its way resolves nothing, and leaves its rows to the correction.
+            if has_others && mark == Some(WriteMark::WasResolved) {
+                let keys = together.iter().map(|it| it.key.clone());
+                let keys = keys.map(|it| it.filter(|key| !self.is_contested(key)));
+                let keys: Option<Vec<_>> = keys.collect();
+                self.unwanted.extend(keys.map(|keys| (position, keys)));
+            }
+            let stays =
+                has_others || matches!(mark, Some(WriteMark::KeepsConflicts | WriteMark::IsNew));
             let (group, mut members) = (by_write.entry(write).or_default(), Members::new());
             for Filed { key, orphan, .. } in together {
                 let (Some(key), Some(orphan)) = (key, orphan) else {

@@ -214,8 +214,7 @@ impl Confirmed<'_> {
     ) -> Result<()> {
         let tables = self.fold.tables;
         if let Some(correction) = &part.terms.correction {
-            let standing = FormerCircle::new(tables, audience).standing()?;
-            return match standing.is_some_and(|it| it.read < correction.read) {
+            return match FormerCircle::new(tables, audience).defers_to(correction.read)? {
                 true => self.defer_to(audience, part, edits),
                 false => Ok(()),
             };
@@ -228,7 +227,7 @@ impl Confirmed<'_> {
             former.contest(keys_of(self.rows_reached(audience, part, edits)?))?;
         }
         former.follow_deaths(Position(self.origin.position.0 - 1))?;
-        former.mark_write(self.origin.write, WriteMark::KeepsConflicts)?;
+        former.mark_write(self.origin.write, WriteMark::IsNew)?;
         let deletes = (part.changes.iter()).filter(|it| matches!(it, RowChange::Delete { .. }));
         former.contest(deletes.filter_map(|it| tables.key_named_by(audience, it)))?;
         for edit in edits {
@@ -266,14 +265,17 @@ impl Confirmed<'_> {
             if part.terms.undisputed.is_some() {
                 former.contest(keys_of(self.rows_reached(audience, part, &[])?))?;
             }
-            return former.mark_write(write, WriteMark::KeepsConflicts);
+            return former.mark_write(write, WriteMark::IsNew);
         }
         let former = FormerCircle::new(tables, audience);
         // A move that is withdrawn does not say which rows it had moved.
         let is_a_move = part.terms.purpose == WritePurpose::Move && part.changes.is_empty();
         if part.terms.given_back.is_none()
             || !former.is_known()?
-            || former.write_mark(write)? == Some(WriteMark::HadLost)
+            || matches!(
+                former.write_mark(write)?,
+                Some(WriteMark::HadLost | WriteMark::WasResolved)
+            )
         {
             return Ok(());
         } else if is_a_move {
@@ -282,15 +284,21 @@ impl Confirmed<'_> {
         former.contest(keys_of(self.rows_reached(audience, part, &[])?))
     }
 
-    /// Leaves to a member who had read further the rows that she has corrected, unless the two agree on them.
+    /// Leaves to a member who had read further the rows that she has corrected, unless the two agree on them
+    /// and this device has no conflict about them.
     fn defer_to(&self, audience: Audience, part: &OpenedPart, edits: &[RowEdit]) -> Result<()> {
         let tables = self.fold.tables;
         let former = FormerCircle::new(tables, audience);
         former.follow_deaths(self.origin.position)?;
+        let orphans = former.orphans()?;
+        let filed =
+            (orphans.iter()).filter_map(|it| tables.key_named_by(audience, &it.orphan.change));
+        let filed = BTreeSet::from_iter(filed);
         for (table, like) in self.rows_reached(audience, part, edits)? {
+            let key = Key::primary(table, &like);
             let was = FormerState::new(tables).row(audience, table, &like)?;
-            if was.is_none() || was != tables.row(table, &like)? {
-                former.contest([Key::primary(table, &like)])?;
+            if was.is_none() || was != tables.row(table, &like)? || filed.contains(&key) {
+                former.contest([key])?;
             }
         }
         Ok(())

@@ -40,6 +40,10 @@ pub(super) enum Shelf {
     /// The pages of the [lost deletes](crate::LostDeletes).
     Pages = -7,
     TakenValues = -8,
+    /// Whether the log has all the writes that the former rows hold.
+    Level = -9,
+    /// It has a record if another member may not have finished correcting the rows that were kept.
+    Unfinished = -10,
 }
 
 pub(super) const ALL_CIRCLES: &str = "circles";
@@ -69,6 +73,10 @@ pub(crate) enum WriteMark {
     HadLost,
     /// Its conflicts in the present log stay, whatever the former ones were.
     KeepsConflicts,
+    /// It had lost, and its conflicts had been restored or dismissed.
+    WasResolved,
+    /// The former rows have followed it in the present log, so its conflicts there stay too.
+    IsNew,
 }
 
 /// A former conflict.
@@ -190,10 +198,17 @@ impl<'a> FormerCircle<'a> {
     pub(super) fn keep(&self, read: ReadThrough) -> Result<()> {
         let select = "SELECT write FROM circlestore__lost WHERE audience = ?";
         let mut select = self.tables.connection().prepare(select)?;
+        let filed = self.tables.filed(self.audience)?;
+        let unresolved = BTreeSet::from_iter(filed.iter().map(|it| it.write));
         for write in select.query_map([self.audience.to_string()], |row| row.get(0))? {
-            self.mark_write(WriteId(write?), WriteMark::HadLost)?;
+            let write = WriteId(write?);
+            let mark = match unresolved.contains(&write) {
+                true => WriteMark::HadLost,
+                false => WriteMark::WasResolved,
+            };
+            self.mark_write(write, mark)?;
         }
-        for filed in self.tables.filed(self.audience)? {
+        for filed in filed {
             match filed.orphan {
                 Some(orphan) => self.add_orphan(orphan, Some(filed.kept.position))?,
                 None if filed.kept.is_an_orphan() => {
@@ -211,7 +226,7 @@ impl<'a> FormerCircle<'a> {
         })
     }
 
-    /// Carries records that were kept earlier over to another restored log.
+    /// Carries records that were kept earlier over to another restored log. They go on standing for the first one.
     pub(super) fn keep_again(&self, read: ReadThrough) -> Result<()> {
         self.follow_deaths(read.position)?;
         let Some(standing) = self.standing()? else {
@@ -221,8 +236,20 @@ impl<'a> FormerCircle<'a> {
             orphan.position = None;
             self.put(Shelf::Orphans, &place, &orphan)?;
         }
+        // A write that was new is now a lost one. What it meets when it comes back is for the correction.
+        let filed = self.tables.filed(self.audience)?;
+        let filed = BTreeSet::from_iter(filed.iter().map(|it| it.write.0.to_vec()));
+        for (write, mark) in self.all::<WriteMark>(Shelf::WriteMarks)? {
+            match (mark, filed.contains(&write)) {
+                (WriteMark::IsNew, true) => {
+                    self.put(Shelf::WriteMarks, &write, &WriteMark::KeepsConflicts)?
+                }
+                (WriteMark::IsNew, false) => self.remove(Shelf::WriteMarks, &write)?,
+                _ => {}
+            }
+        }
+        self.put(Shelf::Level, &[], &false)?;
         self.set_standing(&Standing {
-            read,
             followed: Position::START,
             ..standing
         })
@@ -244,6 +271,34 @@ impl<'a> FormerCircle<'a> {
             Audience::Store => Ok(None),
             Audience::Circle(_) => self.get(Shelf::Standing, &[]),
         }
+    }
+
+    /// Notes that another member may not have finished correcting the rows that have just been kept.
+    pub fn note_unfinished(&self) -> Result<()> {
+        (self.standing()?).map_or(Ok(()), |_| self.put(Shelf::Unfinished, &[], &()))
+    }
+
+    pub(crate) fn is_unfinished(&self) -> Result<bool> {
+        Ok(self.get::<()>(Shelf::Unfinished, &[])?.is_some())
+    }
+
+    /// Notes that the log has all the writes that the former rows hold, ahead of a correction by a member who had
+    /// `read` so far. One that is from the backup and was made for an earlier log is in those rows already.
+    pub fn note_level(&self, read: ReadThrough, is_from_the_backup: bool) -> Result<()> {
+        let is_earlier = (self.standing()?).is_some_and(|it| read.restarts < it.read.restarts);
+        self.put(Shelf::Level, &[], &!(is_from_the_backup && is_earlier))
+    }
+
+    /// Whether the author of a correction, who had read so far, knows more of the rows in it than this device.
+    ///
+    /// She leaves alone the rows of the writes that she had not read, but only once those are back. Former rows from
+    /// an earlier log count for more, since those from a later one may hold what nobody had corrected there yet.
+    pub(crate) fn defers_to(&self, read: ReadThrough) -> Result<bool> {
+        let rank = |it: ReadThrough| (std::cmp::Reverse(it.restarts), it.position);
+        Ok(self
+            .standing()?
+            .is_some_and(|it| rank(it.read) < rank(read))
+            && self.get(Shelf::Level, &[])? == Some(true))
     }
 
     /// Notes that the device can no longer tell what the circle should hold.
@@ -298,9 +353,7 @@ impl<'a> FormerCircle<'a> {
                 self.contest(key)?;
                 continue;
             };
-            let delete = "DELETE FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
-            let place = (self.audience.to_string(), Shelf::Orphans as i64, place);
-            self.tables.connection().execute(delete, place)?;
+            self.remove(Shelf::Orphans, &place)?;
         }
         Ok(())
     }
@@ -313,7 +366,10 @@ impl<'a> FormerCircle<'a> {
         }
         self.follow_deaths(Position(now.0 - 1))?;
         let mut orphans = self.orphans()?;
-        orphans.retain(|it| it.position.is_none_or(|at| positions.contains(&at)));
+        // If the lost log had a restart, the positions may be those of an earlier one.
+        if self.standing()?.is_some_and(|it| it.read.restarts == 0) {
+            orphans.retain(|it| it.position.is_none_or(|at| positions.contains(&at)));
+        }
         let key = |it: &FormerOrphan| self.tables.key_named_by(self.audience, &it.orphan.change);
         self.contest(orphans.iter().filter_map(key))
     }
@@ -459,6 +515,13 @@ impl<'a> FormerCircle<'a> {
 
     fn put(&self, shelf: Shelf, key: &[u8], value: &impl Serialize) -> Result<()> {
         put(self.tables, (&self.audience.to_string(), shelf, key), value)
+    }
+
+    fn remove(&self, shelf: Shelf, key: &[u8]) -> Result<()> {
+        let delete =
+            "DELETE FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+        let place = (self.audience.to_string(), shelf as i64, key);
+        Ok(self.tables.connection().execute(delete, place).map(drop)?)
     }
 
     fn all<T: DeserializeOwned>(&self, shelf: Shelf) -> Result<Vec<(Vec<u8>, T)>> {

@@ -349,6 +349,10 @@ fn check_each(story_of: impl Fn(u64) -> Story) {
         let (first, end) = it.split_once("..").unwrap_or(("0", &it));
         first.parse().unwrap()..end.parse().unwrap()
     });
+    check_seeds(seeds, story_of);
+}
+
+fn check_seeds(seeds: impl IntoIterator<Item = u64>, story_of: impl Fn(u64) -> Story) {
     let mut faults = Vec::new();
     for seed in seeds {
         let story = story_of(seed);
@@ -483,22 +487,34 @@ fn circles_are_as_they_were_although_their_manager_restates_them() {
 
 #[test]
 fn circles_are_as_they_were_whatever_crashes_during_the_restart() {
-    check_each(|seed| {
-        let mut dice = Rng::with_seed(seed).fork();
-        let read_on: [&[usize]; 6] = [&[0], &[1], &[2], &[0, 1], &[0, 2], &[1, 2]];
-        let back: [&[usize]; 2] = [&[1, 2], &[2, 1]];
-        let read_on = read_on.get(dice.usize(..7)).copied();
-        Story {
-            read_on,
-            is_restated: dice.u8(..4) == 0,
-            are_circles_restated: false,
-            has_news: dice.u8(..3) == 0 && read_on.is_none_or(|it| it.contains(&0)),
-            is_restored_twice: dice.u8(..3) == 0,
-            has_later_backup: dice.bool(),
-            has_migration: dice.u8(..3) == 0,
-            has_accidents: true,
-            back: back[dice.usize(..2)],
-            has_checkpoints: dice.bool(),
-        }
-    });
+    check_each(with_accidents);
+}
+
+#[test]
+fn a_dismissal_is_made_again_if_another_members_write_has_taken_its_place() {
+    check_seeds([2188], with_accidents);
+}
+
+#[test]
+fn a_correction_that_a_second_restore_has_interrupted_is_finished_and_not_undone() {
+    check_seeds([1092, 2063, 4218, 5131, 7694], with_accidents);
+}
+
+fn with_accidents(seed: u64) -> Story {
+    let mut dice = Rng::with_seed(seed).fork();
+    let read_on: [&[usize]; 6] = [&[0], &[1], &[2], &[0, 1], &[0, 2], &[1, 2]];
+    let back: [&[usize]; 2] = [&[1, 2], &[2, 1]];
+    let read_on = read_on.get(dice.usize(..7)).copied();
+    Story {
+        read_on,
+        is_restated: dice.u8(..4) == 0,
+        are_circles_restated: false,
+        has_news: dice.u8(..3) == 0 && read_on.is_none_or(|it| it.contains(&0)),
+        is_restored_twice: dice.u8(..3) == 0,
+        has_later_backup: dice.bool(),
+        has_migration: dice.u8(..3) == 0,
+        has_accidents: true,
+        back: back[dice.usize(..2)],
+        has_checkpoints: dice.bool(),
+    }
 }

@@ -336,6 +336,11 @@ fn a_row_is_set_aside_although_restated_rows_hide_that_its_parent_was_replaced()
 /// In the lost part Ada replaces the gloves, which sets a medicine's intake and another medicine aside. Ben then does
 /// `next`. Ada restates the store, so those rows are still there when his write comes back, and Cleo has added one.
 fn meet_rows_that_had_been_set_aside(next: impl Fn(&Device, [CircleId; 2])) -> Vec<Value> {
+    meet_them_after(&[], next)
+}
+
+/// The same, where Cleo makes more writes behind her insert.
+fn meet_them_after(news: &[&str], next: impl Fn(&Device, [CircleId; 2])) -> Vec<Value> {
     let mut stage = Stage::with_schema(
         "CREATE TABLE stock (id TEXT PRIMARY KEY, name TEXT, count);
          CREATE TABLE med (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, slot,
@@ -367,9 +372,10 @@ fn meet_rows_that_had_been_set_aside(next: impl Fn(&Device, [CircleId; 2])) -> V
         &cleo,
         &format!("INSERT INTO med VALUES ('{first}', 'news', 3, NULL)"),
     );
+    news.iter().for_each(|sql| run(&cleo, sql));
     stage.sync(&[&cleo, &ben]);
     let lost = "SELECT error FROM circlestore_outbox WHERE state = 'lost'";
-    assert_eq!(column(&ben, lost), []);
+    assert_eq!(column(&ben, lost), [], "a write that had applied has lost");
     column(&ben, "SELECT id FROM med ORDER BY id")
 }
 
@@ -435,9 +441,7 @@ fn a_lost_move_keeps_its_row_as_a_conflict_if_a_new_row_has_taken_its_place() {
     assert_eq!(column(&ben, kept), ["gloves".into()], "the row is gone");
 }
 
-// Known issue restart-7.
 #[test]
-#[should_panic(expected = "the conflict is left behind")]
 fn a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let lost = cleo.execute(&note(circle, "order"), &[]).unwrap().write;
@@ -460,4 +464,16 @@ fn a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_res
         wanted,
         "the conflict is left behind"
     );
+}
+
+// Known issue restart-7.
+#[test]
+#[should_panic(expected = "a write that had applied has lost")]
+fn a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_from_its_table() {
+    meet_them_after(&["DELETE FROM med WHERE id = 'news'"], |ben, [first, _]| {
+        run(
+            ben,
+            &format!("INSERT INTO med VALUES ('{first}', 'next', 1, NULL)"),
+        )
+    });
 }

@@ -3,9 +3,9 @@
 //! Any member who may write does it, as far as the write rules let her. A manager is under none. Whoever had
 //! read furthest has the last word on each row that she gives back or corrects.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use circlestore_protocol::{Audience, Guard, Rosters, StoreFormat, WriteKind, limits};
+use circlestore_protocol::{Audience, Guard, Rosters, StoreFormat, WriteId, WriteKind, limits};
 use circlestore_rows::OpenedPart;
 
 use super::{
@@ -15,12 +15,16 @@ use super::{
 };
 use crate::{
     Result, Syncer,
+    storage::{Database, Sql},
     sync::{
         body::PartBody,
         receive::batch::ReceiveBatch,
         send::{outbound, sender::Basis},
     },
 };
+
+/// The record of a restart's id, with the circles that another member had yet to correct when this device was done.
+const LEFT_TO_OTHERS: &str = "corrections left to others";
 
 enum Round {
     File,
@@ -49,6 +53,8 @@ pub(super) struct Correcting {
     parts: VecDeque<OpenedPart>,
     /// How many writes the circle has if all that were sent are in, and no others.
     length: u64,
+    /// The number of this device's last entry then. Another's write can make up the length for one that was refused.
+    number: u64,
 }
 
 impl Correcting {
@@ -58,6 +64,7 @@ impl Correcting {
             rounds: 0,
             parts: VecDeque::new(),
             length: 0,
+            number: 0,
         }
     }
 
@@ -68,7 +75,7 @@ impl Correcting {
             return Ok(GivingStep::Nothing);
         }
         let mut writes = Vec::new();
-        syncer.transact(|batch| self.plan(batch).map(|it| writes = it))?;
+        syncer.transact(|batch| self.plan(batch, basis.last.number).map(|it| writes = it))?;
         if writes.is_empty() {
             return Ok(GivingStep::Nothing);
         }
@@ -76,10 +83,11 @@ impl Correcting {
         let sent = giving::send(sender, &mut context, basis, writes);
         self.parts.drain(..sent);
         self.length += sent as u64;
+        self.number += sent as u64;
         Ok(GivingStep::UnderWay)
     }
 
-    fn plan(&mut self, batch: &mut ReceiveBatch<'_>) -> Result<Vec<UnsealedWrite>> {
+    fn plan(&mut self, batch: &mut ReceiveBatch<'_>, number: u64) -> Result<Vec<UnsealedWrite>> {
         let audience = self.audience;
         let chain = giving::chain_of(batch, audience)
             .filter(|_| giving::is_ready(batch.sync_state, audience));
@@ -97,7 +105,8 @@ impl Correcting {
             return Ok(Vec::new());
         }
         // Something was refused, or another write has come between, so the round does not count.
-        if std::mem::replace(&mut self.length, length) != length {
+        let was_refused = std::mem::replace(&mut self.number, number) > number;
+        if std::mem::replace(&mut self.length, length) != length || was_refused {
             (self.rounds, self.parts) = (self.rounds.saturating_sub(1), VecDeque::new());
         }
         if self.parts.is_empty() {
@@ -165,4 +174,41 @@ pub(super) fn is_possible(batch: &ReceiveBatch<'_>, audience: Audience) -> Resul
         && rows.originals().rewrites() == rewind.schema.rewrites
         && rows.reference_history_start()? <= restart.position
         && !unreturned::have_fallen_behind(batch, audience)?)
+}
+
+fn left_to_others(
+    database: &Database,
+    rosters: &Rosters,
+) -> Result<Option<(WriteId, BTreeSet<Audience>)>> {
+    let Some(restart) = rosters.restarts().open_at(Rosters::NOW) else {
+        return Ok(None);
+    };
+    let noted: Option<(WriteId, _)> = database.get(LEFT_TO_OTHERS)?;
+    let circles = noted.filter(|it| it.0 == restart.id).map(|it| it.1);
+    Ok(Some((restart.id, circles.unwrap_or_default())))
+}
+
+/// Follows a write whose giver expects to correct its circle, of which this device has no former rows.
+pub(super) fn note_left_to_another(
+    database: &Database,
+    rosters: &Rosters,
+    audience: Audience,
+) -> Result<()> {
+    if let Some(mut left) = left_to_others(database, rosters)?
+        && left.1.insert(audience)
+    {
+        database.put(LEFT_TO_OTHERS, &left)?;
+    }
+    Ok(())
+}
+
+/// Follows the keeping of former rows from the log that has these rosters. Nothing there says that a correction is over.
+pub(super) fn note_rewind(database: &Database, rosters: &Rosters) -> Result<()> {
+    for audience in left_to_others(database, rosters)?
+        .into_iter()
+        .flat_map(|it| it.1)
+    {
+        database.rows().former_circle(audience).note_unfinished()?;
+    }
+    database.forget(LEFT_TO_OTHERS)
 }

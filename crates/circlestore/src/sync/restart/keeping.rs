@@ -33,11 +33,19 @@ pub(in crate::sync) fn note_write(
     let Some(write) = entry.write() else {
         return Ok(());
     };
-    if body
-        .changes()
-        .is_none_or(|it| it.terms.correction.is_none())
-    {
-        waiting::note_write(batch, position, entry, audience)?;
+    match body.changes().and_then(|it| it.terms.correction.as_ref()) {
+        None => waiting::note_write(batch, position, entry, audience)?,
+        Some(correction) => {
+            if audience != Audience::Store
+                && sync_state.recovery.has_former_rows(audience)
+                && unreturned::Missing::of(batch, audience)?.is_empty()
+            {
+                let restart = sync_state.rosters.restarts().latest();
+                let is_from_the_backup = restart.is_some_and(|it| position < it.position);
+                (database.rows().former_circle(audience))
+                    .note_level(correction.read, is_from_the_backup)?;
+            }
+        }
     }
     let Some(proof) = write
         .returned()
@@ -81,6 +89,8 @@ pub(in crate::sync) fn note_write(
             (rows.former_circle(audience))
                 .leave_resolved(&first.terms.purpose.resolved(), position)?;
         }
+    } else if returned.as_ref().is_some_and(|it| it.undisputed.is_some()) {
+        super::correcting::note_left_to_another(database, &sync_state.rosters, audience)?;
     }
     let signed = key.and_then(|key| match write.returned() {
         Some(_) => Some(returned?.signed),

@@ -292,6 +292,7 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
             .keep(audience, &authors.collect::<Vec<_>>(), read)?;
     }
     rows.former_state().keep_deaths(head)?;
+    super::correcting::note_rewind(database, former)?;
 
     let rewind = Rewind {
         unix_ms: database.unix_ms(),
