@@ -56,7 +56,7 @@ Someone who had written none of them read the changes to tests in 0307671c, 714b
 Looser:
 
 - `random_members.rs` lets a user whose removal was lost read a circle if she is its only reader. That is exactly what is left of [heirs-1](bug-heirs-1-a-restart-takes-the-last-member.md), which now has a test that is expected to fail.
-- It asks of a circle that was made in the lost part only that it is `ready` for someone. That excuses more than it must, since it would not notice if that circle lost its note while its writer stayed.
+- It asked of any circle that was made in the lost part only that it is `ready` for someone, which was too loose. It now asks for the note again, unless someone has tried to remove or replace the creator. Seeds 0 to 399 pass.
 - The relay's test device and the lab's light devices let an admin be sent spare wraps. Nobody else may be, and the first checks whose they are.
 
 As strict as before: audit-4's test stages its removal with `destroy`, audit-3's tests withhold the spare wraps, the lab's devices start with all keys, and one wait of the elections' tests moved unchanged.

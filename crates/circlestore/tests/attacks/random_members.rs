@@ -2,7 +2,7 @@
 //!
 //! Afterwards each circle has a reader unless a revocation took her, nobody who is out has a key in use,
 //! and every outbox is empty. Ids and keys are random too, so a seed repeats only the commands.
-//! The odd seeds restore the relay. A circle that was made in the lost part may then be empty, if all who had its rows are out.
+//! The odd seeds restore the relay. A circle that was made in the lost part may then be empty, if its creator may be out.
 //! And a removal from that part is undone where its user would be the circle's last member: see the known issue heirs-1.
 
 use std::{
@@ -40,6 +40,10 @@ struct Story {
     logged: BTreeSet<CircleId>,
     /// The circles that were created between the backup and the restore.
     unbacked: BTreeSet<CircleId>,
+    /// The creator of each circle, until someone tries to remove her.
+    creators: BTreeMap<CircleId, UserId>,
+    /// Those for whom a replacement code has been made.
+    replaced: BTreeSet<UserId>,
     adds: Vec<(usize, WriteId)>,
     /// The removals that no add can have followed.
     removals: BTreeMap<(CircleId, UserId), (usize, WriteId)>,
@@ -84,6 +88,8 @@ impl Story {
             added: BTreeMap::new(),
             logged: BTreeSet::new(),
             unbacked: BTreeSet::new(),
+            creators: BTreeMap::new(),
+            replaced: BTreeSet::new(),
             adds: Vec::new(),
             removals: BTreeMap::new(),
             lost_removals: BTreeSet::new(),
@@ -136,6 +142,7 @@ impl Story {
                 let circle = device.create_circle("Team")?;
                 device.execute(&note(circle), &[])?;
                 self.added.insert(circle, [me, user].into());
+                self.creators.insert(circle, me);
                 let add = device.add_members(circle, &[user], user == me || self.rng.bool())?;
                 self.adds.push((who, add));
                 format!("creates {circle} with u{index}")
@@ -153,6 +160,7 @@ impl Story {
             (kind @ 5..13, Some(circle)) => {
                 let user = if kind < 9 { me } else { user };
                 let removal = device.remove_members(circle, &[user])?;
+                self.creators.retain(|of, it| (*of, *it) != (circle, user));
                 let is_over = |(who, id): &(usize, WriteId)| {
                     state_of(&self.devices[*who], *id) != Some(ItemState::Pending)
                 };
@@ -173,6 +181,7 @@ impl Story {
                     _ if index == 0 => return Ok("rests".into()),
                     _ => device.invite_replacement(user, Invitation::WEEK)?,
                 };
+                self.replaced.extend((kind > 18).then_some(user));
                 if kind == 18 {
                     self.users.push(UserId::enrolled_by(made.code.id()));
                 }
@@ -291,7 +300,9 @@ impl Story {
 
     fn check_readers(&self, restores: bool) -> Result<(), String> {
         for &circle in &self.logged {
-            let sql = match self.unbacked.contains(&circle) {
+            let creator = self.creators.get(&circle);
+            let has_its_creator = creator.is_some_and(|it| !self.replaced.contains(it));
+            let sql = match self.unbacked.contains(&circle) && !has_its_creator {
                 true => format!(
                     "SELECT id FROM circlestore_circles WHERE id = '{circle}' AND state = 'ready'"
                 ),
