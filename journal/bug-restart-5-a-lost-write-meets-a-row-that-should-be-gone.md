@@ -14,4 +14,4 @@ The generated histories failed in both ways without the fix.
 
 **Cost.** A rule of the fold in format 6, for a tag that no earlier log has. An index with an expression or a condition still counts for its whole table.
 
-**Attacked.** Both tests fail with the fix undone. A new write that deletes from the table still makes the insert lose, which is what remains of [restart-7](bug-restart-7-conflicts-that-differ-after-a-correction.md).
+**Attacked.** Both tests fail with the fix undone. A new write that deletes from the table still made the insert lose. That is fixed under [restart-7](bug-restart-7-conflicts-that-differ-after-a-correction.md).

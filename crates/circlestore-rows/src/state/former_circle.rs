@@ -148,10 +148,11 @@ impl<'a> FormerCircle<'a> {
         }
         let is_stored =
             |it: &Unique| it.plain && it.columns.iter().all(|key| it.inputs.contains(&key.column));
-        match self.highest_mark(table)? {
-            None => return Ok(false),
-            Some(RowMark::Followed) if table.uniques.iter().all(is_stored) => {}
-            Some(_) => return Ok(true),
+        let Some(mark) = self.highest_mark(table)? else {
+            return Ok(false);
+        };
+        if !table.uniques.iter().all(is_stored) {
+            return Ok(true);
         }
         if let RowChange::Update { values, .. } = change {
             row = self.tables.row(table, &row)?.unwrap_or(row);
@@ -169,7 +170,20 @@ impl<'a> FormerCircle<'a> {
                 return Ok(true);
             }
         }
-        Ok(false)
+        Ok(mark == RowMark::Contested && self.clashes_with_a_marked_row(table, &row)?)
+    }
+
+    /// Whether another row has one of this row's unique values, and no correction may take it away.
+    fn clashes_with_a_marked_row(&self, table: &Table, row: &Row) -> Result<bool> {
+        let (wanted, mut clashes) = (Vec::from_iter(unique_values(table, row)), false);
+        self.tables
+            .scan_in_order(table, self.audience, None, |other| {
+                if unique_values(table, other).any(|it| wanted.contains(&it)) {
+                    clashes = self.row_mark(&Key::primary(table, other))?.is_some();
+                }
+                Ok(!clashes)
+            })?;
+        Ok(clashes)
     }
 
     fn highest_mark(&self, table: &Table) -> Result<Option<RowMark>> {

@@ -466,9 +466,7 @@ fn a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_res
     );
 }
 
-// Known issue restart-7.
 #[test]
-#[should_panic(expected = "a write that had applied has lost")]
 fn a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_from_its_table() {
     meet_them_after(&["DELETE FROM med WHERE id = 'news'"], |ben, [first, _]| {
         run(
