@@ -49,6 +49,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Going on after a restore from an old backup](restarts.md) | current |
 | [Roster snapshots](roster-snapshots.md) | current |
 | [Upgrading without a flag day](upgrades.md) | current |
+| [A new store starts in the newest format](new-stores-start-in-the-newest-format.md) | current |
+| [A circle's failure stays in the circle](a-circles-failure-stays-in-the-circle.md) | current |
 | [Verifying signatures in batches](signatures.md) | current |
 | [Bytes of overhead](overhead.md) | current |
 | [Audits: whose clock, and where the history is](audits.md) | current |
@@ -64,6 +66,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Catching up: pins, merged tiers, and one transaction](catching-up.md) | partly replaced by [staging-copy](staging-copy.md) |
 | [What a checkpoint holds, and how it is loaded](checkpoint-contents.md) | partly replaced by [staging-copy](staging-copy.md) and [ordered-indexes](ordered-indexes.md) |
 | [Vouches in place of disputes](vouching.md) | current |
+| [A publisher checks its checkpoint](publishers-check-their-checkpoints.md) | current |
 | [On whose word a relay trims](trusting-checkpoints.md) | partly replaced by [vouching](vouching.md) |
 | [One way to load](staging-copy.md) | current |
 | [Editing indexes in their own order](ordered-indexes.md) | current |
@@ -109,6 +112,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | page | status |
 | --- | --- |
 | [The simulation](simulation.md) | current |
+| [Checking the checkers](checking-the-checkers.md) | current |
+| [Random histories across an upgrade](random-histories-across-an-upgrade.md) | current |
 | [What an independent attack found](attacks.md) | partly replaced by [confinement](confinement.md) |
 | [Fuzzing from behind the signatures](fuzzing.md) | current |
 | [Breaking the whole cluster under devices](fault-trials.md) | current |

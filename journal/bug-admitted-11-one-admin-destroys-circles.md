@@ -28,7 +28,7 @@ Revoking someone who was alone in a circle needs no consent within the admin's n
 
 **Tests.** Those that start with `one_admin_cannot_`, in `attacks/shutting_out.rs`, with `a_second_admin_can_consent_to_a_revocation_that_empties_a_circle` and `naming_a_keeper_takes_two_admins_where_consent_is_required`.
 `one_admin_cannot_drop_circles_rows_with_a_modified_library`, in `attacks/migration_chain.rs`, was an expected failure before readers checked.
-`a_drop_that_came_before_the_need_for_consent_applies_again_after_a_restore` there, and `consent_that_dates_from_format_5_covers_migrations_once_it_is_set_again` in the protocol's `consent.rs`, pin the two limits.
+`a_drop_that_came_before_the_need_for_consent_applies_again_after_a_restore` there, and `consent_that_dates_from_format_5_covers_migrations_once_it_is_set_again` in the protocol's `consent.rs`, pin the two limits. `one_admin_cannot_empty_a_circle_with_a_relays_help` is expected to fail.
 
 **Cost.** A destructive migration takes three steps in such a store. Format 6 has one more kind of proposal, and lets any revocation of a whole user be proposed.
 The change that requires consent has 17 more bytes, and the roster a few for each period. An earlier build of version 6 refuses that change.

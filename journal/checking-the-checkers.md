@@ -72,6 +72,16 @@ The changes that came with restart-1 to restart-6, check-6 to check-9 and return
 
 Each fix of restart-3 to restart-6 was also undone by itself. Its hand-written tests then failed, and no other in their file did.
 
+## A parent that gets another parent
+
+The promise check lets a write that gives an emptied row another cascading parent lose with the write that emptied it (260ff5a6). That is the rule of undo-1's second fix, and someone else read it as no wider.
+
+## No verdict on a copy
+
+Someone who had not written it read the change to the checkers that came with admitted-u's fix. The simulation and the promise check now let a write on a copied device end with `NoVerdict`.
+**That is looser than before, and falls short of promise 4.** It is listed as [bounds-1](bug-bounds-1-a-backup-loses-a-verdict.md). The simulation asks that a checkpoint past the write was offered, but not that the other copy wrote there.
+The promise check asks only that the device has a copy, and reports each such write as an exception. Devices that were never copied are judged as before.
+
 ## Random commands
 
 `attacks/random_members.rs` makes honest changes of members at random, never with `destroy`, and lets devices race. Odd seeds also restore the relay. It then checks that each circle has a reader, that nobody who is out has a key in use, and that every outbox is empty.

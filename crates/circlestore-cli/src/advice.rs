@@ -9,7 +9,7 @@ pub fn advice(name: &str) -> String {
         (Some(rejection), _) => rejection.to_string(),
         (None, Some(loss)) => loss.advice().into(),
         _ if name == OutboxItem::NO_VERDICT => {
-            "this device lost access before it could learn the verdict; ask a member, and do not write it again"
+            "this device can no longer learn the verdict; look at the rows or ask a member, and do not write it again"
                 .into()
         }
         _ if name == OutboxItem::OVER_BUDGET => {

@@ -320,3 +320,36 @@ fn nor_does_it_beside_a_write_that_lost() {
     let outcome = outcome_of_a_replaced_write_in_format_5(true);
     assert_ne!(outcome, "applied".into(), "a dropped write is applied");
 }
+
+// Known issue bounds-1.
+#[test]
+#[should_panic(expected = "a logged write has no verdict")]
+fn a_restored_backup_learns_the_verdict_of_a_write_that_the_other_copy_has_sent() {
+    let mut stage = Stage::new();
+    let (ada, copy) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    let ben = copy.device.clone();
+    let circle = stage.circle(&ada, &[&ben]).to_string();
+    stage.sync(&[&ben]);
+    run(&ben, "INSERT INTO note (audience) VALUES ('store')");
+    let (script, sent) = Script::begin(&stage, &ben, Vec::new());
+    let position = script.head.next();
+    drop(script);
+    // The relay is honest. The other copy sends this write, and one more.
+    let mut next = sent[0].clone();
+    next.stamp = next.stamp.followed_by(next.stamp.id);
+    next.stamp.id.0[0] ^= 1;
+    if let Body::Write(write) = &mut next.body {
+        write.write_sequence += 1;
+    }
+    copy.sign(&mut next);
+    force(&mut stage, sent[0].clone());
+    force(&mut stage, next);
+
+    let route = Route::BroughtAlong;
+    let _ = load_past(&mut stage, &ben, &circle, (&sent, position), route);
+    assert_ne!(
+        outcomes(&ben),
+        ["saved NoVerdict".into()],
+        "a logged write has no verdict"
+    );
+}

@@ -12,7 +12,10 @@ use circlestore_protocol::{
 };
 use rusqlite::Connection;
 
-use crate::stage::{Stage, column, run};
+use crate::{
+    script::{Script, force},
+    stage::{Stage, column, run},
+};
 
 fn join(code: &Code) -> Device {
     let database = Connection::open_in_memory().unwrap();
@@ -233,6 +236,25 @@ fn one_admin_cannot_empty_a_circle_by_removing_all_but_one_and_revoking_her() {
     stage.sync(&[&ada]);
     ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
     ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ada]);
+    assert!(is_in(&mut stage, &eve), "the circle is gone");
+}
+
+// Known issue admitted-11.
+#[test]
+#[should_panic(expected = "the circle is gone")]
+fn one_admin_cannot_empty_a_circle_with_a_relays_help() {
+    let (mut stage, [ada, _, dan]) = with_consent(1);
+    let eve = stage.hire("Eve");
+    stage.sync(&[&dan]);
+    let circle = stage.circle(&dan, &[&eve]);
+    stage.sync(&[&ada]);
+    ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
+    ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
+    let (script, sent) = Script::begin(&stage, &ada, Vec::new());
+    drop(script);
+    force(&mut stage, sent[0].clone());
     stage.sync(&[&ada]);
     assert!(is_in(&mut stage, &eve), "the circle is gone");
 }
