@@ -201,6 +201,34 @@ fn a_restored_backup_becomes_a_new_device_and_says_so_and_its_new_writes_apply()
     );
 }
 
+/// What a restored backup shows for a queued write that its original has sent, once it has loaded past it.
+fn outcome_of_a_shared_write(has_written_on: bool) -> String {
+    let (mut ward, ben) = Ward::new(false);
+    let shared = take(&ben, 1);
+    let restored = ward.copy("ben", "restored");
+    if has_written_on {
+        take(&ben, 10);
+    }
+    ward.stage.sync(&[&ben]);
+    ward.forget_receipts();
+    // Only the checkpoint is wanted. The relay keeps every receipt.
+    ward.stage.lie = Box::new(|_| {});
+    assert_eq!(ward.taken(&[&restored]) % 10, 1);
+    outcome(&restored, shared)
+}
+
+#[test]
+fn a_backup_that_loads_past_its_originals_last_write_gets_its_verdict() {
+    assert_eq!(outcome_of_a_shared_write(false), "applied");
+}
+
+// Known issue check-10.
+#[test]
+#[should_panic(expected = "saved NoVerdict")]
+fn a_backup_gets_its_writes_verdict_although_its_original_has_written_on() {
+    assert_eq!(outcome_of_a_shared_write(true), "applied");
+}
+
 #[test]
 fn a_backup_older_than_the_receipts_applies_its_new_write_and_sets_aside_the_one_in_doubt() {
     let (mut ward, ben) = Ward::new(false);
