@@ -14,12 +14,13 @@ That case was not staged. A device that reads the store again shows nothing unti
 
 **What is left.**
 
+- A device that has been shown another copy of itself expects another hash, and takes the relay's word. Doubting there was built, and [cost honest backups their verdicts](bug-check-10-a-backups-write-gets-no-verdict.md).
+  To check it, relays would have to keep and list the id and the audiences of every write.
 - In store format 5 a withdrawn write is not in the hash, and a device does not record how a write went out. So if one of its writes may have lost meanwhile, only the count is compared. That must now be equal, but one write can still stand in for one.
 - A restart brings writes back in its own way. Nothing is compared in an audience until the restart has ended and the device has had a verdict or a load there. The same holds at first in a folder that an earlier version wrote.
 
 **The tests.** `a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_place` and `a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a_receipt`, in `circlestore/tests/attacks/drops.rs`. Both fail without the fix.
-`nor_does_it_beside_a_write_that_lost` shows what is left in format 5, and is expected to fail. The simulation allows the new `NoVerdict` only on a device that has been copied.
+`nor_does_it_beside_a_write_that_lost` and the test after it show what is left, and are expected to fail. The simulation does not allow the new `NoVerdict` with an honest relay.
 
-**The cost.** An honestly restored backup loses the verdicts of its queued writes, if the other copy sent them and wrote on, and one checkpoint holds it all. The writes that build on them still go ahead.
-To spare it, relays would have to keep and list every id. A device that was never copied can lose a verdict only in the case above that was not staged, or if it had signed a write, rejected it, and then lost the receipts.
+**The cost.** A device that was never copied can lose a verdict only in the case above that was not staged, or if it had signed a write, rejected it, and then lost the receipts.
 A folder has one more record for each audience that the device writes to, and updates it with each verdict.

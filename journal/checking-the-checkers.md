@@ -78,9 +78,7 @@ The promise check lets a write that gives an emptied row another cascading paren
 
 ## No verdict on a copy
 
-Someone who had not written it read the change to the checkers that came with admitted-u's fix. The simulation and the promise check now let a write on a copied device end with `NoVerdict`.
-**That is looser than before, and falls short of promise 4.** It is listed as [bounds-1](bug-bounds-1-a-backup-loses-a-verdict.md). The simulation asks that a checkpoint past the write was offered, but not that the other copy wrote there.
-The promise check asks only that the device has a copy, and reports each such write as an exception. Devices that were never copied are judged as before.
+The fix of admitted-u let a write on a copied device end with `NoVerdict`, in the simulation and in the promise check. That excused [check-10](bug-check-10-a-backups-write-gets-no-verdict.md), and both excuses have been taken out again.
 
 ## Random commands
 

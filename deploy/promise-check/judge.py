@@ -811,7 +811,7 @@ class Judge:
                 is_write, item = kind in ("write", "migrate"), self.items.get(id, {})
                 is_out = is_revoked or any(not self.role(aud, user, inf) for position in self.positions.get(id, []) for aud in self.log[position]["parts"])
                 self.check(45 if is_write else 43, state in ("applied", "lost", "rejected") or state == "unknown" and self.has_copies(phone)
-                           or error == "NoVerdict" and (is_out or self.has_short_window or self.has_copies(phone) or id not in self.positions),
+                           or error == "NoVerdict" and (is_out or self.has_short_window or id not in self.positions),
                            lambda: f"{phone}'s {kind} {id} ({item.get('shape')}, made at {item.get('t', 0):.0f} s, logged at {self.positions.get(id)}) is still {state}, {error}")
                 if error == "NoVerdict":
                     self.excused[45].append(f"{phone}'s {id} ends with NoVerdict")

@@ -91,8 +91,8 @@ pub struct OutboxItem {
 impl OutboxItem {
     /// The error of a `saved` write whose verdict this device cannot learn: it lost access before
     /// it could load the write's audiences that far, the write is older than the store's loss
-    /// window, or a checkpoint has mixed it with another copy's writes. The readers have decided it all
-    /// the same, so it must not be made again.
+    /// window, or a checkpoint does not show that it has the write. With an honest relay the readers
+    /// have decided it all the same, so it must not be made again.
     pub const NO_VERDICT: &str = "NoVerdict";
 
     /// The error of a `pending` item that a relay has refused because its user has spent a budget.

@@ -525,7 +525,6 @@ impl Checker {
             is_beyond_repair
                 || listed.error == OutboxItem::NO_VERDICT
                     && (self.may_be_forgotten(phone, listed.id)
-                        || self.may_be_hidden_by_a_copy(phone, listed.id)
                         || (self.position_of(phone, listed.id))
                             .is_some_and(|at| self.may_be_behind_a_snapshot(phone, at))
                         || self.was_left_with_a_revoked_id(phone, listed.id))
@@ -569,14 +568,6 @@ impl Checker {
             && self
                 .audiences_of(phone, id)
                 .any(|it| expected.losses.has_forgotten_after(it, item.made_at))
-    }
-
-    /// Whether a checkpoint may have passed over a write of a device that has been copied. The copies'
-    /// writes are then in one hash, which no longer shows that this one is among them.
-    fn may_be_hidden_by_a_copy(&self, phone: usize, id: WriteId) -> bool {
-        let is_offered = |at| self.offered_to(phone).any(|it| it.manifest.through.0 >= at);
-        (self.was_restored(phone) || self.watched[phone].has_copy_in_use)
-            && self.position_of(phone, id).is_some_and(is_offered)
     }
 
     /// The audiences that a write in the log has parts for.
@@ -666,7 +657,6 @@ impl Checker {
                 let has_cause = error == OutboxItem::NO_VERDICT
                     && (has_left
                         || self.may_be_forgotten(phone, id)
-                        || self.may_be_hidden_by_a_copy(phone, id)
                         || self.was_left_with_a_revoked_id(phone, id));
                 if !has_left {
                     self.diary.count("verdict that may have been pruned");

@@ -51,6 +51,12 @@ pub(super) struct OwnSignatures {
     has_reported_limit: bool,
 }
 
+impl OwnSignatures {
+    pub fn has_shown_another_copy(&self) -> bool {
+        self.foreign.is_some()
+    }
+}
+
 /// How long a copy whose user is over a daily budget goes on reading before it tries to enrol
 /// again. All its writes wait for that, so it is no longer than a refused write would wait.
 const OVER_BUDGET_RETRY_MS: u64 = 10_000;

@@ -222,9 +222,7 @@ fn a_backup_that_loads_past_its_originals_last_write_gets_its_verdict() {
     assert_eq!(outcome_of_a_shared_write(false), "applied");
 }
 
-// Known issue check-10.
 #[test]
-#[should_panic(expected = "saved NoVerdict")]
 fn a_backup_gets_its_writes_verdict_although_its_original_has_written_on() {
     assert_eq!(outcome_of_a_shared_write(true), "applied");
 }

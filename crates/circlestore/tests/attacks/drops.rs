@@ -39,8 +39,20 @@ fn load_past(
     stage: &mut Stage,
     ben: &Device,
     circle: &str,
+    receipts: (&[Entry], Position),
+    route: Route,
+) -> Result<SyncStatus> {
+    load_past_with(stage, ben, circle, receipts, route, false)
+}
+
+/// As [`load_past`], but the relay may let Ben see what another copy of his device has written.
+fn load_past_with(
+    stage: &mut Stage,
+    ben: &Device,
+    circle: &str,
     (sent, position): (&[Entry], Position),
     route: Route,
+    shows_the_copy: bool,
 ) -> Result<SyncStatus> {
     let ada = stage.ada.clone();
     (0..20).for_each(|_| {
@@ -68,8 +80,11 @@ fn load_past(
         .collect();
     let (mut receipts, mut may_trim) = (Some(receipts), route == Route::Reloaded);
     stage.lie = Box::new(move |message| match message {
+        ToDevice::Own(own) if shows_the_copy => {
+            own.splice(..0, receipts.clone().unwrap_or_default());
+        }
         ToDevice::Own(own) => *own = receipts.take().unwrap_or_default(),
-        ToDevice::OwnProofs(proofs) => proofs.clear(),
+        ToDevice::OwnProofs(proofs) if !shows_the_copy => proofs.clear(),
         ToDevice::History(page) if std::mem::take(&mut may_trim) => {
             *message = ToDevice::Trimmed(page.circle)
         }
@@ -321,10 +336,10 @@ fn nor_does_it_beside_a_write_that_lost() {
     assert_ne!(outcome, "applied".into(), "a dropped write is applied");
 }
 
-// Known issue bounds-1.
+// Known issue admitted-u.
 #[test]
-#[should_panic(expected = "a logged write has no verdict")]
-fn a_restored_backup_learns_the_verdict_of_a_write_that_the_other_copy_has_sent() {
+#[should_panic(expected = "a dropped write is applied")]
+fn nor_does_it_on_a_device_that_has_been_shown_its_other_copy() {
     let mut stage = Stage::new();
     let (ada, copy) = (stage.ada.clone(), Mallory::hired(&mut stage));
     let ben = copy.device.clone();
@@ -334,7 +349,7 @@ fn a_restored_backup_learns_the_verdict_of_a_write_that_the_other_copy_has_sent(
     let (script, sent) = Script::begin(&stage, &ben, Vec::new());
     let position = script.head.next();
     drop(script);
-    // The relay is honest. The other copy sends this write, and one more.
+    // The other copy sends this write and one more, and the relay logs only the second.
     let mut next = sent[0].clone();
     next.stamp = next.stamp.followed_by(next.stamp.id);
     next.stamp.id.0[0] ^= 1;
@@ -342,14 +357,13 @@ fn a_restored_backup_learns_the_verdict_of_a_write_that_the_other_copy_has_sent(
         write.write_sequence += 1;
     }
     copy.sign(&mut next);
-    force(&mut stage, sent[0].clone());
     force(&mut stage, next);
 
-    let route = Route::BroughtAlong;
-    let _ = load_past(&mut stage, &ben, &circle, (&sent, position), route);
+    let (receipts, route) = ((&sent[..], position), Route::BroughtAlong);
+    let _ = load_past_with(&mut stage, &ben, &circle, receipts, route, true);
     assert_ne!(
         outcomes(&ben),
-        ["saved NoVerdict".into()],
-        "a logged write has no verdict"
+        ["applied".into()],
+        "a dropped write is applied"
     );
 }

@@ -4,8 +4,8 @@
 //! that the device has rejected, or that another copy of the device has made. But the state also has a hash
 //! of the ids of each author's writes, so the device works out what that should be.
 //!
-//! A difference proves nothing against the relay, since a restored backup meets one too. It only means
-//! that a write with no record of a loss may never have been logged.
+//! A difference proves nothing against the relay. It only means that a write with no record of a loss may
+//! never have been logged. A device that knows of another copy expects one, and so takes the relay's word.
 
 use circlestore_protocol::{Audience, Position, StoreFormat, WriteId, WritesHash};
 use serde::{Deserialize, Serialize};
@@ -58,14 +58,8 @@ impl Expected {
                 ..nothing
             });
         };
-        // A former id's writes still matter while they wait for their circle. The new id's are then added
-        // to them, which matches no state.
-        let is_needed = stored.author == nothing.author
-            || match audience.circle() {
-                Some(circle) => !batch.database.awaited().awaited_in(circle)?.is_empty(),
-                None => false,
-            };
-        Ok(if is_needed { stored } else { nothing })
+        let is_current = stored.author == nothing.author;
+        Ok(if is_current { stored } else { nothing })
     }
 }
 
@@ -105,6 +99,11 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
 
 /// Whether the audience's state leaves it open which of the counted writes are in it.
 pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
+    let ids = &batch.database.progress().identity;
+    let has_changed_id = ids.successor().is_some() || !ids.former().is_empty();
+    if has_changed_id || batch.session.own_signatures.has_shown_another_copy() {
+        return Ok(false);
+    }
     let expected = Expected::load(batch, audience)?;
     let restarts = batch.sync_state.rosters.restarts().all().len();
     let found = (batch.database.rows().sequences()).sequence_numbers(audience, expected.author)?;
