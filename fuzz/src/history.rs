@@ -43,6 +43,8 @@ pub struct History {
     spare_codes: [Code; 2],
     pub team: CircleId,
     identities: BTreeMap<DeviceId, Identity>,
+    /// Those of the earlier log. A linked device opens new epochs as it joins, so later epochs have
+    /// one key in each log that goes on from there. Their parts stay sealed.
     keys: Keyring,
 }
 
@@ -150,7 +152,7 @@ impl History {
             ada.store(),
             Identity::from_seed(*identities[&ben.id()].seed()),
         );
-        let keys = all_keys(&engine, store, &identities);
+        let keys = all_keys(&earlier, store, &identities);
         Ok(Self {
             store,
             earlier,
