@@ -201,6 +201,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     }
     for (seq, id, plan) in plans {
         let is_change = matches!(plan, SendPlan::Change(_) | SendPlan::Code(_));
+        let is_withdrawn = plan.is_withdrawn();
         let mut change = None;
         let relay_unix_ms = syncer.greeting.relay_unix_ms(now_ms);
         let (sender, mut context) = sender_of(syncer);
@@ -228,7 +229,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             SendPlan::Reject(rejection) => Err(Denial::from(rejection).into()),
         };
         match sent {
-            Ok(()) => sender.pipeline.note_item_sent(seq),
+            Ok(()) => sender.pipeline.note_item_sent(seq, is_withdrawn),
             Err(Unready::NeedsEpoch(audience)) => {
                 sender.open_epoch(&mut context, basis, audience);
                 break;

@@ -68,6 +68,8 @@ pub(in crate::sync) struct Pipeline {
     attempt: u32,
     /// The outbox has been sent up to this item.
     sent_seq: i64,
+    /// The first of the items, up to that one, that have all gone out withdrawn.
+    withdrawn_from: Option<i64>,
     reservation: Reservation,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     refused_reset: Option<(WriteId, Position)>,
@@ -139,10 +141,23 @@ impl Pipeline {
     }
 
     /// An item that goes out while a budget holds others back has passed them, and they are still to be sent.
-    pub fn note_item_sent(&mut self, seq: i64) {
-        if self.over_budget.is_none() {
+    pub fn note_item_sent(&mut self, seq: i64, is_withdrawn: bool) {
+        let is_in_turn = self.over_budget.is_none();
+        if is_in_turn {
             self.sent_seq = seq;
         }
+        self.withdrawn_from =
+            (is_in_turn && is_withdrawn).then(|| self.withdrawn_from.unwrap_or(seq));
+    }
+
+    /// Whether this item, and each that has been sent since, has gone out withdrawn.
+    pub fn has_withdrawn_from(&self, seq: i64) -> bool {
+        self.withdrawn_from.is_some_and(|first| first <= seq)
+    }
+
+    /// How many entries are in flight.
+    pub fn flights(&self) -> usize {
+        self.flights.len()
     }
 
     pub fn note_item_saved(&mut self) {
@@ -488,6 +503,7 @@ impl Pipeline {
     fn restart(&mut self) {
         self.attempt = self.attempt.wrapping_add(1);
         self.flights.clear();
+        self.withdrawn_from = None;
         (self.bytes, self.sent_seq, self.waiting_since) = (0, 0, None);
     }
 }

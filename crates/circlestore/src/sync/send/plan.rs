@@ -45,6 +45,16 @@ impl SendPlan {
             parts,
         }
     }
+
+    pub fn is_withdrawn(&self) -> bool {
+        matches!(
+            self,
+            Self::Write {
+                withdrawn: true,
+                ..
+            }
+        )
+    }
 }
 
 pub(in crate::sync) struct SendPlanner<'a> {
@@ -99,8 +109,9 @@ impl SendPlanner<'_> {
             .filter(|(_, item)| item.saved.is_none())
             .take(entries)
         {
-            let Some(plan) = self.plan_item(item, index == 0 && pipeline.is_empty(), pipeline)?
-            else {
+            let is_first = (index == 0 && pipeline.is_empty())
+                || self.fails_behind_withdrawn_writes(index, &plans, pipeline);
+            let Some(plan) = self.plan_item(item, is_first, pipeline)? else {
                 break;
             };
             bytes = match &plan {
@@ -126,6 +137,35 @@ impl SendPlanner<'_> {
             plans.extend(self.removal_behind_writes(pipeline));
         }
         Ok(plans)
+    }
+
+    /// Whether an item is a spanning write that does not hold, and that no verdict before it can change:
+    /// it builds on no undecided write, and all of those are out of the rows and go out withdrawn. If each
+    /// such write waited for the one before, an outbox of them would drain at one to a round trip.
+    fn fails_behind_withdrawn_writes(
+        &self,
+        index: usize,
+        planned: &[(i64, WriteId, SendPlan)],
+        pipeline: &Pipeline,
+    ) -> bool {
+        let outbox = self.database.outbox();
+        let (item, earlier) = (&outbox.items()[index], outbox.items().range(..index));
+        let Task::Write(write) = &item.task else {
+            return false;
+        };
+        let is_withdrawn = |it: &Item| {
+            let is_planned = planned.first().is_some_and(|(seq, ..)| *seq <= it.seq);
+            it.task.is_write()
+                && !it.showing.is_shown()
+                && (is_planned || pipeline.has_withdrawn_from(it.seq))
+        };
+        write.audiences().len() > 1
+            && !item.showing.is_shown()
+            && outbox.dependencies_of(write).next().is_none()
+            && planned.iter().all(|(.., plan)| plan.is_withdrawn())
+            && earlier.clone().all(is_withdrawn)
+            // Any other entry may be giving back a write that this one needs.
+            && earlier.filter(|it| it.saved.is_none()).count() == pipeline.flights() + planned.len()
     }
 
     /// Whether an item is known to mean whom its author meant, and so may go ahead of its turn.
@@ -427,7 +467,7 @@ impl SendPlanner<'_> {
         SendPlan::Change(Intent::Open { audience, void })
     }
 
-    /// `first` says that all of the device's earlier writes are decided.
+    /// `first` says that all of the device's earlier writes are decided, or that their verdicts cannot matter.
     fn plan_item(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Result<Option<SendPlan>> {
         let mut plan = self.plan_task(item, first, pipeline)?;
         let Some(SendPlan::Write {
