@@ -10,16 +10,21 @@ because a dishonest member had withheld a key. The write ended as `unknown`, wit
 **Fix.** An entry's author, id and sequence number are in the clear, so counting takes no key. The device keeps its ids' numbers when a circle leaves the view. It fetches the circle's later entries, adds its own ids' to
 those numbers, and names the result (`sync/send/hidden_circles.rs`). If it finds the write itself among them, it withdraws it as before. A relay that hides an entry gains nothing: the write then names too little, and every reader refuses it.
 
-**Tests.** The two `a_restored_backups_new_write_applies_…` in `crates/circlestore-sim/src/regressions/withheld_keys.rs`. Both fail without the fix.
+If the log has been trimmed past the kept numbers, the device downloads the circle's checkpoints, and reads the numbers in them without loading the rows (`PublishedNumbers` in `circlestore-rows`).
+They must match the digest that the relay has stated, as in a load. Their times show whether they may count the write itself. After a restart of the store, the device also counts the writes that others have given back for its ids.
 
-**Cost.** Such a write, and those behind it, wait for one download of the circle's later writes.
+**Tests.** The three `a_restored_backups_new_write_applies_…` in `crates/circlestore-sim/src/regressions/withheld_keys.rs`, and the first two of `crates/circlestore/tests/attacks/unreadable_circles.rs`. All fail without the fix.
+In the last of them a third copy has logged the write, and only a checkpoint shows that. It also fails if the checkpoint's times are not looked at.
 
-**What remains.** The write still ends as `unknown`, with its content kept, in two cases.
+**Cost.** Such a write, and those behind it, wait for one download of the circle's later writes, and of its checkpoints if the log has been trimmed.
 
-- The log has been trimmed past where the device last had the circle. The numbers are then only in the chunks of a checkpoint, which it cannot load or cannot bring up to date. A relay could state them, but the device could not tell whether they count the write itself.
-- The store has been restarted after a restore. Entries by other authors then add to an id's numbers, and the device does not count those.
+**What remains.** The write still ends as `unknown`, with its content kept, in these cases.
 
-`a_restored_backups_new_write_applies_although_the_log_of_its_unreadable_circle_has_been_trimmed`, in the same file, is expected to fail.
+- The log has been trimmed, and the device can read no checkpoint from which the log goes on. A relay could state the numbers, but the device could not tell whether they count the write itself.
+  That would take a signed proof of each id's last write to each circle, which relays do not keep. To wait for the key instead would let one dishonest member hold up the whole outbox.
+- The numbers reach the write's own sequence number, and have no time to tell the two writes apart. That is so for rows that were restated after a restart, and for a checkpoint if the write was made while the store was in format 5.
 
-**Attacked.** By reading only. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
+`a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_that_it_can_read`, in `unreadable_circles.rs`, is expected to fail.
+
+**Attacked.** By reading only, and before checkpoints and restarts were counted. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
 A relay cannot get that by hiding, adding or reordering entries, since the hash covers each write's id in order. Nothing was found.

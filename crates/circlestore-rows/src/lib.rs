@@ -45,7 +45,7 @@ pub use capture::{
     UndoPlanner,
 };
 pub use capture::{Corrector, LooseRow, LooseRows, PuttingBack, Restater};
-pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep};
+pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;
 pub use error::{Error, Result};
 pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};

@@ -9,7 +9,7 @@ use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ImportMode,
+    ImportMode, PublishedNumbers,
     indexes::DeferredIndexes,
     section::{Section, SectionRecord},
     versions,
@@ -192,22 +192,18 @@ impl SectionLoader {
                     target.digest(self.audience),
                 )
             }
-            (
-                Section::Numbers,
-                &[
-                    Integer(number),
-                    Integer(lag),
-                    Integer(writes),
-                    Integer(hash),
-                    Integer(made),
-                ],
-            ) => rows.sequences().set_sequence_numbers(
-                self.audience,
-                position,
-                [number, number.wrapping_sub(lag), writes, hash],
-                [made; 2],
-                self.through,
-            ),
+            (Section::Numbers, _) => {
+                let PublishedNumbers { numbers, made, .. } =
+                    PublishedNumbers::of_record(&values).ok_or(MISSHAPEN)?;
+                let times = [made.cast_signed(); 2];
+                (rows.sequences()).set_sequence_numbers(
+                    self.audience,
+                    position,
+                    numbers,
+                    times,
+                    self.through,
+                )
+            }
             (Section::Resolved, []) => {
                 let mut target = rows.load_target();
                 let tables = target.tables();

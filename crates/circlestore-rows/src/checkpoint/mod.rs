@@ -20,6 +20,7 @@
 //! | `padding` | hiding the size of a circle's checkpoint |
 //! | `export` | reading records from the tables |
 //! | `versions` | the records of rows' versions, written and loaded |
+//! | `numbers` | the records of authors' sequence numbers |
 //! | `merge` | reading several runs as one |
 //! | `indexes` | leaving a table's indexes until its rows are loaded |
 //! | `import`, `load` | the steps of a load, and what each record does |
@@ -32,6 +33,7 @@ mod import;
 mod indexes;
 mod load;
 mod merge;
+mod numbers;
 mod padding;
 mod section;
 mod times;
@@ -40,3 +42,4 @@ mod versions;
 pub use export::Export;
 pub use import::{Import, ImportMode, ImportStep};
 pub use merge::ChunkSource;
+pub use numbers::PublishedNumbers;

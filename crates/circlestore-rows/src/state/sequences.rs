@@ -54,9 +54,7 @@ impl<'a> Sequences<'a> {
         let Ok(next) = self.sequence_numbers(audience, author)?.advance(write) else {
             return Ok(false);
         };
-        let hash = u64::from_le_bytes(next.writes_hash.0);
-        let numbers = [next.entry, next.write, next.write_count, hash].map(u64::cast_signed);
-        self.set_sequence_numbers(audience, author, numbers, made.times(), position)
+        self.set_sequence_numbers(audience, author, next, made.times(), position)
             .map(|()| true)
     }
 
@@ -73,9 +71,7 @@ impl<'a> Sequences<'a> {
         let Ok(next) = self.sequence_numbers(audience, author)?.take_back(given) else {
             return Ok(false);
         };
-        let hash = u64::from_le_bytes(next.writes_hash.0);
-        let numbers = [next.entry, next.write, next.write_count, hash].map(u64::cast_signed);
-        self.set_sequence_numbers(audience, author, numbers, made.times(), position)
+        self.set_sequence_numbers(audience, author, next, made.times(), position)
             .map(|()| true)
     }
 
@@ -127,7 +123,7 @@ impl<'a> Sequences<'a> {
         &self,
         audience: Audience,
         author: Position,
-        [entry, write, write_count, writes_hash]: [i64; 4],
+        numbers: SequenceNumbers,
         [made, made_unchecked]: [i64; 2],
         through: Position,
     ) -> Result<()> {
@@ -139,10 +135,10 @@ impl<'a> Sequences<'a> {
         upsert.execute((
             audience.to_string(),
             sql(author),
-            entry,
-            write,
-            write_count,
-            writes_hash,
+            numbers.entry.cast_signed(),
+            numbers.write.cast_signed(),
+            numbers.write_count.cast_signed(),
+            i64::from_le_bytes(numbers.writes_hash.0),
             made,
             made_unchecked,
             sql(through),

@@ -504,9 +504,7 @@ fn a_restored_backups_new_write_applies_although_the_original_has_written_behind
     });
 }
 
-// Known issue seeds-3.
 #[test]
-#[should_panic(expected = "which no other copy had")]
 fn a_restored_backups_new_write_applies_although_the_log_of_its_unreadable_circle_has_been_trimmed()
 {
     stage_with_a_closed_epoch(SOON, |world, circle| {
@@ -529,6 +527,7 @@ fn a_restored_backups_new_write_applies_although_the_log_of_its_unreadable_circl
         faults::restore(world)?;
         world.insert(NURSE, &[circle.into()])?;
         world.phones[NURSE].offline_until = 0;
-        world.settle()
+        world.settle()?;
+        world.check_that_the_nurses_last_write_applies()
     });
 }

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Chain, Chunk, Hash, Position, codec::encode, message::Mark};
-use circlestore_rows::{Import, ImportMode};
+use circlestore_protocol::{
+    Audience, AuthorSequences, Chain, Chunk, Hash, Position, codec::encode, message::Mark,
+};
+use circlestore_rows::{Import, ImportMode, PublishedNumbers};
+use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use super::{loader, rereading, size::ROWS_IN_ORDER_FOR_A_CHANGE, tails::Gaps};
@@ -100,6 +103,38 @@ impl Transfer {
         };
         let runs = self.runs.iter().map(|run| run.chunks.len()).collect();
         Import::new(audience, mode, runs, self.through.position, self.digest)
+    }
+
+    /// One of its chunks, opened, if that has been downloaded.
+    pub fn chunk(
+        &self,
+        downloads: &Connection,
+        audience: Audience,
+        run: usize,
+        index: usize,
+    ) -> rusqlite::Result<Option<Vec<u8>>> {
+        let key = (audience.to_string(), self.runs[run].chunks[index].hash.0);
+        let sql = "SELECT bytes FROM circlestore__chunks WHERE audience = ? AND hash = ?";
+        let mut select = downloads.prepare_cached(sql)?;
+        select.query_row(key, |row| row.get(0)).optional()
+    }
+
+    /// The authors' numbers that it leads to. `None` unless they can be read, and are those that the relay
+    /// has stated.
+    pub fn published_numbers(
+        &self,
+        downloads: &Connection,
+        audience: Audience,
+    ) -> Result<Option<Vec<PublishedNumbers>>> {
+        let runs = self.runs.iter().map(|run| run.chunks.len()).collect();
+        let mut chunks =
+            |here: &Connection, run, index| Ok(self.chunk(here, audience, run, index)?);
+        let published = match PublishedNumbers::read(downloads, runs, &mut chunks) {
+            Err(circlestore_rows::Error::BadCheckpoint(_)) => return Ok(None),
+            read => read?,
+        };
+        let all = AuthorSequences::from_iter(published.iter().map(|it| (it.author, it.numbers)));
+        Ok((all.digest() == self.numbers).then_some(published))
     }
 
     /// Gives an audience whose rows it has brought what else its last manifest says.

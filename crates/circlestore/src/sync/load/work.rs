@@ -489,15 +489,7 @@ fn import_step(
         batch.database.rows_mut(),
     );
     let mut chunks = |here: &Connection, run: usize, index: usize| {
-        let key = (
-            audience.to_string(),
-            transfer.runs[run].chunks[index].hash.0,
-        );
-        let sql = "SELECT bytes FROM circlestore__chunks WHERE audience = ? AND hash = ?";
-        Ok(place.read_downloads(here, |downloads| {
-            let mut select = downloads.prepare_cached(sql)?;
-            select.query_row(key, |row| row.get(0)).optional()
-        })?)
+        Ok(place.read_downloads(here, |it| transfer.chunk(it, audience, run, index))?)
     };
     import.defer_indexes_after(batch.size_rule.few_rows());
     let step = match import.step(rows, &mut chunks)? {

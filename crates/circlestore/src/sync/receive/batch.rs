@@ -134,8 +134,7 @@ impl<'a> ReceiveBatch<'a> {
                 download::read_chunk(self, hash, sealed.as_deref())
             }
             InboundAction::Trimmed(circle) if self.session.tallying.remove(&circle) => {
-                hidden_circles::note_trimmed(self, circle);
-                Ok(())
+                hidden_circles::note_trimmed(self, circle)
             }
             // Nobody signs this, so it counts only as the answer to a fetch.
             InboundAction::Trimmed(circle) => match self.session.fetching.remove(&circle) {

@@ -18,6 +18,7 @@ use crate::{
     sync::{
         connection::greeting::{ConnectionPurpose, Invited},
         receive::{batch::ReceiveBatch, expected_writes, reopened, writes},
+        send::hidden_circles,
     },
 };
 
@@ -198,6 +199,7 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
     reopened::forget(batch.database)?;
     expected_writes::forget(batch.database)?;
     writes::replay_store(batch)?;
+    hidden_circles::forget_tallies(batch)?;
     let shown = batch.database.directory().shown_circles()?;
     batch.database.directory().clear()?;
     // Each circle stays listed, so that the app is told to wait. One that the app has only just created has

@@ -2,15 +2,16 @@
 //!
 //! A write that a copy has taken along must name that: see [`OtherCopies`]. It takes no key, since an entry's
 //! author, id and sequence number are in the clear. So the device keeps its ids' numbers when the circle leaves
-//! the view, and adds the entries that have come since.
+//! the view, and adds the entries that have come since. If the log has been trimmed past that, it starts from the
+//! numbers in a checkpoint, which it can read although it cannot bring the rows up to date.
 //!
 //! Numbers that lack an entry do no harm. The write then names too little, and is refused.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use circlestore_protocol::{
-    AuthorSequences, CircleId, DeviceId, OtherCopies, Position, Rosters, SequenceNumbers, WriteId,
-    message::ToRelay,
+    AuthorSequences, CircleId, DeviceId, OtherCopies, Position, Rosters, SequenceNumbers,
+    StoreFormat, WriteId, WriteKind, message::ToRelay,
 };
 use circlestore_rows::Loss;
 
@@ -20,7 +21,8 @@ use crate::{
     storage::{Database, Item, Sql},
     sync::{
         Syncer,
-        receive::{batch::ReceiveBatch, inbound::Verified, writes::writes_between},
+        load::transfer::Transfer,
+        receive::{batch::ReceiveBatch, circles, inbound::Verified, writes::writes_between},
     },
 };
 
@@ -41,6 +43,51 @@ pub(in crate::sync) struct Tally {
     is_cut_off: bool,
     /// How often it has been brought up to date.
     rounds: u8,
+    /// Whether the circle's load has been started again, to get a checkpoint for it.
+    has_sought_a_checkpoint: bool,
+    /// Where the latest checkpoint stands whose numbers have been read, or were of no use.
+    checkpoint_read: Position,
+}
+
+impl Tally {
+    /// The circle's load plan, if it may take the tally past what has been trimmed.
+    fn way_on<'a>(&self, transfer: Option<&'a Transfer>) -> Option<&'a Transfer> {
+        let reached = self.through.max(self.checkpoint_read);
+        transfer.filter(|it| it.is_downloaded() && it.through.position > reached)
+    }
+
+    /// Goes on from the end of a load plan.
+    fn start_from(
+        &mut self,
+        database: &Database,
+        (rosters, me): (&Rosters, DeviceId),
+        circle: CircleId,
+        transfer: &Transfer,
+    ) -> Result<()> {
+        let published = transfer.published_numbers(database.connection(), circle.into())?;
+        self.checkpoint_read = transfer.through.position;
+        let Some(mut published) = published else {
+            return Ok(());
+        };
+        let own = Vec::from_iter(
+            own_ids(rosters, me)
+                .into_iter()
+                .map(|id| rosters.enrolment(id)),
+        );
+        published.retain(|it| own.contains(&it.author));
+        for item in writes_to(database, circle) {
+            // The times leave out a write that went out withdrawn in format 5.
+            let is_timed = rosters.store().format_at(item.made_at) >= StoreFormat::SIX;
+            let may_be_logged = published.iter().any(|it| {
+                it.numbers.write >= item.write_sequence.unwrap_or(0)
+                    && (!is_timed || it.made >= database.time_of(item))
+            });
+            self.logged.extend(may_be_logged.then_some(item.id));
+        }
+        self.numbers = published.iter().map(|it| (it.author, it.numbers)).collect();
+        (self.through, self.is_cut_off) = (transfer.through.position, false);
+        Ok(())
+    }
 }
 
 /// How much a device can name in a circle that is out of view.
@@ -57,14 +104,8 @@ pub(super) fn needed(rosters: &Rosters, me: DeviceId, pipeline: &Pipeline) -> Po
     pipeline.guard_failed_at().max(rosters.enrolment(me))
 }
 
-pub(super) fn knowledge<'a>(
-    tally: Option<&'a Tally>,
-    rosters: &Rosters,
-    needed: Position,
-) -> Knowledge<'a> {
+pub(super) fn knowledge(tally: Option<&Tally>, needed: Position) -> Knowledge<'_> {
     match tally {
-        // After a restart, other authors' entries add to an id's numbers.
-        _ if rosters.restarts().latest().is_some() => Knowledge::Never,
         Some(tally) if tally.is_cut_off => Knowledge::Never,
         Some(tally) if tally.through >= needed => Knowledge::Enough(tally),
         Some(tally) if tally.rounds >= MOST_ROUNDS => Knowledge::Never,
@@ -122,6 +163,12 @@ pub(in crate::sync) fn forget_tally(batch: &mut ReceiveBatch<'_>, circle: Circle
     }
 }
 
+/// The device leaves the log in which the tallies were counted.
+pub(in crate::sync) fn forget_tallies(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    batch.sync_state.tallies.clear();
+    batch.database.forget(RECORD)
+}
+
 fn writes_to(database: &Database, circle: CircleId) -> impl Iterator<Item = &Item> {
     let items = database.outbox().items().iter();
     items.filter(move |item| item.saved.is_none() && item.task.written().contains(&circle.into()))
@@ -161,11 +208,17 @@ pub(in crate::sync) fn fetch(syncer: &mut Syncer) -> Result<()> {
                         logged,
                         is_cut_off: false,
                         rounds: 0,
+                        has_sought_a_checkpoint: false,
+                        checkpoint_read: Position::START,
                     })
                 }
             };
+            let transfer = sync_state.transfers.get(&circle.into());
+            if let Some(transfer) = tally.way_on(transfer).filter(|_| tally.is_cut_off) {
+                tally.start_from(database, (rosters, me), circle, transfer)?;
+            }
             if through >= needed
-                && matches!(knowledge(Some(tally), rosters, needed), Knowledge::NotYet)
+                && matches!(knowledge(Some(tally), needed), Knowledge::NotYet)
                 && session.fetching.insert(circle)
             {
                 session.tallying.insert(circle);
@@ -193,14 +246,30 @@ pub(in crate::sync) fn read_page(
         return Ok(());
     };
     let ids = own_ids(rosters, batch.identity.id());
-    for (_, entry, _) in writes.iter().filter(|it| ids.contains(&it.1.author)) {
+    for (_, entry, _) in &writes {
         let (author, next) = (rosters.enrolment(entry.author), SequenceNumbers::of(entry));
         // The kept numbers may reach into the block in which the circle left the view.
-        if tally.numbers.of(author).advance(next).is_ok() {
+        if ids.contains(&entry.author) && tally.numbers.of(author).advance(next).is_ok() {
             tally.numbers.note(author, next);
         }
-        let id = entry.stamp.id;
-        (tally.logged).extend(batch.database.outbox().item(id).map(|_| id));
+        if ids.contains(&entry.actor()) {
+            let id = entry.first_id();
+            (tally.logged).extend(batch.database.outbox().item(id).map(|_| id));
+        }
+        // After a restart, other authors' entries add to an id's numbers.
+        let Some(write) = entry.write() else { continue };
+        for (author, given) in SequenceNumbers::authors_given_back(&write.kind) {
+            if ids.contains(&author) {
+                tally.numbers.take_back(rosters.enrolment(author), given);
+            }
+        }
+        // Restated rows do not say which writes they hold.
+        if let WriteKind::Restated(covered) = &write.kind {
+            let own = covered.iter().filter(|it| ids.contains(&it.author));
+            let last = own.map(|it| it.write_sequence).max();
+            let held = writes_to(batch.database, circle).filter(|it| it.write_sequence <= last);
+            tally.logged.extend(held.map(|it| it.id));
+        }
     }
     tally.is_cut_off = through <= after;
     let needed = needed(rosters, batch.identity.id(), &batch.session.sender.pipeline);
@@ -209,10 +278,22 @@ pub(in crate::sync) fn read_page(
     Ok(())
 }
 
-/// The relay has trimmed what was asked for.
-pub(in crate::sync) fn note_trimmed(batch: &mut ReceiveBatch<'_>, circle: CircleId) {
+/// The relay has trimmed what was asked for. A circle that waits for a key downloads no checkpoint by itself,
+/// so its load starts again, once.
+pub(in crate::sync) fn note_trimmed(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
     batch.session.fetching.remove(&circle);
-    if let Some(tally) = batch.sync_state.tallies.get_mut(&circle) {
-        tally.is_cut_off = true;
+    let sync_state = &mut *batch.sync_state;
+    let lacks_a_key = (sync_state.load_of(circle)).is_some_and(|it| it.missing.is_some());
+    let Some(tally) = sync_state.tallies.get_mut(&circle) else {
+        return Ok(());
+    };
+    tally.is_cut_off = true;
+    let has_a_way_on = tally
+        .way_on(sync_state.transfers.get(&circle.into()))
+        .is_some();
+    if lacks_a_key && !has_a_way_on && !std::mem::replace(&mut tally.has_sought_a_checkpoint, true)
+    {
+        circles::reload_from_checkpoint(batch, circle)?;
     }
+    Ok(())
 }

@@ -28,7 +28,7 @@ pub(super) fn may_be_logged(
         }
         if sync_state.loading.contains(&circle) {
             let tally = sync_state.tallies.get(&circle);
-            match hidden_circles::knowledge(tally, &sync_state.rosters, needed) {
+            match hidden_circles::knowledge(tally, needed) {
                 Knowledge::Enough(tally) if !tally.logged.contains(&item.id) => {}
                 Knowledge::Enough(_) | Knowledge::Never => return Ok(Some(true)),
                 Knowledge::NotYet => return Ok(None),
