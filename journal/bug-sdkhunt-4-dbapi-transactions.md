@@ -12,11 +12,14 @@ Status: fixed.
 
 **Cause.** The module had no such attribute, ran a script as one transaction, and sent what it had collected only at a later call.
 
-**Fix.** The first three do as in `sqlite3`. Creating what exists does nothing. Such a `rollback()` undoes the rest, and then raises `NotSupportedError`.
-A change to the schema still commits the open write, as the guide says, since a migration and a write have separate verdicts.
+**Fix.** The first three do as in `sqlite3`. Creating what exists does nothing. A migration and a write have separate verdicts, so no transaction can hold both.
+After `BEGIN` and a write, a change to the schema is therefore refused as `SqlNotAllowed`, and the transaction stays open. It used to commit that write.
 
-**Test.** The last six tests of `sdk/python/tests/test_dbapi.py`.
+In the other order the migration is sent before the write, and a `rollback()` undoes the write and then raises `NotSupportedError`. With no `BEGIN`, a change to the schema still commits the open write, as the guide says.
+Alembic needs both, since it notes each revision in a table between its changes.
 
-**Cost.** A connection that is dropped with a change to the schema unsent waits for its verdict. An error is then only printed.
+**Test.** The last eight tests of `sdk/python/tests/test_dbapi.py`. One has the statements by which Django rebuilds a table. Django itself was not run, since there is no backend for it. Alembic's tests are in `tests/dialect`.
+
+**Cost.** A connection that is dropped with a change to the schema unsent waits for its verdict. An error is then only printed. A tool that says `BEGIN` itself must commit between a write and its next change to the schema.
 
 **Attacked.** Only read. Nothing was found.

@@ -156,6 +156,8 @@ class Connection:
         self._is_explicit = False
         # Whether a change to the schema has made some of such a transaction permanent.
         self._has_kept_a_part = False
+        # Whether the open write has run a statement that writes.
+        self._has_written = False
         # Whether even a read takes the write lock.
         self._is_immediate = False
         self._savepoints: list[str] = []
@@ -231,7 +233,7 @@ class Connection:
             raise _error("SqlNotAllowed", message)
 
     def _forget_beginning(self) -> None:
-        self._has_begun = self._is_explicit = self._has_kept_a_part = self._is_immediate = False
+        self._has_begun = self._is_explicit = self._has_kept_a_part = self._is_immediate = self._has_written = False
         self._savepoints.clear()
 
     def close(self) -> None:
@@ -284,6 +286,8 @@ class Connection:
                     self._transaction = self._sql.begin_deferred(self._idle_timeout)
                 else:
                     self._transaction = self._sql.begin(False, self._idle_timeout)
+            # Under OR FAIL, even a statement that fails may have written.
+            self._has_written |= kind is Kind.WRITE
             try:
                 done = self._transaction.execute(statement.sql, values, AS_TUPLES)
             except BaseException:
@@ -319,9 +323,9 @@ class Connection:
 
     def _commit_write(self) -> None:
         transaction, self._transaction = self._transaction, None
+        self._has_written = False
         if transaction is not None:
             self.last_write = transaction.commit()
-            self._has_kept_a_part |= self._is_explicit and self.last_write is not None
 
     def _creates_what_exists(self, statement: Statement) -> bool:
         """Many apps say CREATE … IF NOT EXISTS at every start, which must need neither an admin nor a relay."""
@@ -341,6 +345,9 @@ class Connection:
         self._require_open()
         if self._savepoints:
             raise _error("SqlNotAllowed", "a change to the schema cannot be made inside a savepoint")
+        if self._is_explicit and self._has_written:
+            message = "a change to the schema would commit what has been written since BEGIN; commit or roll back first"
+            raise _error("SqlNotAllowed", message)
         if not self.autocommit and (self._transaction is not None or statement.kind is Kind.WRITE):
             # In `sqlite3` a transaction would now be open.
             self._has_begun = True

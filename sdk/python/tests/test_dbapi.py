@@ -244,12 +244,36 @@ class DbApi(RelayCase):
         subprocess.run([sys.executable, "-c", program, self.folder / "ada"], cwd=PACKAGE, check=True)
         self.assertEqual(self.connect().execute("SELECT * FROM dropped, kept").fetchall(), [])
 
+    def test_a_change_to_the_schema_is_refused_if_it_would_commit_a_write_that_followed_begin(self):
+        for autocommit in True, False:
+            connection = self.connect(autocommit=autocommit)
+            for end, count in (connection.rollback, 0), (connection.commit, 1):
+                connection.executescript("DELETE FROM item; BEGIN; INSERT INTO item VALUES ('gloves', 1)")
+                with self.assertRaises(dbapi.NotSupportedError) as raised:
+                    connection.execute("ALTER TABLE item ADD other")
+                self.assertEqual((raised.exception.name, connection.in_transaction), ("SqlNotAllowed", True))
+                end()
+                self.assertEqual(connection.execute("SELECT * FROM item").fetchall(), [("gloves", 1)] * count)
+
     def test_a_rollback_says_so_if_a_change_to_the_schema_has_committed_part_of_its_transaction(self):
         connection = self.connect()
-        add, alter = "INSERT INTO item (name) VALUES (uuid7())", "ALTER TABLE item ADD {}"
-        for statements in (add, alter.format("first")), (alter.format("second"), add):
-            for sql in "BEGIN", *statements:
-                connection.execute(sql)
-            self.assertRaises(dbapi.NotSupportedError, connection.rollback)
-            self.assertFalse(connection.in_transaction)
-        self.assertEqual([row[1:] for row in connection.execute("SELECT * FROM item")], [(None, None)])
+        for sql in "BEGIN", "ALTER TABLE item ADD other", "INSERT INTO item (name) VALUES ('gloves')":
+            connection.execute(sql)
+        self.assertRaises(dbapi.NotSupportedError, connection.rollback)
+        self.assertFalse(connection.in_transaction)
+        self.assertEqual(connection.execute("SELECT other FROM item").fetchall(), [])
+
+    def test_a_transaction_may_read_then_rebuild_a_table_as_django_does_and_then_write(self):
+        connection = self.connect(autocommit=True)
+        connection.execute(ADD, ["gloves", None])
+        connection.executescript("""
+            BEGIN;
+            SELECT count(*) FROM item;
+            CREATE TABLE "new__item" ("name" TEXT PRIMARY KEY, "value" BLOB NOT NULL);
+            INSERT INTO "new__item" ("name", "value") SELECT "name", coalesce("value", 0) FROM "item";
+            DROP TABLE "item";
+            ALTER TABLE "new__item" RENAME TO "item";
+            CREATE INDEX "item_value" ON "item" ("value");
+            INSERT INTO "item" VALUES ('masks', 1);
+            COMMIT""")
+        self.assertEqual(connection.execute("SELECT * FROM item ORDER BY 1").fetchall(), [("gloves", 0), ("masks", 1)])
