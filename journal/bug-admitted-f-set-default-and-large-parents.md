@@ -10,12 +10,13 @@ Status: partly fixed.
 
 A circle's conflicts do not keep a deleted store row whose JSON is over 16 MiB. A device now keeps that write's deletions past the retention, for as long as it has those conflicts (`state/renewals.rs`), and an undo brings everything back.
 Checkpoints leave such renewed records out, since they would show outsiders that a circle has a conflict.
+A restore takes such a parent from those records too, if the rows that it brings back need it (`capture/restore.rs`).
 
-**Tests.** `an_undo_sets_the_references_that_still_have_the_default_which_the_delete_gave_them` and `a_parent_too_large_for_the_conflicts_can_be_undeleted_for_as_long_as_they_are_there`, in `crates/circlestore-rows/tests/fold/undeleting.rs`.
+**Tests.** `an_undo_sets_the_references_that_still_have_the_default_which_the_delete_gave_them` and `a_parent_too_large_for_the_conflicts_can_be_undeleted_for_as_long_as_they_are_there`, in `crates/circlestore-rows/tests/fold/undeleting.rs`. Beside them are `a_restore_brings_back_a_parent_of_any_size` and `a_restore_brings_back_only_the_large_rows_that_its_own_rows_need`.
 
 **Cost.** One more record for each such child, for the retention. Members keep what such a write deleted for longer. No format changes.
 
-**Still open.** A restore does not bring such a parent back, and a device that joins after the retention cannot undo its delete. The circle's own rows are all kept.
-Keeping the parent in the conflicts would change the digest for deletes that logs already hold, and no mark on a new write was built for that. `a_restore_brings_back_a_parent_of_any_size` is expected to fail.
+**Still open.** A device that joins after the retention has no such record. It cannot undo the delete, and its restore fails as `ParentMissing`. The circle's own rows are all kept, and any device that was there can restore them.
+Keeping the parent in the conflicts would change the digest for deletes that logs already hold, and no mark on a new write was built for that. `a_device_that_joins_after_the_retention_restores_a_parent_of_any_size` is expected to fail.
 
 **Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had `SET DEFAULT` with undos, also of deletes that e911abe3 had folded, and all devices agreed. They had no very large parents.

@@ -11,6 +11,6 @@ Status: fixed.
 **Tests.** `a_deleted_row_beyond_the_bound_comes_back_by_an_undo_or_a_restore`, in `crates/circlestore-rows/tests/fold/large_rows.rs`, failed without the fix. The two after it try a dishonest refill.
 
 **Cost.** A new variant in format 6, which is sent only for a row of over 8 MiB. A dishonest member can now make a row of up to 50 MiB. The second bound also holds for an update of a row that is already over 8 MiB.
-An undo leaves out a row beyond it. As before, a conflict keeps no parent of over 16 MiB as JSON, so only an undo brings that back.
+An undo leaves out a row beyond it. As before, a conflict keeps no parent of over 16 MiB as JSON, so that comes back only from a device's record of deleted rows ([admitted-f](bug-admitted-f-set-default-and-large-parents.md)).
 
 **Attacked.** Through the command line, with rows that a migration had enlarged, nullable and NOT NULL. A row of 9.6 MB came back, on a newcomer too. A single value larger than a write, or a row beyond the second bound, made the whole undo fail: [mend-3](bug-mend-3-one-row-fails-an-undo.md).

@@ -16,12 +16,14 @@ use std::{
 use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
-use super::{Draft, dependencies::Assumptions};
+use super::{Draft, deferring::is_too_large, dependencies::Assumptions};
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
+        deleted_parents::parent_keys,
+        deletions,
         edit::RowEdit,
         kept::{Content, Kept, Redo, Redoing, Unreadable},
         orphans::Parent,
@@ -463,20 +465,64 @@ impl<'a> Restoration<'a> {
         let mut select = self.tables.connection().prepare_cached(
             "SELECT parents FROM circlestore_conflicts WHERE audience = ? AND position = ? AND parents NOT NULL",
         )?;
-        for audience in audiences {
+        for &audience in audiences {
+            let mut wanted = BTreeSet::new();
             for list in select.query_map((audience.to_string(), sql(position)), |row| {
                 row.get::<_, String>(0)
             })? {
                 for parent in serde_json::from_str::<Vec<Parent>>(&list?).map_err(|_| UNREADABLE)? {
-                    self.bring_back(&parent, *audience, position)?;
+                    if let Some((table, row)) = self.row_of_parent(&parent, position)?? {
+                        wanted.extend(parent_keys(table, &row, LATEST));
+                        self.bring_back(table, row, audience, position)?;
+                    }
                 }
             }
+            self.bring_back_large_parents(audience, position, wanted)?;
         }
         Ok(())
     }
 
-    /// Another circle may have brought the parent back already, and it may have been edited since.
-    fn bring_back(&mut self, parent: &Parent, kept_in: Audience, position: Position) -> Result<()> {
+    /// A parent that was too large for the conflicts is taken from this device's record of deleted rows, if that
+    /// has it. `wanted` is what the other parents reference.
+    fn bring_back_large_parents(
+        &mut self,
+        audience: Audience,
+        position: Position,
+        mut wanted: BTreeSet<Key>,
+    ) -> Result<()> {
+        let (tables, mut large) = (self.tables, Vec::new());
+        for parent in deletions::large_store_rows(tables, position)? {
+            large.extend(self.row_of_parent(&parent, position)?.ok().flatten());
+        }
+        if large.is_empty() {
+            return Ok(());
+        }
+        let format = tables.format_at(LATEST)?;
+        large.retain(|(table, row)| !is_too_large(table, row, format));
+        let mut kept = tables.kept(audience, position, &ALL)?;
+        kept.retain(Kept::is_set_aside);
+        for conflict in kept {
+            if let Ok(Some(Redo { change, .. })) = conflict.redo(tables, Redoing::Drafting)? {
+                let (table, row) = row_of(tables, audience, &change);
+                wanted.extend(parent_keys(table, &row, LATEST));
+            }
+        }
+        while let Some(index) = large.iter().position(|(table, row)| {
+            (tables.catalog().referenced_values(table.id, row)).any(|it| wanted.contains(&it))
+        }) {
+            let (table, row) = large.swap_remove(index);
+            wanted.extend(parent_keys(table, &row, LATEST));
+            self.bring_back(table, row, audience, position)?;
+        }
+        Ok(())
+    }
+
+    /// The row as the schema would have it now. `None` if its table has been dropped.
+    fn row_of_parent(
+        &self,
+        parent: &Parent,
+        position: Position,
+    ) -> Result<Result<Option<(&'a Table, Row)>, Unreadable>> {
         let content = Content {
             audience: Audience::Store,
             position,
@@ -484,23 +530,30 @@ impl<'a> Restoration<'a> {
             columns: &parent.content,
             is_a_whole_row: true,
         };
-        if let Some(Redo { change, .. }) =
-            content.redo("insert", self.tables, Redoing::Drafting)??
-        {
-            let (table, row) = row_of(self.tables, Audience::Store, &change);
-            let key = Key::primary(table, &row);
-            self.nameable.remove(&key);
-            // A migration keeps some of the rows that it deletes as they were before its conversion.
-            let mut rewrites = self.tables.catalog().schema().rewrites_at(position);
-            let is_in_doubt = rewrites.any(|it| it.table == table.id && it.conversion.is_some());
-            let edit = self.edit_of(table, &row)?;
-            if edit.new.is_none() && is_in_doubt {
-                return Err(UNREADABLE);
-            }
-            edit.new.get_or_insert(row);
-            if edit.old.is_some() {
-                self.assumptions.add_row(kept_in, &key);
-            }
+        let redo = content.redo("insert", self.tables, Redoing::Drafting)?;
+        Ok(redo.map(|it| it.map(|it| row_of(self.tables, Audience::Store, &it.change))))
+    }
+
+    /// Another circle may have brought the parent back already, and it may have been edited since.
+    fn bring_back(
+        &mut self,
+        table: &Table,
+        row: Row,
+        kept_in: Audience,
+        position: Position,
+    ) -> Result<()> {
+        let key = Key::primary(table, &row);
+        self.nameable.remove(&key);
+        // A migration keeps some of the rows that it deletes as they were before its conversion.
+        let mut rewrites = self.tables.catalog().schema().rewrites_at(position);
+        let is_in_doubt = rewrites.any(|it| it.table == table.id && it.conversion.is_some());
+        let edit = self.edit_of(table, &row)?;
+        if edit.new.is_none() && is_in_doubt {
+            return Err(UNREADABLE);
+        }
+        edit.new.get_or_insert(row);
+        if edit.old.is_some() {
+            self.assumptions.add_row(kept_in, &key);
         }
         Ok(())
     }

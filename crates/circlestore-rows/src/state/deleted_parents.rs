@@ -23,6 +23,8 @@ use crate::{
 /// The most bytes of parents that one conflict keeps. A checkpoint can carry a record of several
 /// times that.
 pub(super) const LIST_BYTES: usize = 8 * limits::WRITE_BYTES;
+/// A deleted row whose content is no longer than this fits in such a list.
+pub(super) const LARGE_BYTES: usize = LIST_BYTES / 2;
 
 #[derive(Default)]
 pub(crate) struct DeletedParents {

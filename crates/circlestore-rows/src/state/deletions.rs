@@ -16,8 +16,10 @@ use serde_json::{Map, Value as Json};
 
 use super::{
     conflicts::{self, Origin},
+    deleted_parents::LARGE_BYTES,
     edit::RowEdit,
     kept::{Content, Redoing},
+    orphans::Parent,
     position_at, renewals, sql,
     tables::Tables,
 };
@@ -302,6 +304,21 @@ pub(crate) fn reversals(
     position: Position,
 ) -> Result<Vec<Option<RowChange>>> {
     reversals_within(tables, audience, position, i64::MIN..=i64::MAX)
+}
+
+/// The store rows that the write at `position` deleted, of those that may be too large for a circle's conflicts.
+pub(crate) fn large_store_rows(tables: Tables<'_>, position: Position) -> Result<Vec<Parent>> {
+    let mut select = tables.connection().prepare_cached(&format!(
+        "SELECT table_name, content FROM {OF_THE_STORE} \
+         WHERE audience = ? AND position = ? AND change = 'delete' AND octet_length(content) > {LARGE_BYTES}"
+    ))?;
+    let read = |record: &rusqlite::Row<'_>| {
+        let (table, content): (String, String) = record.try_into()?;
+        let content = serde_json::from_str(&content).map_err(|_| DAMAGED)?;
+        Ok(Parent { table, content })
+    };
+    let place = (Audience::Store.to_string(), sql(position));
+    select.query_and_then(place, read)?.collect()
 }
 
 /// The ordinals of the records which say that a write rule has allowed the delete, and those of the others. No

@@ -15,7 +15,7 @@ use std::{
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    deleted_parents::LIST_BYTES,
+    deleted_parents::LARGE_BYTES,
     deletions::{FORGOTTEN_AT_ONCE, MISSED, OF_CIRCLES, OF_THE_STORE, reversals_within},
     position_at,
     tables::Tables,
@@ -59,7 +59,7 @@ pub(super) fn renew(
 }
 
 fn needed_in_the_store(tables: Tables<'_>, due: Due) -> Result<Vec<i64>> {
-    let (store, large) = (Audience::Store, LIST_BYTES / 2);
+    let (store, large) = (Audience::Store, LARGE_BYTES);
     let select = format!(
         "WITH large AS MATERIALIZED (
            SELECT position FROM (SELECT DISTINCT position FROM {OF_THE_STORE} WHERE {DUE}) AS due

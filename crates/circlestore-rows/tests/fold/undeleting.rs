@@ -619,11 +619,79 @@ fn a_parent_too_large_for_the_conflicts_can_be_undeleted_for_as_long_as_they_are
     assert_eq!(device.read("SELECT 1 FROM circlestore_deletions"), [""; 0]);
 }
 
+/// Folds each write of a restore at once, and returns the name of the first failure.
+fn restore(device: &mut Device, delete: &Entry) -> Result<(), &'static str> {
+    let fold = |device: &mut Device, draft: Draft| {
+        let bytes = draft.parts.values().map(|it| it.encode().len());
+        assert!(bytes.sum::<usize>() <= limits::WRITE_BYTES);
+        (device.loss(&Entry::new(draft.parts))).map_or(Ok(()), |it| Err(it.name()))
+    };
+    let steps = device.rows.restore_planner().plan_parents(delete.id, None);
+    for step in steps.unwrap() {
+        let draft = device.rows.restore_planner().draft_step(step).unwrap();
+        fold(device, draft)?;
+    }
+    let draft = device.rows.resolver().draft_restoration(delete.id, None);
+    fold(device, draft.map_err(|it| it.name())?)
+}
+
+#[test]
+fn a_restore_brings_back_a_parent_of_any_size() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, delete) = with_a_large_parent_deleted(clock.clone());
+    clock.0.store(20_008, Relaxed);
+    device.rows.forget_old_deletions().unwrap();
+    assert_eq!(restore(&mut device, &delete), Ok(()));
+    let patient = device.read("SELECT length(a || b) FROM patient");
+    assert_eq!(patient, ["3000000"]);
+    assert_eq!(device.read(IN_CARE).len(), 4);
+}
+
+#[test]
+fn a_restore_brings_back_only_the_large_rows_that_its_own_rows_need() {
+    let mut device = Device::new(
+        "CREATE TABLE ward (id TEXT PRIMARY KEY, a, b);
+         CREATE TABLE bed (id TEXT PRIMARY KEY, ward TEXT REFERENCES ward ON DELETE CASCADE);
+         CREATE TABLE chart (circle TEXT REFERENCES circlestore_circles,
+           bed TEXT REFERENCES bed ON DELETE CASCADE, PRIMARY KEY (circle, bed))",
+        &[A],
+    );
+    device.write("INSERT INTO ward (id) VALUES ('w'), ('x'); INSERT INTO bed VALUES ('b', 'w'); INSERT INTO chart VALUES ($A, 'b')");
+    for (column, ward) in [("a", "w"), ("b", "w"), ("a", "x"), ("b", "x")] {
+        device.write(&format!(
+            "UPDATE ward SET {column} = printf('%.*c', 1500000, char(1)) WHERE id = '{ward}'"
+        ));
+    }
+    let delete = device.write("DELETE FROM ward");
+    assert_eq!(restore(&mut device, &delete), Ok(()));
+    let wards = device.read("SELECT id, length(a || b) FROM ward");
+    assert_eq!(wards, ["w|3000000"]);
+    assert_eq!(device.read("SELECT bed FROM chart"), ["b"]);
+}
+
 // Known issue admitted-f.
 #[test]
-#[should_panic(expected = "the parent is not kept")]
-fn a_restore_brings_back_a_parent_of_any_size() {
-    let (device, _) = with_a_large_parent_deleted(Arc::new(Days(20_000.into())));
-    let kept = device.read("SELECT count(parents) FROM circlestore_conflicts");
-    assert_eq!(kept, ["1"], "the parent is not kept");
+#[should_panic(expected = "the newcomer lacks the parent")]
+fn a_device_that_joins_after_the_retention_restores_a_parent_of_any_size() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, delete) = with_a_large_parent_deleted(clock.clone());
+    clock.0.store(20_008, Relaxed);
+    device.rows.forget_old_deletions().unwrap();
+    let mut newcomer = going_by_with(CARE, clock);
+    for (audience, mode) in [
+        (Audience::Store, ImportMode::Install),
+        (A.into(), ImportMode::Install),
+    ] {
+        newcomer
+            .load(&device.publish(audience, None), mode)
+            .unwrap();
+    }
+    newcomer.position = device.position;
+    let outcome = restore(&mut newcomer, &delete);
+    assert_ne!(
+        outcome,
+        Err("ParentMissing"),
+        "the newcomer lacks the parent"
+    );
+    assert_eq!(outcome, Ok(()));
 }
