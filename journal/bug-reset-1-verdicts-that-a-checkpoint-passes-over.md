@@ -1,6 +1,6 @@
 # reset-1: after a reset, an outbox kept verdicts that no longer stood
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** The simulation began to check which verdict stands at the end, and three staged scenes failed. A reset had voided a device's write, and its outbox still said `applied`.
 A write that had lost to a voided one likewise stayed `lost`, although it had now applied.
@@ -14,9 +14,11 @@ A write that had lost to a voided one likewise stayed `lost`, although it had no
 
 **Cost.** One more record in a folder, after a reset.
 
-**What is left.** A device that stays away until the audience has pruned those records of losses keeps its earlier verdicts. Its voided rows are listed all the same.
-It should say `NoVerdict`. But a finished item has no position, so the device cannot tell which of its applied writes the reset has reached.
-`a_verdict_that_a_reset_has_turned_round_does_not_outlast_the_records_of_losses`, beside the other tests, is expected to fail.
+**After the loss window.** A device that stayed away until the audience had pruned those records of losses kept its earlier verdicts. A finished item had no position, so it could not tell which of its writes the reset had reached.
+It now keeps each finished write's position and audiences (`storage/places.rs`). A write that the reset has reached, and that neither a replay nor a record decides again, goes back to `saved` with `NoVerdict`.
+`a_verdict_that_a_reset_has_turned_round_does_not_outlast_the_records_of_losses` used to fail. It now has both directions, and writes that must keep their verdicts.
 
-**Attacked.** A staged scene confirmed the gap above. Reading found two more wrong verdicts, which are corrected but were not staged. A write to several audiences was called `applied` when one of them no longer had its loss, although another did.
+That costs about 20 bytes for each finished write, and one more page in the commit of its verdict. The records are new in format 6. A write has no place if it finished before the update, or before its device left its log for a restored one.
+
+**Attacked.** A staged scene confirmed the gap after the loss window. Reading found two more wrong verdicts, which are corrected but were not staged. A write to several audiences was called `applied` when one of them no longer had its loss, although another did.
 And a write that had applied was called `unknown` if a copy's withdrawn entry for it lay after the reset's first epoch.

@@ -252,13 +252,23 @@ fn a_write_that_had_lost_to_a_voided_one_ends_applied_although_a_checkpoint_pass
     });
 }
 
-// Known issue reset-1.
+/// The states and errors of a phone's writes, in order.
+fn outcomes(world: &World, phone: usize) -> Vec<String> {
+    let sql = "SELECT concat_ws(' ', state, error) FROM circlestore_outbox WHERE kind = 'write' ORDER BY seq";
+    let rows = crate::catalog::select::<1>(world.phones[phone].device(), sql, &[]);
+    rows.unwrap().concat()
+}
+
 #[test]
-#[should_panic(expected = "it keeps a verdict that no longer stands")]
 fn a_verdict_that_a_reset_has_turned_round_does_not_outlast_the_records_of_losses() {
     super::scene::stage_with_a_short_loss_window(5, NEVER, |world, circle| {
+        world.insert(LIAR, &[circle.into()])?;
+        world.let_pass(500)?;
         close_an_epoch(world, circle)?;
+        world.insert(LIAR, &[Store])?;
+        world.let_pass(500)?;
         void_a_winner(world, circle)?;
+        assert_eq!(outcomes(world, LIAR).last().unwrap(), "applied");
         for round in 0..4 {
             let insert = format!("INSERT INTO note (audience, id) VALUES ('{circle}', 'n{round}')");
             world.execute(FOUNDER, &insert)?;
@@ -268,10 +278,14 @@ fn a_verdict_that_a_reset_has_turned_round_does_not_outlast_the_records_of_losse
         }
         world.stop_faults();
         world.settle()?;
-        assert_ne!(
-            accomplices_outcome(world),
-            "lost",
-            "it keeps a verdict that no longer stands"
+        assert_eq!(outcomes(world, ACCOMPLICE), ["saved NoVerdict"]);
+        // The reset has reached neither the write before its epoch nor that to the store.
+        let mut voided = outcomes(world, LIAR);
+        assert_eq!(Vec::from_iter(voided.drain(..2)), ["applied"; 2]);
+        assert!(voided.iter().all(|it| it != "applied"), "{voided:?}");
+        assert!(
+            voided.iter().any(|it| it == "saved NoVerdict"),
+            "{voided:?}"
         );
         Ok(())
     });

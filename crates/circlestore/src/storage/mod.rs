@@ -26,6 +26,7 @@ mod new_code;
 pub(crate) mod outbox;
 mod overlay;
 pub(crate) mod overtaken;
+pub(crate) mod places;
 pub(crate) mod rebase;
 mod shared;
 pub(crate) mod spare_wraps;

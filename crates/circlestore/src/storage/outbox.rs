@@ -14,7 +14,9 @@ use super::{
     Database, Item, Sql, Task, identity,
     item::{QueuedWrite, Showing},
     overlay::{Overlay, stored},
-    parsed, rebase, stored_undo, traces,
+    parsed,
+    places::Places,
+    rebase, stored_undo, traces,
     unapplied::Unapplied,
 };
 use crate::{Event, ItemState, OutboxItem, Result};
@@ -613,6 +615,9 @@ pub(crate) fn finish_item(
             let is_new = database.run(&sql, row)? > 0;
             // The app may have dismissed it, and the writes that build on it still need its verdict.
             let has_verdict = state != ItemState::Saved;
+            if has_verdict && !is_in_doubt {
+                Places(database.connection()).close(id)?;
+            }
             (
                 is_new,
                 has_verdict && database.outbox.unapplied.contains(id),
@@ -634,14 +639,26 @@ pub(crate) fn finish_item(
     Ok(is_new.then_some(event))
 }
 
+/// Takes back a write's verdict, which a reset may have turned round and this device cannot learn again.
+pub(crate) fn withdraw_verdict(database: &Database, id: WriteId) -> Result<Option<Event>> {
+    let sql = "UPDATE circlestore__finished SET state = 'saved', error = NULL
+               WHERE id = ? AND state IN ('applied', 'lost') AND error IS NOT 'DeviceCopied'";
+    match database.run(sql, [id.to_string()])? {
+        0 => Ok(None),
+        _ => database.awaited().give_up_verdict(id),
+    }
+}
+
 /// Deletes a finished item, and returns whether there was one. Its `seq` is never given out again: a
 /// syncer would take the new item for one that it has sent.
 pub(crate) fn dismiss(database: &mut Database, id: WriteId) -> Result<bool> {
-    let sql = "DELETE FROM circlestore__finished WHERE id = ? RETURNING state = 'rejected'";
-    let mut deleted = database.select(sql, [id.to_string()], |row| row.get::<_, bool>(0))?;
-    let Some(was_rejected) = deleted.pop() else {
+    let sql = "DELETE FROM circlestore__finished WHERE id = ? RETURNING seq, state = 'rejected'";
+    let mut deleted: Vec<(i64, bool)> =
+        database.select(sql, [id.to_string()], |row| row.try_into())?;
+    let Some((seq, was_rejected)) = deleted.pop() else {
         return Ok(false);
     };
+    Places(database.connection()).prune(seq)?;
     database.put(LAST_SEQ, &database.outbox.last_seq)?;
     // A purge spares a rejected item, so this may be the last of a circle that the user has left.
     if was_rejected {
@@ -726,12 +743,13 @@ fn move_to_finished(
     if task.may_use_names() {
         super::names::forget(database.connection(), seq)?;
     }
-    database
-        .run(
-            "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied'",
-            [seq - APPLIED_KEPT],
-        )
-        .map(drop)
+    database.run(
+        "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied'",
+        [seq - APPLIED_KEPT],
+    )?;
+    let places = Places(database.connection());
+    places.note(item)?;
+    places.prune_in_turn(seq - APPLIED_KEPT)
 }
 
 /// Makes a queued write go out as withdrawn, and takes it out of view. `give_reason` may set

@@ -1,7 +1,8 @@
 //! Verdicts on this device's own writes that a reset may have turned round.
 //!
 //! A replay decides those writes again, but a checkpoint passes over them. So the device notes which
-//! of them had lost, and compares that with the records of losses that it loads.
+//! of them had lost, and compares that with the records of losses that it loads. Where those have been pruned,
+//! it cannot know which verdict stands, and says so.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use circlestore_rows::Loss;
 use super::{batch::ReceiveBatch, verdicts};
 use crate::{
     ItemState, Result,
-    storage::{Database, Sql, outbox},
+    storage::{Database, Sql, outbox, places::Places},
 };
 
 const REOPENED: &str = "reopened verdicts";
@@ -31,6 +32,7 @@ pub(super) fn note(batch: &ReceiveBatch<'_>, reset: Audience, since: Position) -
         let (first, last, lost) =
             (reopened.entry(audience)).or_insert((since, now, BTreeMap::new()));
         (*first, *last) = (since.min(*first), now.max(*last));
+        Places(batch.database.connection()).reopen(audience, since)?;
         let losses = own_losses(batch, audience, since, now)?;
         lost.extend(losses.into_iter().map(|(position, id, _)| (position, id)));
     }
@@ -56,22 +58,28 @@ pub(super) fn settle(
         }
     }
     let known_after = batch.database.rows().losses().verdicts_start(audience)?;
+    let circles = batch.sync_state.held.iter();
+    let in_view = circles.filter(|(_, it)| it.load.is_none());
+    let in_view = Vec::from_iter(
+        in_view
+            .map(|(it, _)| Audience::from(*it))
+            .chain([Audience::Store]),
+    );
+    let has_no_loss = |batch: &ReceiveBatch<'_>, id| {
+        verdicts::recorded_loss(batch, id, reached, in_view.iter().copied()).map(|it| it.is_none())
+    };
     for (position, id) in had_lost {
         let is_known = known_after < position && position <= reached;
         // It has applied only if none of its other parts has lost.
-        let circles = batch
-            .sync_state
-            .held
-            .iter()
-            .filter(|(_, it)| it.load.is_none());
-        let others = circles
-            .map(|(it, _)| Audience::from(*it))
-            .chain([Audience::Store]);
-        if is_known
-            && losses.iter().all(|(_, lost, _)| *lost != id)
-            && verdicts::recorded_loss(batch, id, reached, others)?.is_none()
-        {
+        if is_known && losses.iter().all(|(_, lost, _)| *lost != id) && has_no_loss(batch, id)? {
             batch.finish_item(id, ItemState::Applied, None)?;
+        }
+    }
+    for (position, id) in Places(batch.database.connection()).take_reopened(audience, reached)? {
+        if position <= known_after && has_no_loss(batch, id)? {
+            batch
+                .events
+                .extend(outbox::withdraw_verdict(batch.database, id)?);
         }
     }
     match reached < last {
@@ -82,6 +90,7 @@ pub(super) fn settle(
 
 /// For a device that leaves its log, where the noted positions mean other entries.
 pub(in crate::sync) fn forget(database: &Database) -> Result<()> {
+    Places(database.connection()).forget()?;
     database.forget(REOPENED)
 }
 
