@@ -1,6 +1,6 @@
 # mend-2: the action of a key update changed a reference that was made after it
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** One `UPDATE` renumbered the rows of a table that references itself, and pointed a row at a key that another had just taken. `ON UPDATE CASCADE` then moved that reference to the key's former owner. SQLite leaves it.
 With `OR REPLACE`, a cascade could go on to delete the row.
@@ -15,7 +15,19 @@ With `OR REPLACE`, a cascade could go on to delete the row.
 
 **Attacked.** 180 random updates of the keys of a table that references itself were compared with SQLite. 161 agree, where 152 did at e911abe3. Two that agreed then, by chance, now differ.
 
-**Still open.** One statement that renumbers several rows of such a table, and also assigns to the reference, can end otherwise than in SQLite. All devices agree on the result.
-SQLite runs each row's action before it computes the next row. Here the actions run after the statement, so `next = next - 1` starts from a value that SQLite would have moved already.
-And an assignment of the value that a reference had looks like none. Counting every assignment would spoil `next = next`, and SQLite's hooks do not tell the two apart.
-`the_action_of_a_key_update_spares_a_reference_that_is_assigned_the_value_which_it_had` is expected to fail. Two statements, one for the keys and one for the references, are not affected.
+## A statement that also uses the reference
+
+**How it showed.** One statement that renumbered several rows of such a table, and also assigned to the reference, could end otherwise than in SQLite. All devices agreed on the result.
+
+**Cause.** SQLite runs each row's action before it computes the next row. Here the actions run after the statement, so `next = next - 1` started from a value that SQLite would have moved already.
+And an assignment of the value that a reference had looked like none.
+
+**Fix.** If a statement updates a row of such a table after another row's key, it is compiled once more, and the authorizer reports what its `SET` clause assigns and reads (`capture/renumbering.rs`).
+A reference that it only assigns to is spared by the earlier rows' actions, as in SQLite. If it reads the reference, the transaction is rolled back as `SqlNotAllowed`.
+So it is if a trigger does the renumbering and assigns to the reference, or if the statement assigns to only a part of a reference whose other part an action would move.
+
+**Tests.** In the same file, `the_action_of_a_key_update_spares_a_reference_that_is_assigned_the_value_which_it_had` used to fail. The two after it list what is refused, and compare 3,000 random renumberings with SQLite.
+The first test above had two statements that read the reference, and they are now refused. It assigns the same kinds of value without reading it.
+
+**Cost.** Some statements are refused that gave SQLite's result, such as `SET id = id + 10, next = next`. An update of one row is never refused, nor one that has the reference only in its `WHERE` clause.
+Triggers and `RETURNING` still see the rows from before the actions, which run at the end of the statement.

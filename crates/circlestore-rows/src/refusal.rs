@@ -51,6 +51,19 @@ pub enum StatementRefusal {
          keep the row's key in a column of {0}, or give the other table an INTEGER PRIMARY KEY"
     )]
     LocalRowid(String),
+    /// It updates several keys of this table, which references itself with an `ON UPDATE` action, and its
+    /// `SET` clause depends on that reference. The transaction has been rolled back.
+    #[error(
+        "the statement updates several keys of {0} and uses its reference to itself, which ON UPDATE changes meanwhile; \
+         update the keys in one statement and the rest in another"
+    )]
+    RenumberedReference(String),
+    /// It counts or compares the columns of a `*` in this view or trigger, which has a hidden column among them.
+    #[error(
+        "a hidden column would count in the * of {0}; \
+         have a migration list its columns, or leave out its rowid or its index"
+    )]
+    HiddenColumn(String),
     /// It is DDL, ATTACH, VACUUM or the like.
     #[error(
         "only SELECT, INSERT, UPDATE, DELETE and savepoints are allowed; change the schema by a migration"

@@ -17,8 +17,12 @@ use circlestore_protocol::Audience;
 use rusqlite::params_from_iter;
 
 use super::{
-    Sandbox, authorizer::StatementOrigin, into_circles::Reached, key_updates::KeyUpdate,
+    Sandbox,
+    authorizer::StatementOrigin,
+    into_circles::Reached,
+    key_updates::KeyUpdate,
     recorder::Recording,
+    renumbering::{self, SetClauses},
 };
 use crate::{
     Error, Loss, Result, Value,
@@ -46,6 +50,10 @@ pub(super) struct DeleteActions {
     linked_at: BTreeMap<Key, Vec<Moment>>,
     /// By the value that each referenced with `ON DELETE CASCADE`.
     departed_children: BTreeMap<Key, Vec<DepartedChild>>,
+    /// When the statement first updated a key of each table that [references itself](renumbering).
+    first_rekeyed_at: BTreeMap<TableId, Moment>,
+    /// The rows of those tables that it updated later, by their table and by whether a trigger did so.
+    updated_since: BTreeMap<(TableId, bool), Vec<(Key, Moment)>>,
     /// Whether the latest change was a delete by the app's statement itself, and by no trigger.
     has_just_deleted: bool,
     running: Option<RunningAction>,
@@ -178,8 +186,17 @@ impl DeleteActions {
         if !self.has_any_due() {
             return;
         }
-        let mut moments = vec![rekeyed_at.unwrap_or(self.now()); table.references.len()];
+        let at = rekeyed_at.unwrap_or(self.now());
+        let mut moments = vec![at; table.references.len()];
         if let Some(was) = was {
+            // A trigger that leaves the key alone is one that the update has fired.
+            if self.running.is_none()
+                && (!is_in_a_trigger || rekeyed_at.is_some())
+                && (self.first_rekeyed_at.get(&table.id)).is_some_and(|first| *first < at)
+            {
+                let rows = self.updated_since.entry((table.id, is_in_a_trigger));
+                rows.or_default().push((key.clone(), at));
+            }
             let (old, new) = rows();
             for (id, reference) in table.references_with_ids() {
                 let parent = |row| Some(Key::referenced(reference, &reference.values(row)?));
@@ -219,6 +236,10 @@ impl DeleteActions {
     pub(super) fn note_key_update(&mut self, table: &Table, key: &Key, update: KeyUpdate) {
         self.clock += 1;
         self.note_departure(table, key, &update.old);
+        if renumbering::self_references(table).next().is_some() {
+            let now = self.now();
+            self.first_rekeyed_at.entry(table.id).or_insert(now);
+        }
         self.due
             .insert(self.now(), DueActions::OnUpdate(update, self.cause(key)));
     }
@@ -279,6 +300,8 @@ impl DeleteActions {
         self.due.clear();
         self.linked_at.clear();
         self.departed_children.clear();
+        self.first_rekeyed_at.clear();
+        self.updated_since.clear();
         self.has_just_deleted = false;
     }
 
@@ -408,8 +431,9 @@ pub(super) struct ActionRunner<'a> {
 }
 
 impl ActionRunner<'_> {
-    /// After an error, some have run and others have not.
-    pub(super) fn run(&self) -> Result<()> {
+    /// After an error, some have run and others have not. `text` gives the statement that has just ended.
+    pub(super) fn run(&self, text: impl FnOnce() -> Option<String>) -> Result<()> {
+        self.date_assigned_references(text)?;
         while let Some((at, due)) = self.with_actions(|it| it.due.pop_first())? {
             let _entered = self.sandbox.enter(StatementOrigin::Library);
             match due {
@@ -420,6 +444,29 @@ impl ActionRunner<'_> {
             }
         }
         self.with_actions(DeleteActions::end_statement)
+    }
+
+    /// A reference that was assigned the value which it had is as new as one that has changed.
+    fn date_assigned_references(&self, text: impl FnOnce() -> Option<String>) -> Result<()> {
+        let updated = self.with_actions(|it| std::mem::take(&mut it.updated_since))?;
+        if updated.is_empty() {
+            return Ok(());
+        }
+        let clauses = text().and_then(|sql| SetClauses::of(self.tables, self.sandbox, &sql));
+        self.with_recording(|it| it.assignments.clear())?;
+        for ((table, is_in_a_trigger), rows) in updated {
+            let table = &self.tables.catalog().schema()[table];
+            for id in renumbering::assigned_references(clauses.as_ref(), table, is_in_a_trigger)? {
+                self.with_actions(|actions| {
+                    for (key, at) in &rows {
+                        if let Some(moments) = actions.linked_at.get_mut(key) {
+                            moments[id.index] = moments[id.index].max(*at);
+                        }
+                    }
+                })?;
+            }
+        }
+        Ok(())
     }
 
     fn follow_delete(&self, deletion: &Deletion, at: Moment) -> Result<()> {

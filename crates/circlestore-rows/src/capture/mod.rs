@@ -21,6 +21,7 @@ mod parents;
 pub(crate) mod plain_copy;
 pub(crate) mod reads;
 pub(crate) mod recorder;
+mod renumbering;
 mod restating;
 mod restore;
 mod sandbox;

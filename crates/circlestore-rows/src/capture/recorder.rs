@@ -10,7 +10,7 @@ use std::{
 };
 
 use circlestore_protocol::CircleId;
-use rusqlite::{Connection, hooks::PreUpdateCase, types::ValueRef};
+use rusqlite::{Connection, Statement, hooks::PreUpdateCase, types::ValueRef};
 
 use super::{
     Draft, Sandbox,
@@ -380,13 +380,18 @@ pub(crate) fn abandon_capture(connection: &Connection, sandbox: &Sandbox) -> Res
 
 /// Runs the delete actions of the statement that has just ended and notes its departures,
 /// unless SQLite took it back.
-pub(super) fn end_statement(tables: Tables<'_>, sandbox: &Sandbox, stands: bool) -> Result<()> {
+pub(super) fn end_statement(
+    tables: Tables<'_>,
+    sandbox: &Sandbox,
+    statement: &Statement<'_>,
+    stands: bool,
+) -> Result<()> {
     if let Some(recording) = &mut sandbox.state().recording {
         recording.assignments.clear();
     }
     if stands && is_capturing(tables.connection(), sandbox) {
         // The statement cannot be taken back by itself any more.
-        if let Err(error) = (ActionRunner { tables, sandbox }).run() {
+        if let Err(error) = (ActionRunner { tables, sandbox }).run(|| statement.expanded_sql()) {
             let _entered = sandbox.enter(StatementOrigin::Library);
             if state::in_transaction(tables.connection()) {
                 state::run(tables.connection(), "ROLLBACK")?;

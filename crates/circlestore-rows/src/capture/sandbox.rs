@@ -18,6 +18,7 @@ use super::{
     new_keys::NewKeys,
     reads::TableSet,
     recorder::{Recording, WriteStage},
+    renumbering::SetClauses,
 };
 use crate::{
     Entropy, Error, Result, StatementRefusal,
@@ -40,6 +41,8 @@ pub(crate) struct SandboxState {
     /// Why the authorizer last said no. SQLite's own message is only "not authorized".
     pub(super) refusal: Option<StatementRefusal>,
     pub(super) recording: Option<Recording>,
+    /// Kept only while a statement is compiled in order to find them.
+    pub(super) set_clauses: Option<SetClauses>,
     /// Kept only while there are live queries.
     pub(super) changed: Option<TableSet>,
     /// The rows that search indexes have yet to catch up with.
@@ -135,6 +138,7 @@ impl Sandbox {
             is_outdated: false,
             refusal: None,
             recording: None,
+            set_clauses: None,
             changed: None,
             indexed: Touches::default(),
             committed_text: CommittedText::default(),
@@ -208,6 +212,9 @@ impl Sandbox {
 
     fn authorize(&self, context: &AuthContext<'_>) -> Authorization {
         let mut state = self.state();
+        if let Some(clauses) = &mut state.set_clauses {
+            clauses.note(context);
+        }
         if let AuthAction::Update {
             table_name,
             column_name,

@@ -238,7 +238,8 @@ fn run_statements(
             // Under `OR FAIL`, a statement that fails keeps the changes that it has made.
             let has_changed = rows.is_ok() || changes > 0;
             limited(&mut || {
-                recorder::end_statement(tables, sandbox, has_changed).map(|()| Vec::new())
+                recorder::end_statement(tables, sandbox, statement, has_changed)
+                    .map(|()| Vec::new())
             })?;
             let rows = rows?;
             if statement.column_count() > 0 {
@@ -293,6 +294,9 @@ fn each_statement(
     }
     if let Some(name) = tables.catalog().captured_name(sql, tables.connection())? {
         return Err(StatementRefusal::CapturedName(name).into());
+    }
+    if let Some(name) = tables.catalog().miscounting_definition(sql) {
+        return Err(StatementRefusal::HiddenColumn(name).into());
     }
     let respelled = Respelled::new(sql);
     let sql = respelled.text();

@@ -53,6 +53,7 @@ pub(crate) mod search;
 mod stars;
 mod trigger;
 mod unique_constraints;
+mod unlisted_stars;
 mod write_rules;
 
 pub(crate) use rewrite::as_written;
@@ -82,6 +83,7 @@ pub use past::{DROPPED_PREFIX, Past};
 use search::SearchPlan;
 use serde::{Deserialize, Serialize};
 pub(crate) use unique_constraints::without_primary_key;
+pub(crate) use unlisted_stars::UnlistedStars;
 pub(crate) use write_rules::USER_FUNCTION;
 pub use write_rules::WriteRules;
 

@@ -96,23 +96,14 @@ pub(super) fn without_hidden_columns<'s, 't>(
     tables: impl Iterator<Item = &'t Table> + Clone,
     stars: Stars,
 ) -> Cow<'s, str> {
-    let hides_a_column = |table: &&Table| {
-        let has_dropped = table
-            .columns
-            .iter()
-            .any(|it| it.past.dropped.is_some() && it.place.is_some());
-        table.past.dropped.is_none()
-            && !table.is_rearranged
-            && (has_dropped || has_visible_hidden_key(table))
-    };
-    let tables = tables.filter(hides_a_column);
+    let tables = tables.filter(|it| hides_a_column(it));
     if tables.clone().next().is_none() || !(sql.contains('*') || mentions(sql, "natural")) {
         return sql.into();
     }
     let (source, mut replacements) = (SchemaSource::new(sql), Replacements::default());
     for query in source.statements() {
         let is_a_view = query.is(0, TK_CREATE) && query.is(1, TK_VIEW);
-        if is_a_view && query.selects_all() || depends_on_every_column(query) {
+        if is_a_view && query.selects_all() || counts_stars(query) || has_natural_join(query) {
             let read = tables
                 .clone()
                 .filter(|it| !is_a_common_table(query, &it.name));
@@ -125,8 +116,24 @@ pub(super) fn without_hidden_columns<'s, 't>(
     replacements.apply(sql)
 }
 
-/// Whether it may compare whole rows, or name a column of `*` by its number.
-fn depends_on_every_column(query: Statement<'_>) -> bool {
+/// Whether SQLite has columns in the table that the app is not shown.
+pub(super) fn hides_a_column(table: &Table) -> bool {
+    let has_dropped = table
+        .columns
+        .iter()
+        .any(|it| it.past.dropped.is_some() && it.place.is_some());
+    table.past.dropped.is_none()
+        && !table.is_rearranged
+        && (has_dropped || has_visible_hidden_key(table))
+}
+
+pub(super) fn has_natural_join(query: Statement<'_>) -> bool {
+    (0..query.tokens.len())
+        .any(|at| query.is(at, TK_JOIN_KW) && query.name(at).eq_ignore_ascii_case("natural"))
+}
+
+/// Whether it may compare whole rows of `*`, or name one of those columns by its number.
+pub(super) fn counts_stars(query: Statement<'_>) -> bool {
     let places = || 0..query.tokens.len();
     let first_by = query.find(TK_BY);
     let is_numbered = |at: usize| {
@@ -146,10 +153,7 @@ fn depends_on_every_column(query: Statement<'_>) -> bool {
             TK_DISTINCT | TK_UNION | TK_INTERSECT | TK_EXCEPT
         )
     };
-    let is_natural =
-        |at| query.is(at, TK_JOIN_KW) && query.name(at).eq_ignore_ascii_case("natural");
-    places().any(is_natural)
-        || query.selects_all() && places().any(|at| compares_rows(at) || is_numbered(at))
+    query.selects_all() && places().any(|at| compares_rows(at) || is_numbered(at))
 }
 
 /// Whether SQLite counts its hidden key among `*`. A rearranged table is left as it is, to be refused.
@@ -170,7 +174,7 @@ fn is_a_common_table(text: Statement, name: &str) -> bool {
 }
 
 /// Whether no subquery can stand in for a table there. One has neither a rowid nor indexes, and is in no schema.
-fn needs_its_tables(query: Statement<'_>) -> bool {
+pub(super) fn needs_its_tables(query: Statement<'_>) -> bool {
     (0..query.tokens.len()).any(|at| {
         Rowid::is_name(&query.name(at))
             || query.is(at, TK_INDEXED)

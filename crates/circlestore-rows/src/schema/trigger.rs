@@ -1,7 +1,7 @@
 //! Makes a trigger fire for the app's own SQL only. What it does there travels as row changes.
 
 use circlestore_protocol::Position;
-use sqlite3_parser::lexer::sql::TokenType::*;
+use sqlite3_parser::lexer::sql::TokenType::{self, *};
 
 use super::{draft::Trigger, parse::statement::Statement, problem::Problem};
 
@@ -11,12 +11,7 @@ pub(super) fn read(
     name: String,
     since: Position,
 ) -> Result<Trigger, Problem> {
-    let on = statement.find(TK_ON).ok_or(Problem::Unreadable)?;
-    let mut kinds = statement.tokens.iter().map(|token| token.kind);
-    let event = kinds
-        .find(|kind| matches!(kind, TK_INSERT | TK_UPDATE | TK_DELETE))
-        .ok_or(Problem::Unreadable)?;
-    let target = statement.skip_schema(on + 1);
+    let (target, event) = target_and_event(statement).ok_or(Problem::Unreadable)?;
     let header_end = if statement.is(target + 1, TK_FOR) {
         target + 4
     } else {
@@ -42,6 +37,13 @@ pub(super) fn read(
         event,
         sql,
     })
+}
+
+/// The index of the name of a trigger's table, and the word for the change that it waits for.
+pub(super) fn target_and_event(trigger: Statement) -> Option<(usize, TokenType)> {
+    let mut kinds = trigger.tokens.iter().map(|token| token.kind);
+    let event = kinds.find(|kind| matches!(kind, TK_INSERT | TK_UPDATE | TK_DELETE))?;
+    Some((trigger.skip_schema(trigger.find(TK_ON)? + 1), event))
 }
 
 /// The app's own condition and the statements of a trigger, as [`read`] has written it.

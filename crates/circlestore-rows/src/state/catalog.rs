@@ -14,7 +14,7 @@ use crate::{
     key::Key,
     schema::{
         Conversion, Converted, Converter, KeyColumn, Reference, ReferenceId, ReferenceKind, Schema,
-        Table, TableId,
+        Table, TableId, UnlistedStars,
     },
     value::{Row, pack},
 };
@@ -44,6 +44,7 @@ pub(crate) struct Catalog {
     converters: Mutex<Vec<(usize, Converter)>>,
     /// The hashes of texts in which no name is captured.
     cleared: Mutex<BTreeSet<[u8; 32]>>,
+    unlisted_stars: OnceLock<UnlistedStars>,
 }
 
 struct Derived {
@@ -95,11 +96,18 @@ impl Catalog {
             schema,
             converters: Mutex::default(),
             cleared: Mutex::default(),
+            unlisted_stars: OnceLock::new(),
         })
     }
 
     pub(crate) fn schema(&self) -> &Schema {
         &self.schema
+    }
+
+    /// A view or a trigger that has hidden columns among its `*`, if they may count in an app's statements.
+    pub(crate) fn miscounting_definition(&self, sql: &str) -> Option<String> {
+        let unlisted = (self.unlisted_stars).get_or_init(|| UnlistedStars::of(&self.schema));
+        unlisted.counted_in(&self.schema, sql)
     }
 
     pub(crate) fn installed(&self) -> bool {

@@ -118,7 +118,7 @@ fn the_action_of_a_key_update_spares_a_reference_that_the_statement_makes_after_
     let everything = "SELECT json_array(id, next) FROM node ORDER BY id";
     crate::plain_sqlite::assert_transactions_agree(schema, everything, (1, 2), |rng| {
         // The last row is given the key that the first has left, and that the second has taken.
-        let change = ["iif(id = 4, 2, next)", "iif(id = 2, 2, next)", "id"][rng.usize(..3)];
+        let change = ["iif(id > 2, 2, NULL)", "iif(id < 4, 2, NULL)", "id"][rng.usize(..3)];
         format!(
             "INSERT INTO node VALUES (2, NULL), (3, 2), (4, NULL);
              UPDATE node SET id = id - 1, next = {change}"
@@ -126,13 +126,113 @@ fn the_action_of_a_key_update_spares_a_reference_that_the_statement_makes_after_
     });
 }
 
-// Known issue mend-2.
 #[test]
-#[should_panic(expected = "SET id = id - 1")]
 fn the_action_of_a_key_update_spares_a_reference_that_is_assigned_the_value_which_it_had() {
     let schema = "CREATE TABLE node (id INTEGER PRIMARY KEY, next INTEGER REFERENCES node ON UPDATE CASCADE)";
     let everything = "SELECT json_array(id, next) FROM node ORDER BY id";
     crate::plain_sqlite::assert_transactions_agree(schema, everything, (1, 2), |_| {
         "INSERT INTO node VALUES (1, NULL), (2, 1); UPDATE node SET id = id - 1, next = iif(id = 2, 1, NULL)".into()
     });
+}
+
+const LIST: &str = "
+    CREATE TABLE node (id INTEGER PRIMARY KEY, n INTEGER, next INTEGER REFERENCES node ON UPDATE CASCADE);
+    CREATE VIEW link AS SELECT id, next FROM node;
+    CREATE TABLE shift (n INTEGER PRIMARY KEY);
+    CREATE TRIGGER shifted AFTER INSERT ON shift BEGIN UPDATE node SET id = id - new.n, next = 1; END;
+    CREATE TABLE part (shop TEXT, id INTEGER, above INTEGER, PRIMARY KEY (shop, id),
+      FOREIGN KEY (shop, above) REFERENCES part ON UPDATE CASCADE)";
+
+#[test]
+fn an_update_of_several_keys_that_depends_on_when_their_actions_run_is_refused() {
+    let mut device = Device::new(LIST, &[]);
+    device.write(
+        "INSERT INTO node VALUES (1, 0, NULL), (2, 0, 1), (3, 0, 2);
+         INSERT INTO part VALUES ('a', 1, NULL), ('a', 2, 1)",
+    );
+    device.commit();
+    for sql in [
+        "UPDATE node SET id = id - 1, next = next - 1",
+        "UPDATE node SET id = id - 1, next = iif(id = 4, 2, next)",
+        "UPDATE node SET (n, id) = (next, id - 1)",
+        "UPDATE node SET id = id - 1, n = (SELECT sum(next) FROM link WHERE link.id = node.id)",
+        "UPDATE node SET id = iif(id = 1, 0, id), n = next",
+        "INSERT INTO node (id) VALUES (1), (2) ON CONFLICT DO UPDATE SET id = id - 1, n = next",
+        "INSERT INTO shift VALUES (1)",
+        "UPDATE part SET id = id - 1, shop = 'b'",
+    ] {
+        // The second time, the statement is one that has been compiled before.
+        for _ in 0..2 {
+            assert_eq!(device.refusal(sql), "SqlNotAllowed", "{sql}");
+            device.rows.begin().unwrap();
+        }
+    }
+    device.write("UPDATE node SET id = 9, n = next, next = next WHERE id = 2");
+    device.write("UPDATE node SET n = next, next = next; UPDATE part SET shop = 'b'");
+    device.write("UPDATE node SET id = id + 10, n = n + 1 WHERE next NOT NULL");
+    assert_eq!(
+        device.read("SELECT * FROM node WHERE id > 1"),
+        ["13|10|19", "19|2|1"]
+    );
+}
+
+#[test]
+fn a_random_renumbering_of_a_table_that_references_itself_ends_as_in_sqlite_or_is_refused() {
+    let (mut rng, mut compared) = (fastrand::Rng::with_seed(1), 0);
+    let everything = "SELECT json_group_array(json_array(id, n, next) ORDER BY id) FROM node";
+    for action in ["CASCADE", "SET NULL", "SET DEFAULT"] {
+        let schema = format!(
+            "CREATE TABLE node (id INTEGER PRIMARY KEY, n INTEGER,
+               next INTEGER REFERENCES node ON UPDATE {action} DEFERRABLE INITIALLY DEFERRED)"
+        );
+        let mut device = Device::new(&schema, &[]);
+        let plain = rusqlite::Connection::open_in_memory().unwrap();
+        (plain.execute_batch(&format!("PRAGMA foreign_keys = ON; {schema}"))).unwrap();
+        for _ in 0..1000 {
+            let rows = (2..7).map(|id| format!("({id}, {}, {})", rng.u8(1..8), rng.u8(2..7)));
+            let fill = format!(
+                "INSERT INTO node VALUES {}",
+                Vec::from_iter(rows).join(", ")
+            );
+            let mut any = |of: &[&'static str]| of[rng.usize(..of.len())];
+            let (or, key, set, filter) = (
+                any(&["ABORT", "IGNORE"]),
+                any(&["id - 1", "id + 10", "n", "iif(id = 2, 1, id)", "9 - id"]),
+                any(&[
+                    "n = n + 1",
+                    "next = n",
+                    "next = 3",
+                    "next = id",
+                    "next = next",
+                    "n = next",
+                ]),
+                any(&["1", "next > 2", "n < 5", "id = 4"]),
+            );
+            let update = format!("UPDATE OR {or} node SET id = {key}, {set} WHERE {filter}");
+            plain.execute_batch(&format!("BEGIN; {fill}")).unwrap();
+            device.rows.start_capture().unwrap();
+            device.rows.execute(&fill, &[]).unwrap();
+            match (
+                device.rows.execute(&update, &[]),
+                plain.execute(&update, []),
+            ) {
+                (Err(error), _) if error.name() == "SqlNotAllowed" => {
+                    assert!(set.ends_with("= next") && filter != "id = 4", "{update}");
+                    device.rows.begin().unwrap();
+                }
+                (here, there) => {
+                    assert_eq!(here.is_ok(), there.is_ok(), "{fill}; {update}");
+                    let expected: String = plain.query_one(everything, [], |it| it.get(0)).unwrap();
+                    assert_eq!(
+                        device.read(everything),
+                        [expected],
+                        "{action}: {fill}; {update}"
+                    );
+                    compared += usize::from(here.is_ok());
+                }
+            }
+            plain.execute_batch("ROLLBACK").unwrap();
+        }
+    }
+    assert!(compared > 1500, "{compared}");
 }

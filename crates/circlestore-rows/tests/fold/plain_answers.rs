@@ -327,12 +327,58 @@ fn a_view_that_names_a_rowid_counts_no_hidden_column_and_makes_no_migration_lose
     }
 }
 
-// Known issue rows-15.
 #[test]
-#[should_panic(expected = "counts the dropped column")]
-fn a_view_that_names_a_rowid_and_merges_columns_counts_no_hidden_column() {
-    let device =
-        with_a_view("v AS SELECT * FROM player JOIN coach USING (name) WHERE player.rowid");
-    let first = device.read("SELECT * FROM v ORDER BY 2 LIMIT 1");
-    assert_eq!(first, ["Bo|7"], "it counts the dropped column");
+fn a_statement_that_would_count_a_hidden_column_of_a_view_is_refused() {
+    let device = with_a_view(
+        "v AS SELECT * FROM player JOIN coach USING (name) WHERE player.rowid;
+         CREATE VIEW above AS SELECT * FROM v;
+         CREATE VIEW worst AS SELECT * FROM player JOIN coach USING (name) WHERE player.rowid ORDER BY 2 LIMIT 1",
+    );
+    for sql in [
+        "SELECT * FROM v ORDER BY 2 LIMIT 1",
+        "SELECT 1; SELECT * FROM main.\"Above\" GROUP BY 2",
+        "SELECT name FROM worst",
+    ] {
+        let error = device.rows.query(sql, &[]).unwrap_err();
+        assert_eq!(error.name(), "SqlNotAllowed", "{sql}");
+        assert!(error.to_string().contains("a hidden column would count"));
+    }
+    for sql in [
+        "SELECT * FROM v ORDER BY score",
+        "SELECT name, score FROM above ORDER BY 2",
+        "SELECT * FROM player WHERE name <> 'v' ORDER BY 2",
+    ] {
+        assert_eq!(device.read(sql), ["Bo|7", "Al|9"], "{sql}");
+    }
+}
+
+#[test]
+fn a_view_that_stays_as_it_was_because_another_would_not_compile_gives_no_wrong_answer() {
+    let device = with_a_view(
+        "v AS SELECT * FROM player WHERE rowid; CREATE VIEW w (a, b, c) AS SELECT * FROM player WHERE rowid",
+    );
+    let error = device.rows.query("SELECT * FROM v ORDER BY 2", &[]);
+    assert_eq!(error.unwrap_err().name(), "SqlNotAllowed");
+}
+
+#[test]
+fn a_statement_that_would_fire_a_trigger_which_counts_a_hidden_column_is_refused() {
+    let mut device = with_a_view(
+        "v AS SELECT 1; CREATE TABLE season (id INTEGER PRIMARY KEY); CREATE TABLE worst (name TEXT PRIMARY KEY);
+         CREATE TABLE game (id INTEGER PRIMARY KEY, season INTEGER REFERENCES season ON DELETE CASCADE);
+         CREATE TRIGGER ended AFTER UPDATE ON coach BEGIN DELETE FROM game; END;
+         CREATE TRIGGER blamed AFTER DELETE ON game BEGIN
+           INSERT INTO worst SELECT name FROM
+             (SELECT * FROM player JOIN coach USING (name) WHERE player.rowid ORDER BY 2 LIMIT 1);
+         END",
+    );
+    device
+        .write("INSERT INTO season VALUES (1); INSERT INTO game VALUES (1, 1); DELETE FROM worst");
+    for sql in [
+        "DELETE FROM game",
+        "DELETE FROM season",
+        "UPDATE coach SET name = name",
+    ] {
+        assert_eq!(device.refusal(sql), "SqlNotAllowed", "{sql}");
+    }
 }
