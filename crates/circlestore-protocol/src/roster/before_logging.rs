@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use super::{CircleRoster, PrincipalKind, Rosters, snapshot};
 use crate::{
-    Change, CircleChange, Denial, DeviceId, Invitee, Motion, Rejection, Role, RosterChange,
-    StoreChange, StoreFormat, UserId, denial::require,
+    Change, CircleChange, Denial, DeviceId, Invitee, Motion, Position, Rejection, Role,
+    RosterChange, StoreChange, StoreFormat, UserId, denial::require,
 };
 
 impl Rosters {
@@ -78,6 +78,31 @@ impl Rosters {
             }
         };
         is_such && roster.returned.is_none()
+    }
+
+    /// Whether a removal leaves its author the only one of the members that a circle had at `since`. A log that may
+    /// lack its end from there cannot tell whether she is still one herself. An admin may erase the circle anyway.
+    pub fn counts_on_its_author(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+        since: Position,
+    ) -> bool {
+        let circle = roster.audience.circle().and_then(|it| self.circle(it));
+        let (Some(circle), Ok(author), Change::Circle(CircleChange::Remove { users, destroy, .. })) = (
+            circle,
+            self.store.acting_user(author, Self::NOW),
+            &roster.change,
+        ) else {
+            return false;
+        };
+        let mut others = (circle.members(&self.store, since))
+            .filter(|it| *it != author && circle.has_member(&self.store, *it, Self::NOW))
+            .peekable();
+        roster.returned.is_none()
+            && !(*destroy && self.store.is_admin(author))
+            && others.peek().is_some()
+            && others.all(|it| users.contains(&it))
     }
 
     /// Where consent is required, an admin may remove anyone and revoke a few users on her own. This says

@@ -173,7 +173,8 @@ impl RestoreGate {
             // No change from before a snapshot can be given back.
             let is_snapshot = matches!(roster.change, Change::Snapshot(_));
             // The lost part may have left whom it takes out alone in a circle.
-            let may_erase = rosters.counts_on_other_members(entry.author, roster);
+            let may_erase = rosters.counts_on_other_members(entry.author, roster)
+                || rosters.counts_on_its_author(entry.author, roster, self.since);
             (seals_a_name || is_snapshot || may_erase) && is_shut(roster.audience)
         })
     }

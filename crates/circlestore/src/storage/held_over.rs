@@ -76,6 +76,17 @@ pub(crate) fn note_reset(database: &Database, audience: Audience, since: Positio
     database.run(sql, place).map(drop)
 }
 
+/// Lists all that is held over of an audience that will not come back, each row once.
+pub(crate) fn void_all(database: &Database, audience: Audience) -> Result<()> {
+    let repeats = "DELETE FROM circlestore__held_over WHERE audience = ?1 AND error IS NULL AND id NOT IN
+                     (SELECT max(id) FROM circlestore__held_over WHERE audience = ?1 AND error IS NULL
+                      GROUP BY table_name, content)";
+    database.run(repeats, [audience.to_string()])?;
+    let void = "UPDATE circlestore__held_over SET is_voided = TRUE WHERE audience = ?";
+    database.run(void, [audience.to_string()])?;
+    set_awaited(database, audience, None)
+}
+
 /// Drops what is no longer a last copy, now that the audience is back. Tentative writes must be undone.
 pub(crate) fn release(database: &Database, audience: Audience) -> Result<()> {
     let sql = "DELETE FROM circlestore__held_over WHERE audience = ?1

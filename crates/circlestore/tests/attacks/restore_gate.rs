@@ -133,6 +133,10 @@ fn the_end_of_the_restart_or_another_restart_ends_the_wait_for_a_manager() {
 #[test]
 fn a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
+    // Without a third member the removal itself would wait.
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[dan.user().unwrap()], false)).unwrap();
     ben.add_members(circle, &[cleo.user().unwrap()], true)
         .unwrap();
     stage.sync(&[&ben, &cleo, &ada]);

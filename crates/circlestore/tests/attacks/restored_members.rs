@@ -2,12 +2,13 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use circlestore::{Allow, CircleId, Device, Invitation, SyncStatus, UserId, WriteId};
+use circlestore::{Allow, CircleId, Device, Invitation, SyncStatus, UserId, Value, WriteId};
 use circlestore_protocol::{
     Audience, Denial, Identity, Intent, Keyring, Rejection, RestartStep, Rosters, SnapshotTerms,
     Submission,
     message::{Refusal, ToDevice, ToRelay},
 };
+use circlestore_relay::testing::Memory;
 
 use crate::{
     mallory::Mallory,
@@ -18,6 +19,7 @@ use crate::{
 };
 
 const NOTES: &str = "SELECT body FROM note ORDER BY body";
+const VOIDED: &str = "SELECT content ->> 'body' FROM circlestore_voided_rows ORDER BY 1";
 
 fn user(device: &Device) -> [UserId; 1] {
     [device.user().unwrap()]
@@ -314,7 +316,10 @@ fn an_admin_is_sent_no_spare_wrap_that_a_code_opens() {
 }
 
 /// In the lost part Bea removes Ann, and then writes. On the restored log Ann removes Bea.
-fn with_crossed_removals() -> (Stage, [Device; 3], CircleId) {
+fn with_crossed_removals(
+    restore: fn(&mut Stage, &Memory),
+    allow: Allow,
+) -> (Stage, [Device; 3], CircleId) {
     let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
     ann.add_members(circle, &user(&bea), true).unwrap();
     stage.sync(&[&ann, &bea]);
@@ -323,8 +328,8 @@ fn with_crossed_removals() -> (Stage, [Device; 3], CircleId) {
     let note = format!("INSERT INTO note VALUES ('{circle}', 'm', 'about Ann')");
     run(&bea, &note);
     stage.sync(&[&bea, &ada]);
-    restore_by_command(&mut stage, &backup);
-    ann.remove_members(circle, &user(&bea)).unwrap();
+    restore(&mut stage, &backup);
+    (ann.remove_members_with(circle, &user(&bea), allow)).unwrap();
     try_sync(&mut stage, &[&ann]);
     restart(&mut stage);
     (stage, [ada, ann, bea], circle)
@@ -333,7 +338,7 @@ fn with_crossed_removals() -> (Stage, [Device; 3], CircleId) {
 #[test]
 fn a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it() {
     for has_seen_her_own in [true, false] {
-        let (mut stage, [ada, ann, bea], circle) = with_crossed_removals();
+        let (mut stage, [ada, ann, bea], circle) = with_crossed_removals(restore, Allow::default());
         if has_seen_her_own {
             try_sync(&mut stage, &[&bea]);
         }
@@ -347,19 +352,73 @@ fn a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it(
     }
 }
 
-// Known issue heirs-1.
 #[test]
-#[should_panic(expected = "the removed member has the circle")]
 fn a_lost_removal_holds_although_its_user_has_since_removed_everyone_else() {
-    let (mut stage, [ada, ann, bea], _) = with_crossed_removals();
-    try_sync(&mut stage, &[&bea, &ada, &ann]);
-    assert_eq!(column(&ann, NOTES), [], "the removed member has the circle");
+    for allow in [Allow::default(), Allow::DESTROY] {
+        let (mut stage, [ada, ann, bea], _) = with_crossed_removals(restore_by_command, allow);
+        try_sync(&mut stage, &[&bea, &ada, &ann]);
+        assert_eq!(column(&ann, NOTES), [], "the removed member has the circle");
+        assert_eq!(
+            column(&bea, NOTES),
+            ["about Ann", "warfarin"].map(Value::from)
+        );
+    }
+}
+
+#[test]
+fn a_revoked_phone_does_not_erase_a_circle_by_removing_the_others_on_a_restored_relay() {
+    for removed in 1..=2 {
+        let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+        let backup = stage.engine.backup();
+        ada.revoke(&user(&ann), &[]).unwrap();
+        stage.sync(&[&ada]);
+        restore_by_command(&mut stage, &backup);
+        let users = [user(&bea), user(&ann)].concat();
+        (ann.remove_members_with(circle, &users[..removed], Allow::DESTROY)).unwrap();
+        try_sync(&mut stage, &[&ann, &bea]);
+        restart(&mut stage);
+        try_sync(&mut stage, &[&ann, &bea]);
+        assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+    }
+}
+
+#[test]
+fn a_managers_removal_of_the_last_other_member_applies_once_the_gate_opens() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    ann.remove_members(circle, &user(&bea)).unwrap();
+    assert_eq!(failure(&mut stage, &ann), "RelayRestored");
+    stage.sync(&[&ada, &ann, &bea]);
+    assert_eq!([NOTES, VOIDED].map(|it| column(&bea, it)), [[], []]);
+}
+
+#[test]
+fn a_member_whom_a_removed_manager_takes_out_on_a_copied_back_relay_keeps_the_lost_rows() {
+    let (mut stage, [ada, ann, bea], _) = with_crossed_removals(restore, Allow::default());
+    try_sync(&mut stage, &[&bea, &ada, &ann, &bea]);
+    assert_eq!(column(&bea, NOTES), []);
+    assert_eq!(
+        column(&bea, VOIDED),
+        ["about Ann", "warfarin"].map(Value::from)
+    );
 }
 
 // Known issue heirs-1.
 #[test]
-#[should_panic(expected = "nobody reads the circle")]
-fn a_circle_outlasts_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied_back() {
+#[should_panic(expected = "the removed member has the circle")]
+fn a_lost_removal_holds_although_its_user_has_removed_everyone_else_on_a_copied_back_relay() {
+    let (mut stage, [ada, ann, bea], _) = with_crossed_removals(restore, Allow::default());
+    try_sync(&mut stage, &[&bea, &ada, &ann]);
+    assert_eq!(column(&ann, NOTES), [], "the removed member has the circle");
+}
+
+/// The lost part has replaced Ann's devices. On the copied-back relay a second admin removes Bea. Returns all the
+/// notes that are left anywhere, in view or voided, if Bea does `meanwhile` before the restart.
+fn notes_after_a_lost_replacement_and_a_removal(
+    is_in_the_lost_part: impl Fn(&mut Stage, &Device, CircleId),
+    meanwhile: impl Fn(&mut Stage, &Device),
+) -> Vec<Value> {
     let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
     let cy = stage.hire("Cy");
     ada.set_admin(user(&cy)[0], true).unwrap();
@@ -368,18 +427,72 @@ fn a_circle_outlasts_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied
     let made = ada.invite_replacement(user(&ann)[0], Invitation::WEEK);
     let replacement = with_code(&made.unwrap().code);
     stage.sync(&[&ada, &replacement, &ada]);
+    is_in_the_lost_part(&mut stage, &bea, circle);
     restore(&mut stage, &backup);
 
     cy.remove_members(circle, &user(&bea)).unwrap();
-    try_sync(&mut stage, &[&cy]);
+    stage.sync(&[&cy]);
+    meanwhile(&mut stage, &bea);
     restart(&mut stage);
     try_sync(&mut stage, &[&cy, &ann, &bea, &replacement]);
-    let notes = [&ann, &bea, &replacement].map(|it| column(it, NOTES));
-    assert_eq!(
-        notes.concat(),
-        ["warfarin".into()],
-        "nobody reads the circle"
-    );
+    assert_eq!(column(&ann, VOIDED), []);
+    let all = [&ann, &bea, &replacement].map(|it| [column(it, NOTES), column(it, VOIDED)]);
+    all.concat().concat()
+}
+
+#[test]
+fn a_circles_rows_outlast_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied_back() {
+    let notes = notes_after_a_lost_replacement_and_a_removal(|_, _, _| {}, |_, _| {});
+    assert_eq!(notes, ["warfarin".into()]);
+
+    let write = |stage: &mut Stage, bea: &Device, circle| {
+        run(
+            bea,
+            &format!("INSERT INTO note VALUES ('{circle}', 'm', 'insulin')"),
+        );
+        stage.sync(&[bea]);
+    };
+    let notes = notes_after_a_lost_replacement_and_a_removal(write, |stage, bea| {
+        assert_eq!(failure(stage, bea), "RelayRolledBack");
+    });
+    assert_eq!(notes, ["insulin", "warfarin"].map(Value::from));
+}
+
+// Known issue heirs-1.
+#[test]
+#[should_panic(expected = "no device has the rows")]
+fn a_circles_rows_outlast_a_removal_that_its_user_reads_before_a_copied_back_relay_is_restarted() {
+    let notes =
+        notes_after_a_lost_replacement_and_a_removal(|_, _, _| {}, |stage, bea| stage.sync(&[bea]));
+    assert_eq!(notes, ["warfarin".into()], "no device has the rows");
+}
+
+#[test]
+fn a_removed_member_keeps_nothing_of_a_circle_that_no_restart_has_emptied() {
+    for end in [
+        "stays",
+        "is revoked before",
+        "is revoked after",
+        "is removed",
+    ] {
+        let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+        ada.set_admin(user(&bea)[0], true).unwrap();
+        ada.remove_members(circle, &user(&bea)).unwrap();
+        if end == "is revoked before" {
+            ada.revoke(&user(&ann), &[]).unwrap();
+        }
+        restart(&mut stage);
+        if end == "is removed" {
+            (ada.remove_members_with(circle, &user(&ann), Allow::DESTROY)).unwrap();
+        }
+        ada.end_restart().unwrap();
+        if end == "is revoked after" {
+            ada.revoke(&user(&ann), &[]).unwrap();
+        }
+        stage.sync(&[&ada, &bea]);
+        let kept = [NOTES, VOIDED].map(|it| column(&bea, it));
+        assert_eq!(kept, [[], []], "Ann {end}");
+    }
 }
 
 /// Makes `admin` a second admin, of a store that requires consent.

@@ -28,6 +28,7 @@ use crate::{
         copies,
         publish::witness,
         receive::{batch::ReceiveBatch, circles, writes},
+        restart::last_copy,
         sync_state::{CircleState, SyncState},
     },
 };
@@ -363,6 +364,10 @@ impl Load {
             .lock()
             .read(|database| Ok(database.outbox().awaits_verdict_in(circle)))?
         {
+            return Ok(());
+        }
+        // So is one whose rows must first be copied.
+        if last_copy::is_here(batch, circle) {
             return Ok(());
         }
         let rows = batch.database.rows_mut();

@@ -15,7 +15,7 @@ use crate::{
     sync::{
         body::PartBody,
         load::{loader, retry_state, tails, transfer},
-        restart::keeping,
+        restart::{keeping, last_copy},
         revocation,
         send::hidden_circles,
         sync_state::{CircleLoad, CircleState, SyncState},
@@ -312,9 +312,13 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
 
 pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
     batch.take_writes_off()?;
+    if last_copy::is_here(batch, circle) {
+        last_copy::keep(batch, circle)?;
+    } else {
+        held_over::forget(batch.database, circle.into())?;
+    }
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
-    held_over::forget(batch.database, circle.into())?;
     hidden_circles::forget_tally(batch, circle)?;
     keeping::forget_circle(batch, circle)?;
     batch.database.directory().hide_circle(circle)?;

@@ -226,6 +226,15 @@ impl Absent {
         removals
     }
 
+    /// Whether a member of a circle had left it in the former history, or had lost all the devices that she has.
+    pub fn was_out(&self, rosters: &Rosters, circle: CircleId, user: UserId) -> bool {
+        let mut removed = (self.members.iter()).filter(|it| (it.0, it.1) == (circle, user));
+        let mut hers = (rosters.store().principals())
+            .filter(|(_, it)| it.user == user && it.is_lasting() && it.span.until.is_none());
+        removed.any(|it| is_still_in(rosters, it))
+            || hers.all(|(id, _)| self.stems_from_the_ended(rosters, id))
+    }
+
     /// Whether a circle has nobody but those who are to be put out, although the former history had left it
     /// someone. Nobody else writes there, so removing them would protect nothing, and would erase its rows.
     fn would_erase(

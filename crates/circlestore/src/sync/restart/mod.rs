@@ -15,6 +15,7 @@
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
 //! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
+//! | `last_copy` | keeps the rows of a circle that a removal and a lost change have emptied between them |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `meanings` | withdraws a write whose migration is not back after that |
 //! | `lapses` | keeps a change that comes back from rejecting the writes that were made after it |
@@ -27,6 +28,7 @@ mod covered;
 pub(super) mod giving;
 pub(super) mod keeping;
 mod lapses;
+pub(super) mod last_copy;
 mod meanings;
 pub(super) mod recovery;
 mod restating;
