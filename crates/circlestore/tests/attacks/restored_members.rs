@@ -587,3 +587,25 @@ fn a_lost_revocation_that_has_come_to_need_consent_is_proposed() {
         Ok(SyncStatus::Current)
     ));
 }
+
+#[test]
+fn a_restart_does_not_wait_for_a_removal_that_would_now_hand_a_circle_to_its_read_only_admin() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    ann.add_read_only(circle, &user(&ada)).unwrap();
+    stage.sync(&[&ann, &bea, &ada]);
+    let backup = stage.engine.backup();
+    ada.remove_members(circle, &user(&ann)).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    bea.leave_circle(circle).unwrap();
+    stage.sync(&[&bea]);
+    restart(&mut stage);
+    run(&ada, "INSERT INTO notice VALUES ('back', '1')");
+    stage.sync(&[&ada, &ann]);
+
+    // Ann is put out as soon as someone else can inherit the circle.
+    ann.add_members(circle, &user(&bea), false).unwrap();
+    stage.sync(&[&ann]);
+    try_sync(&mut stage, &[&ada, &ann]);
+    assert_eq!(column(&ann, NOTES), []);
+}

@@ -365,7 +365,7 @@ impl CircleRoster {
     }
 
     /// Whether a read-only member would inherit the circle by removing these users. Only an admin could.
-    pub(super) fn would_pass_to_reader(
+    pub fn would_pass_to_reader(
         &self,
         store: &StoreRoster,
         remover: UserId,

@@ -16,7 +16,7 @@ use std::{
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, CircleId, CircleRoster, DeviceId, Entry, Fingerprint, Intent,
-    Position, Rosters, SignerLink, Snapshot, UserId, Waiting,
+    Position, Rosters, SignerLink, Snapshot, StoreFormat, UserId, Waiting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -210,7 +210,8 @@ impl Absent {
             let decided_at = rosters.chain(circle.into())?.last();
             let is_due = is_concerned(rosters, circle, reader)
                 && !self.would_erase(rosters, circle, &members)
-                && !would_need_consent(rosters, circle, user, reader);
+                && !would_need_consent(rosters, circle, user, reader)
+                && !would_inherit(rosters, circle, user, reader);
             is_due.then(|| Intent::Remove {
                 circle,
                 users: vec![user],
@@ -321,6 +322,16 @@ fn would_need_consent(rosters: &Rosters, circle: CircleId, user: UserId, device:
                 .is_none()
             && roster.is_some_and(|it| it.relies_on(store, &[user]))
     })
+}
+
+/// Whether an admin who only reads a circle may not remove this member, since she would become its manager.
+/// She writes nothing there either.
+fn would_inherit(rosters: &Rosters, circle: CircleId, user: UserId, device: DeviceId) -> bool {
+    let store = rosters.store();
+    let admin = store.principal(device).map(|it| it.user);
+    let admin = admin.filter(|it| store.is_admin(*it) && store.format() >= StoreFormat::SIX);
+    (admin.zip(rosters.circle(circle)))
+        .is_some_and(|(admin, it)| it.would_pass_to_reader(store, admin, &[user], Rosters::NOW))
 }
 
 /// The first keys that a user had when she was last let into a circle. An invited person has none.
