@@ -201,6 +201,28 @@ fn a_member_who_was_added_again_in_the_lost_part_keeps_her_writes_until_that_is_
 }
 
 #[test]
+fn a_member_whose_second_add_never_comes_back_keeps_the_last_copy_of_her_writes() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let user = [cleo.user().unwrap()];
+    ben.remove_members(circle, &user).unwrap();
+    stage.sync(&[&ben, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    ben.add_members(circle, &user, false).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    run(&cleo, &note(circle, "saved"));
+    stage.sync(&[&cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    end_restart(&mut stage);
+    stage.sync(&[&cleo, &ben]);
+    ben.add_members(circle, &user, false).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    cleo.restore_voided_rows(circle.into()).unwrap();
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, NOTES), [Value::from("saved")]);
+}
+
+#[test]
 fn a_queued_removal_of_a_member_who_was_added_in_the_lost_part_takes_effect() {
     let (mut stage, [ada, ben, _], circle) = with_team();
     let backup = stage.engine.backup();

@@ -367,7 +367,7 @@ impl Load {
             return Ok(());
         }
         // So is one whose rows must first be copied.
-        if last_copy::is_here(batch, circle) {
+        if last_copy::is_here(batch, circle)? {
             return Ok(());
         }
         let rows = batch.database.rows_mut();

@@ -312,7 +312,7 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
 
 pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
     batch.take_writes_off()?;
-    if last_copy::is_here(batch, circle) {
+    if last_copy::is_here(batch, circle)? {
         last_copy::keep(batch, circle)?;
     } else {
         held_over::forget(batch.database, circle.into())?;

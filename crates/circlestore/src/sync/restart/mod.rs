@@ -15,7 +15,7 @@
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
 //! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
-//! | `last_copy` | keeps the rows of a circle that a removal and a lost change have emptied between them |
+//! | `last_copy` | keeps the rows of a circle that the user is out of only because the log lacked its end |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `meanings` | withdraws a write whose migration is not back after that |
 //! | `lapses` | keeps a change that comes back from rejecting the writes that were made after it |

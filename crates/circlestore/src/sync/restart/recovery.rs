@@ -203,6 +203,7 @@ impl Recovery {
         database.kept_entries().forget_owed()?;
         waiting::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
+        database.forget(super::last_copy::OUTLIVED)?;
         database.rows().lost_deletes().forget()?;
         self.latest = None;
         database.put(RECORD, self)

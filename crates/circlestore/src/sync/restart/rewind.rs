@@ -295,6 +295,7 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
     }
     rows.former_state().keep_deaths(head)?;
     super::correcting::note_rewind(database, former)?;
+    super::last_copy::note_rewind(database, former, restored)?;
 
     let rewind = Rewind {
         unix_ms: database.unix_ms(),
