@@ -149,8 +149,8 @@ impl Admission {
                 (last.number).max(self.rosters().last_number(roster.audience, entry.author));
         }
         SequenceNumbers::admit(last, self.state.last_write_sequence(entry.author), &entry)?;
-        if (self.trim_points.gate.as_ref()).is_some_and(|it| it.holds_back(self.rosters(), &entry))
-        {
+        let gate = self.trim_points.gate.as_ref();
+        if gate.is_some_and(|it| it.holds_back(self.rosters(), &entry, moment.unix_ms)) {
             return Err(Refusal::Restored);
         }
         // Only the store's writes go to every device. A checkpoint is what relieves an overload.

@@ -13,8 +13,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, DeviceId, Entry, Invitee, Position, Restart, Rosters,
-    StoreChange,
+    Audience, Change, CircleChange, DeviceId, Entry, Invitee, Position, Restart, RosterChange,
+    Rosters, StoreChange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -150,7 +150,7 @@ impl RestoreGate {
 
     /// Whether an entry must wait. Those that seal something new do. Removals, keys, checkpoints and new
     /// devices do not, since the restart may need them.
-    pub fn holds_back(&self, rosters: &Rosters, entry: &Entry) -> bool {
+    pub fn holds_back(&self, rosters: &Rosters, entry: &Entry, unix_ms: u64) -> bool {
         // The restarting device gives back what is lost. Its new writes wait like any others.
         let is_new = entry.write().is_some_and(|it| it.has_sequence());
         if !is_new && restart_after(rosters, self.since).is_some_and(|it| it.author == entry.author)
@@ -175,7 +175,9 @@ impl RestoreGate {
             // The lost part may have left whom it takes out alone in a circle.
             let may_erase = rosters.counts_on_other_members(entry.author, roster)
                 || rosters.counts_on_its_author(entry.author, roster, self.since);
-            (seals_a_name || is_snapshot || may_erase) && is_shut(roster.audience)
+            // It may also have used a code before that expired, and the join can come back only to a live code.
+            let may_strand = cancels_only_expired_codes(rosters, roster, unix_ms);
+            (seals_a_name || is_snapshot || may_erase || may_strand) && is_shut(roster.audience)
         })
     }
 
@@ -196,6 +198,18 @@ impl RestoreGate {
                     || (claim.awaits_device(rosters, device) && manages(device))
             })
     }
+}
+
+/// Whether a change is a new revocation of unused codes that this relay no longer accepts anyway.
+fn cancels_only_expired_codes(rosters: &Rosters, roster: &RosterChange, unix_ms: u64) -> bool {
+    let Change::Store(StoreChange::Revoke { users, devices }) = &roster.change else {
+        return false;
+    };
+    let has_expired = |id: &DeviceId| {
+        let code = rosters.store().principal(*id);
+        code.is_some_and(|it| it.span.until.is_none() && it.has_expired(unix_ms))
+    };
+    roster.returned.is_none() && users.is_empty() && devices.iter().all(has_expired)
 }
 
 /// The latest restart, if it is after a position.

@@ -1,6 +1,6 @@
 //! What a restored relay takes before it knows what it has lost.
 
-use circlestore::{CircleId, Device, Invitation, Value};
+use circlestore::{CircleId, Device, Invitation, SyncStatus, Value};
 use circlestore_protocol::{
     Position,
     message::{ToDevice, ToRelay},
@@ -9,9 +9,11 @@ use circlestore_relay::testing::Memory;
 use futures_util::FutureExt;
 
 use crate::{
-    restarts::{LEFT, NOTES, TAKE, failure, note, restart, restore, with_team},
+    restarts::{LEFT, NOTES, TAKE, failure, note, restart, restore, with_code, with_team},
     stage::{Stage, column, run},
 };
+
+const HOUR: std::time::Duration = std::time::Duration::from_secs(3600);
 
 /// As the command does it. [`restore`] only copies the relay's folder back.
 pub fn restore_by_command(stage: &mut Stage, backup: &Memory) {
@@ -371,4 +373,61 @@ fn an_admins_backup_from_before_the_restart_does_not_close_the_gate_again() {
     let error = synced.err().map(|it| it.name());
     assert_ne!(error, Some("RelayRestored"), "the gate has closed again");
     assert_eq!(ward.taken(&[&cleo, &bens_backup]), 7);
+}
+
+/// Cleo has made a link, which has since expired. It was used in the lost part.
+fn with_a_lost_join(has_ada_read_it: bool) -> (Stage, [Device; 4]) {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let code = cleo.link(HOUR).unwrap().code;
+    stage.sync(&[&cleo, &ben]);
+    let backup = stage.engine.backup();
+    let linked = with_code(&code);
+    stage.sync(&[&linked, if has_ada_read_it { &ada } else { &ben }]);
+    run(&linked, TAKE);
+    stage.sync(&[&linked]);
+    restore_by_command(&mut stage, &backup);
+    stage.relay.advance(2 * HOUR);
+    (stage, [ada, ben, cleo, linked])
+}
+
+#[test]
+fn a_lost_join_comes_back_although_its_code_has_expired_and_its_maker_connects_first() {
+    let (mut stage, [ada, _, cleo, linked]) = with_a_lost_join(true);
+    let _ = stage.sync_with(&cleo, |_, _| {});
+    restart(&mut stage);
+    stage.sync(&[&linked, &cleo, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(9)]);
+}
+
+#[test]
+fn the_cancelling_of_an_expired_code_holds_up_no_revocation_and_no_restart() {
+    for is_queued in [false, true] {
+        let (mut stage, [ada, ben, cleo], _) = with_team();
+        let code = ada.invite("Dan", false, HOUR).unwrap().code;
+        stage.sync(&[&ada]);
+        let backup = stage.engine.backup();
+        restore_by_command(&mut stage, &backup);
+        stage.relay.advance(2 * HOUR);
+        // A claim by any member keeps the gate closed until a restart.
+        claim_to_have_read_further(&mut stage, &ben);
+        if is_queued {
+            ada.revoke(&[], &[code.id()]).unwrap();
+        }
+        assert_eq!(failure(&mut stage, &ada), "RelayRestored");
+        ada.revoke(&[], &[cleo.id()]).unwrap();
+        assert_eq!(failure(&mut stage, &ada), "RelayRestored");
+        let standing = stage.sync_with(&cleo, |_, _| {}).unwrap();
+        assert_eq!(standing, SyncStatus::Revoked);
+        restart(&mut stage);
+        assert_eq!(column(&ada, "SELECT id FROM circlestore_codes"), []);
+    }
+}
+
+// Known issue keys-3.
+#[test]
+#[should_panic(expected = "RelayRolledBack")]
+fn a_lost_join_whose_code_has_expired_comes_back_although_the_restarting_admin_had_not_read_it() {
+    let (mut stage, [_, ben, cleo, linked]) = with_a_lost_join(false);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben, &linked]);
 }

@@ -392,38 +392,55 @@ fn the_custodian_can_give_a_circle_back_to_a_member_whom_an_admin_removed_and_wh
 
 #[test]
 fn a_used_link_opens_no_key_that_seals_a_circles_later_writes() {
-    try_a_used_link(false);
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let circle = stage.circle(&ada, &[]);
+    try_a_used_link(&mut stage, &ada, circle.into());
+}
+
+#[test]
+fn a_pass_whose_invite_was_cancelled_does_not_keep_a_used_links_key_in_use() {
+    let mut stage = Stage::new();
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let circle = stage.circle(&ann, &[]);
+    ada.invite("Eve", false, Invitation::WEEK).unwrap();
+    stage.sync(&[&ada, &ann]);
+    let eve = [ann.find_user("Eve").unwrap()];
+    ann.add_members(circle, &eve, false).unwrap();
+    stage.sync(&[&ann]);
+    ada.revoke(&eve, &[]).unwrap();
+    stage.sync(&[&ada, &ann]);
+    run(
+        &ann,
+        &format!("INSERT INTO note VALUES ('{circle}', 'e', 'earlier')"),
+    );
+    stage.sync(&[&ann]);
+    try_a_used_link(&mut stage, &ann, circle.into());
 }
 
 // Known issue admitted-bb.
 #[test]
 #[should_panic(expected = "the used link opens the key in use")]
 fn a_used_link_opens_no_key_that_seals_the_stores_later_writes() {
-    try_a_used_link(true);
-}
-
-fn try_a_used_link(is_the_store: bool) {
     let mut stage = Stage::new();
     let ada = stage.ada.clone();
-    let circle = stage.circle(&ada, &[]);
-    let audience = if is_the_store {
-        Audience::Store
-    } else {
-        circle.into()
-    };
-    let code = ada.link(Invitation::WEEK).unwrap().code;
-    stage.sync(&[&ada]);
-    let records = stage.engine.full_records(ada.store());
+    try_a_used_link(&mut stage, &ada, Audience::Store);
+}
+
+fn try_a_used_link(stage: &mut Stage, maker: &Device, audience: Audience) {
+    let code = maker.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[maker]);
+    let records = stage.engine.full_records(maker.store());
     let kept = (records.iter().flat_map(|it| &it.wraps))
         .find(|it| it.wrap.recipient == id_of(&code) && it.wrap.audience == audience);
     let kept = &kept.unwrap().wrap;
-    stage.sync(&[&join(&code), &ada]);
+    stage.sync(&[&join(&code), maker]);
     run(
-        &ada,
+        maker,
         &format!("INSERT INTO note VALUES ('{audience}', 'n', 'later')"),
     );
-    stage.sync(&[&ada]);
-    let records = stage.engine.full_records(ada.store());
+    stage.sync(&[maker]);
+    let records = stage.engine.full_records(maker.store());
     let write = records.last().unwrap().record.entry.write().unwrap();
     let is_in_use = write.parts().any(|it| it.epoch == kept.epoch);
     let is_open = kept.open(&Identity::from_seed(code.seed)).is_some();

@@ -193,7 +193,6 @@ impl KeyUpkeep {
             .chain(openings_for_codes(sync_state))
             .chain(openings_after_a_restart(sync_state))
             .chain(openings_after_joining(sync_state, me))
-            .chain(expired_codes(sync_state, me, moment.relay_unix_ms))
             .map(|ask| (now_ms, ask))
             .collect();
         let earlier = std::mem::take(&mut self.answer_at);
@@ -215,6 +214,8 @@ impl KeyUpkeep {
                 },
             ));
         }
+        // This goes last, since a restored relay holds it back.
+        list.extend(expired_codes(sync_state, me, moment.relay_unix_ms).map(|it| (now_ms, it)));
         list
     }
 }
@@ -294,7 +295,9 @@ fn openings_after_joining(sync_state: &SyncState, me: DeviceId) -> impl Iterator
             .zip(user)
             .and_then(|(it, user)| it.periods(user).last());
         let has_a_pass_out = |it: &CircleRoster| {
-            (it.listed(Rosters::NOW)).any(|user| it.awaited_pass(user).is_some())
+            // Someone whose invite has ended, or who has been revoked, stays listed and can never use hers.
+            let may_enter = |user| it.waiting_for(store, user, Rosters::NOW).is_some();
+            (it.listed(Rosters::NOW)).any(|user| it.awaited_pass(user).is_some() && may_enter(user))
         };
         period.is_some_and(|it| it.from <= joined)
             && open.is_some_and(|it| {

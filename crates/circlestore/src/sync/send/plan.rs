@@ -63,6 +63,12 @@ pub(in crate::sync) struct SendPlanner<'a> {
     pub sync_state: &'a SyncState,
 }
 
+/// Whether a change is a removal, or the cancelling of a code, that a restored relay holds back.
+fn is_held_removal(pipeline: &Pipeline, id: WriteId, intent: &Intent) -> bool {
+    let shuts_out = matches!(intent, Intent::Remove { .. }) || intent.revocation().is_some();
+    shuts_out && pipeline.is_held_at_gate(id)
+}
+
 impl SendPlanner<'_> {
     /// Plans the next items, in order, as far as the pipeline has room and none has to wait.
     pub fn plan(&self, pipeline: &Pipeline) -> Result<Vec<(i64, WriteId, SendPlan)>> {
@@ -207,7 +213,7 @@ impl SendPlanner<'_> {
         let mut unsaved = items.filter(|item| item.saved.is_none());
         let first_change = unsaved.find(|item| match &item.task {
             Task::Write(_) => false,
-            Task::Change(Intent::Remove { .. }) if pipeline.is_held_at_gate(item.id) => false,
+            Task::Change(intent) if is_held_removal(pipeline, item.id, intent) => false,
             Task::Change(intent) => !self.finds_all_out(intent) && self.is_unambiguous(item),
             Task::Migrate(_) | Task::Code(_) => true,
         })?;
@@ -343,7 +349,7 @@ impl SendPlanner<'_> {
                 };
                 let (users, devices) = match intent {
                     Intent::Remove { .. } if self.takes_last_keys(intent) => return None,
-                    Intent::Remove { .. } if pipeline.is_held_at_gate(item.id) => return None,
+                    _ if is_held_removal(pipeline, item.id, intent) => return None,
                     Intent::Remove { users, .. } => (&users[..], &[][..]),
                     Intent::Add { users, .. } => {
                         added.extend(users);

@@ -1,0 +1,18 @@
+# keys-3: a restored relay cancelled a code that the lost part had used
+
+Status: partly fixed.
+
+**How it showed.** A code was made before the backup, used after it, and had expired by the time of the restore. Its maker's device had not read the join, and connected before the restart.
+The device that had joined then stayed at `RelayRolledBack` for good, and the saved writes that only it had never came back.
+
+**Cause.** A device cancels its expired codes by itself, and an admin's cancels anyone's a day later. A join can be given back only while its code is in the roster as unused.
+
+**Fix.** The gate holds back a revocation that names only expired codes. The relay accepts none of those anyway. Other revocations and removals pass one that waits.
+
+**Tests.** In `attacks/restore_gate.rs`: `a_lost_join_comes_back_although_its_code_has_expired_and_its_maker_connects_first` and `the_cancelling_of_an_expired_code_holds_up_no_revocation_and_no_restart`.
+
+**Cost.** Until the gate opens, the sync of a device with such a code says `RelayRestored`, and the code is still given new keys.
+
+**What is left.** The gate opens once the restarting device has given back what it has. If it had not read the join, the code can be cancelled before another device gives that back. So it can on a copied-back relay, before that has a gate.
+The joined device's rows and outbox can still be read. Cancelling nothing until the restart ends would keep every expired code usable for that long, by [a modified program](bug-review-8-abusing-an-open-restart.md) that passes a new join off as a lost one.
+That would let a stranger in, which is worse. `a_lost_join_whose_code_has_expired_comes_back_although_the_restarting_admin_had_not_read_it` is expected to fail.
