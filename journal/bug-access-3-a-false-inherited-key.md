@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `a_relay_alone_cannot_leave_a_new_device_with_a_false_key_and_other_rows` and `a_new_device_that_has_read_a_removal_does_not_seal_with_the_removed_members_key`, in `attacks/access.rs`.
 
 **Cost.** A few hashes of each key when a device joins.
+
+**Attacked.** It held for a paper key as for a link, after a revocation as after a removal, and for a further device that the misled one linked. The check on taking a snapshot was not staged.

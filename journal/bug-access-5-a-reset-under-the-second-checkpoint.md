@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** The two in `attacks/access.rs` that end in `by_resetting_an_epoch_with_no_write`.
 
 **Cost.** A reset spares a few more epochs.
+
+**Attacked.** It held in the store and in a circle for a reset of every epoch but the first, sent before, around and after the trimming. A device that was linked afterwards loaded the rows.

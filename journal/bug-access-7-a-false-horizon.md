@@ -17,3 +17,5 @@ A first fix let the device take a checkpoint on the word of the circle's only me
 **Tests.** `a_relays_false_horizon_to_one_keeper_does_not_stop_a_circle_from_being_joined` and `a_relays_false_horizon_to_two_keepers_does_not_stop_a_circle_from_being_joined`, in `attacks/access.rs`. The second was an expected failure before.
 
 **Cost.** Such a device downloads the store again, and its other circles leave the view until it has. A dishonest relay can cause that once for each pruning, by offering no checkpoint of a circle.
+
+**Attacked.** It held where the circle's history had a parent that was deleted and inserted again, and the newcomer had another circle and a pending spanning write. She got the rows and the conflict, and kept her own.

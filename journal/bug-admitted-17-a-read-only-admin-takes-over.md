@@ -17,3 +17,5 @@ An heir who may only add members can likewise add a new user who is herself. She
 The one that ends in `by_revoking_the_others` is expected to fail.
 
 **Cost.** A rule of format 6. Such an admin must have another member made a manager first, or leave the circle. Where consent is required, such a revocation waits for a second admin.
+
+**Attacked.** On the command line she did not become the manager by removing both others at once, one by one, offline or with `--destroy`, nor past an older reader or an invited member. The refusal could stop a restart for good: [keys-5](bug-keys-5-a-restart-waits-for-a-read-only-admin.md), now fixed.

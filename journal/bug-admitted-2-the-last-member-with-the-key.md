@@ -12,3 +12,5 @@ It is the author's device that checks, and not the roster, because an admin outs
 **Tests.** `a_member_who_is_waiting_for_a_circles_key_does_not_keep_it_alive` and `someone_who_has_yet_to_show_her_pass_does_not_keep_a_circle_alive`, in `attacks/last_copies.rs`.
 
 **Cost.** Queueing a revocation or a replacement code loads the rosters. Removing a member who alone has a key that she withholds needs `--destroy`.
+
+**Attacked.** It held on the command line where the other member was only invited, had a replacement code out, had only a paper key or only a newly linked device, and where both removals were queued together.

@@ -20,3 +20,5 @@ and [what an open restart lets a dishonest member do](bug-review-8-abusing-an-op
 **Tests.** `attacks/restarts.rs`, `false_restarts.rs` and `restart_gaps.rs`, the guide `docs/operating/restoring.md`, and the simulation's `restoring` story. [The trial with a real cluster](../docs/internals/reliability.md#the-latest-check) was run too.
 
 **Cost.** Devices keep signed entries for the retention. After a restore an admin must act, and devices that had read further load the store again.
+
+**Attacked.** A device was stranded if its code had expired and was cancelled before its join was back: [keys-3](bug-keys-3-an-expired-code-strands-its-device.md). See also [keys-4](bug-keys-4-a-second-add-that-never-comes-back.md) and [keys-5](bug-keys-5-a-restart-waits-for-a-read-only-admin.md).

@@ -21,4 +21,5 @@ Refusing links in scripts by default would break every script that links a devic
 
 **Cost.** One opening for each of the user's circles at each join, which counts against her daily budget. A custodian is in every circle, so her join can use that up in a very large store.
 
-**Attacked.** Only read. A joiner who vanishes has logged a whole opening or none, and opens none without the key before it, so no circle waits for her. Nothing was found.
+**Attacked.** On the command line it held for a link and a paper key, and for a read-only member. A cancelled invite's pass switched it off for good: [keys-6](bug-keys-6-a-pass-that-nobody-can-use.md), now fixed.
+Only read: a joiner who vanishes has logged a whole opening or none, and opens none without the key before it, so no circle waits for her.

@@ -19,3 +19,5 @@ And a device from before the restart may be a stolen one, whose revocation is am
 
 **Test.** `a_lost_add_comes_back_although_a_copy_of_its_users_device_has_returned_first`, in `crates/circlestore/tests/attacks/restart_rosters.rs`, failed without the fix. So did `a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restart`.
 `a_lost_add_comes_back_although_its_user_has_revoked_a_device_since_the_restart` is expected to fail.
+
+**Attacked.** It held on the command line for an add of two users, where one had since printed a paper key, made or cancelled a link, or linked devices and revoked one of those. What remains needs no command: a link from before the backup that expires is cancelled by its maker's device, and the add is then skipped for all the users that it names.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `cancelling_a_code_that_has_just_been_used_revokes_whoever_used_it`, in `attacks/shutting_out.rs`.
 
 **Cost.** None beyond that fix's.
+
+**Attacked.** It held on the command line for a link, a paper key, an invite and a replacement code whose user went on to link two devices and print a paper key. It also held where a restore lost the cancellation and the code was used on the restored relay, for the first time or again.

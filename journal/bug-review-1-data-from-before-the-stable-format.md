@@ -17,3 +17,5 @@ Live connections needed no change. An old device says `UnsupportedVersion` at a 
 **Tests.** The three in `upgrades.rs` of the command line and of the cluster whose names have `from_before_version_5_was_stable`, with the data in `compatibility/before-version-5`. The cluster's was not run without the fix.
 
 **Cost.** One more query when data of format 5 is opened. A cluster whose archive has no record yet is not recognised, and nor is data that has been converted already.
+
+**Attacked.** `export`, `outbox`, `sql`, `reload`, `backup` and `restore` all refused such data, as the source or as the target, and changed no byte. `rekey` does encrypt such a folder. It converts no table, and whether the old program reads the result was not tried.

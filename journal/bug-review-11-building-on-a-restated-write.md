@@ -12,3 +12,5 @@ lost as `DependsOnLostWrite`, and so did nine more that each built on the one be
 **Tests.** The two in `attacks/restart_gaps.rs` whose names have `the_insert_that_it_builds_on`.
 
 **Cost.** A write also loses, as a conflict that can be restored, if the row that it builds on was really its author's and has been changed since. If no inserted row is there any more, or a migration has rewritten a table since, it is as before.
+
+**Attacked.** It held where the insert had lost and was followed by an update and a delete, by a circle's row that references it, or by an update of its two rows, and where it had lost on another unique column. Nothing landed on the winner's row.

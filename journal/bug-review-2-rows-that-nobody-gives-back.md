@@ -15,3 +15,5 @@ are listed in `circlestore_voided_rows`, from where they can be restored (`sync/
 **Cost.** Every device that rewinds writes a second copy of the store's rows, and every admin's replays the log where it could have loaded a checkpoint.
 The rows come back only when somebody restores them, and a lost delete is not listed. A device that has loaded a checkpoint since it rewound cannot tell missing changes from later ones, and lists both.
 It lists nothing if an author's later writes in that checkpoint make up the number of her missing ones.
+
+**Attacked.** It held on the command line for a circle's insert, update and creation, for a read-only member, for a device that returned after the end or read the log again, and across a second restore. A member who had been added again lost her rows: [keys-4](bug-keys-4-a-second-add-that-never-comes-back.md), now fixed.

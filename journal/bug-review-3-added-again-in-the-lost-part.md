@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_member_who_was_added_again_in_the_lost_part_keeps_her_writes_until_that_is_back`, in `attacks/restart_gaps.rs`.
 
 **Cost.** If that add never comes back, her purge and her outbox wait until the restart ends, or for the retention. The circle's rows are out of view meanwhile.
+
+**Attacked.** It held on the command line where she had been added twice, made read-only or removed again, where the removal was lost too, on a device that she had linked, and across two restores. Where the restart ended first, her saved write was erased: [keys-4](bug-keys-4-a-second-add-that-never-comes-back.md), now fixed.
