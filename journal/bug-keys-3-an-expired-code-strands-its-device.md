@@ -13,6 +13,6 @@ The device that had joined then stayed at `RelayRolledBack` for good, and the sa
 
 **Cost.** Until the gate opens, the sync of a device with such a code says `RelayRestored`, and the code is still given new keys.
 
-**What is left.** The gate opens once the restarting device has given back what it has. If it had not read the join, the code can be cancelled before another device gives that back. So it can on a copied-back relay, before that has a gate.
+**What is left.** The gate opens once the restarting device has given back what it has. If neither it nor another admin's device that has connected had read the join, the code can be cancelled before another device gives that back. So it can on a copied-back relay, before that has a gate.
 The joined device's rows and outbox can still be read. Cancelling nothing until the restart ends would keep every expired code usable for that long, by [a modified program](bug-review-8-abusing-an-open-restart.md) that passes a new join off as a lost one.
 That would let a stranger in, which is worse. `a_lost_join_whose_code_has_expired_comes_back_although_the_restarting_admin_had_not_read_it` is expected to fail.

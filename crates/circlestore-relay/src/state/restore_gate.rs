@@ -178,6 +178,15 @@ impl RestoreGate {
             // It may also have used a code before that expired, and the join can come back only to a live code.
             let may_strand = cancels_only_expired_codes(rosters, roster, unix_ms);
             (seals_a_name || is_snapshot || may_erase || may_strand) && is_shut(roster.audience)
+                || (may_erase || may_strand) && self.awaits_an_admin(rosters)
+        })
+    }
+
+    /// Whether an admin's device that had read further has yet to follow the restart. It has every roster's lost changes.
+    fn awaits_an_admin(&self, rosters: &Rosters) -> bool {
+        self.ahead.iter().any(|(&device, claim)| {
+            claim.awaits_device(rosters, device)
+                && rosters.runs(device, Audience::Store, Rosters::NOW)
         })
     }
 

@@ -383,6 +383,25 @@ fn a_revoked_phone_does_not_erase_a_circle_by_removing_the_others_on_a_restored_
 }
 
 #[test]
+fn a_leave_waits_beyond_the_restart_for_an_admin_who_is_known_to_have_read_further() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let cy = stage.hire("Cy");
+    ada.set_admin(user(&cy)[0], true).unwrap();
+    stage.sync(&[&ada, &cy, &ann]);
+    let backup = stage.engine.backup();
+    let made = cy.invite_replacement(user(&bea)[0], Invitation::WEEK);
+    stage.sync(&[&cy, &with_code(&made.unwrap().code), &cy]);
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &cy), "RelayRolledBack");
+    restart(&mut stage);
+
+    let item = ann.leave_circle(circle).unwrap();
+    try_sync(&mut stage, &[&ann, &cy, &ann, &cy, &ann]);
+    assert_eq!(error_of(&ann, item).as_deref(), Some("WouldDestroy"));
+    assert_eq!(column(&ann, NOTES), ["warfarin".into()]);
+}
+
+#[test]
 fn a_managers_removal_of_the_last_other_member_applies_once_the_gate_opens() {
     let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
     let backup = stage.engine.backup();
