@@ -222,6 +222,23 @@ fn a_member_whose_second_add_never_comes_back_keeps_the_last_copy_of_her_writes(
     assert_eq!(column(&ben, NOTES), [Value::from("saved")]);
 }
 
+// Known issue keys-7.
+#[test]
+#[should_panic(expected = "no device has the note")]
+fn a_lost_write_outlasts_the_lost_removal_of_the_only_member_who_has_it() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &note(circle, "saved"));
+    stage.sync(&[&cleo]);
+    ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben]);
+    let copies = [column(&ben, NOTES), column(&cleo, VOIDED)].concat();
+    assert_eq!(copies.len(), 1, "no device has the note");
+}
+
 #[test]
 fn a_queued_removal_of_a_member_who_was_added_in_the_lost_part_takes_effect() {
     let (mut stage, [ada, ben, _], circle) = with_team();
