@@ -12,3 +12,5 @@ A backup that skips both the start and the end of consent by one roster snapshot
 **Test.** `a_destructive_migration_that_has_needed_consent_is_not_sent_once_consent_is_off`, in `attacks/shutting_out.rs`.
 
 **Cost.** An admin who migrates before her device has heard that consent is off must run the command again.
+
+**Attacked.** Only read. The roster keeps no record of a time of consent that has ended, so [the fix for appointments](bug-schema-3-an-appointment-behind-a-snapshot.md) does not carry over to the case of a snapshot.

@@ -7,8 +7,9 @@ Status: fixed.
 **Cause.** A circle refuses an add that has not seen a removal. The store had no such rule for rights or keepers.
 
 **Fix.** A device that reads a standing-down notes the appointments of that user to that right that it has queued, and rejects them as `Superseded`. Those behind its own standing-down go out.
-A standing-down that the device skips by a roster snapshot is not noticed. That case was not run.
 
 **Test.** `an_appointment_that_has_waited_does_not_undo_a_later_standing_down`, in `attacks/shutting_out.rs`.
 
 **Cost.** None.
+
+**Attacked.** A consent to an appointment that had waited was rejected, after others had appointed the user and stood him down. So was a stale right to create circles. The case of a snapshot failed, and is [schema-3](bug-schema-3-an-appointment-behind-a-snapshot.md).

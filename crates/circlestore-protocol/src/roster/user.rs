@@ -52,6 +52,11 @@ impl User {
         self.periods_of(right).any(|it| it.until > Some(position))
     }
 
+    /// Whether an admin's trust in her as a keeper ended after a position, even if she has it again.
+    pub fn has_stopped_keeping_since(&self, position: Position) -> bool {
+        self.keeper_spans().any(|it| it.until > Some(position))
+    }
+
     /// The last position, up to `through`, at which she had a right.
     pub(super) fn last_with(&self, right: Right, through: Position) -> Option<Position> {
         let begun = self.periods_of(right).filter(|it| it.from <= through);

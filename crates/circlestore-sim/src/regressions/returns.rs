@@ -1,6 +1,6 @@
 //! Devices that come back after the rosters have forgotten all that they last saw.
 
-use circlestore::{Audience::Store, CircleId, Invitation, SyncStatus};
+use circlestore::{Audience::Store, CircleId, Device, Invitation, SyncStatus};
 use circlestore_protocol::message::ToDevice;
 
 use super::{
@@ -350,4 +350,27 @@ fn a_backup_does_not_send_a_rejected_write_once_a_snapshot_has_forgotten_why() {
         assert_eq!(world.states_of_writes(NURSE), ["rejected".into()]);
         Ok(())
     });
+}
+
+#[test]
+fn an_appointment_that_has_waited_does_not_undo_a_standing_down_behind_a_snapshot() {
+    for appoint in [Device::set_admin, Device::trust_keeper] {
+        for (is_stood_down, outcome) in [(true, "rejected Superseded"), (false, "applied")] {
+            stage_with_checkpoints(4, SOON, |world, circle| {
+                let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+                world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+                world.settle()?;
+                world.go_away(circle)?;
+                world.change(NURSE, |it| appoint(it, colleague, true))?;
+                for is_given in [true, false].into_iter().filter(|_| is_stood_down) {
+                    world.change(FOUNDER, |it| appoint(it, colleague, is_given))?;
+                }
+                world.pass_both_horizons(circle)?;
+                world.come_back()?;
+                let sql = "SELECT concat_ws(' ', state, error) FROM circlestore_outbox WHERE kind IN ('grant', 'keeper')";
+                assert_eq!(select(world.phones[NURSE].device(), sql, &[])?, [[outcome]]);
+                Ok(())
+            });
+        }
+    }
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange, Position,
-    PublicKeys, RosterChange, Rosters, StoreChange, StoreFormat, VerifiedEntry, Wrap, WriteId,
+    PublicKeys, Right, RosterChange, Rosters, StoreChange, StoreFormat, UserId, VerifiedEntry,
+    Wrap, WriteId,
     message::{EntryReceipt, Mark, ToDevice},
 };
 
@@ -313,18 +314,43 @@ fn note_standing_down(
         }) => (user, None),
         _ => return Ok(()),
     };
-    overtaken::note(batch.database, place, |task| match *task {
+    overtaken::note(batch.database, place, |task| {
+        appointment_in(task) == Some(appointment)
+    })
+}
+
+/// The same for the standings-down after `known` that the store's snapshot at `position` has passed over.
+pub(super) fn note_skipped_standings_down(
+    batch: &ReceiveBatch<'_>,
+    known: Position,
+    position: Position,
+) -> Result<()> {
+    let store = batch.sync_state.rosters.store();
+    overtaken::note_items(batch.database, (position, None), |item| {
+        let since = known.max(item.rights_needed_after());
+        appointment_in(&item.task).is_some_and(|(user, right)| {
+            store.user(user).is_some_and(|user| match right {
+                Some(right) => user.has_lost_since(right, since),
+                None => user.has_stopped_keeping_since(since),
+            })
+        })
+    })
+}
+
+/// The user whom a task appoints, and the right that it gives her. A keeper gets none.
+fn appointment_in(task: &Task) -> Option<(UserId, Option<Right>)> {
+    match *task {
         Task::Change(Intent::Grant {
             user,
             right,
             granted: true,
-        }) => appointment == (user, Some(right)),
+        }) => Some((user, Some(right))),
         Task::Change(Intent::Keeper {
             user,
             trusted: true,
-        }) => appointment == (user, None),
-        _ => false,
-    })
+        }) => Some((user, None)),
+        _ => None,
+    }
 }
 
 /// A paper key cannot ask for a circle's key. So a device that had to ask then opens an epoch, whose key

@@ -82,6 +82,9 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     rosters::require_readable(&batch.sync_state.rosters)?;
     rosters::follow_formats(batch)?;
     rosters::note_end_of_consent(batch, was_bound, (position, None))?;
+    if audience == Audience::Store {
+        rosters::note_skipped_standings_down(batch, known, position)?;
+    }
     copies::give_up_changes_behind(batch, audience, position)?;
     crate::sync::restart::keeping::note_snapshot(batch, audience)?;
     let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);

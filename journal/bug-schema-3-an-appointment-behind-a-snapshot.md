@@ -1,0 +1,13 @@
+# schema-3: an appointment that had waited undid a standing-down behind a snapshot
+
+Status: fixed.
+
+**How it showed.** An admin appointed a colleague while she was offline. Another appointed him and stood him down. She came back after the roster's changes had been trimmed, and he was an admin again.
+
+**The cause.** [The earlier fix](bug-secrecy-4-a-stale-appointment.md) noticed a standing-down only as the device read that change.
+
+**The fix.** A snapshot still has the periods of each user's rights. A device that starts from one rejects a queued appointment as `Superseded` if such a period has ended in the part that it skipped, and after the appointment was made.
+
+**The test.** `an_appointment_that_has_waited_does_not_undo_a_standing_down_behind_a_snapshot`, in the simulation's `regressions/returns.rs`, failed without the fix.
+
+**The cost.** A snapshot does not say who stood the user down. So an appointment is also rejected if it was queued behind the device's own standing-down, and that is in the skipped part.
