@@ -33,12 +33,14 @@ pub enum MigrationTerms {
 
 /// How the salt of every new migration starts. The mark is there, and not in a variant of its own, so that a
 /// reader which does not know it still runs the migration.
+const REVISED_TWICE: &[u8] = b"rev1+r2";
+/// The first revision's mark. The second starts with it, so that a reader of the first keeps those rules.
 const REVISED: &[u8] = b"rev1";
 
 impl MigrationTerms {
     /// The terms of a new migration. `salt` must be random.
     pub fn chained(destroy: bool, follows: Hash, mut salt: [u8; 16]) -> Self {
-        salt[..REVISED.len()].copy_from_slice(REVISED);
+        salt[..REVISED_TWICE.len()].copy_from_slice(REVISED_TWICE);
         Self::Chained {
             destroy,
             follows,
@@ -51,6 +53,12 @@ impl MigrationTerms {
     /// migration began, which a late write must not pass unconverted.
     pub fn is_revised(self) -> bool {
         matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED))
+    }
+
+    /// Whether it is also under the second revision of the rules. A late write then loses in more of the cases
+    /// in which copies have replaced its rows, and the migration's new keys follow those that it gives itself.
+    pub fn is_revised_twice(self) -> bool {
+        matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED_TWICE))
     }
 
     /// The terms that format 5 has.

@@ -18,7 +18,7 @@ use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::check_value,
     order::SortKey,
-    schema::{LATEST, Schema, Table, TableId, edition},
+    schema::{LATEST, Rules, Schema, Table, TableId, edition},
     state::{
         catalog::Catalog,
         conflicts,
@@ -416,12 +416,13 @@ fn lift(tables: Tables<'_>, RowEdit { table, old, new }: RowEdit) -> Result<()> 
 /// same.
 fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Result<()> {
     edition::require_known(definitions, rows.format_at(crate::schema::LATEST)?)?;
+    let rules = Rules::of(rows.format_at(position)?);
     let history = rows.catalog().schema().history();
     let accepted = match history.last() {
         Some((latest, _)) if position <= *latest => history
             .iter()
             .any(|it| it.0 == position && it.1 == definitions),
-        Some(_) => match rows.migrated_schema(definitions, position)? {
+        Some(_) => match rows.migrated_schema(definitions, position, rules) {
             Ok((schema, steps)) => rows.migrate_ahead_of_rows(&schema, &steps).map(|()| true)?,
             Err(_) => false,
         },

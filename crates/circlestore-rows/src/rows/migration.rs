@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Position, StoreFormat};
+use circlestore_protocol::{Audience, MigrationTerms, Position, StoreFormat};
 use rusqlite::Connection;
 
 use super::budget::{Budget, too_costly};
@@ -12,7 +12,7 @@ use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::{FoldSavepoint, check_value},
     schema::{
-        MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, edition,
+        MigrationStep, Rewrite, Rowid, Rules, Schema, SchemaChecker, SchemaErrors, Table, edition,
         new_keys, quote, sorting,
     },
     state::{
@@ -45,15 +45,32 @@ impl Rows {
         ddl: &str,
         destroy: bool,
     ) -> Result<Result<(), SchemaErrors>> {
+        let terms = MigrationTerms::chained(destroy, Default::default(), [0; 16]);
+        self.migrate_under(position, ddl, terms)
+    }
+
+    /// The same, under the terms that its admin has signed. The caller checks which schema they follow.
+    pub fn migrate_under(
+        &mut self,
+        position: Position,
+        ddl: &str,
+        terms: MigrationTerms,
+    ) -> Result<Result<(), SchemaErrors>> {
         edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
-        let (schema, mut steps) = match self.migrated_schema(ddl, position)? {
+        let rules = Rules {
+            format: self.format_at(position)?,
+            is_revised_twice: terms.is_revised_twice(),
+        };
+        let (schema, mut steps) = match self.migrated_schema(ddl, position, rules) {
             Ok(migrated) => migrated,
             Err(errors) => return Ok(Err(errors)),
         };
-        if !destroy && let Err(errors) = schema.check_spares_circles(ddl) {
+        if !terms.destroys()
+            && let Err(errors) = schema.check_spares_circles(ddl)
+        {
             return Ok(Err(errors));
         }
-        if self.format_at(position)? < StoreFormat::SIX {
+        if rules.format < StoreFormat::SIX {
             (steps.iter_mut()).for_each(|step| step.sql = new_keys::in_format_5(&step.sql));
         } else if let Err(errors) = schema.check_continuity(self.catalog.schema(), ddl) {
             return Ok(Err(errors));
@@ -95,13 +112,13 @@ impl Rows {
             &mut spare
         };
         // The format may be raised before it gets to the log, and the newest has the strictest rules.
-        let (mut schema, format) = (self.catalog.schema().clone(), StoreFormat::NEWEST);
+        let (mut schema, rules) = (self.catalog.schema().clone(), Rules::NEWEST);
         for ddl in earlier {
-            if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position, format) {
+            if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position, rules) {
                 schema = migrated;
             }
         }
-        let (migrated, _) = schema.migrate_with(checker, ddl, position, format)?;
+        let (migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
         migrated.check_continuity(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
         if !self
@@ -118,9 +135,9 @@ impl Rows {
         &mut self,
         ddl: &str,
         position: Position,
-    ) -> Result<Result<(Schema, Vec<MigrationStep>), SchemaErrors>> {
-        let (schema, format) = (self.catalog.schema(), self.format_at(position)?);
-        Ok(schema.migrate_with(&mut self.checker, ddl, position, format))
+        rules: Rules,
+    ) -> Result<(Schema, Vec<MigrationStep>), SchemaErrors> {
+        (self.catalog.schema()).migrate_with(&mut self.checker, ddl, position, rules)
     }
 
     /// Live queries and search indexes start afresh after any migration. Noting each row for them

@@ -59,7 +59,7 @@ mod write_rules;
 pub(crate) use rewrite::as_written;
 use std::{borrow::Cow, collections::BTreeSet};
 
-pub(crate) use self::check::checker::SchemaChecker;
+pub(crate) use self::check::checker::{Rules, SchemaChecker};
 pub(crate) use self::migrate::{
     clock,
     lengths::{MEASURE, QueryLengths},
@@ -128,7 +128,12 @@ impl Schema {
     pub fn check(sql: &str) -> Result<Self, SchemaErrors> {
         let sql = edition::marked(&dump::cleaned(sql));
         Ok(SchemaChecker::default()
-            .extend(&Self::default(), &sql, Position::START, StoreFormat::FIRST)?
+            .extend(
+                &Self::default(),
+                &sql,
+                Position::START,
+                Rules::of(StoreFormat::FIRST),
+            )?
             .0)
     }
 
@@ -236,7 +241,7 @@ impl Schema {
         position: Position,
     ) -> Result<(Self, Vec<String>), SchemaErrors> {
         let (checker, ddl) = (&mut SchemaChecker::default(), edition::marked(ddl));
-        let (schema, steps) = self.migrate_with(checker, &ddl, position, StoreFormat::NEWEST)?;
+        let (schema, steps) = self.migrate_with(checker, &ddl, position, Rules::NEWEST)?;
         Ok((schema, steps.into_iter().map(|step| step.sql).collect()))
     }
 
@@ -247,13 +252,13 @@ impl Schema {
         checker: &mut SchemaChecker,
         ddl: &str,
         position: Position,
-        format: StoreFormat,
+        rules: Rules,
     ) -> Result<(Self, Vec<MigrationStep>), SchemaErrors> {
         let (next, taken) = checker.extend(
             self,
             ddl,
             position.max(self.latest_position().next()),
-            format,
+            rules,
         )?;
         let drops = self
             .steps_not_in(&next, usize::MAX)

@@ -22,11 +22,20 @@ pub(crate) fn expression(table: &Table, key: &str) -> String {
 const KEEPS_CLEAR: &str = "/* keeps clear of devices */ 1";
 
 /// SQL for the key of a migration's row, given its `number` among the statement's. The rows follow the
-/// table's largest key, as in SQLite. If a device has made that, they take whole ticks and the last
-/// device number, since the keys just above it are those of other devices.
-pub(crate) fn in_a_migration(table: &Table, key: &str, number: &str) -> String {
+/// table's largest key, as in SQLite, and the `floor` if there is one. If a device has made that, they take
+/// whole ticks and the last device number, since the keys just above it are those of other devices.
+pub(crate) fn in_a_migration(
+    table: &Table,
+    key: &str,
+    number: &str,
+    floor: Option<&str>,
+) -> String {
     let (name, tick) = (quote(&table.name), 1 << DEVICE_BITS);
     let largest = format!("(SELECT coalesce(max({key}), 0) FROM {name})");
+    let largest = match floor {
+        Some(floor) => format!("max({largest}, coalesce({floor}, 0))"),
+        None => largest,
+    };
     let (least, most) = (1_i64 << 32, HIGHEST_FOLLOWED_TICK << DEVICE_BITS);
     format!(
         "CASE WHEN {KEEPS_CLEAR} AND {largest} BETWEEN {least} AND {most} \

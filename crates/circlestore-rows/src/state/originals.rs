@@ -3,7 +3,7 @@
 //! itself.
 
 use circlestore_protocol::{
-    Anchor, Hash, Migration, Position,
+    Anchor, Hash, Migration, MigrationTerms, Position,
     codec::{decode, encode},
 };
 use rusqlite::OptionalExtension;
@@ -116,10 +116,17 @@ impl<'a> Originals<'a> {
 
     /// Whether the migration at `position` [is revised](circlestore_protocol::MigrationTerms::is_revised).
     pub(crate) fn is_revised(&self, position: Position) -> Result<bool> {
+        Ok(self
+            .terms(position)?
+            .is_some_and(MigrationTerms::is_revised))
+    }
+
+    /// Those of the migration at `position`.
+    pub(crate) fn terms(&self, position: Position) -> Result<Option<MigrationTerms>> {
         let Value::Blob(bytes) = self.original(position)? else {
-            return Ok(false);
+            return Ok(None);
         };
-        Ok(decode(&bytes).is_ok_and(|it: Migration| it.terms.is_revised()))
+        Ok(decode(&bytes).ok().map(|it: Migration| it.terms))
     }
 
     /// NULL for the first schema, which is in the store's roster.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Position, StoreFormat};
+use circlestore_protocol::{Audience, MigrationTerms, Position, StoreFormat};
 
 use super::{catalog::Catalog, originals::Originals, tables::Tables};
 use crate::{
@@ -75,6 +75,7 @@ impl<'a> Translator<'a> {
         for change in translated.iter().chain([change]) {
             self.check_side_effects(table, change)?;
         }
+        self.check_rows_are_no_copies(table)?;
         self.check_nothing_is_left_behind(table, translated.as_ref().unwrap_or(change))?;
         Ok(translated)
     }
@@ -310,6 +311,8 @@ impl<'a> Translator<'a> {
             | SideEffectKind::Assigned(..)
             | SideEffectKind::Emptied
             | SideEffectKind::Filled
+            | SideEffectKind::Sifted
+            | SideEffectKind::Displaced
             | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
@@ -376,7 +379,10 @@ impl<'a> Translator<'a> {
                     }
                     false
                 }
-                SideEffectKind::Copied { .. } | SideEffectKind::KeyAssigned => false,
+                SideEffectKind::Copied { .. }
+                | SideEffectKind::KeyAssigned
+                | SideEffectKind::Sifted
+                | SideEffectKind::Displaced => false,
             };
             if is_replaced {
                 return Err(taken_elsewhere(table, position));
@@ -409,6 +415,37 @@ impl<'a> Translator<'a> {
             Some(id) => Err(converted(table, id, self.position)),
             None => Ok(()),
         }
+    }
+
+    /// Refuses any change to a table whose rows missed migrations have read, if apps may since have come to see
+    /// copies in their place. A delete would otherwise apply and leave its row there.
+    fn check_rows_are_no_copies(&self, table: &Table) -> Result<()> {
+        let all = self.tables.catalog().schema().side_effects();
+        let effects = self.side_effects_on(table)?;
+        let effects = effects
+            .iter()
+            .map(|&(index, kind)| (all[index].position, kind));
+        let is_a_read = |kind: &SideEffectKind| matches!(kind, SideEffectKind::Read(columns) if !columns.is_empty());
+        let Some((read_at, _)) = effects.clone().find(|it| is_a_read(it.1)) else {
+            return Ok(());
+        };
+        let (mut has_lost_rows, mut has_gained_rows) = (false, false);
+        for (position, kind) in effects.filter(|it| it.0 >= read_at) {
+            match kind {
+                SideEffectKind::Emptied | SideEffectKind::Sifted => has_lost_rows = true,
+                SideEffectKind::Filled => has_gained_rows = true,
+                SideEffectKind::Displaced => (has_lost_rows, has_gained_rows) = (true, true),
+                _ => continue,
+            }
+            let terms = Originals::new(self.tables).terms(position)?;
+            if has_lost_rows
+                && has_gained_rows
+                && terms.is_some_and(MigrationTerms::is_revised_twice)
+            {
+                return Err(taken_elsewhere(table, position));
+            }
+        }
+        Ok(())
     }
 
     /// A value for a column that was meant to go is kept as a conflict, and the rest of its write

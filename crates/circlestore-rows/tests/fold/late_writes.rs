@@ -625,3 +625,135 @@ fn a_late_value_is_still_converted_after_a_backup_of_its_table() {
         assert_eq!(after_missing(REPRICE, route), (None, "700".into()));
     }
 }
+
+const UPPER_KEYS: &str = "INSERT INTO price SELECT upper(id), amount, earlier, takings FROM price";
+const DROP_LOWER_KEYS: &str = "DELETE FROM price WHERE id <> upper(id)";
+
+#[test]
+fn a_late_change_loses_however_many_steps_have_replaced_its_rows_by_copies() {
+    let definition = "id TEXT PRIMARY KEY, amount INTEGER, earlier INTEGER, takings INTEGER";
+    let sifting = rebuilt("price", definition, "*")
+        .replace("FROM price;", "FROM price WHERE id = upper(id);");
+    let routes: [&[&str]; 5] = [
+        &[UPPER_KEYS, DROP_LOWER_KEYS],
+        &[
+            "CREATE TABLE copy AS SELECT upper(id) AS id, amount FROM price",
+            "DELETE FROM price",
+            "INSERT INTO price (id, amount) SELECT * FROM copy; DROP TABLE copy",
+        ],
+        &[&format!("{UPPER_KEYS}; {sifting}")],
+        &[&sifting.replace(
+            "DROP TABLE",
+            &format!(
+                "{}; DROP TABLE",
+                UPPER_KEYS.replace("INTO price", "INTO fresh")
+            ),
+        )],
+        &[
+            "CREATE TABLE copy AS SELECT * FROM price; ALTER TABLE price RENAME TO backup;
+           CREATE VIEW price AS SELECT * FROM copy",
+        ],
+    ];
+    for migrations in routes {
+        for late in [REPRICE, STOCK, "DELETE FROM price"] {
+            let mut member = Member::new(PRICES);
+            member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+            let entry = member.device.make(late);
+            migrations.iter().for_each(|ddl| member.migrate(ddl));
+            let loss = member.fold(&entry);
+            assert_eq!(
+                loss,
+                Some(Loss::SchemaChanged),
+                "{late} after {migrations:?}"
+            );
+            member.assert_a_newcomer_agrees();
+        }
+    }
+}
+
+#[test]
+fn a_late_delete_applies_if_its_row_is_still_the_one_that_apps_see() {
+    let backup = "CREATE TABLE backup AS SELECT * FROM price";
+    let routes: [&[&str]; 3] = [
+        &[backup, "DELETE FROM price WHERE amount < 0"],
+        &[
+            "INSERT INTO price (id) SELECT rate FROM exchange WHERE 0",
+            "DELETE FROM price WHERE 0",
+            backup,
+        ],
+        &[
+            backup,
+            "ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT * FROM cost",
+        ],
+    ];
+    for migrations in routes {
+        assert_eq!(
+            after_missing("DELETE FROM price", migrations),
+            (None, String::new())
+        );
+    }
+}
+
+#[test]
+fn a_migrations_new_keys_follow_those_that_its_statement_gives() {
+    for (rows, expected) in [
+        ("(2, 'a'), (NULL, 'b')", "2 3"),
+        (
+            "(NULL, 'a'), ('10', 'b'), (NULL, 'c'), (NULL, 'd')",
+            "1 10 11 12",
+        ),
+        ("(NULL, 'a'), (2, 'b'), (NULL, 'c'), (4, 'd')", "1 2 3 4"),
+        ("(9, 'a'), (1, 'b'), (NULL, 'c')", "9 1 10"),
+    ] {
+        for verb in ["INSERT", "INSERT OR IGNORE", "REPLACE"] {
+            let mut member = Member::new(SUPPLIES);
+            member.migrate(&format!("{verb} INTO supply VALUES {rows}"));
+            let keys = member.device.read("SELECT id FROM supply ORDER BY name");
+            assert_eq!(keys.join(" "), expected, "{verb} {rows}");
+        }
+    }
+}
+
+const SUPPLIES: &str = "CREATE TABLE supply (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT)";
+
+/// Logs have such migrations, and must replay to the rows that their readers have.
+#[test]
+fn a_migration_that_is_revised_only_once_keeps_its_keys_and_its_verdicts() {
+    use circlestore_protocol::{Identity, Migration, MigrationTerms};
+    let mut device = Member::new(&format!("{PRICES}; {SUPPLIES}")).device;
+    device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+    let late = device.make("DELETE FROM price");
+    let terms = MigrationTerms::Chained {
+        destroy: false,
+        follows: Default::default(),
+        salt: *b"rev1 and no more",
+    };
+    let mixed = "INSERT INTO supply VALUES (10, 'a'), (NULL, 'b')";
+    for ddl in [UPPER_KEYS, DROP_LOWER_KEYS, mixed] {
+        device.position = device.position.next();
+        let outcome = device.rows.migrate_under(device.position, ddl, terms);
+        outcome.unwrap().unwrap();
+        let admin = Identity::from_seed(Default::default());
+        let signed = Migration::sign(Default::default(), &admin, ddl, terms);
+        device.rows.originals().keep_original(&signed).unwrap();
+    }
+    assert_eq!(device.loss(&late), None);
+    assert_eq!(
+        device.read("SELECT id FROM supply ORDER BY name"),
+        ["10", "2"]
+    );
+}
+
+// Known issue schema-4.
+#[test]
+#[should_panic(expected = "has deleted another row")]
+fn a_migration_does_not_give_a_new_row_the_key_of_a_deleted_one() {
+    let mut member = Member::new(SUPPLIES);
+    member.migrate("INSERT INTO supply (name) VALUES ('gloves')");
+    let late = member.device.make("DELETE FROM supply");
+    member.write("DELETE FROM supply");
+    member.migrate("INSERT INTO supply (name) VALUES ('masks')");
+    member.fold(&late);
+    let names = member.device.read("SELECT name FROM supply");
+    assert_eq!(names, ["masks"], "the late write has deleted another row");
+}

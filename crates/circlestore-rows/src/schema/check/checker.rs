@@ -23,6 +23,32 @@ use crate::schema::{
     stars::Stars,
 };
 
+/// The rules under which a text is read.
+#[derive(Clone, Copy)]
+pub(crate) struct Rules {
+    /// The store's, at the text's position.
+    pub format: StoreFormat,
+    /// Whether it is a migration that [is revised twice](circlestore_protocol::MigrationTerms::is_revised_twice).
+    /// Only the SQL of its statements on rows depends on that.
+    pub is_revised_twice: bool,
+}
+
+impl Rules {
+    /// Those of a migration that is made now.
+    pub const NEWEST: Self = Self {
+        format: StoreFormat::NEWEST,
+        is_revised_twice: true,
+    };
+
+    /// Those of a text whose statements on rows are not to be run.
+    pub fn of(format: StoreFormat) -> Self {
+        Self {
+            format,
+            is_revised_twice: false,
+        }
+    }
+}
+
 /// What is worth keeping between one migration and the next.
 #[derive(Default)]
 pub(crate) struct SchemaChecker(Option<Box<CheckedHistory>>);
@@ -35,19 +61,22 @@ struct CheckedHistory {
 }
 
 impl SchemaChecker {
-    /// The schema after the text at `position`, where the store has this format, and how many of its
+    /// The schema after the text at `position`, under these rules, and how many of its
     /// steps the history has taken.
     pub(in crate::schema) fn extend(
         &mut self,
         schema: &Schema,
         sql: &str,
         position: Position,
-        format: StoreFormat,
+        rules: Rules,
     ) -> Result<(Schema, usize), SchemaErrors> {
         let mut progress = self.take_progress(&schema.history);
         let source = SchemaSource::new(sql);
         let settled = progress.reader.draft.storage.len();
-        let (mut draft, mut report) = progress.reader.try_out(&source, position);
+        let (mut draft, mut report) =
+            progress
+                .reader
+                .try_out(&source, position, rules.is_revised_twice);
         if edition::lacks_line(sql, &source) {
             report.add(0, Problem::NoEditionLine);
         }
@@ -75,7 +104,7 @@ impl SchemaChecker {
             confinement =
                 schema
                     .confinement
-                    .check(&draft, footprints, (position, format), &mut report);
+                    .check(&draft, footprints, (position, rules.format), &mut report);
         }
         // A refused text may have declared functions, which no rollback takes back.
         report.conclude(sql)?;

@@ -30,6 +30,10 @@ use crate::schema::{
 
 /// Numbers the rows of a query in the order in which SQLite visits them.
 const ROW_NUMBER: &str = "row_number() OVER ()";
+/// A window over the rows that SQLite has visited.
+const SO_FAR: &str = "OVER (ROWS UNBOUNDED PRECEDING)";
+/// A column that counts those of them that were given no key.
+const KEYLESS: &str = "circlestore_keyless";
 
 impl StatementReader {
     pub(in crate::schema) fn read_row_statement(
@@ -119,7 +123,8 @@ impl StatementReader {
         let sql = self.as_devices_run(parts, target)?;
         let is_one_pass = parts.visits_each_row_once() && is_light(SchemaSource::new(&sql).whole());
         // What any other is charged depends on the lengths of its rows, and so of their rowids.
-        let numbers_rows = sql.contains(ROW_NUMBER) && parts.rest.find(TK_SELECT).is_some();
+        let numbers_rows = (sql.contains(ROW_NUMBER) || sql.contains(KEYLESS))
+            && parts.rest.find(TK_SELECT).is_some();
         if !is_one_pass || numbers_rows || self.may_depend_on_order(parts, target, followed) {
             self.sort_tables_of(statement);
         } else if parts.verb == RowVerb::Insert {
@@ -434,6 +439,7 @@ impl StatementReader {
             .map(|(index, &id)| (id, format!("c{index}")))
             .collect();
         let mut is_as_written = insertion.source.is_some();
+        let mut rows = "circlestore_given".to_owned();
         for id in table
             .shown_columns()
             .chain(table.hidden_key())
@@ -449,7 +455,17 @@ impl StatementReader {
             };
             let default = match (takes_default, is_numbered) {
                 (false, _) => continue,
-                (true, true) => new_keys::in_a_migration(table, &quote(&column.name), ROW_NUMBER),
+                (true, true) => match index.filter(|_| self.is_revised_twice) {
+                    // Some rows may have keys of their own. Each other row follows all those before it, as in SQLite.
+                    Some(key) => {
+                        rows = format!(
+                            "(SELECT *, sum(c{key} IS NULL) {SO_FAR} AS {KEYLESS} FROM {rows})"
+                        );
+                        let floor = format!("max(CAST(c{key} AS INTEGER) - {KEYLESS}) {SO_FAR}");
+                        new_keys::in_a_migration(table, &quote(&column.name), KEYLESS, Some(&floor))
+                    }
+                    None => new_keys::in_a_migration(table, &quote(&column.name), ROW_NUMBER, None),
+                },
                 (true, false) if column.default.is_none() => continue,
                 (true, false) => default_of(column, time)?,
             };
@@ -475,7 +491,7 @@ impl StatementReader {
         }
         let given: Vec<_> = (0..given.len().max(1)).map(|it| format!("c{it}")).collect();
         Ok(format!(
-            "({names}) WITH circlestore_given ({}) AS ({source}) SELECT {} FROM circlestore_given WHERE 1 {upsert}",
+            "({names}) WITH circlestore_given ({}) AS ({source}) SELECT {} FROM {rows} WHERE 1 {upsert}",
             given.join(", "),
             values.join(", ")
         ))

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::schema::{
     ColumnId, Rowid, Schema, Table, TableId,
-    parse::{reader::StatementReader, statement::Statement},
+    parse::{reader::StatementReader, source::SchemaSource, statement::Statement},
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,10 @@ pub(crate) enum SideEffectKind {
     Emptied,
     /// It has been given the rows of a query.
     Filled,
+    /// It has been rebuilt by a copy that may have left rows out.
+    Sifted,
+    /// It has been renamed, and a view that does not name it has taken its former name.
+    Displaced,
 }
 
 /// What is known of an assignment to a column.
@@ -81,7 +85,9 @@ impl SideEffectKind {
             | Self::Assigned(..)
             | Self::ReadIndirectly(_)
             | Self::Emptied
-            | Self::Filled => true,
+            | Self::Filled
+            | Self::Sifted
+            | Self::Displaced => true,
         }
     }
 }
@@ -384,8 +390,34 @@ impl StatementReader {
         }
     }
 
+    /// Notes the tables whose former names this migration has given to views of other tables. Apps that use
+    /// such a name no longer see what is written to the table.
+    pub(super) fn note_displaced_tables(&mut self) {
+        let position = self.draft.position;
+        for index in 0..self.draft.tables.len() {
+            let table = &self.draft.tables[index].table;
+            let is_displaced = self.draft.views.iter().any(|view| {
+                let names_the_table = || {
+                    let source = SchemaSource::new(&view.sql);
+                    let text = source.whole();
+                    (0..text.tokens.len()).any(|at| text.name(at).eq_ignore_ascii_case(&table.name))
+                };
+                view.since == position
+                    && (table.past.former_names()).any(|it| it.eq_ignore_ascii_case(&view.name))
+                    && !names_the_table()
+            });
+            if is_displaced
+                && table.since < position
+                && table.past.dropped.is_none()
+                && let Some(lineage) = self.lineage_of(index, position)
+            {
+                self.note_side_effect(&lineage, SideEffectKind::Displaced);
+            }
+        }
+    }
+
     /// Notes it of the lineage's source.
-    fn note_side_effect(&mut self, lineage: &Lineage, kind: SideEffectKind) {
+    pub(super) fn note_side_effect(&mut self, lineage: &Lineage, kind: SideEffectKind) {
         let (source, position) = (&self.draft.tables[lineage.source], self.draft.position);
         if source.is_in_circles() {
             return;

@@ -13,6 +13,7 @@ use sqlite3_parser::{ast::RefAct, lexer::sql::TokenType::TK_ID};
 use super::{
     lineage::{Flow, Lineage, ValueChange},
     rewrite::{Conversion, Converter, Output, Rewrite},
+    side_effects::SideEffectKind,
 };
 use crate::{
     Value,
@@ -73,6 +74,7 @@ impl StatementReader {
             self.keep_unchanged_views_and_triggers(position);
         }
         self.check_new_tables(&successions, position);
+        self.note_displaced_tables();
         self.check_rules_are_carried(position, |old| successions.iter().any(|it| it.old == old));
         let repointed = self.draft.repoint_references(&successions, position);
 
@@ -225,6 +227,9 @@ impl StatementReader {
             ids,
         } = succession;
         lineage.close(&self.draft.tables[new].table);
+        if lineage.is_incomplete {
+            self.note_side_effect(&lineage, SideEffectKind::Sifted);
+        }
         let (mut former, mut draft) = (
             self.draft.tables[old].clone(),
             self.draft.tables[new].clone(),

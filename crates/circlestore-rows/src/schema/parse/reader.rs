@@ -39,6 +39,8 @@ pub(in crate::schema) struct StatementReader {
     pub report: ProblemReport,
     pub scratch: Scratch,
     pub migration: MigrationSoFar,
+    /// Whether the text that is being tried is a migration that [is revised twice](circlestore_protocol::MigrationTerms::is_revised_twice).
+    pub is_revised_twice: bool,
     usage: Usage,
     /// Where that text writes to a search index, and to which. Only a fed one can ignore that.
     search_writes: Vec<(usize, String)>,
@@ -51,6 +53,7 @@ impl StatementReader {
             report: ProblemReport::default(),
             scratch: Scratch::new(),
             migration: MigrationSoFar::default(),
+            is_revised_twice: false,
             usage: Usage::default(),
             search_writes: Vec::new(),
         }
@@ -236,6 +239,7 @@ impl StatementReader {
         &mut self,
         source: &SchemaSource,
         position: Position,
+        is_revised_twice: bool,
     ) -> (DeclaredSchema, ProblemReport) {
         self.forget_places(
             source
@@ -245,7 +249,9 @@ impl StatementReader {
         );
         let (draft, usage) = (self.draft.clone(), self.usage.clone());
         let began = self.scratch.begin_trial();
+        self.is_revised_twice = is_revised_twice;
         self.read(source, position);
+        self.is_revised_twice = false;
         if let Err(refusal) = began.and_then(|()| self.scratch.end_trial()) {
             self.report.add(0, refusal.problem);
         }

@@ -348,7 +348,7 @@ fn migrate(
     } else if terms.destroys() && store.forbids_destroying(admin, position, is_given_back) {
         Some(Rejection::NeedsConsent.name())
     } else {
-        let outcome = rows.migrate_with(position, &migration.ddl, terms.destroys())?;
+        let outcome = rows.migrate_under(position, &migration.ddl, terms)?;
         outcome.err().map(|errors| errors.name())
     };
     if let Some(error) = error {
