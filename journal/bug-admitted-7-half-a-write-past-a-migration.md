@@ -22,3 +22,6 @@ had a write that does more than add.
 
 **What remains.** The fold still sets the part aside, and does not drop it, if an app of version 5 or a dishonest member sends no guard. So it does if a dishonest relay ignores the guard of a
 write that has no store part, or if the write is given back after a relay's restore in another order than it had.
+
+**Attacked.** Six kinds of offline spanning write were staged through the command line, each against six migrations: a new CHECK on either side, a unique index, a conversion, a dropped column and a deleted parent.
+None was applied with a part set aside for a new rule, the write behind it applied, and a newly linked device had the same digests. No dishonest relay was staged.

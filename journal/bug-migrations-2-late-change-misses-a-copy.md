@@ -11,3 +11,5 @@ Status: fixed.
 **The test.** `a_late_change_loses_if_a_migration_has_left_only_copies_where_the_app_looks`, in `rows/tests/fold/late_writes.rs`, failed without the fix.
 
 **The cost.** A rule of format 6. All late writes to such a table lose, also those to rows that the migration left alone.
+
+**Attacked.** Ten ways of replacing rows by copies were staged, each against a late insert, update and delete. Five got past the fix, and are [schema-1](bug-schema-1-copies-made-in-several-steps.md).

@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_table_cannot_come_to_have_had_too_many_columns_and_one_that_has_still_loads`.
 
 **Cost.** That limit, on the admin's device in every format, and for readers from format 6.
+
+**Attacked.** A circle table was taken to the limit by several rebuilds, and a store table by adding and dropping columns. The migration that would pass it was refused, and the checkpoints loaded.
+A store table that had had exactly 500 columns was not refused a rebuild. It became another table with the same rows, and late writes to it lost as `SchemaChanged`.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_unique_column_of_a_circles_table_can_be_shifted`.
 
 **Cost.** A rule of format 6. The lifted rows of one audience and table are held in memory.
+
+**Attacked.** Shifts were staged with children that reference the column, with a late insert, an undo, an `ON CONFLICT` clause, the store's rows in the same table, and a unique index that the same migration adds or drops. No row was set aside without cause, and replays and loads agreed.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `two_processes_never_make_the_same_key`, in `crates/circlestore-cli/tests/end_to_end/sharing.rs`.
 
 **Cost.** One more small read in each write. It was not measured.
+
+**Attacked.** Three processes at a time inserted 5,400 rows into one folder, and deleted them between the inserts. No key came twice.

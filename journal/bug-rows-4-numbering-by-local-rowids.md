@@ -14,3 +14,6 @@ so the steps that remain to be taken are now counted by the checker, and not fro
 
 **Cost.** One more pass over the source table. No format changes. It does not mend a store that has already split: its devices must load one checkpoint. A log in format 5 that has
 such a migration now replays to the numbers that a device got which had loaded a checkpoint just before it.
+
+**Attacked.** Eighteen other statements that number rows or depend on their order were staged: through `WITH`, a second table, an upsert, `rowid` and `group_concat`. A follower and devices that had loaded checkpoints agreed on all.
+A statement that gives only some rows a key could lose one, on every device alike: [schema-2](bug-schema-2-given-and-new-keys-in-one-insert.md).

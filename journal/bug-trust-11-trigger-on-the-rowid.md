@@ -12,3 +12,5 @@ Setting the rowid in the trial would have changed what is recorded of first sche
 **The test.** `a_new_trigger_cannot_hide_behind_an_update_of_the_rowid`, in `rows/tests/schema/confinement.rs`, failed without the fix.
 
 **The cost.** Such a trigger must name the key's column. A raised store that already has one from a migration must drop it in its next migration.
+
+**Attacked.** Other spellings of the rowid were refused, and so was renaming a column to the name that a trigger waits for, or to the rowid's. A trigger that waits for a table's hidden key is accepted, and never runs: an app cannot name that column.

@@ -11,3 +11,5 @@ Status: fixed.
 **The test.** `a_new_search_index_can_only_copy_an_older_circle_tables_own_columns`, in `rows/tests/schema/confinement.rs`, failed without the fix.
 
 **The cost.** A migration can no longer index an older circle table through a view, a join or a subquery. It can still do so for a table that it creates.
+
+**Attacked.** An index and a trigger were tried over another index of a circle table, its shadow tables, `fts5vocab`, `dbstat`, SQLite's own tables and the system tables, in one migration and in two. All that could tell of a circle were refused. No durations were measured.
