@@ -11,3 +11,5 @@ Status: fixed.
 **The tests.** `revoking_both_witnesses_of_a_migration_does_not_let_a_reset_take_it_back` and `no_write_goes_out_under_a_migration_that_its_witnesses_place_too_early_to_stop_a_reset`, in `circlestore/tests/attacks/migration_chain.rs`, failed without the fix.
 
 **The cost.** A rule of format 6, with no new field. Two users who agree on too late a position, before two honest ones agree, keep the epochs up to there from being given up.
+
+**Attacked.** Only read: how a link is settled, what then stops a reset, and that a link which is settled too early does not stand for its migration. Nothing was found.

@@ -13,5 +13,5 @@ And once a column was not unique, a second row with a value recorded its birth.
 
 **Cost.** The reference history changes in format 6, and such a migration holds the key's values in memory. In format 5 the admin's device refuses both migrations. A store that has applied one is not mended.
 
-**Attacked.** Over 1,400 random histories changed the types, collations, uniqueness and values of referenced columns, and added and dropped references and keys, among late writes, undos and restores.
+**Attacked.** Over 2,500 random histories changed the types, collations, uniqueness and values of referenced columns, and added and dropped references and keys, among late writes, undos and restores.
 Each was replayed by a newcomer, and loaded from full and delta checkpoints. All devices agreed, and no row lacked its parent.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `an_audit_refuses_an_enrolment_that_its_author_has_not_signed`, in `attacks/access.rs`.
 
 **Cost.** None.
+
+**Attacked.** Only read. The audit takes the author's keys from the roster, and refuses an entry whose author the roster lacks.
