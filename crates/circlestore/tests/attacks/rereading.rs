@@ -15,7 +15,7 @@ use crate::{
 const NOTICES: &str = "SELECT group_concat(id || '=' || body, ' ' ORDER BY id) FROM notice";
 const BEFORE: &str = "a=2 b=3 void=4";
 
-fn open(void: &[Epoch]) -> Intent {
+pub fn open(void: &[Epoch]) -> Intent {
     Intent::Open {
         audience: Audience::Store,
         void: void.to_vec(),

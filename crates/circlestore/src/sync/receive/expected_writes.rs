@@ -129,8 +129,18 @@ fn may_lack_withdrawn(
             .is_empty())
 }
 
-/// Goes on from the audience's state as it is, unless a counted write has yet to get its verdict from a load.
-pub(super) fn start_from_state(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+/// Goes on from the audience's state, which has come to `reached`, unless a counted write has yet to get its
+/// verdict from a load. It must follow whatever gives the audience one of this device's writes.
+pub(in crate::sync) fn start_from_state(
+    batch: &mut ReceiveBatch<'_>,
+    audience: Audience,
+    reached: Position,
+) -> Result<()> {
+    // An audience that is read again passes through states that lack some of the counted writes.
+    let state = batch.checkpoint_state(audience);
+    if state.is_none_or(|(it, _)| reached < it.own.through) {
+        return Ok(());
+    }
     let Expected { through, .. } = Expected::load(batch, audience)?;
     let items = batch.database.outbox().items().iter();
     let mut counted = items.take_while(|it| it.seq <= through);
@@ -144,7 +154,6 @@ pub(super) fn start_from_state(batch: &mut ReceiveBatch<'_>, audience: Audience)
         return Ok(());
     }
     let restarts = batch.sync_state.rosters.restarts();
-    let reached = batch.database.progress().data.position;
     let are_over = (restarts.latest()).is_none_or(|it| it.until.is_some_and(|end| end <= reached));
     let expected = Expected {
         author,

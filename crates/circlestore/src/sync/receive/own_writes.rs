@@ -128,5 +128,5 @@ pub(in crate::sync) fn check_own_writes(
         }
         None => {}
     }
-    expected_writes::start_from_state(batch, audience)
+    expected_writes::start_from_state(batch, audience, reached)
 }

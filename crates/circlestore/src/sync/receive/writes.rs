@@ -416,7 +416,10 @@ fn conclude(
         return Ok(());
     }
     let was_queued = batch.database.outbox().item(id).is_some();
-    let audiences = Vec::from_iter(verdicts.iter().filter(|_| was_queued).map(|it| it.0));
+    // A write that is given back after a restart may have left the outbox long ago.
+    let is_counted =
+        was_queued || (author == batch.identity.id() && entry.sequence_proof().is_none());
+    let audiences = Vec::from_iter(verdicts.iter().filter(|_| is_counted).map(|it| it.0));
     batch.events.push(Event::Decided {
         author,
         id,
@@ -439,7 +442,8 @@ fn conclude(
     } else {
         return Ok(());
     }
-    (audiences.into_iter()).try_for_each(|it| super::expected_writes::start_from_state(batch, it))
+    (audiences.into_iter())
+        .try_for_each(|it| super::expected_writes::start_from_state(batch, it, position))
 }
 
 /// Starts again from the log's first entry, with no rows. It keeps the outbox.

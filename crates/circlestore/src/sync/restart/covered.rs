@@ -12,7 +12,7 @@ use crate::{
     ItemState, OutboxItem, Result, Syncer,
     storage::{Database, Item, kept_entries::KeptWrite, outbox},
     sync::{
-        receive::batch::ReceiveBatch,
+        receive::{batch::ReceiveBatch, expected_writes},
         send::{outbound, sender::Basis},
     },
 };
@@ -121,7 +121,8 @@ fn finish_or_plan(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<Option<Un
         };
         return batch.reject(id, rejection).map(|()| None);
     }
-    let loss = keeping::loss_of_own(batch, &item, batch.database.progress().data.position)?;
+    let reached = batch.database.progress().data.position;
+    let loss = keeping::loss_of_own(batch, &item, reached)?;
     let signed = keeping::sign_again(batch, &item, loss)?.into_iter();
     let kept = signed
         .filter(|(audience, _)| lacking.contains(audience))
@@ -150,12 +151,16 @@ fn finish_or_plan(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<Option<Un
     for audience in logged {
         was_folded |= batch.database.kept_entries().has_write(audience, id)?;
     }
-    let (state, error) = match loss {
-        Some(loss) => (ItemState::Lost, Some(loss.name())),
-        None if was_folded => (ItemState::Applied, None),
-        None => return finish_restated(batch, &item).map(|()| None),
-    };
-    batch.finish_item(id, state, error).map(|()| None)
+    match loss {
+        Some(loss) => batch.finish_item(id, ItemState::Lost, Some(loss.name()))?,
+        None if was_folded => batch.finish_item(id, ItemState::Applied, None)?,
+        None => finish_restated(batch, &item)?,
+    }
+    // A state that the device has loaded may have held the write already, which is then counted twice.
+    for audience in item.task.written() {
+        expected_writes::start_from_state(batch, audience, reached)?;
+    }
+    Ok(None)
 }
 
 /// Finishes a write that only restated rows hold. No reader knows whether it had lost, so the queued writes
