@@ -66,9 +66,9 @@ impl NewKeys {
     }
 }
 
-/// Has each insert under one of the `made` keys say that its author read no row there, if its table
-/// merges inserts. A copy of the device can make the same key, and the two rows have nothing to do with
-/// each other. The later insert then loses, as it would in any other table.
+/// Has each insert under one of the `made` keys say that its author read no row there. A copy of the
+/// device can make the same key, and the two rows have nothing to do with each other. The later insert then
+/// loses even if its table merges inserts, as any table may by the time that it reaches the log.
 pub(super) fn mark_inserts(
     schema: &Schema,
     made: &BTreeSet<(TableId, i64)>,
@@ -76,7 +76,7 @@ pub(super) fn mark_inserts(
 ) {
     for (index, change) in part.changes.iter().enumerate() {
         let table = &schema[change.table()];
-        let (RowChange::Insert { values, .. }, true) = (change, table.merges_inserts) else {
+        let RowChange::Insert { values, .. } = change else {
             continue;
         };
         let is_made = |(column, value): &(_, &Value)| {

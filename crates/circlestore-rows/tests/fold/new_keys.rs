@@ -294,18 +294,23 @@ fn an_insert_can_select_all_columns_of_a_circle_table_that_has_no_key() {
     assert_eq!(device.read("SELECT count(*) FROM log, numbered"), ["2"]);
 }
 
-/// Two copies of one device insert into a table that merges inserts. Returns the second's loss, and the
-/// rows.
-fn insert_on_two_copies(format: StoreFormat, key: &str) -> (Option<Loss>, Vec<String>) {
-    let [mut original, mut copy] = [(); 2].map(|()| {
+/// Two copies of one device, whose clocks agree.
+fn two_copies(format: StoreFormat, schema: &str) -> [Device; 2] {
+    [(); 2].map(|()| {
         let mut device = Device::new("", &[]);
         reopened(&mut device, Connection::open_in_memory().unwrap(), 7, NOW);
-        let schema = "CREATE TABLE note ( /* merge: upsert */ id INTEGER PRIMARY KEY, body TEXT)";
         device.rows.install(schema).unwrap();
         let formats = [(Position::START, format)];
         device.rows.set_formats(&formats).unwrap();
         device
-    });
+    })
+}
+
+/// Two copies of one device insert into a table that merges inserts. Returns the second's loss, and the
+/// rows.
+fn insert_on_two_copies(format: StoreFormat, key: &str) -> (Option<Loss>, Vec<String>) {
+    let schema = "CREATE TABLE note ( /* merge: upsert */ id INTEGER PRIMARY KEY, body TEXT)";
+    let [mut original, mut copy] = two_copies(format, schema);
     // A chosen key comes first, so that the mark must be on the right change.
     let insert = |body| format!("INSERT INTO note VALUES (1, NULL), ({key}, '{body}')");
     original.write(&insert("first"));
@@ -321,4 +326,18 @@ fn an_insert_whose_key_the_library_made_is_not_merged_into_a_copys_row() {
     assert_eq!(insert_on_two_copies(StoreFormat::SIX, "2"), merged);
     // A log of format 5 replays to the rows that it has always had.
     assert_eq!(insert_on_two_copies(StoreFormat::FIRST, "NULL"), merged);
+}
+
+#[test]
+fn nor_is_it_if_the_table_has_come_to_merge_inserts_since() {
+    let schema = "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT)";
+    let [mut original, mut copy] = two_copies(StoreFormat::SIX, schema);
+    original.write("INSERT INTO note (body) VALUES ('first')");
+    let late = copy.make("INSERT INTO note (body) VALUES ('second')");
+    original.migrate(
+        "CREATE TABLE new ( /* merge: upsert */ id INTEGER PRIMARY KEY, body TEXT);
+         INSERT INTO new SELECT * FROM note; DROP TABLE note; ALTER TABLE new RENAME TO note",
+    );
+    assert_eq!(original.loss(&late), Some(Loss::DuplicateKey));
+    assert_eq!(original.read("SELECT body FROM note"), ["first"]);
 }
