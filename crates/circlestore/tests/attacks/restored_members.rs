@@ -4,8 +4,8 @@ use std::{cell::RefCell, rc::Rc};
 
 use circlestore::{Allow, CircleId, Device, Invitation, SyncStatus, UserId, Value, WriteId};
 use circlestore_protocol::{
-    Audience, Denial, Identity, Intent, Keyring, Rejection, RestartStep, Rosters, SnapshotTerms,
-    Submission,
+    Audience, Denial, Identity, Intent, Keyring, Rejection, RestartStep, Right, Rosters,
+    SnapshotTerms, Submission,
     message::{Refusal, ToDevice, ToRelay},
 };
 use circlestore_relay::testing::Memory;
@@ -212,10 +212,10 @@ fn a_code_that_a_restore_has_brought_back_erases_no_device_that_knows_better() {
 }
 
 /// Ann's roster has forgotten a link that she cancelled. A relay goes back to when that was good, and can
-/// also log it late enough to pass for a new one.
+/// also log it late enough to pass for a new one. Ann may have become an admin since.
 #[test]
 fn a_cancelled_link_erases_no_device_that_has_forgotten_it() {
-    let kept = [0, 20].map(|delay| {
+    let kept = [(0, false), (20, false), (0, true)].map(|(delay, is_promoted)| {
         let mut stage = Stage::new();
         let [mut admin, mut owner] = [(); 2].map(|()| Mallory::hired(&mut stage));
         let (ada, ann) = (stage.ada.clone(), owner.device.clone());
@@ -242,6 +242,15 @@ fn a_cancelled_link_erases_no_device_that_has_forgotten_it() {
         };
         let snapshot = admin.change(&stage, &Intent::Snapshot { audience, terms });
         force(&mut stage, snapshot.entry);
+        if is_promoted {
+            let grant = Intent::Grant {
+                user: user(&ann)[0],
+                right: Right::Admin,
+                granted: true,
+            };
+            let grant = admin.change(&stage, &grant);
+            force(&mut stage, grant.entry);
+        }
         stage.sync(&[&ann]);
 
         restore(&mut stage, &backup);
@@ -258,7 +267,7 @@ fn a_cancelled_link_erases_no_device_that_has_forgotten_it() {
         try_sync(&mut stage, &[&ann]);
         column(&ann, NOTES).len()
     });
-    assert_eq!(kept, [1, 1]);
+    assert_eq!(kept, [1, 1, 1]);
 }
 
 #[test]

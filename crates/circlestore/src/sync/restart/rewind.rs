@@ -176,8 +176,9 @@ fn may_end(former: &Rosters, restored: &Rosters, actor: DeviceId, me: DeviceId) 
             // This device then has the only copy of a circle.
             && !(restored.safely_replaced(id).is_some() && former.relies_on(user))
     };
-    // No roster forgets an admin's devices.
-    let may_revoke = |it| former.store().is_admin(it) || (it == user && is_known_or_new(actor));
+    // No roster forgets an admin's devices, but `former` may have done so before she became one.
+    let is_admin = |it| former.store().is_admin(it) && restored.store().was_ever_admin(it);
+    let may_revoke = |it| is_admin(it) || (it == user && is_known_or_new(actor));
     known_user(former, restored, actor).is_some_and(may_revoke)
         || restored
             .store()
