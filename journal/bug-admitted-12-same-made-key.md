@@ -12,3 +12,5 @@ as in any other table. This also covers two devices whose numbers are 65,536 apa
 **Test.** `an_insert_whose_key_the_library_made_is_not_merged_into_a_copys_row`, in `crates/circlestore-rows/tests/fold/new_keys.rs`. It fails with the fix undone.
 
 **Cost.** Such an insert takes a few more bytes. The rule changes a verdict, so it holds from store format 6 on, and a store of format 5 has the bug until it is raised. Readers of version 5 ignore the mark.
+
+**Attacked.** Fourteen cases were staged with a copied folder: `REPLACE`, an upsert, a query, a trigger, a savepoint, later statements on the row, and five migrations before the copy synced. A migration that adds `merge: upsert` [broke it](bug-phone-2-made-key-merged-after-a-migration.md). The others held.

@@ -24,3 +24,6 @@ That case was not staged. A device that reads the store again shows nothing unti
 
 **The cost.** A device that was never copied can lose a verdict only in the case above that was not staged, or if it had signed a write, rejected it, and then lost the receipts.
 A folder has one more record for each audience that the device writes to, and updates it with each verdict.
+
+**Attacked.** Three staged cases gave an honest device that was never copied a wrong `NoVerdict`. They are fixed as [phone-1](bug-phone-1-no-verdict-after-a-reset-or-a-restart.md).
+After that fix, about 400 random histories of unread writes, loads, reloads, removals and restarts gave no more. Forgotten receipts were only read.

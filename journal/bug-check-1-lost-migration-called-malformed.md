@@ -18,3 +18,6 @@ Both were expected to fail before. `the_name_of_a_migrations_loss_is_in_checkpoi
 
 **Cost.** A migration that fails on rows takes about twice as long. Checkpoints of format 6 have two new forms of record. The salt has 96 random bits in place of 128. The publisher of a checkpoint can misstate why a migration lost, but not whether it did.
 A store in format 5 still says `Malformed`, and so does a migration that was made before this fix.
+
+**Attacked.** Seven migrations were made to lose: to a unique index, a `CHECK`, a `NOT NULL`, several rules at once, a reference, an overflow and another migration. The outbox, the audit and the conflicts of four devices gave one name each time.
+The conflict could be dismissed and not restored, and the digests agreed.

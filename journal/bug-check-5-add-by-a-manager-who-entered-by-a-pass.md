@@ -11,3 +11,5 @@ Status: fixed.
 **The test** is `an_add_by_a_manager_who_had_entered_by_a_pass_comes_back`, in `tests/attacks/restart_order.rs`.
 
 **What it cost.** It changes a rule of the rosters, so it holds from format 6 on. A store that is still in format 5 keeps the fault, since its older devices would refuse the entry.
+
+**Attacked.** Twelve variants were staged, with the backup before the invite or just before the entering, and three orders of return. The manager removed, renamed, demoted, appointed another manager, left, was removed or demoted, or had an add pending. The members and the notes came back in all 72.

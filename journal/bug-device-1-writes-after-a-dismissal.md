@@ -14,3 +14,5 @@ waiting for its verdict, the queued writes that built on it never heard of that 
 With the fix undone, the simulation, whose apps now dismiss items, failed 6 of the 12 such seeds below 60. The mutant is `a-dismissed-items-number-is-used-again`.
 
 **Cost.** One more row is written with each dismissal.
+
+**Attacked.** Eight runs of 120 random steps on a following device mixed writes to a `sum` column, lost writes, dismissals of the latest items and of all, renames of a circle, and kills of the device and the relay. Each sum was exact, and nothing was rejected.

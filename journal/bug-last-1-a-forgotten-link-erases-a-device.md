@@ -16,3 +16,5 @@ For a replacement code it went by the position, but a relay can log an old entry
 **Cost.** If the backup is older than the store's latest snapshot, a device that such a newcomer ends stays at `RelayRolledBack` with its rows. It is still shut out.
 
 **Limits.** A relay could get past this if an admin's device signed a snapshot of the false log.
+
+**Attacked.** A user who became an admin after her link was forgotten [broke it](bug-phone-3-forgotten-link-of-a-later-admin.md). Two snapshots with one horizon were considered by reading, and hold.

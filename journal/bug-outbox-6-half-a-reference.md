@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_reference_of_two_columns_is_written_whole` in `crates/circlestore-rows/tests/fold/kept_writes.rs`.
 
 **Cost.** A few more bytes in such a write. No format changes.
+
+**Attacked.** Three devices changed single columns of two references that share one, in 144 random rounds with `merge: first`, `merge: upsert` and key updates. No row ended with values that no device had chosen.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `children_follow_two_rows_that_swap_their_keys` in `crates/circlestore-rows/tests/fold/kept_writes.rs`. It was written after that change, and has not been seen to fail.
 
 **Cost.** None.
+
+**Attacked.** The random transactions that attacked [outbox-4](bug-outbox-4-commit-deletes-survivors.md) swapped keys, also in a circle and in a table that references itself. Each commit left what its transaction had seen. They were not compared with plain SQLite.

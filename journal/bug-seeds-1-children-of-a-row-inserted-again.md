@@ -12,3 +12,5 @@ inserted the circle's row again. The child was gone inside the transaction, and 
 **Test.** `a_circles_row_that_is_inserted_again_does_not_get_back_the_children_that_the_store_took`, in `crates/circlestore-rows/tests/fold/insiders.rs`.
 
 **Cost.** None. Only the writing device changes.
+
+**Attacked.** The random transactions that attacked [outbox-4](bug-outbox-4-commit-deletes-survivors.md) also cascaded from the store through three tables of a circle, and inserted those rows again. Unless it inserted a store row, each commit left the circle as its transaction had seen it.

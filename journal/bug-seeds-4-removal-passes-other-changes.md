@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_removal_passes_writes_and_no_change_while_a_migration_waits_for_a_second_witness`, in `crates/circlestore-sim/src/regressions/rights.rs`.
 
 **Cost.** A removal that is queued behind both such a write and another change waits for the witness too.
+
+**Attacked.** `removal_behind_writes` was read. A revocation behind a write and an invite or a new circle went out after a migration, but no write waited for a witness in those cases.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_commit_that_updates_a_search_index_leaves_the_hash_of_records_as_it_was`, in `crates/circlestore-rows/tests/fold/full_text.rs`.
 
 **Cost.** Damage inside a value of such a table, in a staging copy without a key, is not found by the checksum. It could make a search index wrong, and cannot change a row.
+
+**Attacked.** By reading only. Nothing was found.

@@ -13,3 +13,5 @@ unless it has forgotten that device.
 **Tests.** The two in the simulation's `regressions/returns.rs` that end in `although_receipts_are_missing`. Both failed before the fix.
 
 **Cost.** One more record in a folder after such a gap. A folder without it keeps the wider doubt. So does a device that is sent no proof, and a change of members, which has no sequence number.
+
+**Attacked.** By reading only. Nothing was found.

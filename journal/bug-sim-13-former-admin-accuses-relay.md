@@ -12,3 +12,5 @@ the batch, then made it drop the roster. So the add met no circle.
 **Test.** `a_former_admin_enters_a_circle_whose_roster_she_drops_in_the_same_batch_of_messages`, in the simulation's `regressions/returns.rs`, failed before the fix.
 
 **Cost.** Such a batch takes more than one transaction.
+
+**Attacked.** By reading only. Nothing was found.

@@ -13,3 +13,5 @@ Status: fixed.
 The seed means another run since, so it shows nothing.
 
 **Cost.** None at the usual size. The simulation's small windows now grow on such links, so its slowest devices are less slow.
+
+**Attacked.** By reading only. Nothing was found.

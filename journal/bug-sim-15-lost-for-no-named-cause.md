@@ -12,3 +12,5 @@ Status: fixed.
 **Test.** `a_device_that_jumps_past_its_lost_spanning_write_names_the_rule_that_it_broke`, in `crates/circlestore-sim/src/regressions/checkpoints.rs`.
 
 **Cost.** None. The reason is still `AnotherPartLost` if the record of the cause has been pruned, or is in a circle that has yet to load.
+
+**Attacked.** By reading only. Nothing was found.

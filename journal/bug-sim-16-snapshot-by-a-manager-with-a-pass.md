@@ -14,3 +14,5 @@ The relay also took it from a snapshot, which lists plain members' passes too. A
 `someone_who_enters_with_a_pass_signs_only_if_every_reader_can_follow_her_line`, in the protocol's `snapshots.rs`, tries every sequence of three roles, and fails without the second.
 
 **Cost.** No format changes. Such a manager signs no snapshots, as an heir signs none. A snapshot that one has signed already stays unreadable to newcomers until an appointed manager signs the next.
+
+**Attacked.** By reading only. Nothing was found.

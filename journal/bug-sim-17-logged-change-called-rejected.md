@@ -12,3 +12,5 @@ as `Superseded`, although it had taken effect. The simulation saw such a rejecti
 **Test.** `nor_does_it_call_that_change_rejected_once_its_other_ids_have_been_revoked`, in `crates/circlestore-sim/src/regressions/returns.rs`.
 
 **Cost.** None. As before, a change that was made after the restore can be given up in this way too, and must then be made again.
+
+**Attacked.** By reading only. Nothing was found.

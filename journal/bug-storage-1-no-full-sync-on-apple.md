@@ -13,3 +13,5 @@ without a key.
 system.
 
 **Cost.** A durable commit there now waits for the drive. That was not measured.
+
+**Attacked.** By reading only. Every connection to a plain folder comes from `connect` in `native/files.rs`, and an export is synced by Rust.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_trigger_that_deletes_a_store_row_and_puts_it_back_leaves_a_circles_rows` in `crates/circlestore-rows/tests/fold/insiders.rs`.
 
 **Cost.** No format changes.
+
+**Attacked.** The code was read. Random transactions deleted store rows and put them back, and a second device always agreed with the writer. No new trigger of this kind was staged.
