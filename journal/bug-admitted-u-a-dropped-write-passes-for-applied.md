@@ -14,7 +14,7 @@ That case was not staged. A device that reads the store again shows nothing unti
 
 **What is left.**
 
-- A device that has been shown another copy of itself expects another hash, and takes the relay's word. Doubting there was built, and [cost honest backups their verdicts](bug-check-10-a-backups-write-gets-no-verdict.md).
+- A device that has been shown another copy of itself expects another hash, and takes the relay's word [until it has a new id and has settled its older writes](bug-check-11-a-restored-backup-never-checks-again.md). Doubting there was built, and [cost honest backups their verdicts](bug-check-10-a-backups-write-gets-no-verdict.md).
   To check it, relays would have to keep and list the id and the audiences of every write.
 - In store format 5 a withdrawn write is not in the hash, and a device does not record how a write went out. So if one of its writes may have lost meanwhile, only the count is compared. That must now be equal, but one write can still stand in for one.
 - A restart brings writes back in its own way. Nothing is compared in an audience until the restart has ended and the device has had a verdict or a load there. The same holds at first in a folder that an earlier version wrote.

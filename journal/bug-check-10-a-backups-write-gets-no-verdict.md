@@ -22,3 +22,7 @@ A backup does not know the original's later write. So it cannot tell this from a
 Most honest backups ended with `NoVerdict` too, and the app is told not to make such a write again.
 
 **Test.** `a_backup_gets_its_writes_verdict_although_its_original_has_written_on`, in `crates/circlestore/tests/attacks/backups.rs`, failed without the fix. Its control is `a_backup_that_loads_past_its_originals_last_write_gets_its_verdict`.
+
+**Attacked.** Someone else staged a backup with one write to the store and one to a circle. It was made after each of the first 8 steps of its original's sync, and crashed after each of the first 14 of its own.
+They also had a clone send those writes and write on, at each of 30 steps of the original's sync. Every write ended `applied`. Seeds 7412 and 7413 of the promise check [now break nothing](../docs/internals/reliability.md#the-runs-from-49d267d4-on).
+But the fix gave up more than it said: a device that had ever changed its id never compared again. That is [check-11](bug-check-11-a-restored-backup-never-checks-again.md). Three copies, and a copy that is made while the id changes, were left to the simulation.

@@ -7,6 +7,7 @@ use circlestore_protocol::{
 };
 
 use crate::{
+    backups::{Ward, outcome, take},
     mallory::Mallory,
     script::{Script, force},
     stage::{SCHEMA, Stage, column, eager, run},
@@ -366,4 +367,34 @@ fn nor_does_it_on_a_device_that_has_been_shown_its_other_copy() {
         ["applied".into()],
         "a dropped write is applied"
     );
+}
+
+#[test]
+fn nor_does_it_on_a_restored_backup_that_has_long_had_its_new_id() {
+    let (mut ward, original) = Ward::new(false);
+    let ben = ward.copy("ben", "restored");
+    take(&original, 1);
+    ward.stage.sync(&[&original]);
+    take(&ben, 10);
+    assert_eq!(ward.taken(&[&ben]), 11);
+    assert_ne!(ben.id(), original.id());
+
+    let dropped = take(&ben, 100);
+    take(&ben, 1000);
+    let (script, sent) = Script::begin(&ward.stage, &ben, Vec::new());
+    let position = script.head.next();
+    drop(script);
+    force(&mut ward.stage, sent[1].clone());
+    ward.forget_receipts();
+    let stamp = sent[0].stamp;
+    ward.stage.lie = Box::new(move |message| match message {
+        ToDevice::Own(own) => *own = vec![EntryReceipt { stamp, position }],
+        ToDevice::OwnProofs(proofs) => proofs.clear(),
+        _ => {}
+    });
+    let _ = ward.stage.sync_with(&ben, |_, messages| {
+        messages.retain(|message| !matches!(message, ToRelay::Submit { .. }))
+    });
+    let found = outcome(&ben, dropped);
+    assert_eq!(found, "saved NoVerdict", "a dropped write is applied");
 }

@@ -94,6 +94,16 @@ fn a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restart
     assert_eq!(notes, ["dose".into()], "the add has not come back");
 }
 
+#[test]
+fn a_lost_add_comes_back_to_the_device_that_has_linked_another_since_the_restart() {
+    let notes = add_after(|stage, [phone, _]| {
+        let tablet = stage.link(&phone);
+        stage.sync(&[&tablet]);
+        phone
+    });
+    assert_eq!(notes, ["dose".into()], "the add has not come back");
+}
+
 // Known issue check-8.
 #[test]
 #[should_panic(expected = "the add has not come back")]

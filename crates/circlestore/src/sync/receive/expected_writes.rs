@@ -5,7 +5,8 @@
 //! of the ids of each author's writes, so the device works out what that should be.
 //!
 //! A difference proves nothing against the relay. It only means that a write with no record of a loss may
-//! never have been logged. A device that knows of another copy expects one, and so takes the relay's word.
+//! never have been logged. A device that knows of another copy expects one, and so takes the relay's word
+//! until it has an id of its own, and has settled the writes that it made before.
 
 use circlestore_protocol::{Audience, Position, StoreFormat, WriteId, WritesHash};
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,8 @@ struct Expected {
     /// The `seq` of the last item that is counted.
     through: i64,
     /// How many restarts there had been. `None` if the numbers say nothing: a restart brings writes back in
-    /// its own way, and a folder of an earlier version has made writes that nobody counted.
+    /// its own way, a folder of an earlier version has made writes that nobody counted, and another copy
+    /// may have sent a write that is older than this id.
     restarts: Option<usize>,
     count: u64,
     hash: WritesHash,
@@ -36,12 +38,12 @@ struct Expected {
 }
 
 impl Expected {
-    /// That of an id which has written nothing.
+    /// That of an id which has written nothing. A new id may have, if the device was copied while it took that.
     fn nothing(batch: &ReceiveBatch<'_>) -> Self {
         Self {
             author: batch.sync_state.rosters.enrolment(batch.identity.id()),
             through: 0,
-            restarts: Some(0),
+            restarts: (!has_changed_id(batch)).then_some(0),
             count: 0,
             hash: WritesHash::default(),
             in_format_5_after: None,
@@ -87,6 +89,9 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
                 if store.format_at(item.rights_needed_after()) < StoreFormat::SIX {
                     expected.in_format_5_after.get_or_insert(item.made_at);
                 }
+                if has_changed_id(batch) && item.made_at < expected.author {
+                    expected.restarts = None;
+                }
                 expected.count += 1;
                 expected.hash = expected.hash.followed_by(WritesHash(item.id.0));
             }
@@ -99,9 +104,8 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
 
 /// Whether the audience's state leaves it open which of the counted writes are in it.
 pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
-    let ids = &batch.database.progress().identity;
-    let has_changed_id = ids.successor().is_some() || !ids.former().is_empty();
-    if has_changed_id || batch.session.own_signatures.has_shown_another_copy() {
+    let is_changing_id = batch.database.progress().identity.successor().is_some();
+    if is_changing_id || batch.session.own_signatures.has_shown_another_copy() {
         return Ok(false);
     }
     let expected = Expected::load(batch, audience)?;
@@ -150,7 +154,7 @@ pub(in crate::sync) fn start_from_state(
     let author = batch.sync_state.rosters.enrolment(batch.identity.id());
     let found = (batch.database.rows().sequences()).sequence_numbers(audience, author)?;
     // Most devices never write to most of their circles.
-    if through == 0 && found.write_count == 0 && !has_restarted(batch) {
+    if through == 0 && found.write_count == 0 && !has_restarted(batch) && !has_changed_id(batch) {
         return Ok(());
     }
     let restarts = batch.sync_state.rosters.restarts();
@@ -164,6 +168,10 @@ pub(in crate::sync) fn start_from_state(
         in_format_5_after: None,
     };
     batch.database.put(&name(audience), &expected)
+}
+
+fn has_changed_id(batch: &ReceiveBatch<'_>) -> bool {
+    !batch.database.progress().identity.former().is_empty()
 }
 
 fn has_restarted(batch: &ReceiveBatch<'_>) -> bool {
