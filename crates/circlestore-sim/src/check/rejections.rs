@@ -36,15 +36,15 @@ impl Request<'_> {
         ids(&self.content["devices"]).unwrap_or_default()
     }
 
-    fn lacks_access(&self, state: &Members, has_stayed_admin: bool) -> bool {
+    fn lacks_access(&self, state: &Members, stays_admin: bool) -> bool {
         self.circle().is_some_and(|circle| match self.kind {
             "enter" => !state.barred.contains(&(circle, self.author)),
-            "remove" if has_stayed_admin => !state.circles.contains_key(&circle),
+            "remove" if stays_admin => !state.circles.contains_key(&circle),
             _ => !state.is_member(circle, self.author),
         })
     }
 
-    fn lacks_the_right(&self, state: &Members, has_stayed_admin: bool) -> bool {
+    fn lacks_the_right(&self, state: &Members, stays_admin: bool) -> bool {
         let (author, users) = (self.author, self.users());
         let is_admin = state.admins.contains(&author);
         let names_custodian = state.custodian.is_some_and(|it| users.contains(&it));
@@ -68,9 +68,7 @@ impl Request<'_> {
             // A later add has given her another pass.
             "enter" => state.barred_at.get(&(circle, author)) > Some(&self.made_at),
             "remove" => {
-                !(has_stayed_admin
-                    || may_admit
-                    || users == [author] && state.is_member(circle, author))
+                !(stays_admin || may_admit || users == [author] && state.is_member(circle, author))
                     || names_custodian
                     || state.user_takes_over(author, circle, &users)
             }
@@ -152,11 +150,19 @@ impl Checker {
     pub(super) fn shows_cause(&self, request: &Request, is_entitled: bool, error: &str) -> bool {
         let states = self.states_since(request.made_at);
         let has_held = |cause: &dyn Fn(&Members) -> bool| states.iter().any(|(_, it)| cause(it));
-        // An admin needs no place in a circle to remove someone. Once she is stood down, any lapse of that place counts.
-        let has_stayed_admin = !has_held(&|it| !it.admins.contains(&request.author));
+        // An admin needs no place in a circle to remove someone. A lapse of that place counts if she is
+        // no admin then, or at any later time.
+        let last_without =
+            (states.iter()).rposition(|(_, it)| !it.admins.contains(&request.author));
+        let has_lapsed = |lacks: &dyn Fn(&Members, bool) -> bool| {
+            (states.iter().enumerate())
+                .any(|(index, (_, it))| lacks(it, Some(index) > last_without))
+        };
         match error {
-            "AccessLost" => has_held(&|it| request.lacks_access(it, has_stayed_admin)),
-            "NotPermitted" => has_held(&|it| request.lacks_the_right(it, has_stayed_admin)),
+            "AccessLost" => has_lapsed(&|it, stays_admin| request.lacks_access(it, stays_admin)),
+            "NotPermitted" => {
+                has_lapsed(&|it, stays_admin| request.lacks_the_right(it, stays_admin))
+            }
             "UnknownUser" => has_held(&|it| request.names_a_stranger(it)),
             "LastAdmin" => has_held(&|it| request.takes_the_last_admin(it)),
             "WouldDestroy" => has_held(&|it| request.empties_its_circle(it)),
