@@ -7,13 +7,17 @@
 use std::{
     collections::BTreeMap,
     io::{self, IoSlice},
+    mem::MaybeUninit,
     pin::Pin,
     sync::{Arc, Weak},
     task::{Context, Poll, ready},
     time::Duration,
 };
 
-use circlestore_protocol::{StoreId, UserId};
+use circlestore_protocol::{
+    StoreId, UserId,
+    limits::{ENTRY_BYTES, MESSAGE_BYTES},
+};
 use futures_util::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{
@@ -22,8 +26,11 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
+use super::pieces::{PIECE_BYTES, Pieces};
 use crate::session::Caller;
 
+/// An `Enrol` may carry a whole schema, or a wrap for each of thousands of circles.
+const FIRST_MESSAGE_BYTES: usize = ENTRY_BYTES + (4 << 10);
 pub(super) const STRANGER_SMALL_BYTES: usize = 4 << 10;
 const STRANGER_PLACES: usize = 16;
 const DEVICE_SMALL_BYTES: usize = 32 << 10;
@@ -103,6 +110,7 @@ impl LargeMessages {
 
 pub(super) struct Intake<S> {
     stream: S,
+    pieces: Pieces,
     large: LargeMessages,
     caller: Arc<Caller>,
     /// Since the last whole message.
@@ -117,6 +125,7 @@ impl<S> Intake<S> {
     pub fn new(stream: S, large: LargeMessages, caller: Arc<Caller>) -> Self {
         Self {
             stream,
+            pieces: Pieces::default(),
             large,
             caller,
             read: 0,
@@ -140,6 +149,14 @@ impl<S> Intake<S> {
 
     pub fn is_from_a_device(&self) -> bool {
         self.caller.get().is_some()
+    }
+
+    pub fn longest_message(&self) -> usize {
+        if self.is_from_a_device() {
+            MESSAGE_BYTES
+        } else {
+            FIRST_MESSAGE_BYTES
+        }
     }
 
     /// How many bytes may be read now.
@@ -179,18 +196,22 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let room = ready!(self.poll_room(cx))?;
-        let before = buffer.filled().len();
-        // Once a frame's header has been read, the buffer is large enough for the whole frame.
-        if room < buffer.remaining() {
-            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
-            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut part))?;
-            let length = part.filled().len();
-            buffer.advance(length);
-        } else {
-            ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        while !self.pieces.has_output() {
+            // The WebSocket sees only pieces, so it would not refuse such a frame at its header.
+            if self.pieces.is_longer_than(self.longest_message()) {
+                return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
+            }
+            let room = ready!(self.poll_room(cx))?.min(PIECE_BYTES);
+            let mut space = [MaybeUninit::uninit(); PIECE_BYTES];
+            let mut input = ReadBuf::uninit(&mut space[..room]);
+            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut input))?;
+            if input.filled().is_empty() {
+                break;
+            }
+            self.read += input.filled().len();
+            self.pieces.put(input.filled());
         }
-        self.read += buffer.filled().len() - before;
+        self.pieces.take(buffer);
         Poll::Ready(Ok(()))
     }
 }

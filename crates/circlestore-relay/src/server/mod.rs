@@ -5,6 +5,7 @@ mod http;
 mod intake;
 mod listener;
 mod names;
+mod pieces;
 mod places;
 mod socket;
 mod tokio_host;

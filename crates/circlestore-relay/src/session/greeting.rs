@@ -1,7 +1,7 @@
 //! From `Hello` to `Welcome`: who the device is, whether it followed this log, and the keys that it
 //! lacks.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use circlestore_protocol::{
     Audience, Position, Rosters, UserId, limits,
@@ -45,7 +45,7 @@ impl Opening {
 /// arrived, and is let go once the sender is known to be a live device.
 pub(super) async fn greet(
     stores: &OpenStores,
-    hello: Box<Hello>,
+    mut hello: Box<Hello>,
     encoded: &mut bytes::Bytes,
     opening: Opening,
     nonce: [u8; 16],
@@ -78,6 +78,7 @@ pub(super) async fn greet(
     }
     let identified = identify(log, &hello);
     if (identified.as_ref()).is_ok_and(|it| it.is_device && !it.is_revoked) {
+        cut_down(&mut hello, log);
         *encoded = bytes::Bytes::new();
     }
     // What a revoked device is sent depends on its marks having been checked.
@@ -183,6 +184,18 @@ pub(super) async fn greet(
     tracing::debug!(store = %log.id(), device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");
     let (requests, replies) = Requests::new(store, &hello, outlet.downlink().clone());
     Ok(is_device.then_some((feed, requests, replies)))
+}
+
+/// Drops what a sender could make as large as she likes. A greeting lasts for as long as she takes to
+/// read the answer, and has no place among the large messages by then.
+fn cut_down(hello: &mut Hello, log: &StoreLog) {
+    hello.relay = String::new();
+    if let Some(claims) = &mut hello.circles {
+        let (view, mut named) = (log.view(), BTreeSet::new());
+        let rosters = view.state.rosters();
+        claims.retain(|it| rosters.claim_on(it.circle) == Some(*it) && named.insert(it.circle));
+        claims.shrink_to_fit();
+    }
 }
 
 fn may_keep(log: &StoreLog, reader: Reader) -> bool {

@@ -66,7 +66,7 @@ impl From<Unserved> for End {
     }
 }
 
-/// Returns the first message, unless a live device sent it.
+/// Returns the enrolment or the latest greeting, unless a live device sent it.
 pub(crate) async fn serve(
     stores: &OpenStores,
     caller: &Caller,
@@ -178,12 +178,13 @@ async fn converse(
         };
         outlet.downlink().set_reading(false);
         drop(requests);
-        (hello, opening) = match sequel {
-            Sequel::Hello(hello) => (hello, Opening::Checked),
+        // A later greeting keeps its place too, until `greet` has cut it down.
+        (hello, *first, opening) = match sequel {
+            Sequel::Hello(hello, message) => (hello, message, Opening::Checked),
             Sequel::Rest(resting) => {
-                let hello = Box::pin(resting.await_hello(&mut incoming, outlet)).await?;
+                let (hello, message) = Box::pin(resting.await_hello(&mut incoming, outlet)).await?;
                 let opening = Opening::after_rest(resting.into_store(), &hello);
-                (hello, opening)
+                (hello, message, opening)
             }
         };
         if (hello.store, hello.keys, hello.signature, hello.versions) != proof {

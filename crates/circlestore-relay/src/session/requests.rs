@@ -58,7 +58,8 @@ enum Handled {
 
 /// What follows a session that its device has ended, on the same connection.
 pub(super) enum Sequel {
-    Hello(Box<Hello>),
+    /// With the message that it came in.
+    Hello(Box<Hello>, Bytes),
     Rest(Box<RestingDevice>),
 }
 
@@ -154,7 +155,7 @@ impl Requests {
         };
         Ok(Handled::Reply(
             match decode(&message).or(Err(CloseReason::BadMessage))? {
-                ToRelay::Hello(hello) => return Ok(Handled::End(Sequel::Hello(hello))),
+                ToRelay::Hello(hello) => return Ok(Handled::End(Sequel::Hello(hello, message))),
                 ToRelay::Rest(position) => {
                     let resting = RestingDevice::new(self.store.clone(), self.device, position);
                     return Ok(Handled::End(Sequel::Rest(resting.into())));

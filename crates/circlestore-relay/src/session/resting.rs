@@ -35,12 +35,13 @@ impl RestingDevice {
         }
     }
 
-    /// Keeps the connection until the device starts another session.
+    /// Keeps the connection until the device starts another session. Returns its greeting, and the
+    /// message that it came in.
     pub async fn await_hello(
         &self,
         mut incoming: impl Stream<Item = Bytes> + Unpin,
         outlet: &mut Outlet<'_>,
-    ) -> Result<Box<Hello>, End> {
+    ) -> Result<(Box<Hello>, Bytes), End> {
         let (log, context) = (&self.store.log, &self.store.log.context());
         let user = self.user().ok_or(CloseReason::UnknownDevice)?;
         let sessions = self.store.sessions_of(self.device);
@@ -72,8 +73,9 @@ impl RestingDevice {
             tokio::select! {
                 biased;
                 message = incoming.next() => {
-                    match decode(&message.ok_or(End::Silent)?) {
-                        Ok(ToRelay::Hello(hello)) => return Ok(hello),
+                    let message = message.ok_or(End::Silent)?;
+                    match decode(&message) {
+                        Ok(ToRelay::Hello(hello)) => return Ok((hello, message)),
                         Ok(ToRelay::Acknowledge { .. }) if late > 0 => late -= 1,
                         _ => return Err(CloseReason::BadMessage.into()),
                     }

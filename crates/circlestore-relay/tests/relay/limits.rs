@@ -706,6 +706,24 @@ fn a_strangers_enrolment_keeps_its_place_while_it_waits_and_does_not_wait_for_lo
 }
 
 #[test]
+fn a_second_greeting_keeps_its_place_while_its_sender_does_not_read() {
+    let (mut world, held) = (World::new(), std::sync::Arc::new(()));
+    let (connection, nonce) = world.challenged();
+    let hello = codec::encode(&world[ADA].hello(&nonce));
+    world.relay.send(connection, hello.clone());
+    // The answers to these fill the connection.
+    for token in 0..100 {
+        (world.relay).send(connection, codec::encode(&ToRelay::Ping(token)));
+    }
+    let message = bytes::Bytes::from_owner(Watched(hello, held.clone()));
+    world.relay.send(connection, message);
+    assert_eq!(std::sync::Arc::strong_count(&held), 2);
+    while world.receive(connection).is_some() {}
+    assert!(world.relay.is_open(connection));
+    assert_eq!(std::sync::Arc::strong_count(&held), 1);
+}
+
+#[test]
 fn a_strangers_greeting_keeps_its_place_until_it_is_refused() {
     let mut world = World::new();
     let (stranger, held) = (Identity::from_seed([7; 32]), std::sync::Arc::new(()));

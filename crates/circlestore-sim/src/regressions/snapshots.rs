@@ -71,6 +71,39 @@ fn a_former_member_whom_a_circle_forgets_while_she_fetches_its_last_writes_accus
 }
 
 #[test]
+fn a_former_member_who_names_a_circle_many_times_is_sent_its_snapshot_once() {
+    stage_with_checkpoints(2, SOON, |world, circle| {
+        world.snapshot_after_every_change();
+        world.settle()?;
+        let nurse = world.user(NURSE);
+        world.take_offline(NURSE);
+        world.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
+        for name in ["One", "Two", "Three"] {
+            world.fill(circle.into())?;
+            world.fill(Store)?;
+            world.change(FOUNDER, |device| device.rename_circle(circle, name))?;
+        }
+        world.let_pass(500)?;
+        world.phones[NURSE].offline_until = 0;
+        let names_circles = |it: &ToRelay| matches!(it, ToRelay::Hello(it) if it.circles.is_some());
+        let ToRelay::Hello(mut hello) = world.intercept_request(NURSE, names_circles) else {
+            unreachable!()
+        };
+        hello.circles = hello.circles.map(|claims| claims.repeat(100));
+        world.send(NURSE, ToRelay::Hello(hello));
+
+        let removals = |message: &ToDevice| match message {
+            ToDevice::Snapshots(copies) => copies.iter().filter(|it| it.roster.is_none()).count(),
+            _ => 0,
+        };
+        let message = world.intercept(NURSE, |it| removals(it) > 0)?;
+        assert_eq!(removals(&message), 1);
+        let result = world.hand_over(NURSE, vec![message]);
+        world.go_on(NURSE, result)
+    });
+}
+
+#[test]
 fn a_newcomer_lists_as_a_manager_the_heir_whom_a_key_change_after_the_snapshot_has_confirmed() {
     stage_with_checkpoints(2, SOON, |world, _| {
         world.snapshot_after_every_change();
