@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Attacked.** By reading only, and still not with a large etcd. The longer time helps only while nothing is written, since a revision is compacted after 30 s of writes. That covers a restart of all three. A single member that needs over 30 s to hash, while the other two take writes, would vote and never answer.
+**Attacked.** By reading only, and still not with a large etcd. The longer time helps only while nothing is written, since a revision is compacted after 30 s of writes. That covers a restart of all three. A single member that needs over 30 s to hash, while the other two take writes, would vote and never answer. That has since been staged and fixed: see [servers-11](bug-servers-11-an-etcd-member-that-hashes-slowly.md).

@@ -3,7 +3,9 @@ package etcd
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,9 +28,14 @@ type Member struct {
 	dir      string
 	logger   *zap.Logger
 	gates    *gate.Client
+	// history is how long a deleted or overwritten value stays, so that a watch can resume by revision.
+	history time.Duration
+	newHash func() hash.Hash
 
 	server    atomic.Pointer[etcdserver.EtcdServer]
 	answering atomic.Bool
+	// comparing is the revision at which this member is comparing its keys with the others', or 0.
+	comparing atomic.Int64
 }
 
 // New prepares a member. It calls crash, which must not return, when etcd cannot go on.
@@ -36,6 +43,7 @@ func New(identity *topology.Identity, self topology.Node, disk *gate.Disk, crash
 	return &Member{
 		identity: identity, self: self, dir: disk.EngineDir(),
 		logger: newLogger(crash), gates: gate.NewClient(identity),
+		history: 30 * time.Second, newHash: sha256.New,
 	}
 }
 
@@ -66,12 +74,13 @@ func (m *Member) Run(ctx context.Context, founding bool, caughtUp func()) error 
 	defer stop(nil)
 	go func() { stop(errors.Join(errors.New("etcd stopped"), awaitFailure(running))) }()
 	go m.keepSmall(ctx)
-	if err := m.awaitAgreement(ctx); err != nil {
+	patience := m.history
+	if err := m.awaitAgreement(ctx, &patience); err != nil {
 		return err
 	}
 	m.answering.Store(true)
 	caughtUp()
-	return m.scrub(ctx)
+	return m.scrub(ctx, &patience)
 }
 
 // awaitTurnToFound starts new members one after another. Each first asks the others whether they know it, and would

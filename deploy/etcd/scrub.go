@@ -2,7 +2,6 @@ package etcd
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,28 +19,26 @@ const (
 	digestPage    = 64
 )
 
-// Questions lets the other members ask for the digest of this one's keys.
+// Questions lets the other members ask for the digest of this one's keys, and for the revision that it is comparing.
 func (m *Member) Questions() map[string]gate.Handler {
-	return map[string]gate.Handler{"GET /digest/{revision}": func(r *http.Request) (any, error) {
-		revision, err := strconv.ParseInt(r.PathValue("revision"), 10, 64)
-		if err != nil {
-			return nil, err
-		}
-		return m.digest(r.Context(), revision)
-	}}
+	return map[string]gate.Handler{
+		"GET /digest/{revision}": func(r *http.Request) (any, error) {
+			revision, err := strconv.ParseInt(r.PathValue("revision"), 10, 64)
+			if err != nil {
+				return nil, err
+			}
+			return m.digest(r.Context(), revision)
+		},
+		"GET /comparing": func(*http.Request) (any, error) { return m.comparing.Load(), nil },
+	}
 }
 
 // awaitAgreement returns once this member has applied a fresh entry and another has the same keys.
-func (m *Member) awaitAgreement(ctx context.Context) error {
-	for patience := history; ; {
+func (m *Member) awaitAgreement(ctx context.Context, patience *time.Duration) error {
+	for {
 		if revision, err := m.commit(ctx); err == nil {
-			began := time.Now()
 			if agreed, err := m.compare(ctx, revision, patience); agreed || err != nil {
 				return err
-			}
-			// With many keys on a slow machine, no fixed time may be enough, and nobody is answered until one is.
-			if time.Since(began) >= patience {
-				patience *= 2
 			}
 		}
 		if err := gate.Sleep(ctx, 200*time.Millisecond); err != nil {
@@ -52,12 +49,12 @@ func (m *Member) awaitAgreement(ctx context.Context) error {
 
 // scrub keeps comparing, so that a bit that flips while the member runs is found too. etcd's own
 // periodic check would answer that by stopping all writes on every member.
-func (m *Member) scrub(ctx context.Context) error {
+func (m *Member) scrub(ctx context.Context, patience *time.Duration) error {
 	for {
 		if err := gate.Sleep(ctx, scrubInterval); err != nil {
 			return err
 		}
-		if _, err := m.compare(ctx, m.server.Load().KV().Rev(), history); err != nil {
+		if _, err := m.compare(ctx, m.server.Load().KV().Rev(), patience); err != nil {
 			m.answering.Store(false)
 			return err
 		}
@@ -65,10 +62,13 @@ func (m *Member) scrub(ctx context.Context) error {
 }
 
 // compare tells whether another member has the same keys at a revision. It fails only when the other
-// two agree with each other and not with this one.
-func (m *Member) compare(ctx context.Context, revision int64, patience time.Duration) (agreed bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// two agree with each other and not with this one. It doubles patience if that runs out, since with many keys on a
+// slow machine no fixed time may be enough.
+func (m *Member) compare(ctx context.Context, revision int64, patience *time.Duration) (agreed bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, *patience)
 	defer cancel()
+	m.comparing.Store(revision)
+	defer m.comparing.Store(0)
 	var peers []func() string
 	for _, peer := range m.identity.Peers(m.self) {
 		peers = append(peers, func() (digest string) {
@@ -76,10 +76,14 @@ func (m *Member) compare(ctx context.Context, revision int64, patience time.Dura
 			return digest
 		})
 	}
-	return compareDigests(revision, func() (string, error) { return m.digest(ctx, revision) }, peers)
+	agreed, err = compareDigests(revision, func() (string, error) { return m.digest(ctx, revision) }, peers)
+	if !agreed && ctx.Err() != nil {
+		*patience *= 2
+	}
+	return agreed, err
 }
 
-// compareDigests has all the members hash at once, since the revision is soon compacted. A peer that fails gives "".
+// compareDigests has all the members hash at once, since compaction waits for them. A peer that fails gives "".
 func compareDigests(revision int64, hashOwn func() (string, error), peers []func() string) (agreed bool, err error) {
 	answers := make(chan string, len(peers))
 	for _, ask := range peers {
@@ -113,7 +117,7 @@ func (m *Member) digest(ctx context.Context, revision int64) (string, error) {
 	if server == nil {
 		return "", errors.New("this member is not running")
 	}
-	hash := sha256.New()
+	hash := m.newHash()
 	for from := []byte{0}; ; {
 		page, err := server.KV().Range(ctx, from, []byte{}, mvcc.RangeOptions{Rev: revision, Limit: digestPage})
 		if errors.Is(err, mvcc.ErrFutureRev) && gate.Sleep(ctx, 20*time.Millisecond) == nil {

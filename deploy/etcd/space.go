@@ -4,30 +4,37 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
+	"math"
+	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-
-	"circlestore/deploy/gate"
 )
 
-const (
-	// history is how long a deleted or overwritten value stays, so that a watch can resume by revision.
-	history      = 30 * time.Second
-	tidyInterval = 2 * time.Second
-)
+// tidyRounds is how many times a member tidies within the length of its history.
+const tidyRounds = 15
 
 // keepSmall reclaims the space of the keys that the relays delete, for as long as the member runs.
 func (m *Member) keepSmall(ctx context.Context) {
 	server := m.server.Load()
 	var revisions []int64
-	for gate.Sleep(ctx, tidyInterval) == nil {
+	for {
+		// The members are asked during the pause, so that one that is down does not lengthen the history.
+		pause, cancel := context.WithTimeout(ctx, m.history/tidyRounds)
+		compared, leads := int64(0), server.Leader() == server.MemberID()
+		if leads {
+			compared = m.oldestCompared(pause)
+		}
+		<-pause.Done()
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
 		var err error
 		revisions = append(revisions, server.KV().Rev())
-		if len(revisions) > int(history/tidyInterval) {
-			if server.Leader() == server.MemberID() {
-				err = m.compact(ctx, revisions[0])
+		if len(revisions) > tidyRounds {
+			if leads {
+				err = m.compact(ctx, min(revisions[0], compared))
 			}
 			revisions = revisions[1:]
 		}
@@ -35,6 +42,25 @@ func (m *Member) keepSmall(ctx context.Context) {
 			slog.Warn("could not reclaim space", "error", err)
 		}
 	}
+}
+
+// oldestCompared is the oldest revision that a member is still hashing. To compact past it would make that member start
+// again, for ever if hashing takes longer than the history lasts.
+func (m *Member) oldestCompared(ctx context.Context) int64 {
+	peers := m.identity.Peers(m.self)
+	compared := make([]int64, len(peers))
+	var asking sync.WaitGroup
+	for i, peer := range peers {
+		asking.Go(func() { _ = m.gates.Ask(ctx, peer, "/comparing", &compared[i]) })
+	}
+	asking.Wait()
+	oldest := int64(math.MaxInt64)
+	for _, revision := range append(compared, m.comparing.Load()) {
+		if revision > 0 {
+			oldest = min(oldest, revision)
+		}
+	}
+	return oldest
 }
 
 func (m *Member) compact(ctx context.Context, revision int64) error {
