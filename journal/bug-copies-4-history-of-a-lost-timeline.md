@@ -8,10 +8,10 @@ The third node asked it twice a second for WAL that it never had. Two of the thr
 **Cause.** PostgreSQL never fetches a history file twice. Patroni saw nothing to rewind, and the gate takes a standby for stuck only while another follows the primary.
 
 **Fix.** A standby that has not entered a timeline compares its file with the history of the primary that it follows. If the primary does not descend from that timeline, it deletes the file and restarts PostgreSQL
-(`deploy/postgres/lost_timeline.go`). It has acknowledged no write on such a timeline. It keeps the file of a timeline that is later than its primary's.
+(`deploy/postgres/lost_timeline.go`). It has acknowledged no write on such a timeline.
 
 **Tests.** `TestAStandbyThatHasOnlyTheHistoryOfALostTimelineFollowsTheNextPrimary` failed before. `TestATimelineDescendsOnlyFromOneThatForkedWhereItsHistorySays` covers the comparison.
 
 **Cost.** Each node asks its own server one more question a second.
 
-**Attacked.** The rounds of [cluster-1](bug-cluster-1-hung-patroni.md) killed and paused nodes as history files appeared, and always recovered. A standby with only such a file was also made the last survivor, and led. One case was found by reading and not staged: a standby that has the files of two lost timelines keeps the later one, and might not follow. No order of faults was found that leads there.
+**Attacked.** The rounds of [cluster-1](bug-cluster-1-hung-patroni.md) killed and paused nodes as history files appeared, and always recovered. A standby with only such a file was also made the last survivor, and led. One case was found by reading: a standby that had the files of two lost timelines kept the later one, and did not follow. That has since been staged and fixed: see [servers-12](bug-servers-12-two-lost-timelines.md).

@@ -46,6 +46,8 @@ type Replication struct {
 	Position Position `json:"position"`
 	// Replaying is set while the log may go further than Position.
 	Replaying bool `json:"replaying,omitempty"`
+	// KnownTerm is the latest timeline whose history PostgreSQL has, whether or not it has entered that.
+	KnownTerm uint64 `json:"known_term,omitempty"`
 	// Leader is the node that this one replicates from, or its own name when it leads.
 	Leader string `json:"leader,omitempty"`
 }

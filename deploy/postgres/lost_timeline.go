@@ -19,7 +19,8 @@ import (
 
 // A standby fetches a timeline's history file before any of its WAL, and never fetches a file twice. If that timeline's
 // primary is lost in between, the next one does not descend from it, and may even reuse its number. The standby then
-// asks for ever for WAL that the new primary never had, and the two commit nothing.
+// asks for ever for WAL that the new primary never had, and the two commit nothing. Or it takes that WAL for the
+// lost timeline's, acknowledges writes, and cannot start again. So it witnesses no promotion to a number that it knows.
 
 func historyName(timeline uint64) string { return fmt.Sprintf("%08X.history", timeline) }
 
@@ -27,7 +28,7 @@ func historyName(timeline uint64) string { return fmt.Sprintf("%08X.history", ti
 func (n *Node) forgetLostTimelines(ctx context.Context) {
 	for gate.Sleep(ctx, watchInterval) == nil {
 		if err := n.forgetLostTimelinesOnce(ctx); err != nil {
-			slog.Warn("could not compare this node's timelines with its primary's", "error", err)
+			slog.Warn("could not compare this node's timelines with its source's", "error", err)
 		}
 	}
 }
@@ -36,7 +37,8 @@ func (n *Node) forgetLostTimelinesOnce(ctx context.Context) error {
 	dir := n.disk.EngineDir()
 	// A standby that has replayed all its WAL, and has not entered a timeline, has acknowledged no write on it.
 	seen, err := n.observePatiently(ctx)
-	if err != nil || !seen.settled || latestTimeline(dir) <= seen.position.Term {
+	newest := latestTimeline(dir)
+	if err != nil || !seen.settled || newest <= seen.position.Term {
 		return nil
 	}
 	peers := n.identity.Peers(n.self)
@@ -44,24 +46,30 @@ func (n *Node) forgetLostTimelinesOnce(ctx context.Context) error {
 	if followed < 0 {
 		return nil
 	}
-	primary := n.gates.Reports(ctx, peers[followed:followed+1])[0]
-	if !primary.Leads() || primary.Position.Term <= seen.position.Term {
+	// The source is a primary, or a standby that waits for this node to witness its promotion.
+	source := n.gates.Reports(ctx, peers[followed:followed+1])[0]
+	if !isExact(source) {
 		return nil
 	}
-	history, err := n.fetchHistory(ctx, peers[followed], primary.Position.Term)
-	if err != nil {
-		return err
+	var history string
+	if source.Position.Term > seen.position.Term {
+		if history, err = n.fetchHistory(ctx, peers[followed], source.Position.Term); err != nil {
+			return err
+		}
 	}
 	var lost []string
-	for timeline := seen.position.Term + 1; timeline <= latestTimeline(dir); timeline++ {
+	for timeline := seen.position.Term + 1; timeline <= newest; timeline++ {
 		file := filepath.Join(dir, "pg_wal", historyName(timeline))
 		own, err := os.ReadFile(file)
-		// A later timeline than the primary's may be one that has deposed it.
-		if err == nil && timeline <= primary.Position.Term && !descends(history, primary.Position.Term, string(own), timeline) {
+		if err == nil && !descends(history, source.Position.Term, string(own), timeline) {
 			lost = append(lost, file)
 		}
 	}
-	if len(lost) == 0 || !n.isStillAt(ctx, seen.position) {
+	if len(lost) == 0 {
+		return nil
+	}
+	// From another source, the standby might be receiving that very timeline by now.
+	if now, err := n.observePatiently(ctx); err != nil || now.position != seen.position || !now.follows(peers[followed]) {
 		return nil
 	}
 	slog.Warn("forgetting timelines that were lost before this node had any of their WAL", "files", lost)

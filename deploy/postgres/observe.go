@@ -73,6 +73,7 @@ func (n *Node) Observe(ctx context.Context) (now gate.Replication) {
 		return now
 	}
 	now.Position, now.Replaying = seen.position, !seen.primary && !seen.settled
+	now.KnownTerm = latestTimeline(n.disk.EngineDir())
 	for _, node := range n.identity.Nodes(topology.Postgres) {
 		if seen.primary && node == n.self || !seen.primary && seen.follows(node) {
 			now.Leader = node.Name
