@@ -282,7 +282,7 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
 
     Mutant { name: "keys-encrypt-nothing", breaks: Secrecy, edits: &[
-        edit(CIPHER, "output.extend_from_slice(&tag);", "output.extend_from_slice(&tag); output[start..][..plain.len()].copy_from_slice(plain);"),
+        edit(CIPHER, "output.extend_from_slice(&tag);", "cipher.aes.encrypt_inout_detached(&nonce.into(), data, (&mut output[start..]).into()).unwrap(); output.extend_from_slice(&tag);"),
         edit(CIPHER, "let (nonce, data) = (nonce(salt, offset), purpose.associated_data());", "let (nonce, data) = (nonce(salt, offset), purpose.associated_data()); self.aes.encrypt_inout_detached(&nonce.into(), data, (&mut *bytes).into()).ok()?;"),
     ]},
     Mutant { name: "purge-ends-with-no-merge", breaks: Secrecy, edits: &[
