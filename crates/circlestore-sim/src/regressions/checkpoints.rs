@@ -434,3 +434,26 @@ fn a_device_that_jumps_past_its_lost_spanning_write_names_the_rule_that_it_broke
         Ok(())
     });
 }
+
+#[test]
+fn a_circle_that_has_been_silent_for_many_retentions_keeps_its_rows() {
+    stage_with_checkpoints(2, SOON, |world, _| {
+        let circle = world.phones[NURSE].device().create_circle("Own")?;
+        world.settle()?;
+        world.insert(FOUNDER, &[Store])?;
+        (0..4).try_for_each(|_| world.insert(NURSE, &[circle.into()]))?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        for _ in 0..12 {
+            (0..6).try_for_each(|_| world.insert(FOUNDER, &[Store]))?;
+            world.execute(FOUNDER, "DELETE FROM patient")?;
+            world.let_pass(1_000)?;
+        }
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let sql = format!("SELECT count(*) || '' FROM note WHERE audience = '{circle}'");
+        let notes = select::<1>(world.phones[NURSE].device(), &sql, &[]);
+        assert_eq!(notes.unwrap().concat(), ["4"]);
+        Ok(())
+    });
+}
