@@ -24,10 +24,12 @@ And an assignment of the value that a reference had looked like none.
 
 **Fix.** If a statement updates a row of such a table after another row's key, it is compiled once more, and the authorizer reports what its `SET` clause assigns and reads (`capture/renumbering.rs`).
 A reference that it only assigns to is spared by the earlier rows' actions, as in SQLite. If it reads the reference, the transaction is rolled back as `SqlNotAllowed`.
-So it is if a trigger does the renumbering and assigns to the reference, or if the statement assigns to only a part of a reference whose other part an action would move.
+So it is if `OR REPLACE` pushes a row out, where 161 of 3,000 random statements had ended otherwise than in SQLite.
+And so it is if a trigger does the renumbering and assigns to the reference, or if the statement assigns to only a part of a reference whose other part an action would move.
 
-**Tests.** In the same file, `the_action_of_a_key_update_spares_a_reference_that_is_assigned_the_value_which_it_had` used to fail. The two after it list what is refused, and compare 3,000 random renumberings with SQLite.
+**Tests.** In the same file, `the_action_of_a_key_update_spares_a_reference_that_is_assigned_the_value_which_it_had` used to fail. The two after it list what is refused, and compare 20,000 random renumberings with SQLite.
 The first test above had two statements that read the reference, and they are now refused. It assigns the same kinds of value without reading it.
 
-**Cost.** Some statements are refused that gave SQLite's result, such as `SET id = id + 10, next = next`. An update of one row is never refused, nor one that has the reference only in its `WHERE` clause.
+**Cost.** Some statements are refused that gave SQLite's result, such as `SET id = id + 10, next = next`. The reference may be in the `WHERE` clause.
+An update of one row is refused only if it changes the row's key and its parent, and replaces the old parent or one above it. SQLite's cascade deletes that row, and here it had stayed.
 Triggers and `RETURNING` still see the rows from before the actions, which run at the end of the statement.

@@ -52,12 +52,19 @@ pub enum StatementRefusal {
     )]
     LocalRowid(String),
     /// It updates several keys of this table, which references itself with an `ON UPDATE` action, and its
-    /// `SET` clause depends on that reference. The transaction has been rolled back.
+    /// `SET` clause depends on that reference, or it replaces a row. The transaction has been rolled back.
     #[error(
-        "the statement updates several keys of {0} and uses its reference to itself, which ON UPDATE changes meanwhile; \
-         update the keys in one statement and the rest in another"
+        "the statement updates several keys of {0} while ON UPDATE changes its reference to itself, and also uses that \
+         reference or replaces a row; update the keys in one statement, and do the rest in another"
     )]
     RenumberedReference(String),
+    /// It gives a row of this table another key and another parent, after deleting the old parent, as `OR REPLACE`
+    /// does. SQLite's cascade would have taken the row first. The transaction has been rolled back.
+    #[error(
+        "the statement deletes the parent of a row of {0} whose key and parent it also updates; \
+         do the update and the delete in two statements"
+    )]
+    ReplacedParent(String),
     /// It counts or compares the columns of a `*` in this view or trigger, which has a hidden column among them.
     #[error(
         "a hidden column would count in the * of {0}; \

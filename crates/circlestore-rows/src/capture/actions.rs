@@ -25,7 +25,7 @@ use super::{
     renumbering::{self, SetClauses},
 };
 use crate::{
-    Error, Loss, Result, Value,
+    Error, Loss, Result, StatementRefusal, Value,
     key::Key,
     schema::{OnDelete, Reference, ReferenceId, ReferenceKind, Schema, Table, TableId},
     state::{
@@ -54,6 +54,8 @@ pub(super) struct DeleteActions {
     first_rekeyed_at: BTreeMap<TableId, Moment>,
     /// The rows of those tables that it updated later, by their table and by whether a trigger did so.
     updated_since: BTreeMap<(TableId, bool), Vec<(Key, Moment)>>,
+    /// The tables in which an update has pushed out another row, by `OR REPLACE`.
+    replaced_in: BTreeSet<TableId>,
     /// Whether the latest change was a delete by the app's statement itself, and by no trigger.
     has_just_deleted: bool,
     running: Option<RunningAction>,
@@ -75,6 +77,8 @@ struct DepartedChild {
     linked_at: Moment,
     /// The key of its own actions among those that are due.
     left_at: Moment,
+    /// Its table, if the update of its key has also given it another parent.
+    relinked_in: Option<TableId>,
 }
 
 /// What has happened to a row whose children have yet to be visited.
@@ -180,6 +184,9 @@ impl DeleteActions {
         if table.references.is_empty() {
             return;
         }
+        if has_pushed_out && was.is_some() {
+            self.replaced_in.insert(table.id);
+        }
         // The actions of a row's key update come after the rest of that update.
         let rekeyed_at = was.is_some_and(|it| it != key).then(|| self.now());
         self.note_change(key, false);
@@ -223,7 +230,7 @@ impl DeleteActions {
         self.has_just_deleted = !is_in_a_trigger && self.running.is_none();
         if schema.children(table).any(|(_, it)| has_action(it)) {
             let (row, cause) = (row(), self.cause(key));
-            self.note_departure(table, key, &row);
+            self.note_departure(table, key, &row, None);
             let deletion = Deletion {
                 table: table.id,
                 row,
@@ -235,7 +242,7 @@ impl DeleteActions {
 
     pub(super) fn note_key_update(&mut self, table: &Table, key: &Key, update: KeyUpdate) {
         self.clock += 1;
-        self.note_departure(table, key, &update.old);
+        self.note_departure(table, key, &update.old, Some(&update.new));
         if renumbering::self_references(table).next().is_some() {
             let now = self.now();
             self.first_rekeyed_at.entry(table.id).or_insert(now);
@@ -244,7 +251,7 @@ impl DeleteActions {
             .insert(self.now(), DueActions::OnUpdate(update, self.cause(key)));
     }
 
-    fn note_departure(&mut self, table: &Table, key: &Key, row: &Row) {
+    fn note_departure(&mut self, table: &Table, key: &Key, row: &Row, new: Option<&Row>) {
         if self.due.is_empty() || self.running.is_some() {
             return;
         }
@@ -253,7 +260,9 @@ impl DeleteActions {
             let Some(values) = reference.values(row) else {
                 continue;
             };
+            let is_relinked = new.is_some_and(|it| reference.values(it).as_ref() != Some(&values));
             let child = DepartedChild {
+                relinked_in: is_relinked.then_some(table.id),
                 audience: table.audience_of(row),
                 linked_at: self.linked_at(key, id),
                 left_at: self.now(),
@@ -268,14 +277,22 @@ impl DeleteActions {
 
     /// A cascade from `parent` at this moment would have taken its children that the statement went on to
     /// delete or to give another key. So their own delete actions are due now, and not later.
-    fn take_departed_children(&mut self, parent: &Key, home: Audience, at: Moment) {
+    ///
+    /// It fails with the table of one that has another parent by now. SQLite would never have updated that row.
+    fn take_departed_children(
+        &mut self,
+        parent: &Key,
+        home: Audience,
+        at: Moment,
+    ) -> Result<(), TableId> {
         let Some(children) = self.departed_children.get_mut(parent) else {
-            return;
+            return Ok(());
         };
         let was_a_child = |it: &mut DepartedChild| {
             it.audience == Some(home) && it.linked_at < at && at < it.left_at
         };
         for child in children.extract_if(.., was_a_child) {
+            child.relinked_in.map_or(Ok(()), Err)?;
             let (table, row) = match self.due.remove(&child.left_at) {
                 Some(DueActions::OnDelete(it)) => (it.table, it.row),
                 Some(DueActions::OnUpdate(it, _)) => (it.table, it.old),
@@ -293,6 +310,7 @@ impl DeleteActions {
             self.due
                 .insert(moment, DueActions::OnDelete(Deletion { table, row, cause }));
         }
+        Ok(())
     }
 
     /// The statement has been taken back, or its actions have all run.
@@ -302,6 +320,7 @@ impl DeleteActions {
         self.departed_children.clear();
         self.first_rekeyed_at.clear();
         self.updated_since.clear();
+        self.replaced_in.clear();
         self.has_just_deleted = false;
     }
 
@@ -456,6 +475,9 @@ impl ActionRunner<'_> {
         self.with_recording(|it| it.assignments.clear())?;
         for ((table, is_in_a_trigger), rows) in updated {
             let table = &self.tables.catalog().schema()[table];
+            if self.with_actions(|it| it.replaced_in.contains(&table.id))? {
+                return Err(StatementRefusal::RenumberedReference(table.name.clone()).into());
+            }
             for id in renumbering::assigned_references(clauses.as_ref(), table, is_in_a_trigger)? {
                 self.with_actions(|actions| {
                     for (key, at) in &rows {
@@ -509,7 +531,8 @@ impl ActionRunner<'_> {
             return Ok(());
         };
         let parent = Key::referenced(reference, &values);
-        self.with_actions(|it| it.take_departed_children(&parent, home, at))?;
+        self.with_actions(|it| it.take_departed_children(&parent, home, at))?
+            .map_err(|it| StatementRefusal::ReplacedParent(schema[it].name.clone()))?;
         // As after a REPLACE. A circle's rows then stay, as they do when an outsider makes it.
         let is_back = tables.has_parent(id, &values)?;
         let mut audiences = BTreeSet::from([home]);

@@ -6,6 +6,8 @@
 //! - If it only assigns to it, the earlier rows' actions must spare that value, even one that the row had before.
 //! - If it reads it, SQLite may have read a value that an action had moved. The statement is refused.
 //!
+//! So is one that pushes a row out by `OR REPLACE`, since that row's delete action depends on the same order.
+//!
 //! The preupdate hook cannot tell what a statement assigns or reads. The authorizer can, so such a statement is
 //! compiled once more.
 

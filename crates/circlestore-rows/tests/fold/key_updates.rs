@@ -180,7 +180,13 @@ fn an_update_of_several_keys_that_depends_on_when_their_actions_run_is_refused()
 fn a_random_renumbering_of_a_table_that_references_itself_ends_as_in_sqlite_or_is_refused() {
     let (mut rng, mut compared) = (fastrand::Rng::with_seed(1), 0);
     let everything = "SELECT json_group_array(json_array(id, n, next) ORDER BY id) FROM node";
-    for action in ["CASCADE", "SET NULL", "SET DEFAULT"] {
+    for action in [
+        "CASCADE ON DELETE CASCADE",
+        "CASCADE ON DELETE SET NULL",
+        "SET NULL ON DELETE CASCADE",
+        "SET NULL ON DELETE SET NULL",
+        "SET DEFAULT",
+    ] {
         let schema = format!(
             "CREATE TABLE node (id INTEGER PRIMARY KEY, n INTEGER,
                next INTEGER REFERENCES node ON UPDATE {action} DEFERRABLE INITIALLY DEFERRED)"
@@ -188,7 +194,7 @@ fn a_random_renumbering_of_a_table_that_references_itself_ends_as_in_sqlite_or_i
         let mut device = Device::new(&schema, &[]);
         let plain = rusqlite::Connection::open_in_memory().unwrap();
         (plain.execute_batch(&format!("PRAGMA foreign_keys = ON; {schema}"))).unwrap();
-        for _ in 0..1000 {
+        for _ in 0..4000 {
             let rows = (2..7).map(|id| format!("({id}, {}, {})", rng.u8(1..8), rng.u8(2..7)));
             let fill = format!(
                 "INSERT INTO node VALUES {}",
@@ -196,7 +202,7 @@ fn a_random_renumbering_of_a_table_that_references_itself_ends_as_in_sqlite_or_i
             );
             let mut any = |of: &[&'static str]| of[rng.usize(..of.len())];
             let (or, key, set, filter) = (
-                any(&["ABORT", "IGNORE"]),
+                any(&["ABORT", "IGNORE", "REPLACE"]),
                 any(&["id - 1", "id + 10", "n", "iif(id = 2, 1, id)", "9 - id"]),
                 any(&[
                     "n = n + 1",
@@ -217,7 +223,9 @@ fn a_random_renumbering_of_a_table_that_references_itself_ends_as_in_sqlite_or_i
                 plain.execute(&update, []),
             ) {
                 (Err(error), _) if error.name() == "SqlNotAllowed" => {
-                    assert!(set.ends_with("= next") && filter != "id = 4", "{update}");
+                    let may_replace = or == "REPLACE" && key != "id + 10";
+                    let reads_it = set.ends_with("= next") && filter != "id = 4";
+                    assert!(may_replace || reads_it, "{update}");
                     device.rows.begin().unwrap();
                 }
                 (here, there) => {
@@ -234,5 +242,5 @@ fn a_random_renumbering_of_a_table_that_references_itself_ends_as_in_sqlite_or_i
             plain.execute_batch("ROLLBACK").unwrap();
         }
     }
-    assert!(compared > 1500, "{compared}");
+    assert!(compared > 10_000, "{compared}");
 }
