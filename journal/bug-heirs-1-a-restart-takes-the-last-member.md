@@ -37,4 +37,4 @@ A relay could notice some copies by its files' inode numbers. That was not built
 
 **Attacked.** Staged: she reads nothing that was written after her removal, even if she adds her remover again, who then writes (`a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it`).
 Only read: accomplices whom she adds, invited members, and the custodian. Someone new whom she adds does write for her, as in any circle that she manages.
-The hold on a member's removal, the wait for another admin and the listing of rows have not been attacked.
+The hold on a member's removal, the wait for another admin and the listing of rows were tried only by their author. With 150,000 rows the listing first made a staging copy again and again, which is fixed.

@@ -496,6 +496,40 @@ fn a_circles_rows_outlast_a_removal_that_its_user_reads_before_a_copied_back_rel
 }
 
 #[test]
+fn a_device_keeps_the_last_copy_of_a_circle_that_is_too_large_to_purge_in_place() {
+    let (mut stage, [ada, ann, _], circle) = with_a_circle(false);
+    let many = format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+         INSERT INTO note SELECT '{circle}', i, 'dose' FROM n"
+    );
+    run(&ann, &many);
+    let code = ada.invite("Cy", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    // Only a device with a folder makes staging copies.
+    let folder = tempfile::tempdir().unwrap();
+    let relays = vec!["ws://127.0.0.1:1".into()];
+    let code = circlestore::Code { relays, ..code };
+    let laptop = Device::prepare_join(folder.path(), &code, Default::default()).unwrap();
+    stage.sync(&[&laptop, &ann]);
+    ann.add_members(circle, &user(&laptop), false).unwrap();
+    stage.sync(&[&ann, &laptop, &ada]);
+    let backup = stage.engine.backup();
+    ada.revoke(&user(&ann), &[]).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    ann.remove_members(circle, &user(&laptop)).unwrap();
+    stage.sync(&[&ann]);
+    restart(&mut stage);
+
+    stage.rules.in_place_rows = 0;
+    stage.sync(&[&laptop]);
+    assert_eq!(
+        [NOTES, VOIDED].map(|it| column(&laptop, it).len()),
+        [0, 2001]
+    );
+}
+
+#[test]
 fn a_removed_member_keeps_nothing_of_a_circle_that_no_restart_has_emptied() {
     for end in [
         "stays",
