@@ -16,6 +16,8 @@ So two timelines can have one number. No run that could be read back had lost a 
 That leaves it as if it had never fetched the file, which [servers-1](bug-servers-1-a-promotion-nobody-heard-of.md) made safe.
 
 **Tests.** `TestAStandbyThatHasTheHistoriesOfTwoLostTimelinesFollowsTheNextPrimaryAndCanRestart`, and two cases in `TestAPromotionNeedsARunningFollowerThatIsNotAhead`. The first was also run with the forks at one place and far apart, and with only the primary killed.
-Not staged: a standby with both files that is itself the one to be promoted.
+
+A standby with both files was also made the one to be promoted. If it had reached the first fork, the cluster went on and lost nothing. With files that named a fork beyond its log, its witness never followed it, and no write was saved.
+No order of faults was found that leads there, since the old primary has the log up to that fork, and refuses to witness. An operator's `alone` needs no witness, and was not staged with such files.
 
 **Cost.** Such a promotion waits for its witness to restart PostgreSQL. A node's report has one more field, which an earlier version neither sends nor reads.
