@@ -87,10 +87,7 @@ fn a_backlog_ends_in_a_full_checkpoint_and_in_no_delta_as_large() {
             .manifests
             .values()
             .map(|it| (it.manifest.from.is_some(), it.manifest.level));
-        assert_eq!(
-            starts.collect::<Vec<_>>(),
-            [(false, 0), (true, 0), (false, 0)]
-        );
+        assert_eq!(starts.collect::<Vec<_>>(), [(false, 0), (false, 0)]);
         Ok(())
     });
 }

@@ -254,6 +254,8 @@ impl Schedule {
             since(reach) >= span
                 || (*level == 0 && is_stale(reach.through.max(last_full_checkpoint.through)))
         };
+        let is_full_checkpoint_due =
+            self.is_full_checkpoint_due(rules, (last_full_checkpoint, rows), user, now);
         match (0..LEVELS).find(is_due) {
             // A delta checkpoint must join on to the checkpoints before it, and is not worth having
             // beside a full checkpoint as small.
@@ -265,8 +267,11 @@ impl Schedule {
             }
             // After a backlog all are due at once. The full checkpoint goes before the larger delta
             // checkpoints, since it may take their place.
-            Some(1..) | None
-                if self.is_full_checkpoint_due(rules, (last_full_checkpoint, rows), user, now) =>
+            Some(1..) | None if is_full_checkpoint_due => full_checkpoint,
+            // It also goes before one of the smallest level that would span the whole backlog.
+            Some(0)
+                if is_full_checkpoint_due
+                    && self.levels[0].through <= last_full_checkpoint.through =>
             {
                 full_checkpoint
             }
