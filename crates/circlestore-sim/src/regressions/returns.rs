@@ -288,6 +288,11 @@ fn forget_a_change_of_a_new_id_and_restore(revokes_other_ids: bool) {
             world.settle()?;
             world.phones[NURSE].offline_until = 0;
         }
+        // The checker would otherwise look at only some of the steps in which the device catches up.
+        for _ in 0..500 {
+            world.let_pass(1)?;
+            world.look_at(NURSE)?;
+        }
         world.settle()?;
         let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'grant'";
         let states = select(world.phones[NURSE].device(), sql, &[])?;

@@ -559,6 +559,33 @@ pub(in crate::sync) fn give_up_changes_behind(
     })
 }
 
+/// Ends those changes as in doubt, now that the device has had its own receipts. If each waited for its turn, it
+/// would show as pending while the device reads past its entry.
+pub(in crate::sync) fn finish_given_up_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let (database, sync_state, identity) = (&*batch.database, &*batch.sync_state, &*batch.identity);
+    // A revocation ends them, with all else that is queued.
+    if revocation::is_revoked_by(sync_state, identity, Rosters::NOW) {
+        return Ok(());
+    }
+    let mut given_up = Vec::new();
+    for item in database.outbox().items() {
+        // A circle's writes are rejected with its creation, and a reset is never given up.
+        let can_end_alone = item.task.is_roster_change()
+            && !matches!(
+                item.task,
+                Task::Change(Intent::Create { .. } | Intent::Open { .. })
+            );
+        if can_end_alone
+            && item.saved.is_none()
+            && overtaken::has(database, item)?
+            && may_be_logged_by_a_copy(database, sync_state, identity, item)
+        {
+            given_up.push(item.id);
+        }
+    }
+    (given_up.into_iter()).try_for_each(|id| batch.finish_in_doubt(id))
+}
+
 /// Where this device's other copies have enrolled ids of their own.
 fn enrolments_of_others(
     database: &Database,

@@ -365,6 +365,7 @@ impl<'a> ReceiveBatch<'a> {
         if let Some(after_gap) = after_gap {
             copies::reject_passed_writes(self, &after_gap, retention_s)?;
         }
+        copies::finish_given_up_changes(self)?;
 
         self.database.set_user(self.own_user()?);
         if let Some(settings) = self
