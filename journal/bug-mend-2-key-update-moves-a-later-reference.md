@@ -33,3 +33,9 @@ The first test above had two statements that read the reference, and they are no
 **Cost.** Some statements are refused that gave SQLite's result, such as `SET id = id + 10, next = next`. The reference may be in the `WHERE` clause.
 An update of one row is refused only if it changes the row's key and its parent, and replaces the old parent or one above it. SQLite's cascade deletes that row, and here it had stayed.
 Triggers and `RETURNING` still see the rows from before the actions, which run at the end of the statement.
+
+**Attacked.** The statement was compiled again with its parameters written into the text. In `SET id = id-?, n = next`, a negative value then began a comment, which hid the rest, and the statement was not refused.
+The parameters are now left out: `a_renumbering_is_judged_by_its_text_whatever_values_are_bound_to_it` failed without that.
+26 ordinary statements were compared with SQLite, with no trigger and with three kinds: key updates, `UPDATE … FROM`, `REPLACE` and upserts. One was refused, `SET path = upper(path), up = upper(up)`, as the cost says.
+With no trigger, the others all gave SQLite's rows. A trigger that counts a row's updates can count otherwise, since the actions run later and skip a reference that the statement has assigned.
+And a trigger's `INSERT OR REPLACE` succeeded under an action, where SQLite fails the statement. The refusals are made only as an app's statement runs, so by reading no replay meets them.

@@ -235,6 +235,8 @@ fn run_statements(
                     limited(&mut || collect_within(RESULT_BYTES, &mut stepping))
                 })?;
             drop(stepping);
+            // Its text may be compiled again. A value written into that could start a comment, as in `id--1`.
+            statement.clear_bindings();
             // Under `OR FAIL`, a statement that fails keeps the changes that it has made.
             let has_changed = rows.is_ok() || changes > 0;
             limited(&mut || {

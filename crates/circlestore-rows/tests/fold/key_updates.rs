@@ -1,7 +1,7 @@
 //! Updating a primary key, and ON UPDATE actions.
 
 use circlestore_protocol::Audience;
-use circlestore_rows::Loss;
+use circlestore_rows::{Loss, Value};
 
 use crate::{
     device::{A, Device},
@@ -154,6 +154,7 @@ fn an_update_of_several_keys_that_depends_on_when_their_actions_run_is_refused()
     for sql in [
         "UPDATE node SET id = id - 1, next = next - 1",
         "UPDATE node SET id = id - 1, next = iif(id = 4, 2, next)",
+        "UPDATE node SET id = id - 1, next = iif(id = 2, 2, next)",
         "UPDATE node SET (n, id) = (next, id - 1)",
         "UPDATE node SET id = id - 1, n = (SELECT sum(next) FROM link WHERE link.id = node.id)",
         "UPDATE node SET id = iif(id = 1, 0, id), n = next",
@@ -243,4 +244,27 @@ fn a_random_renumbering_of_a_table_that_references_itself_ends_as_in_sqlite_or_i
         }
     }
     assert!(compared > 10_000, "{compared}");
+}
+
+#[test]
+fn a_renumbering_is_judged_by_its_text_whatever_values_are_bound_to_it() {
+    let mut device = Device::new(LIST, &[]);
+    device.write("INSERT INTO node VALUES (1, 0, NULL), (2, 0, 1), (3, 0, 2)");
+    device.commit();
+    let mut run = |sql: &str, value: Value| {
+        device.rows.start_capture().unwrap();
+        let outcome = device.rows.execute(sql, &[value]);
+        outcome
+            .inspect_err(|_| device.rows.begin().unwrap())
+            .map(drop)
+            .map_err(|it| it.name())
+    };
+    // Written into the text, a negative number would start a comment, and infinity would be a name.
+    let reading = run("UPDATE node SET id = id-?, n = next", Value::Integer(-10));
+    assert_eq!(reading, Err("SqlNotAllowed"));
+    let other = run(
+        "UPDATE node SET id = id + 10, n = ?",
+        Value::Real(f64::INFINITY),
+    );
+    assert_eq!(other, Ok(()));
 }
