@@ -18,8 +18,10 @@ After `BEGIN` and a write, a change to the schema is therefore refused as `SqlNo
 In the other order the migration is sent before the write, and a `rollback()` undoes the write and then raises `NotSupportedError`. With no `BEGIN`, a change to the schema still commits the open write, as the guide says.
 Alembic needs both, since it notes each revision in a table between its changes.
 
-**Test.** The last eight tests of `sdk/python/tests/test_dbapi.py`. One has the statements by which Django rebuilds a table. Django itself was not run, since there is no backend for it. Alembic's tests are in `tests/dialect`.
+**Test.** The last ten tests of `sdk/python/tests/test_dbapi.py`. One has the statements by which Django rebuilds a table. Django itself was not run, since there is no backend for it. Alembic's tests are in `tests/dialect`.
 
 **Cost.** A connection that is dropped with a change to the schema unsent waits for its verdict. An error is then only printed. A tool that says `BEGIN` itself must commit between a write and its next change to the schema.
 
-**Attacked.** Only read. Nothing was found.
+**Attacked.** The refusal met an ordinary script, which creates and fills several tables between `BEGIN` and `COMMIT`, as a dump does. It stopped at the second table, and the first one stayed.
+A script's inserts into its new tables now go into the migration if another change follows, so all of it applies or none. The last two tests staged that.
+It is still refused if it has created a trigger by then, which a migration would not fire, or if it writes to an older table. Alembic's dialect was only read, and sends no `BEGIN`.

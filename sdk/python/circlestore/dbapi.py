@@ -336,9 +336,17 @@ class Connection:
 
     def _fills_a_new_table(self, statement: Statement, values: Sequence[Any]) -> bool:
         """Whether it is the copy in a tool's create, copy, drop and rename."""
-        if statement.table is None or values:
+        return not values and self._is_creating(statement.table)
+
+    def _is_creating(self, table: str | None) -> bool:
+        return table is not None and any(it.kind is Kind.SCHEMA and it.table == table for it in self._migration)
+
+    def _may_fill_by_migration(self, table: str | None) -> bool:
+        """Whether a script's insert can be sent with the changes around it, which keeps its transaction whole."""
+        if not (self._is_explicit and self._is_creating(table)):
             return False
-        return any(it.kind is Kind.SCHEMA and it.table == statement.table for it in self._migration)
+        # A migration fires no triggers.
+        return not any(it.kind is Kind.SCHEMA and statements.creates_a_trigger(it.sql) for it in self._migration)
 
     def _add_to_migration(self, statement: Statement) -> None:
         """Changes to the schema that follow each other are sent as one, so that a rebuilt table is never half made."""
@@ -462,7 +470,12 @@ class Cursor:
                 connection.commit()
 
         connection.commit()
-        for sql in statements.split(script):
+        pieces = list(statements.split(script))
+        inserts = statements.inserts_before_a_change(pieces)
+        for index, sql in enumerate(pieces):
+            if connection._may_fill_by_migration(inserts.get(index)):
+                connection._add_to_migration(statements.read(sql))
+                continue
             if statements.read(sql).kind in (Kind.BEGIN, Kind.BEGIN_IMMEDIATE, Kind.SAVEPOINT, Kind.ROLLBACK):
                 commit_unless_begun()
             try:

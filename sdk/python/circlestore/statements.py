@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import itertools
 import re
 from collections.abc import Iterator
 from sqlite3 import complete_statement
@@ -103,6 +104,28 @@ def split(script: str) -> Iterator[str]:
             start = found.end()
     if any(_tokens(script[start:])):
         yield script[start:]
+
+
+def inserts_before_a_change(script: list[str]) -> dict[int, str]:
+    """The inserts that a change to the schema follows in their transaction: each one's index, and its table in capitals."""
+    found, is_followed = {}, False
+    for index, sql in reversed(list(enumerate(script))):
+        kind = read(sql).kind
+        if kind in (Kind.SCHEMA, Kind.COMMIT, Kind.ROLLBACK):
+            is_followed = kind is Kind.SCHEMA
+        elif is_followed:
+            match _first_words(sql):
+                case ["INSERT" | "REPLACE", "INTO", table, *_] | ["INSERT", "OR", _, "INTO", table]:
+                    found[index] = _unquoted(table)
+    return found
+
+
+def creates_a_trigger(sql: str) -> bool:
+    return _first_words(sql)[:2] == ["CREATE", "TRIGGER"]
+
+
+def _first_words(sql: str) -> list[str]:
+    return [token.upper() for token in itertools.islice(_tokens(sql), 5)]
 
 
 def _tokens(sql: str) -> Iterator[str]:

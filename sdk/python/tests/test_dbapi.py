@@ -277,3 +277,35 @@ class DbApi(RelayCase):
             INSERT INTO "item" VALUES ('masks', 1);
             COMMIT""")
         self.assertEqual(connection.execute("SELECT * FROM item ORDER BY 1").fetchall(), [("gloves", 0), ("masks", 1)])
+
+    def test_a_script_may_create_and_fill_several_tables_in_one_transaction_as_a_dump_does(self):
+        script = """
+            BEGIN TRANSACTION;
+            CREATE TABLE IF NOT EXISTS ward (id INTEGER PRIMARY KEY, name TEXT UNIQUE);
+            INSERT OR IGNORE INTO "ward" VALUES (7, 'east');
+            CREATE TABLE IF NOT EXISTS bed (id INTEGER PRIMARY KEY, ward INTEGER REFERENCES ward);
+            INSERT OR IGNORE INTO bed(id, ward) VALUES (1, 7);
+            CREATE INDEX IF NOT EXISTS bed_ward ON bed (ward);
+            {};
+            COMMIT"""
+        connection = self.connect()
+        self.assertRaises(dbapi.Error, connection.executescript, script.format("DROP TABLE missing"))
+        connection.rollback()
+        self.assertRaises(dbapi.Error, connection.execute, "SELECT * FROM ward")
+        for _ in range(2):
+            connection.executescript(script.format("INSERT INTO bed (ward) VALUES (7)"))
+        beds = connection.execute("SELECT name FROM bed JOIN ward ON ward.id = ward")
+        self.assertEqual(beds.fetchall(), [("east",)] * 3)
+
+    def test_a_script_does_not_send_an_insert_as_a_migration_which_would_not_fire_its_trigger(self):
+        script = """
+            BEGIN;
+            CREATE TABLE ward (name TEXT PRIMARY KEY);
+            CREATE TRIGGER noted AFTER INSERT ON ward BEGIN INSERT INTO item (name) VALUES (new.name); END;
+            INSERT INTO ward VALUES ('east');
+            CREATE TABLE bed (name TEXT PRIMARY KEY);
+            COMMIT"""
+        connection = self.connect()
+        self.assertRaises(dbapi.NotSupportedError, connection.executescript, script)
+        self.assertEqual(connection.execute("SELECT name FROM item").fetchall(), [("east",)])
+        connection.commit()
