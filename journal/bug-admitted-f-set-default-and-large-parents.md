@@ -20,3 +20,4 @@ A restore takes such a parent from those records too, if the rows that it brings
 Keeping the parent in the conflicts would change the digest for deletes that logs already hold, and no mark on a new write was built for that. `a_device_that_joins_after_the_retention_restores_a_parent_of_any_size` is expected to fail.
 
 **Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had `SET DEFAULT` with undos, also of deletes that e911abe3 had folded, and all devices agreed. They had no very large parents.
+A large parent was also restored with a small parent of its own, after a migration, and after it had been typed in again. Nothing was found, and that is now the last test of `undeleting.rs`.

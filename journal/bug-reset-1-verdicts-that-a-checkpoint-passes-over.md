@@ -22,3 +22,4 @@ That costs about 20 bytes for each finished write, and one more page in the comm
 
 **Attacked.** A staged scene confirmed the gap after the loss window. Reading found two more wrong verdicts, which are corrected but were not staged. A write to several audiences was called `applied` when one of them no longer had its loss, although another did.
 And a write that had applied was called `unknown` if a copy's withdrawn entry for it lay after the reset's first epoch.
+The records of places were only read, for a replay that decides a write again, a dismissed write and a folder that has none. Nothing was found.

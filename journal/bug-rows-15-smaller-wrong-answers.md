@@ -35,3 +35,6 @@ Where a view or a trigger keeps a hidden column, the refusal goes by the text. S
 
 A view that showed a device's rowid under another name got round the refusal for FTS tables. The views that a statement names now count as part of it: `a_view_does_not_pass_one_of_the_devices_own_rowids_to_a_search_index`.
 Queries and triggers of FTS tables with external content give what they gave at e911abe3, except for a counted `*` beside a subquery with no alias, as above.
+
+The refusal of a hidden column was tried on 22 schemas with ordinary views and triggers, with a dropped column and a hidden key. Each migration applied, and each schema took seven queries and an `INSERT OR REPLACE`.
+Only a view that had `USING` and a column named `oid` met it, in three of the queries. No definition is rewritten otherwise than before, which was only read.

@@ -85,3 +85,13 @@ The fix of admitted-u let a write on a copied device end with `NoVerdict`, in th
 `attacks/random_members.rs` makes honest changes of members at random, never with `destroy`, and lets devices race. Odd seeds also restore the relay. It then checks that each circle has a reader, that nobody who is out has a key in use, and that every outbox is empty.
 
 Of the first 1,300 seeds, none of the 650 with no restore failed, and 20 of the others did. Those led to audit-2, audit-3, audit-4 and audit-7. Nobody who was out could read in any.
+
+## Refusals, and the fuzzers' keys
+
+Someone who had not written these five changes to tests read them. The first four are as strict as before. None of the fixes was undone for it.
+
+- mend-2's first test lost two statements that are now refused. Their replacements still give the last row the key that the first has left, and are compared with SQLite as before. Only one of the two was checked to be refused, and now both are.
+- rows-15's expected failure asked for the right rows, and now asks for a refusal by name. It allows no wrong answer, and also asks for the right rows from three queries that must not be refused.
+- Python's test of a rollback had two orders. The one in which the write came first now asks that nothing is committed. The other asks the same as before.
+- admitted-f's expected failure asked whether the conflicts kept the parent. It now restores the parent and measures it, and a newcomer's restore is the expected failure.
+- The fuzzers unseal only the epochs of the log that all seeds share. No assertion changed, but their reach is smaller. Of the 114 parts that the seeds' recording meets, 22 stay sealed, where a mutation only makes them fail to open. All 22 are a circle's. Its other 44, and all of the store's, are still in the clear.

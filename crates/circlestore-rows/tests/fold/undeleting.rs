@@ -695,3 +695,31 @@ fn a_device_that_joins_after_the_retention_restores_a_parent_of_any_size() {
     );
     assert_eq!(outcome, Ok(()));
 }
+
+#[test]
+fn a_restore_brings_back_the_small_parent_of_a_large_parent_and_spares_one_that_is_back() {
+    for is_back in [false, true] {
+        let mut device = Device::new(
+            "CREATE TABLE ward (id TEXT PRIMARY KEY);
+             CREATE TABLE bed (id TEXT PRIMARY KEY, a, b, ward TEXT REFERENCES ward ON DELETE CASCADE);
+             CREATE TABLE chart (circle TEXT REFERENCES circlestore_circles,
+               bed TEXT REFERENCES bed ON DELETE CASCADE, PRIMARY KEY (circle, bed))",
+            &[A],
+        );
+        device.write("INSERT INTO ward VALUES ('w'); INSERT INTO bed (id, ward) VALUES ('b', 'w'); INSERT INTO chart VALUES ($A, 'b')");
+        for column in ["a", "b"] {
+            device.write(&format!(
+                "UPDATE bed SET {column} = printf('%.*c', 1500000, char(1))"
+            ));
+        }
+        let delete = device.write("DELETE FROM ward");
+        device.migrate("ALTER TABLE bed RENAME COLUMN a TO first");
+        if is_back {
+            device.write("INSERT INTO bed VALUES ('b', 'x', 'y', NULL)");
+        }
+        assert_eq!(restore(&mut device, &delete), Ok(()));
+        let beds = device.read("SELECT length(first || b), ward NOT NULL FROM bed");
+        assert_eq!(beds, [if is_back { "2|0" } else { "3000000|1" }]);
+        assert_eq!(device.read("SELECT bed FROM chart"), ["b"]);
+    }
+}
