@@ -95,3 +95,21 @@ Someone who had not written these five changes to tests read them. The first fou
 - Python's test of a rollback had two orders. The one in which the write came first now asks that nothing is committed. The other asks the same as before.
 - admitted-f's expected failure asked whether the conflicts kept the parent. It now restores the parent and measures it, and a newcomer's restore is the expected failure.
 - The fuzzers unseal only the epochs of the log that all seeds share. No assertion changed, but their reach is smaller. Of the 114 parts that the seeds' recording meets, 22 stay sealed, where a mutation only makes them fail to open. All 22 are a circle's. Its other 44, and all of the store's, are still in the clear.
+
+## Up to 49d267d4
+
+Someone who had written none of them read the changes to tests and checkers in these eight commits.
+
+| change | why it was too loose | now |
+| --- | --- | --- |
+| A removal may be rejected if its author's place in the circle and her being an admin lapsed at different times (231d328b). | Any order counted. But the lapse of her place is no cause if she has been an admin ever since. | She must be no admin then, or at some later time. Seeds 0 to 999 and 210695 pass. Nobody else has read this change. |
+| check-8's expected failure became a test (e8b2721f). | It read the note on a newly linked device, and no longer on the one that had linked it. | A second test reads it there, and passes. |
+
+Stricter than their parents:
+
+- 49d267d4 puts both checkers back exactly as they were at 243258d9. It turned an expected failure for an honest backup into one for a lying relay. The honest case is now a test in `backups.rs`.
+- cbbbce65 asks for a lost circle's note again. Any try to remove or replace the creator still waives that, even one that is rejected.
+- bd72eab3 and aad76016 each only narrow an excuse.
+
+a413fb4a and f5eea549 are as strict as before. The generated histories draw the same stories, and gain fixed seeds. Two expected failures became tests with the same assertions.
+The new expected failure for seeds 7773 and 9194 passes if either of them differs, so it would not notice that only one had been fixed.
