@@ -1,6 +1,6 @@
 # mend-2: the action of a key update changed a reference that was made after it
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** One `UPDATE` renumbered the rows of a table that references itself, and pointed a row at a key that another had just taken. `ON UPDATE CASCADE` then moved that reference to the key's former owner. SQLite leaves it.
 With `OR REPLACE`, a cascade could go on to delete the row.
@@ -39,3 +39,6 @@ The parameters are now left out: `a_renumbering_is_judged_by_its_text_whatever_v
 26 ordinary statements were compared with SQLite, with no trigger and with three kinds: key updates, `UPDATE … FROM`, `REPLACE` and upserts. One was refused, `SET path = upper(path), up = upper(up)`, as the cost says.
 With no trigger, the others all gave SQLite's rows. A trigger that counts a row's updates can count otherwise, since the actions run later and skip a reference that the statement has assigned.
 And a trigger's `INSERT OR REPLACE` succeeded under an action, where SQLite fails the statement. The refusals are made only as an app's statement runs, so by reading no replay meets them.
+
+**Still open.** Those two differences that a trigger can see. The table's own rows are as in SQLite, and all devices agree. Ending them needs each row's action to run inside the statement, which was not built.
+`a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite` is expected to fail.

@@ -268,3 +268,18 @@ fn a_renumbering_is_judged_by_its_text_whatever_values_are_bound_to_it() {
     );
     assert_eq!(other, Ok(()));
 }
+
+// Known issue mend-2.
+#[test]
+#[should_panic(expected = "next = 7")]
+fn a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite() {
+    let schema = "
+        CREATE TABLE node (id INTEGER PRIMARY KEY, next INTEGER REFERENCES node ON UPDATE CASCADE);
+        CREATE TABLE updates (id INTEGER PRIMARY KEY, n INTEGER);
+        CREATE TRIGGER counted AFTER UPDATE ON node BEGIN UPDATE updates SET n = n + 1; END;";
+    assert_transactions_agree(schema, "SELECT json_array(n) FROM updates", (1, 2), |_| {
+        "INSERT INTO updates VALUES (1, 0); INSERT INTO node VALUES (1, NULL), (2, 1), (7, NULL);
+         UPDATE node SET id = id + 10, next = 7 WHERE id < 7"
+            .into()
+    });
+}
