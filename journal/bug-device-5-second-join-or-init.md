@@ -17,4 +17,4 @@ that is there, and anything else fails as `Busy`. A handle whose device was repl
 **Cost.** A second `init` beside a running one is refused. A process reads one more record after another's commit.
 
 **Attacked.** Forty staged races held the first `join` or `init` at each of its connections, killed it or not, and ran a second with the same code, another code or the other command. Some wrote in between. Every folder synced afterwards, and no write was lost.
-If a killed `join` had already enrolled, a `join` with another user's invite goes on as the first user, whose keys the folder has.
+If a killed `join` had already enrolled, a `join` with another user's invite went on as the first user. That is [retry-1](bug-retry-1-a-join-as-another-user.md).

@@ -118,6 +118,11 @@ pub enum Error {
     NoDevice(PathBuf),
     #[error("this folder already holds a device; sync to go on with it, or use an empty folder")]
     DeviceExists,
+    #[error(
+        "an earlier join has enrolled this folder for another user than this code's; finish it by joining with \
+         its code again, and use this code in an empty folder"
+    )]
+    JoinedAsAnother,
     #[error("another device has taken the place of this unfinished one; open the folder again")]
     DeviceReplaced,
     #[error(
@@ -313,7 +318,7 @@ impl Error {
             Self::WaitTimeout { .. } => "WaitTimeout",
             Self::DeviceCopied(_) => "DeviceCopied",
             Self::NoDevice(_) | Self::DeviceReplaced => "NoDevice",
-            Self::DeviceExists => "DeviceExists",
+            Self::DeviceExists | Self::JoinedAsAnother => "DeviceExists",
             Self::NotJoined => "NotJoined",
             Self::NewerFormat(_) => "NewerFormat",
             Self::OlderFormat(_) => "OlderFormat",

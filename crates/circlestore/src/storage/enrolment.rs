@@ -1,6 +1,6 @@
 //! What a device keeps until it is enrolled.
 
-use circlestore_protocol::{CodeKind, DeviceId, Rosters};
+use circlestore_protocol::{CodeKind, DeviceId, Identity, Rosters, UserId};
 use serde::{Deserialize, Serialize};
 
 use super::CodeSeed;
@@ -27,6 +27,22 @@ pub(crate) enum Enrolment {
 }
 
 impl Enrolment {
+    /// A join keeps the keys of an unfinished one, since that may have used up its code. If it has, the
+    /// device acts for that code's `user`, who need not be this code's.
+    pub fn check_user(&self, rosters: &Rosters, user: UserId) -> Result<()> {
+        let Self::Join { code_seed, .. } = *self else {
+            return Ok(());
+        };
+        match rosters
+            .store()
+            .principal(Identity::from_seed(code_seed).id())
+        {
+            Some(code) if code.user != user => Err(Error::JoinedAsAnother),
+            // A snapshot forgets used codes.
+            Some(_) | None => Ok(()),
+        }
+    }
+
     /// A code's text is its maker's word, and she can write any kind there. The signed roster
     /// decides. But the roster may be a false one, and must have the custodian and the migrations that the maker knew.
     pub fn check_code(&self, rosters: &Rosters, code: DeviceId) -> Result<()> {

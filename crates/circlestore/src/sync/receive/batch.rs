@@ -367,12 +367,12 @@ impl<'a> ReceiveBatch<'a> {
         }
         copies::finish_given_up_changes(self)?;
 
-        self.database.set_user(self.own_user()?);
-        if let Some(settings) = self
-            .database
-            .settings()?
-            .filter(|settings| settings.enrolment.is_some())
+        let user = self.own_user()?;
+        self.database.set_user(user);
+        if let Some(settings) = self.database.settings()?
+            && let Some(enrolment) = &settings.enrolment
         {
+            enrolment.check_user(&self.sync_state.rosters, user)?;
             self.database.put_settings(&Settings {
                 enrolment: None,
                 ..settings
