@@ -13,7 +13,7 @@ Status: partly fixed.
 **Fix.**
 
 - The gate holds back each removal whose author does not stay in the circle (`Rosters::counts_on_other_members`). A revocation, or a removal with `--destroy`, passes one that is held back.
-- It also holds back a member's removal of all the others whom the backup had (`Rosters::counts_on_its_author`). Only an admin's `--destroy` passes that. The circle takes no write meanwhile, so they read nothing new.
+- It also holds back a member's removal of all the others whom the backup had (`Rosters::counts_on_its_author`). Only an admin's `--destroy` passes that. While the circle takes no write, it holds back [any other removal](bug-retry-3-all-who-stay-are-out.md) too.
 - Both wait beyond the restart for another admin's device that has shown that it had read further, until it has followed. Random commands around a restore found a leave that erased a circle there.
 - A device does not make removals again if they would empty a circle which the former history had left a member (`sync/restart/absent.rs`). Nobody else writes there, so they would protect nothing.
 - A relay whose folder was only copied back has no gate at first. There the removed member's device lists the rows in `circlestore_voided_rows`, if it sees that all who stayed were out already (`sync/restart/last_copy.rs`).
@@ -37,4 +37,6 @@ A relay could notice some copies by its files' inode numbers. That was not built
 
 **Attacked.** Staged: she reads nothing that was written after her removal, even if she adds her remover again, who then writes (`a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it`).
 Only read: accomplices whom she adds, invited members, and the custodian. Someone new whom she adds does write for her, as in any circle that she manages.
-The hold on a member's removal, the wait for another admin and the listing of rows were tried only by their author. With 150,000 rows the listing first made a staging copy again and again, which is fixed.
+The hold on a member's removal, the wait for another admin and the listing of rows were first tried only by their author. With 150,000 rows the listing first made a staging copy again and again, which is fixed.
+A second attack got past the wait for another admin ([retry-2](bug-retry-2-the-restarting-admin-does-not-wait.md)) and past the hold ([retry-3](bug-retry-3-all-who-stay-are-out.md)). It only read the listing of rows, and found no way to list a row that the user had not read as a member.
+Also only read: the wait for an admin's device ends when that greets from the restored log, which is a little before it has given back its changes.

@@ -16,3 +16,6 @@ The device that had joined then stayed at `RelayRolledBack` for good, and the sa
 **What is left.** The gate opens once the restarting device has given back what it has. If neither it nor another admin's device that has connected had read the join, the code can be cancelled before another device gives that back. So it can on a copied-back relay, before that has a gate.
 The joined device's rows and outbox can still be read. Cancelling nothing until the restart ends would keep every expired code usable for that long, by [a modified program](bug-review-8-abusing-an-open-restart.md) that passes a new join off as a lost one.
 That would let a stranger in, which is worse. `a_lost_join_whose_code_has_expired_comes_back_although_the_restarting_admin_had_not_read_it` is expected to fail.
+
+**Attacked.** The restarting admin's device cancelled her own expired invite although another admin was awaited: [retry-2](bug-retry-2-the-restarting-admin-does-not-wait.md).
+Also staged: a cancelling that waits for that admin holds up neither writes nor the end of the restart (`an_expired_code_holds_up_no_write_while_an_admin_is_awaited`).

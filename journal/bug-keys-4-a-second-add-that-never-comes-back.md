@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_member_whose_second_add_never_comes_back_keeps_the_last_copy_of_her_writes`, in `attacks/restart_gaps.rs`.
 
 **Cost.** One more small record in the folder. The list has all the rows that she had, since she cannot see which of them the circle still has.
+
+**Attacked.** By reading only. If she was removed a second time, and that removal is lost too, she keeps the listed rows. She had read them all as a member. If both changes come back, they are purged.

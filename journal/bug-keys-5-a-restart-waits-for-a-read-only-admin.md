@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_restart_does_not_wait_for_a_removal_that_would_now_hand_a_circle_to_its_read_only_admin`, in `attacks/restored_members.rs`.
 
 **Cost.** Until then the manager stays, as [a last member](bug-heirs-1-a-restart-takes-the-last-member.md) does. The admin can revoke her.
+
+**Attacked.** Staged: the admin has read a note that was written after the manager's lost removal. She gives it back neither during the restart nor after it, and lists it as voided
+(`a_read_only_admin_gives_nothing_back_to_a_manager_whom_she_may_not_remove_again`).

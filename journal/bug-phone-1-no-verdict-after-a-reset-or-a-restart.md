@@ -16,3 +16,5 @@ In the first two cases a write reached the state without leaving the outbox. In 
 **Tests.** The three in `crates/circlestore/tests/attacks/loaded_verdicts.rs`. Each failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only, for a fresh start that would hide a dropped write. None is made while a counted write still waits for its verdict. Nothing was found.

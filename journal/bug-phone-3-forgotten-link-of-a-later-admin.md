@@ -14,3 +14,5 @@ The phone erased the only copy of a circle.
 **Cost.** That of last-1 now also falls on a user who became an admin after the backup.
 
 **Limits.** A relay could get past this if an admin's device made her an admin in the false log.
+
+**Attacked.** By reading only. The change only narrows who may erase the device. Nothing was found beyond the limits above.

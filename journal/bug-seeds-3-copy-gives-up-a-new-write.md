@@ -28,3 +28,4 @@ In the last of them a third copy has logged the write, and only a checkpoint sho
 
 **Attacked.** By reading only, and before checkpoints and restarts were counted. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
 A relay cannot get that by hiding, adding or reordering entries, since the hash covers each write's id in order. Nothing was found.
+The counting from checkpoints and after restarts was then read with the same aim, and nothing was found. A checkpoint's times are its publisher's word, as they are in a load.

@@ -17,3 +17,6 @@ It is then judged on the confirmed rows alone, as the first of an outbox is.
 
 **What remains.** Each write that may apply, and that lies between two such writes, still costs a round trip. So does one that builds on an undecided write. Not to wait there would withdraw writes that could have applied.
 `withdrawn_writes_go_out_together_although_writes_that_hold_lie_between_them`, in the same file, is expected to fail.
+
+**Attacked.** Staged: a write's first try arrives after the keys have been taken and freed again, ahead of a run of withdrawals. Its guard fails, so no reader takes it.
+Only read: refusals, budgets and copies of the device. The shortcut can only lead to a withdrawal or a wait, never to a write that applies. Nothing was found beyond the cost above.

@@ -81,28 +81,50 @@ impl Rosters {
     }
 
     /// Whether a removal leaves its author the only one of the members that a circle had at `since`. A log that may
-    /// lack its end from there cannot tell whether she is still one herself. An admin may erase the circle anyway.
+    /// lack its end from there cannot tell whether she is still one herself.
     pub fn counts_on_its_author(
         &self,
         author: DeviceId,
         roster: &RosterChange,
         since: Position,
     ) -> bool {
+        let (removed, staying) = self.split_other_members(author, roster, since);
+        !removed.is_empty() && staying.is_empty()
+    }
+
+    /// Whether it takes out any of them. Those who stay may all be out too.
+    pub fn counts_on_those_who_stay(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+        since: Position,
+    ) -> bool {
+        let (removed, _) = self.split_other_members(author, roster, since);
+        !removed.is_empty()
+    }
+
+    /// The members since `since`, besides its author, whom a new removal takes out, and those whom it leaves.
+    /// An admin's removal that may erase the circle counts on nobody.
+    fn split_other_members(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+        since: Position,
+    ) -> (Vec<UserId>, Vec<UserId>) {
         let circle = roster.audience.circle().and_then(|it| self.circle(it));
         let (Some(circle), Ok(author), Change::Circle(CircleChange::Remove { users, destroy, .. })) = (
             circle,
             self.store.acting_user(author, Self::NOW),
             &roster.change,
         ) else {
-            return false;
+            return Default::default();
         };
-        let mut others = (circle.members(&self.store, since))
+        if roster.returned.is_some() || (*destroy && self.store.is_admin(author)) {
+            return Default::default();
+        }
+        (circle.members(&self.store, since))
             .filter(|it| *it != author && circle.has_member(&self.store, *it, Self::NOW))
-            .peekable();
-        roster.returned.is_none()
-            && !(*destroy && self.store.is_admin(author))
-            && others.peek().is_some()
-            && others.all(|it| users.contains(&it))
+            .partition(|it| users.contains(it))
     }
 
     /// Where consent is required, an admin may remove anyone and revoke a few users on her own. This says

@@ -148,9 +148,20 @@ impl RestoreGate {
         waits && restart_after(rosters, self.since).is_none_or(|it| !it.has_resumed)
     }
 
-    /// Whether an entry must wait. Those that seal something new do. Removals, keys, checkpoints and new
-    /// devices do not, since the restart may need them.
+    /// Whether an entry must wait. Those that seal something new do, and those that may erase a circle.
+    /// Revocations, keys, checkpoints and new devices do not, since the restart may need them.
     pub fn holds_back(&self, rosters: &Rosters, entry: &Entry, unix_ms: u64) -> bool {
+        let counts_on_the_lost_part = entry.roster().is_some_and(|roster| {
+            // That may have left whom it takes out alone in a circle.
+            rosters.counts_on_other_members(entry.author, roster)
+                || rosters.counts_on_its_author(entry.author, roster, self.since)
+                // It may also have used a code before that expired, and the join can come back only to a live code.
+                || cancels_only_expired_codes(rosters, roster, unix_ms)
+        });
+        // The restarting device knows no more than any other of what that admin has read.
+        if counts_on_the_lost_part && self.awaits_an_admin(rosters) {
+            return true;
+        }
         // The restarting device gives back what is lost. Its new writes wait like any others.
         let is_new = entry.write().is_some_and(|it| it.has_sequence());
         if !is_new && restart_after(rosters, self.since).is_some_and(|it| it.author == entry.author)
@@ -172,13 +183,10 @@ impl RestoreGate {
             );
             // No change from before a snapshot can be given back.
             let is_snapshot = matches!(roster.change, Change::Snapshot(_));
-            // The lost part may have left whom it takes out alone in a circle.
-            let may_erase = rosters.counts_on_other_members(entry.author, roster)
-                || rosters.counts_on_its_author(entry.author, roster, self.since);
-            // It may also have used a code before that expired, and the join can come back only to a live code.
-            let may_strand = cancels_only_expired_codes(rosters, roster, unix_ms);
-            (seals_a_name || is_snapshot || may_erase || may_strand) && is_shut(roster.audience)
-                || (may_erase || may_strand) && self.awaits_an_admin(rosters)
+            // A circle that is shut takes no write, so a member whose removal waits reads nothing new.
+            let may_erase = rosters.counts_on_those_who_stay(entry.author, roster, self.since);
+            (seals_a_name || is_snapshot || may_erase || counts_on_the_lost_part)
+                && is_shut(roster.audience)
         })
     }
 

@@ -1,6 +1,6 @@
 //! What a restored relay takes before it knows what it has lost.
 
-use circlestore::{CircleId, Device, Invitation, SyncStatus, Value};
+use circlestore::{Allow, CircleId, Device, Invitation, SyncStatus, Value};
 use circlestore_protocol::{
     Position,
     message::{ToDevice, ToRelay},
@@ -134,20 +134,27 @@ fn the_end_of_the_restart_or_another_restart_ends_the_wait_for_a_manager() {
 
 #[test]
 fn a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows() {
-    let (mut stage, [ada, ben, cleo], circle) = with_team();
-    // Without a third member the removal itself would wait.
-    let dan = stage.hire("Dan");
-    stage.sync(&[&ben]);
-    (ben.add_members(circle, &[dan.user().unwrap()], false)).unwrap();
-    ben.add_members(circle, &[cleo.user().unwrap()], true)
+    for has_an_admins_help in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        ben.add_members(circle, &[cleo.user().unwrap()], true)
+            .unwrap();
+        stage.sync(&[&ben, &cleo, &ada]);
+        let backup = stage.engine.backup();
+        restore_by_command(&mut stage, &backup);
+        let user = [ben.user().unwrap()];
+        // Her own removal waits. This one passes the gate.
+        match has_an_admins_help {
+            true => ada.remove_members_with(circle, &user, Allow::DESTROY),
+            false => cleo.remove_members(circle, &user),
+        }
         .unwrap();
-    stage.sync(&[&ben, &cleo, &ada]);
-    let backup = stage.engine.backup();
-    restore_by_command(&mut stage, &backup);
-    cleo.remove_members(circle, &[ben.user().unwrap()]).unwrap();
-    stage.sync(&[&ada, &cleo]);
-    run(&cleo, &note(circle, "dose"));
-    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+        stage.sync(&[&ada]);
+        run(&cleo, &note(circle, "dose"));
+        assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+        let log = stage.engine.full_records(ada.store());
+        let last = &log.last().unwrap().record.entry;
+        assert!(last.write().is_none());
+    }
 }
 
 #[test]
@@ -430,4 +437,50 @@ fn a_lost_join_whose_code_has_expired_comes_back_although_the_restarting_admin_h
     let (mut stage, [_, ben, cleo, linked]) = with_a_lost_join(false);
     restart(&mut stage);
     stage.sync(&[&cleo, &ben, &linked]);
+}
+
+/// Ada has invited Dan, and Cleo has made a link. Both codes have expired. Only Ben, a second admin, has read
+/// Dan's lost join. He has said so, and Ada has restarted the store.
+fn with_an_awaited_admin() -> (Stage, [Device; 4]) {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    ada.set_admin(ben.user().unwrap(), true).unwrap();
+    let code = ada.invite("Dan", false, HOUR).unwrap().code;
+    cleo.link(HOUR).unwrap();
+    stage.sync(&[&ada, &cleo, &ben, &ada]);
+    let backup = stage.engine.backup();
+    let dan = with_code(&code);
+    stage.sync(&[&dan, &ben, &cleo]);
+    for device in [&dan, &cleo] {
+        run(device, TAKE);
+        stage.sync(&[device]);
+    }
+    restore_by_command(&mut stage, &backup);
+    stage.relay.advance(2 * HOUR);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    ada.restart_store().unwrap();
+    let _ = stage.sync_with(&ada, |_, _| {});
+    (stage, [ada, ben, cleo, dan])
+}
+
+#[test]
+fn the_restarting_admin_cancels_no_code_whose_use_an_awaited_admin_may_have_read() {
+    let (mut stage, [ada, ben, cleo, dan]) = with_an_awaited_admin();
+    stage.sync(&[&ben, &dan, &cleo, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+}
+
+#[test]
+fn an_expired_code_holds_up_no_write_while_an_admin_is_awaited() {
+    let (mut stage, [ada, _, cleo, _]) = with_an_awaited_admin();
+    for device in [&cleo, &ada] {
+        run(device, TAKE);
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+    let unsent = "SELECT seq FROM circlestore_outbox WHERE state = 'pending'";
+    assert_eq!([&cleo, &ada].map(|it| column(it, unsent)), [[], []]);
+
+    // The end of the restart passes the cancelling, and ends the wait.
+    ada.end_restart().unwrap();
+    stage.sync(&[&ada, &cleo, &ada]);
+    assert_eq!(column(&ada, "SELECT id FROM circlestore_codes"), []);
 }

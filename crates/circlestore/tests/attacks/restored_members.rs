@@ -671,3 +671,90 @@ fn a_restart_does_not_wait_for_a_removal_that_would_now_hand_a_circle_to_its_rea
     try_sync(&mut stage, &[&ada, &ann]);
     assert_eq!(column(&ann, NOTES), []);
 }
+
+#[test]
+fn a_read_only_admin_gives_nothing_back_to_a_manager_whom_she_may_not_remove_again() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    ann.add_read_only(circle, &user(&ada)).unwrap();
+    stage.sync(&[&ann, &bea, &ada]);
+    let backup = stage.engine.backup();
+    ada.remove_members(circle, &user(&ann)).unwrap();
+    stage.sync(&[&ada, &bea]);
+    let note = format!("INSERT INTO note VALUES ('{circle}', 'm', 'about Ann')");
+    run(&bea, &note);
+    stage.sync(&[&bea, &ada]);
+    restore(&mut stage, &backup);
+    ann.remove_members(circle, &user(&bea)).unwrap();
+    stage.sync(&[&ann]);
+    restart(&mut stage);
+    try_sync(&mut stage, &[&ann, &ada, &bea, &ann, &ada, &ann]);
+    assert!(!column(&ann, NOTES).contains(&"about Ann".into()));
+    ada.end_restart().unwrap();
+    try_sync(&mut stage, &[&ada, &ann, &bea, &ada]);
+    assert!(!column(&ann, NOTES).contains(&"about Ann".into()));
+}
+
+#[test]
+fn the_restarting_admins_leave_waits_for_an_admin_who_is_known_to_have_read_further() {
+    let mut stage = Stage::new();
+    let (ada, bea, cy) = (stage.ada.clone(), stage.hire("Bea"), stage.hire("Cy"));
+    let circle = stage.circle(&ada, &[&bea]);
+    run(
+        &ada,
+        &format!("INSERT INTO note VALUES ('{circle}', 'n', 'warfarin')"),
+    );
+    ada.set_admin(user(&cy)[0], true).unwrap();
+    stage.sync(&[&ada, &cy, &bea]);
+    let backup = stage.engine.backup();
+    let made = cy.invite_replacement(user(&bea)[0], Invitation::WEEK);
+    stage.sync(&[&cy, &with_code(&made.unwrap().code), &cy]);
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &cy), "RelayRolledBack");
+    restart(&mut stage);
+
+    let item = ada.leave_circle(circle).unwrap();
+    try_sync(&mut stage, &[&ada, &cy, &ada, &cy, &ada]);
+    assert_eq!(column(&ada, NOTES), ["warfarin".into()]);
+    assert_eq!(error_of(&ada, item).as_deref(), Some("WouldDestroy"));
+}
+
+#[test]
+fn a_revoked_phone_does_not_erase_a_circle_by_leaving_it_another_revoked_member() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let cy = stage.hire("Cy");
+    stage.sync(&[&ann]);
+    ann.add_members(circle, &user(&cy), false).unwrap();
+    stage.sync(&[&ann, &cy, &bea]);
+    let backup = stage.engine.backup();
+    ada.revoke(&[user(&ann), user(&cy)].concat(), &[]).unwrap();
+    stage.sync(&[&ada]);
+    restore_by_command(&mut stage, &backup);
+    ann.remove_members(circle, &user(&bea)).unwrap();
+    try_sync(&mut stage, &[&ann, &bea]);
+    restart(&mut stage);
+    try_sync(&mut stage, &[&ann, &bea, &cy]);
+    let kept = [NOTES, VOIDED].map(|it| column(&bea, it)).concat();
+    assert_eq!(kept, ["warfarin".into()], "no device has the rows");
+}
+
+#[test]
+fn a_member_whose_removal_waits_at_the_gate_reads_nothing_that_its_author_writes_next() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let cy = stage.hire("Cy");
+    stage.sync(&[&ann]);
+    ann.add_members(circle, &user(&cy), false).unwrap();
+    stage.sync(&[&ann, &cy, &bea]);
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    ann.remove_members(circle, &user(&bea)).unwrap();
+    run(
+        &ann,
+        &format!("INSERT INTO note VALUES ('{circle}', 'm', 'about Bea')"),
+    );
+    assert_eq!(failure(&mut stage, &ann), "RelayRestored");
+    stage.sync(&[&ada, &bea]);
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+    stage.sync(&[&ann, &bea, &cy]);
+    assert_eq!([NOTES, VOIDED].map(|it| column(&bea, it)), [[], []]);
+    assert_eq!(column(&cy, NOTES).len(), 2);
+}
