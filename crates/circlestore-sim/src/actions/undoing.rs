@@ -17,6 +17,10 @@ const KNOWN: &str = "SELECT write, position, audience, 'noted' FROM circlestore_
 
 const DELETED_AFTER: &str = "SELECT audience, table_name, content FROM circlestore_deletions WHERE position > ? AND change = 'delete'";
 
+const ONLY_NULLED: &str =
+    "SELECT audience FROM circlestore_deletions WHERE position = ? AND audience <> 'store'
+    GROUP BY audience HAVING min(change = 'update')";
+
 pub fn undo(world: &mut World) -> Checked {
     let Some(phone) = world.any_usable_phone() else {
         return Ok(());
@@ -107,10 +111,21 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
                     (!with_conflicts.contains(&row.audience) || is_deleted_since(row))
                         && world.checker.was_shown_as_set_aside(position, row)
                 };
-                let taken = before
-                    .rows
-                    .difference(&after.rows)
-                    .filter(|it| noted.contains(&it.audience) && !was_resolved(it));
+                // A circle's record of a nulled reference outlasts the retention, and those of its deleted rows do not.
+                let only_nulled = select::<1>(
+                    world.phones[phone].device(),
+                    ONLY_NULLED,
+                    &[position.cast_signed().into()],
+                )?;
+                let has_expired = |row: &ModelRow| {
+                    world.checker.is_old(position)
+                        && only_nulled.contains(&[row.audience.to_string()])
+                        && find(&after.rows, row).is_none()
+                        && !world.checker.was_shown_as_set_aside(position, row)
+                };
+                let taken = before.rows.difference(&after.rows).filter(|it| {
+                    noted.contains(&it.audience) && !was_resolved(it) && !has_expired(it)
+                });
                 let taken = taken.map(|row| (row.clone(), find(&after.rows, row).cloned()));
                 for (row, remainder) in taken.collect::<Vec<_>>() {
                     let (was, is) = (find(&shown_before, &row), find(&shown, &row));

@@ -210,7 +210,7 @@ impl Checker {
     }
 
     /// Whether an entry has been in the log for the retention.
-    pub(super) fn is_old(&self, position: u64) -> bool {
+    pub fn is_old(&self, position: u64) -> bool {
         self.diary.now() - self.trimmed.logged_at[position as usize - 1]
             >= self.trimmed.retention_ms
     }
