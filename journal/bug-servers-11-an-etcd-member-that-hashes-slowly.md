@@ -12,3 +12,6 @@ So in a large etcd a flipped bit would not have been found while its member ran.
 **Test.** `TestAMemberThatHashesForLongerThanTheHistoryLastsAnswersWhileTheOthersTakeWrites` fails without the fix. It has not been staged with a large etcd.
 
 **Cost.** The leader asks each member one question every 2 s. Deleted values stay for as long as a comparison takes, if that is over 30 s. An etcd that has reached its quota still compacts at once. A leader of an earlier version does not ask.
+
+**Attacked.** A member whose hash never returned held back all compaction. That was staged and fixed: see [gates-1](bug-gates-1-a-hash-that-hangs.md). The test above passed 18 runs of 18 on a busy machine.
+By reading, a hash that is slow but does stop when its time is up holds compaction back for twice as long at each try, and only the quota bounds that.

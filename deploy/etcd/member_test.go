@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,43 +71,90 @@ func (h *slowHash) Write(bytes []byte) (int, error) {
 	return h.Hash.Write(bytes)
 }
 
-func TestAMemberThatHashesForLongerThanTheHistoryLastsAnswersWhileTheOthersTakeWrites(t *testing.T) {
-	const history = 1500 * time.Millisecond
-	members := newMembers(t)
-	for _, member := range members {
-		member.history = history
-	}
-	first, slow := members[0], members[2]
-	slow.newHash = func() hash.Hash { return &slowHash{sha256.New(), history * 3 / 2} }
+// stuckHash does not get past the first key until it is let go, as on a disk that hangs.
+type stuckHash struct {
+	hash.Hash
+	letGo <-chan struct{}
+}
 
+func (h stuckHash) Write(bytes []byte) (int, error) {
+	<-h.letGo
+	return h.Hash.Write(bytes)
+}
+
+const shortHistory = 1500 * time.Millisecond
+
+// trio is two members that answer, and a third that has just been started.
+type trio struct {
+	t            *testing.T
+	ctx          context.Context
+	first, third *Member
+	written      int
+}
+
+// newTrio gives the third member a hash of its own. That hash's context ends with the test.
+func newTrio(t *testing.T, newHash func(context.Context) hash.Hash) *trio {
+	members := newMembers(t)
 	// The time only ends a test that hangs.
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	await := func(what string, isDone func() bool) {
-		for !isDone() {
-			if gate.Sleep(ctx, 10*time.Millisecond) != nil {
-				t.Fatal("gave up waiting for ", what)
-			}
-		}
+	t.Cleanup(func() { cancel(); running.Wait() })
+	for _, member := range members {
+		member.history = shortHistory
 	}
+	c := &trio{t: t, ctx: ctx, first: members[0], third: members[2]}
+	c.third.newHash = func() hash.Hash { return newHash(ctx) }
 	start := func(member *Member) { running.Go(func() { _ = member.Run(ctx, true, func() {}) }) }
-	written := 0
-	write := func() {
-		limited, cancel := context.WithTimeout(ctx, commitTimeout)
-		defer cancel()
-		if _, err := first.server.Load().Put(limited, &etcdserverpb.PutRequest{Key: fmt.Append(nil, written)}); err == nil {
-			written++
+
+	start(c.first)
+	start(members[1])
+	c.await("two members to answer", func() bool { return c.first.answering.Load() && members[1].answering.Load() })
+	c.writeUntil("more than a page of keys", func() bool { return c.written > digestPage })
+	start(c.third)
+	return c
+}
+
+func (c *trio) await(what string, isDone func() bool) {
+	for !isDone() {
+		if gate.Sleep(c.ctx, 10*time.Millisecond) != nil {
+			c.t.Fatal("gave up waiting for ", what)
 		}
 	}
+}
 
-	start(first)
-	start(members[1])
-	await("two members to answer", func() bool { return first.answering.Load() && members[1].answering.Load() })
-	await("more than a page of keys", func() bool { write(); return written > digestPage })
-	start(slow)
-	await("the slow member to answer", func() bool { write(); return slow.answering.Load() })
-	agreedAt := first.server.Load().KV().Rev()
-	await("compaction to go on", func() bool { write(); return first.server.Load().KV().FirstRev() >= agreedAt })
+func (c *trio) writeUntil(what string, isDone func() bool) {
+	c.await(what, func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
+		defer cancel()
+		if _, err := c.first.server.Load().Put(ctx, &etcdserverpb.PutRequest{Key: fmt.Append(nil, c.written)}); err == nil {
+			c.written++
+		}
+		return isDone()
+	})
+}
+
+// awaitCompaction returns once the present revision has been compacted.
+func (c *trio) awaitCompaction() {
+	keys := c.first.server.Load().KV()
+	present := keys.Rev()
+	c.writeUntil("compaction to go on", func() bool { return keys.FirstRev() > present })
+}
+
+func TestAMemberThatHashesForLongerThanTheHistoryLastsAnswersWhileTheOthersTakeWrites(t *testing.T) {
+	c := newTrio(t, func(context.Context) hash.Hash { return &slowHash{sha256.New(), shortHistory * 3 / 2} })
+	c.writeUntil("the slow member to answer", c.third.answering.Load)
+	c.awaitCompaction()
+}
+
+func TestAMemberWhoseHashHangsDoesNotHoldBackCompaction(t *testing.T) {
+	var hasBegun atomic.Bool
+	c := newTrio(t, func(ctx context.Context) hash.Hash {
+		hasBegun.Store(true)
+		return stuckHash{sha256.New(), ctx.Done()}
+	})
+	c.writeUntil("the third member to hash", hasBegun.Load)
+	// One question that goes unanswered lets the leader compact once, so once would show little.
+	for range 3 {
+		c.awaitCompaction()
+	}
 }

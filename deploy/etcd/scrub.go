@@ -69,6 +69,9 @@ func (m *Member) compare(ctx context.Context, revision int64, patience *time.Dur
 	defer cancel()
 	m.comparing.Store(revision)
 	defer m.comparing.Store(0)
+	// A read of a disk that hangs does not return when the time is up, and compaction must not wait for it.
+	stop := context.AfterFunc(ctx, func() { m.comparing.Store(0) })
+	defer stop()
 	var peers []func() string
 	for _, peer := range m.identity.Peers(m.self) {
 		peers = append(peers, func() (digest string) {
