@@ -18,6 +18,9 @@ That leaves it as if it had never fetched the file, which [servers-1](bug-server
 **Tests.** `TestAStandbyThatHasTheHistoriesOfTwoLostTimelinesFollowsTheNextPrimaryAndCanRestart`, and two cases in `TestAPromotionNeedsARunningFollowerThatIsNotAhead`. The first was also run with the forks at one place and far apart, and with only the primary killed.
 
 A standby with both files was also made the one to be promoted. If it had reached the first fork, the cluster went on and lost nothing. With files that named a fork beyond its log, its witness never followed it, and no write was saved.
-No order of faults was found that leads there, since the old primary has the log up to that fork, and refuses to witness. An operator's `alone` needs no witness, and was not staged with such files.
+That is [gates-2](bug-gates-2-a-fork-beyond-both-standbys.md). An operator's `alone` needs no witness, and was not staged with such files.
 
 **Cost.** Such a promotion waits for its witness to restart PostgreSQL. A node's report has one more field, which an earlier version neither sends nor reads.
+
+**Attacked.** The primary was killed, and the history file of a lost timeline was given to one standby or to both. The new rule held up no promotion for more than a few seconds. But when both had a file that forked beyond their logs,
+nothing was committed after the promotion: see [gates-2](bug-gates-2-a-fork-beyond-both-standbys.md). The first test above passed five runs of five on a busy machine.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -77,6 +78,47 @@ func (n *Node) forgetLostTimelinesOnce(ctx context.Context) error {
 		err = errors.Join(err, os.Remove(file))
 	}
 	return errors.Join(err, n.execute(ctx, "pg_ctl", "stop", "--mode=fast", "--no-wait", "--pgdata", dir))
+}
+
+// forgetUnreachedTimelines fails if this node, which is about to be promoted, aims for a timeline that forks beyond
+// its log. PostgreSQL would name that timeline as the new one's parent, and no standby could follow such a history.
+// The node then stands again once Patroni has started it without the file.
+func (n *Node) forgetUnreachedTimelines(ctx context.Context, position gate.Position) error {
+	dir := n.disk.EngineDir()
+	if len(unreachedTimelines(dir, position)) == 0 {
+		return nil
+	}
+	// Stopped first, since that timeline's primary may come back and send WAL, which this node would acknowledge.
+	err := n.execute(ctx, "pg_ctl", "stop", "--mode=fast", "--pgdata", dir)
+	if err != nil {
+		return err
+	}
+	files := unreachedTimelines(dir, position)
+	for _, file := range files {
+		err = errors.Join(err, os.Remove(file))
+	}
+	return errors.Join(err, fmt.Errorf("had to forget timelines that fork beyond this node's log: %v", files))
+}
+
+// unreachedTimelines lists the history files that fork beyond a position. It lists none if there is WAL of any later timeline.
+func unreachedTimelines(dir string, position gate.Position) (files []string) {
+	for timeline := position.Term + 1; timeline <= latestTimeline(dir); timeline++ {
+		segment := fmt.Sprintf("%08X", timeline) + strings.Repeat("?", 16)
+		wal, err := fs.Glob(os.DirFS(filepath.Join(dir, "pg_wal")), segment)
+		if err != nil || len(wal) > 0 {
+			return nil
+		}
+		file := filepath.Join(dir, "pg_wal", historyName(timeline))
+		history, _ := os.ReadFile(file)
+		for line := range strings.Lines(string(history)) {
+			if fields := strings.Fields(line); len(fields) > 2 {
+				if fork, err := parsePosition(fields[0], fields[1]); err == nil && fork.Term == position.Term && fork.Index > position.Index {
+					files = append(files, file)
+				}
+			}
+		}
+	}
+	return files
 }
 
 // descends tells from their history files whether a timeline is another, or has that among its ancestors.
