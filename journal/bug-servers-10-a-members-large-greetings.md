@@ -17,3 +17,8 @@ Every greeting keeps its place until the relay has dropped its URL, and every ci
 `a_former_member_who_names_a_circle_many_times_is_sent_its_snapshot_once` each fail without their part of the fix. `messages_arrive_whole_however_they_are_cut_into_frames_and_reads` covers the cutting.
 
 **Cost.** What a relay receives is copied twice more, and a large message three or four times, which was not timed. A frame that announces more than a message may have ends its connection with no WebSocket close frame.
+
+**Attacked.** Thirteen kinds of bad frame were sent, whole and 61 bytes at a time: large control frames, also inside a message, continuations with no start or no end, and lengths up to 2^64 - 1. Each ended its connection, with no panic.
+A message of empty frames without end takes a place among the large messages, and so has a deadline. Both are now tests in `server/socket.rs`. The relay's memory was not measured again.
+
+The cutting down of a greeting was only read. It drops a circle by the same test of proof that decides whether a removal is shown. A false claim does not hide a true one that follows it, and a list that ends up empty still counts as given.

@@ -113,3 +113,10 @@ Stricter than their parents:
 
 a413fb4a and f5eea549 are as strict as before. The generated histories draw the same stories, and gain fixed seeds. Two expected failures became tests with the same assertions.
 The new expected failure for seeds 7773 and 9194 passes if either of them differs, so it would not notice that only one had been fixed.
+
+## The memory of a large message
+
+The fix of [servers-10](bug-servers-10-a-members-large-greetings.md) changed `a_connection_does_not_keep_the_memory_of_a_large_message`, and someone else checked the change. The test has the same message, and still asks that nothing shares its memory.
+It now asks that before the next read, which is stricter, and it fails if frames are not cut.
+
+In one way it asked less. It reads from the WebSocket inside `Socket`, so it would have missed a copy that `Socket` itself kept. `Socket` has no other field, and the test now stops compiling if it gets one.
