@@ -16,3 +16,6 @@ So it does if, from that read on, the table's former name has gone to a view tha
 **The cost.** A longer mark in each new migration's salt, which leaves 72 random bits, and two more kinds of side effect in the folder. Older migrations keep their verdicts. A late write also loses if the three steps had nothing to do with each other.
 
 **What it does not cover.** A migration that copies rows to a table with another name, as to an archive, leaves the first table where apps look. A late write goes there, and does not reach the copies.
+
+**Attacked.** The test fails with the fix undone. Twelve more routes were staged, each with a late insert, update and delete. Those by a cascade, and two by views, got past the fix: see [rekeyed-1](bug-rekeyed-1-copies-whose-originals-went-by-cascade.md).
+With the shorter mark, all twelve gave the same verdicts and rows as a build from before the fix. That a restore of conflicts is unchanged behind an older migration was only read.

@@ -11,3 +11,6 @@ Status: fixed.
 **The test.** `an_appointment_that_has_waited_does_not_undo_a_standing_down_behind_a_snapshot`, in the simulation's `regressions/returns.rs`, failed without the fix.
 
 **The cost.** A snapshot does not say who stood the user down. So an appointment is also rejected if it was queued behind the device's own standing-down, and that is in the skipped part.
+
+**Attacked.** The test fails with the fix undone. An appointment still applies if the device had read the standing-down, or had queued it just ahead and not sent it: `a_snapshot_overtakes_no_appointment_that_was_made_in_the_knowledge_of_a_standing_down`.
+Only read: a snapshot cannot leave out a period of a right that the device knew of, and an appointment that a copy of the device may have logged is treated as in doubt.

@@ -13,7 +13,7 @@ use crate::{
     Error, Loss, Read, Result, RowChange, Value,
     merge_rule::ColumnUpdate,
     part::{brief, value_read},
-    schema::{Assignment, ColumnId, Conversion, Output, SideEffectKind, Table, TableId},
+    schema::{Assignment, ColumnId, Conversion, OnDelete, Output, SideEffectKind, Table, TableId},
     value::Row,
 };
 
@@ -429,8 +429,12 @@ impl<'a> Translator<'a> {
         let Some((read_at, _)) = effects.clone().find(|it| is_a_read(it.1)) else {
             return Ok(());
         };
+        let cascades = self.possible_cascades_into(table)?.into_iter();
+        let cascades = cascades.map(|position| (position, &SideEffectKind::Emptied));
+        let mut effects = Vec::from_iter(effects.chain(cascades).filter(|it| it.0 >= read_at));
+        effects.sort_by_key(|it| it.0);
         let (mut has_lost_rows, mut has_gained_rows) = (false, false);
-        for (position, kind) in effects.filter(|it| it.0 >= read_at) {
+        for (position, kind) in effects {
             match kind {
                 SideEffectKind::Emptied | SideEffectKind::Sifted => has_lost_rows = true,
                 SideEffectKind::Filled => has_gained_rows = true,
@@ -446,6 +450,37 @@ impl<'a> Translator<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The missed migrations that may have taken rows from a table by deleting their parents, or those rows' parents.
+    fn possible_cascades_into(&self, table: &Table) -> Result<Vec<Position>> {
+        let schema = self.tables.catalog().schema();
+        let (mut children, mut reached) = (vec![table], BTreeSet::from([table.id]));
+        let mut positions = Vec::new();
+        while let Some(child) = children.pop() {
+            for reference in &child.references {
+                let may_cascade = reference.on_delete == OnDelete::Cascade
+                    && reference.since <= self.position
+                    && reference.dropped.is_none_or(|it| it > self.seen_through());
+                if !may_cascade || !reached.insert(reference.parent) {
+                    continue;
+                }
+                let parent = &schema[reference.parent];
+                children.push(parent);
+                for (index, kind) in self.side_effects_on(parent)? {
+                    if matches!(kind, SideEffectKind::Emptied | SideEffectKind::Sifted) {
+                        positions.push(schema.side_effects()[index].position);
+                    }
+                }
+                // A table with an audience column has no side effects, so each of its rewrites counts.
+                if parent.audience.is_some() {
+                    let rewrites = schema.rewrites_missed(self.seen, self.position);
+                    let own = rewrites.filter(|(_, it)| it.table == parent.id);
+                    positions.extend(own.map(|(_, it)| it.position));
+                }
+            }
+        }
+        Ok(positions)
     }
 
     /// A value for a column that was meant to go is kept as a conflict, and the rest of its write

@@ -672,6 +672,64 @@ fn a_late_change_loses_however_many_steps_have_replaced_its_rows_by_copies() {
 }
 
 #[test]
+fn a_late_change_loses_if_its_rows_were_copied_and_then_went_with_their_parents() {
+    let schema = "CREATE TABLE shop (id TEXT PRIMARY KEY);
+        CREATE TABLE shelf (id TEXT PRIMARY KEY, shop TEXT REFERENCES shop ON DELETE CASCADE);
+        CREATE TABLE bin (place TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL, PRIMARY KEY (place, id));
+        CREATE TABLE item (id TEXT PRIMARY KEY, shelf TEXT REFERENCES shelf ON DELETE CASCADE, place TEXT, bin TEXT,
+          FOREIGN KEY (place, bin) REFERENCES bin (place, id) ON DELETE CASCADE);
+        CREATE TABLE unrelated (id TEXT PRIMARY KEY)";
+    let copy = "INSERT INTO item (id) SELECT upper(id) FROM item";
+    let sifting =
+        rebuilt("shop", "id TEXT PRIMARY KEY", "*").replace("FROM shop;", "FROM shop WHERE 0;");
+    let lost = Some(Loss::SchemaChanged);
+    let routes: [(&[&str], _); 7] = [
+        (&[copy, "DELETE FROM shelf"], lost),
+        (&[copy, "DELETE FROM shop"], lost),
+        (&[copy, "DELETE FROM bin"], lost),
+        (&[copy, &sifting], lost),
+        (&[&format!("{copy}; DELETE FROM shop")], lost),
+        (&[copy, "DELETE FROM unrelated"], None),
+        (&["DELETE FROM shop WHERE 0", copy], None),
+    ];
+    for (migrations, expected) in routes {
+        for late in ["DELETE FROM item", "UPDATE item SET shelf = NULL"] {
+            let mut member = Member::new(schema);
+            member.write(
+                "INSERT INTO shop VALUES ('a'); INSERT INTO shelf VALUES ('b', 'a');
+                 INSERT INTO bin VALUES ('store', 'c'); INSERT INTO item VALUES ('tea', 'b', 'store', 'c')",
+            );
+            let entry = member.device.make(late);
+            migrations.iter().for_each(|ddl| member.migrate(ddl));
+            assert_eq!(member.fold(&entry), expected, "{late} after {migrations:?}");
+            member.assert_a_newcomer_agrees();
+        }
+    }
+}
+
+#[test]
+fn a_late_delete_loses_just_if_the_view_with_its_tables_name_has_come_to_show_a_copy() {
+    let copy = "CREATE TABLE copy AS SELECT * FROM price";
+    let layered = "ALTER TABLE price RENAME TO cost; CREATE VIEW live AS SELECT * FROM main.cost;
+        CREATE VIEW price AS SELECT * FROM live";
+    let turned = "CREATE TABLE copy AS SELECT * FROM cost; DROP VIEW live; CREATE VIEW live AS SELECT * FROM copy";
+    let aliased =
+        "ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT *, amount AS cost FROM copy";
+    for (migrations, expected) in [
+        ([layered, turned], Some(Loss::SchemaChanged)),
+        ([copy, aliased], Some(Loss::SchemaChanged)),
+        ([copy, layered], None),
+    ] {
+        let mut member = Member::new(PRICES);
+        member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+        let entry = member.device.make("DELETE FROM price");
+        migrations.iter().for_each(|ddl| member.migrate(ddl));
+        assert_eq!(member.fold(&entry), expected, "{migrations:?}");
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
 fn a_late_delete_applies_if_its_row_is_still_the_one_that_apps_see() {
     let backup = "CREATE TABLE backup AS SELECT * FROM price";
     let routes: [&[&str]; 3] = [
@@ -704,6 +762,7 @@ fn a_migrations_new_keys_follow_those_that_its_statement_gives() {
         ),
         ("(NULL, 'a'), (2, 'b'), (NULL, 'c'), (4, 'd')", "1 2 3 4"),
         ("(9, 'a'), (1, 'b'), (NULL, 'c')", "9 1 10"),
+        ("('0.1e1', 'a'), (NULL, 'b')", "1 2"),
     ] {
         for verb in ["INSERT", "INSERT OR IGNORE", "REPLACE"] {
             let mut member = Member::new(SUPPLIES);

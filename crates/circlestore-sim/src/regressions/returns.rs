@@ -379,3 +379,33 @@ fn an_appointment_that_has_waited_does_not_undo_a_standing_down_behind_a_snapsho
         }
     }
 }
+
+#[test]
+fn a_snapshot_overtakes_no_appointment_that_was_made_in_the_knowledge_of_a_standing_down() {
+    for appoint in [Device::set_admin, Device::trust_keeper] {
+        for is_her_own in [false, true] {
+            stage_with_checkpoints(4, SOON, |world, circle| {
+                let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+                world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+                world.change(FOUNDER, |it| appoint(it, colleague, true))?;
+                if !is_her_own {
+                    world.change(FOUNDER, |it| appoint(it, colleague, false))?;
+                }
+                world.settle()?;
+                world.go_away(circle)?;
+                if is_her_own {
+                    world.change(NURSE, |it| appoint(it, colleague, false))?;
+                }
+                world.change(NURSE, |it| appoint(it, colleague, true))?;
+                world.pass_both_horizons(circle)?;
+                world.come_back()?;
+                let sql = "SELECT DISTINCT state FROM circlestore_outbox WHERE kind IN ('grant', 'keeper')";
+                assert_eq!(
+                    select(world.phones[NURSE].device(), sql, &[])?,
+                    [["applied"]]
+                );
+                Ok(())
+            });
+        }
+    }
+}

@@ -461,7 +461,9 @@ impl StatementReader {
                         rows = format!(
                             "(SELECT *, sum(c{key} IS NULL) {SO_FAR} AS {KEYLESS} FROM {rows})"
                         );
-                        let floor = format!("max(CAST(c{key} AS INTEGER) - {KEYLESS}) {SO_FAR}");
+                        // A cast straight to an integer would ignore the exponent in a text.
+                        let number = format!("CAST(CAST(c{key} AS NUMERIC) AS INTEGER)");
+                        let floor = format!("max({number} - {KEYLESS}) {SO_FAR}");
                         new_keys::in_a_migration(table, &quote(&column.name), KEYLESS, Some(&floor))
                     }
                     None => new_keys::in_a_migration(table, &quote(&column.name), ROW_NUMBER, None),

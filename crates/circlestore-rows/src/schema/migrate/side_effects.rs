@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
-use sqlite3_parser::lexer::sql::TokenType::{TK_DOT, TK_FROM, TK_SELECT, TK_STAR, TK_STRING};
+use sqlite3_parser::lexer::sql::TokenType::{
+    TK_DOT, TK_FROM, TK_JOIN, TK_SELECT, TK_STAR, TK_STRING,
+};
 
 use super::{
     lineage::{Lineage, ValueChange, filled_by, tested_for_null},
@@ -57,7 +59,7 @@ pub(crate) enum SideEffectKind {
     Filled,
     /// It has been rebuilt by a copy that may have left rows out.
     Sifted,
-    /// It has been renamed, and a view that does not name it has taken its former name.
+    /// It has been renamed, and a view that does not select from it has taken its former name.
     Displaced,
 }
 
@@ -396,15 +398,12 @@ impl StatementReader {
         let position = self.draft.position;
         for index in 0..self.draft.tables.len() {
             let table = &self.draft.tables[index].table;
-            let is_displaced = self.draft.views.iter().any(|view| {
-                let names_the_table = || {
-                    let source = SchemaSource::new(&view.sql);
-                    let text = source.whole();
-                    (0..text.tokens.len()).any(|at| text.name(at).eq_ignore_ascii_case(&table.name))
-                };
-                view.since == position
-                    && (table.past.former_names()).any(|it| it.eq_ignore_ascii_case(&view.name))
-                    && !names_the_table()
+            let is_displaced = table.past.former_names().any(|name| {
+                let sources = self.sources_of_view(name);
+                let is_new = self.draft.views.iter().any(|view| {
+                    view.since == position && sources.contains(&view.name.to_ascii_lowercase())
+                });
+                is_new && !sources.contains(&table.name.to_ascii_lowercase())
             });
             if is_displaced
                 && table.since < position
@@ -414,6 +413,29 @@ impl StatementReader {
                 self.note_side_effect(&lineage, SideEffectKind::Displaced);
             }
         }
+    }
+
+    /// The names, in lower case, of a view and of all that it certainly selects from, also by way of other
+    /// views. Those are the names that follow FROM or JOIN. It is empty if there is no such view.
+    fn sources_of_view(&self, name: &str) -> BTreeSet<String> {
+        let view_named = |name: &str| {
+            let mut views = self.draft.views.iter();
+            views.find(|it| it.name.eq_ignore_ascii_case(name))
+        };
+        let mut unread = Vec::from_iter(view_named(name));
+        let mut sources = BTreeSet::from_iter(unread.iter().map(|it| it.name.to_ascii_lowercase()));
+        while let Some(view) = unread.pop() {
+            let source = SchemaSource::new(&view.sql);
+            let text = source.whole();
+            for at in 1..text.tokens.len() {
+                if text.is(at - 1, TK_FROM) || text.is(at - 1, TK_JOIN) {
+                    let name = text.name(text.skip_schema(at)).to_ascii_lowercase();
+                    unread.extend(view_named(&name).filter(|_| !sources.contains(&name)));
+                    sources.insert(name);
+                }
+            }
+        }
+        sources
     }
 
     /// Notes it of the lineage's source.
