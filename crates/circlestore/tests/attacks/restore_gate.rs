@@ -158,6 +158,21 @@ fn a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows() {
 }
 
 #[test]
+fn nor_does_she_if_he_is_the_only_other_member() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    ben.add_members(circle, &[cleo.user().unwrap()], true)
+        .unwrap();
+    stage.sync(&[&ben, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    cleo.remove_members(circle, &[ben.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
+    let _ = stage.sync_with(&cleo, |_, _| {});
+    run(&cleo, &note(circle, "dose"));
+    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+}
+
+#[test]
 fn after_a_restore_that_lost_nothing_writes_go_on_once_the_admins_and_managers_have_connected() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let backup = stage.engine.backup();

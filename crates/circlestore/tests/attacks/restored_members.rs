@@ -346,7 +346,8 @@ fn with_crossed_removals(
 
 #[test]
 fn a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it() {
-    for has_seen_her_own in [true, false] {
+    let restores = [restore, restore_by_command];
+    for (restore, has_seen_her_own) in restores.map(|it| [(it, true), (it, false)]).concat() {
         let (mut stage, [ada, ann, bea], circle) = with_crossed_removals(restore, Allow::default());
         if has_seen_her_own {
             try_sync(&mut stage, &[&bea]);
@@ -442,11 +443,11 @@ fn a_lost_removal_holds_although_its_user_has_removed_everyone_else_on_a_copied_
 }
 
 /// The lost part has replaced Ann's devices. On the copied-back relay a second admin removes Bea. Returns all the
-/// notes that are left anywhere, in view or voided, if Bea does `meanwhile` before the restart.
+/// notes that are left anywhere, those in view and those voided, if Bea does `meanwhile` before the restart.
 fn notes_after_a_lost_replacement_and_a_removal(
     is_in_the_lost_part: impl Fn(&mut Stage, &Device, CircleId),
     meanwhile: impl Fn(&mut Stage, &Device),
-) -> Vec<Value> {
+) -> [Vec<Value>; 2] {
     let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
     let cy = stage.hire("Cy");
     ada.set_admin(user(&cy)[0], true).unwrap();
@@ -464,14 +465,17 @@ fn notes_after_a_lost_replacement_and_a_removal(
     restart(&mut stage);
     try_sync(&mut stage, &[&cy, &ann, &bea, &replacement]);
     assert_eq!(column(&ann, VOIDED), []);
-    let all = [&ann, &bea, &replacement].map(|it| [column(it, NOTES), column(it, VOIDED)]);
-    all.concat().concat()
+    [NOTES, VOIDED].map(|sql| {
+        [&ann, &bea, &replacement]
+            .map(|it| column(it, sql))
+            .concat()
+    })
 }
 
 #[test]
 fn a_circles_rows_outlast_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied_back() {
     let notes = notes_after_a_lost_replacement_and_a_removal(|_, _, _| {}, |_, _| {});
-    assert_eq!(notes, ["warfarin".into()]);
+    assert_eq!(notes.concat(), ["warfarin".into()]);
 
     let write = |stage: &mut Stage, bea: &Device, circle| {
         run(
@@ -483,7 +487,15 @@ fn a_circles_rows_outlast_a_lost_replacement_and_a_removal_on_a_relay_that_was_c
     let notes = notes_after_a_lost_replacement_and_a_removal(write, |stage, bea| {
         assert_eq!(failure(stage, bea), "RelayRolledBack");
     });
-    assert_eq!(notes, ["insulin", "warfarin"].map(Value::from));
+    assert_eq!(notes.concat(), ["insulin", "warfarin"].map(Value::from));
+}
+
+// Known issue heirs-1.
+#[test]
+#[should_panic(expected = "nobody reads the circle")]
+fn a_circle_outlasts_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied_back() {
+    let [in_view, _] = notes_after_a_lost_replacement_and_a_removal(|_, _, _| {}, |_, _| {});
+    assert_eq!(in_view, ["warfarin".into()], "nobody reads the circle");
 }
 
 // Known issue heirs-1.
@@ -492,7 +504,11 @@ fn a_circles_rows_outlast_a_lost_replacement_and_a_removal_on_a_relay_that_was_c
 fn a_circles_rows_outlast_a_removal_that_its_user_reads_before_a_copied_back_relay_is_restarted() {
     let notes =
         notes_after_a_lost_replacement_and_a_removal(|_, _, _| {}, |stage, bea| stage.sync(&[bea]));
-    assert_eq!(notes, ["warfarin".into()], "no device has the rows");
+    assert_eq!(
+        notes.concat(),
+        ["warfarin".into()],
+        "no device has the rows"
+    );
 }
 
 #[test]
