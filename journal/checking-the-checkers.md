@@ -120,3 +120,21 @@ The fix of [servers-10](bug-servers-10-a-members-large-greetings.md) changed `a_
 It now asks that before the next read, which is stricter, and it fails if frames are not cut.
 
 In one way it asked less. It reads from the WebSocket inside `Socket`, so it would have missed a copy that `Socket` itself kept. `Socket` has no other field, and the test now stops compiling if it gets one.
+
+## The last fixes of restores, keys and verdicts
+
+Someone who had written none of them read the changes from 49d267d4 to c4f7c8b6 to the tests of members, to the simulation and to the Go tests.
+
+Three had given something up, and have it back:
+
+- `a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows` gained a third member, so that the removal is still logged. Its assertion is the same, but nothing tried the circle of two any more. `nor_does_she_if_he_is_the_only_other_member` does.
+- `a_member_whose_lost_removal_is_not_made_again_reads_nothing_that_followed_it` moved from a restore by the command to a copied-back relay. It now runs with both.
+- heirs-1's test of a lost replacement came to accept voided rows. That is looser: the circle is still erased, and no test showed so. `a_circle_outlasts_a_lost_replacement_and_a_removal_on_a_relay_that_was_copied_back` is again expected to fail.
+
+As strict as before, or stricter:
+
+- heirs-1's other expected failure is now a test with the command, and an expected failure with a copied-back relay. Both have its assertion.
+- `try_a_used_link` takes its stage from its callers, and asserts the same. The store's case no longer creates a circle, which it did not use.
+- 9eaa54fc accepts fewer causes for a removal's rejection, and no new one. c85bc3dd only adds tests.
+- The expected failures of reset-1 and seeds-3 became tests that ask more. The mutant `keys-encrypt-nothing` still leaves the plain text in place.
+- The Go tests only gained cases.
