@@ -1,17 +1,31 @@
 # keys-7: a lost write is erased if only a member who has since been removed has it
 
-Status: open.
+Status: partly fixed.
 
-**How it shows.** The lost part of a log has Cleo's write to a circle, and then her removal or her leave. No other member had read the write. Her device had not read the removal, and so still has the write.
+**How it showed.** The lost part of a log has Cleo's write to a circle, and then her removal or her leave. No other member had read the write. Her device had not read the removal, and so still has the write.
 After the restart it erases the circle, and the write is nowhere. That breaks P81. Random commands around a restore found it.
 
 **Cause.** Roster changes come back before writes. By the time her device could give the write back, she is out.
 
-**What was considered.** None of this was built.
+**Fix.** As her device erases the circle, it lists her own lost changes in `circlestore_voided_rows`, with the error `AccessLost` (`sync/restart/own_writes.rs`).
+It takes them from the signed writes that it owes, so it keeps nothing that another user wrote, beyond the keys of the rows that she changed.
+A write counts as lost if its position was that of the restart or later. It is left out if the device has read it in the restored log, or still has it in its outbox.
+
+**What else was considered.** None of this was built.
 
 - She could give back after her removal. Nothing tells a lost write from a new one, so every removed member could then write during a restart, and would need the circle's key to do so.
 - Her removal could wait for her device. That may never connect, and she would stay in meanwhile.
-- Her device could [list its rows as voided](bug-heirs-1-a-restart-takes-the-last-member.md). It is sent none of the circle's writes that come back, so it cannot tell whether any is missing. Every removed member who had read further would then keep the circle's rows.
-- It could keep only her own writes from the lost part, as it keeps a rejected one. That seems sound, and is the one to try. It needs the position at which the two logs part, which no device knows, or else keeps all her writes of the retention.
+- Her device could [list all its rows](bug-heirs-1-a-restart-takes-the-last-member.md). Every removed member who had read further would then keep the circle's rows, against P51.
 
-**Test.** `a_lost_write_outlasts_the_lost_removal_of_the_only_member_who_has_it`, in `attacks/restart_gaps.rs`, is expected to fail.
+**Tests.** In `attacks/restart_gaps.rs`: `a_lost_write_outlasts_the_lost_removal_of_the_only_member_who_has_it`, which was expected to fail, and `a_removed_member_keeps_her_own_lost_changes_and_nothing_else`.
+`a_member_who_has_given_her_lost_write_back_keeps_nothing_when_she_is_removed` holds the other side. Only its author has tried the fix.
+
+**Cost.** She is sent none of the circle's writes that come back. So her device also lists the changes that another member has given back, until the app dismisses them.
+The changes do not return to the circle by themselves. A device keeps one more small record after a rewind. No format changes.
+
+**What is left.**
+
+- No device knows the position at which the two logs part. If the restored log takes some entries before its restart, her writes at those positions of the lost log pass for the backup's, and are erased.
+  That is mostly a relay whose folder was only copied back, since the gate holds back writes. Keeping all her writes of the retention would close this, and would keep those of the backup too, against P51.
+  `a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position_before_the_restart` is expected to fail.
+- Another user's lost write is still erased if only her device has it. So is one of her own that the device has had no room to keep. Neither was staged.

@@ -13,12 +13,13 @@ use super::{
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Result,
+    OpenedPart, Result, RowChange,
     key::Key,
     schema::LATEST,
     state::{
-        conflicts::row_content,
+        conflicts::{content, row_content},
         edit::RowEdit,
+        former_state::FormerState,
         kept::{Content, Redoing},
         tables::Tables,
     },
@@ -76,6 +77,29 @@ impl<'a> LooseRows<'a> {
             })?;
         }
         Ok(())
+    }
+
+    /// The changes of a part that the former log had at `position`, each with the content that its conflict would have.
+    pub fn of_former_part(
+        &self,
+        audience: Audience,
+        position: Position,
+        part: &OpenedPart,
+    ) -> Result<Vec<LooseRow>> {
+        let former = FormerState::new(self.tables).schema(audience)?;
+        let schema = former.as_ref().unwrap_or(self.tables.catalog().schema());
+        let describe = |(change, read): (&RowChange, _)| {
+            let table = schema.table(change.table());
+            LooseRow {
+                audience,
+                position,
+                table: table
+                    .map(|it| it.name_at(position).into())
+                    .unwrap_or_default(),
+                content: content(table, position, change, read),
+            }
+        };
+        Ok(part.changes_and_reads().map(describe).collect())
     }
 
     /// Whether its table has the row, with the same values.

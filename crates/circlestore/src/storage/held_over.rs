@@ -68,6 +68,14 @@ pub(crate) fn keep_unreturned(database: &Database, audience: Audience) -> Result
     Ok(database.rows().restater().lacking(audience, now, list)?)
 }
 
+/// Lists one change of a write as voided. Like a conflict it can be read, and is not restored.
+pub(crate) fn keep_change(database: &Database, change: &LooseRow, error: &str) -> Result<()> {
+    let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, TRUE, ?, ?, ?)";
+    let (name, at) = (change.audience.to_string(), change.position.0.cast_signed());
+    let values = (name, at, &change.table, &change.content, error);
+    database.run(insert, values).map(drop)
+}
+
 /// A reset has rewritten an audience's history from `since` on. The store's is every circle's too.
 pub(crate) fn note_reset(database: &Database, audience: Audience, since: Position) -> Result<()> {
     let sql = "UPDATE circlestore__held_over SET is_voided = TRUE

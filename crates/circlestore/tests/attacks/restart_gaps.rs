@@ -222,9 +222,7 @@ fn a_member_whose_second_add_never_comes_back_keeps_the_last_copy_of_her_writes(
     assert_eq!(column(&ben, NOTES), [Value::from("saved")]);
 }
 
-// Known issue keys-7.
 #[test]
-#[should_panic(expected = "no device has the note")]
 fn a_lost_write_outlasts_the_lost_removal_of_the_only_member_who_has_it() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let backup = stage.engine.backup();
@@ -233,6 +231,88 @@ fn a_lost_write_outlasts_the_lost_removal_of_the_only_member_who_has_it() {
     ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
     stage.sync(&[&ada]);
     restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben]);
+    let copies = [column(&ben, NOTES), column(&cleo, VOIDED)].concat();
+    assert_eq!(copies.len(), 1, "no device has the note");
+}
+
+const VOIDED_NOTES: &str = "SELECT content ->> 'body' FROM circlestore_voided_rows";
+
+#[test]
+fn a_removed_member_keeps_her_own_lost_changes_and_nothing_else() {
+    for (is_removal_lost, has_ben_read_them) in [(true, false), (false, false), (true, true)] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        run(&cleo, &note(circle, "in the backup"));
+        stage.sync(&[&cleo, &ben]);
+        let backup = stage.engine.backup();
+        run(&cleo, &note(circle, "hers"));
+        stage.sync(&[&cleo]);
+        run(&ben, &(note(circle, "his") + &note(circle, "edited")));
+        stage.sync(&[&ben, &cleo]);
+        run(
+            &cleo,
+            "UPDATE note SET stock = 'gloves' WHERE body = 'edited'",
+        );
+        stage.sync(&[&cleo]);
+        if has_ben_read_them {
+            stage.sync(&[&ben]);
+        }
+        let remove = |stage: &mut Stage| {
+            ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+            stage.sync(&[&ada]);
+        };
+        if is_removal_lost {
+            remove(&mut stage);
+        }
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        if !is_removal_lost {
+            remove(&mut stage);
+        }
+        stage.sync(&[&ben, &cleo]);
+        end_restart(&mut stage);
+        stage.sync(&[&cleo]);
+        assert_eq!(column(&cleo, NOTES), []);
+        assert_eq!(
+            column(&cleo, VOIDED_NOTES),
+            ["hers", "edited"].map(Value::from)
+        );
+        assert!(cleo.dismiss_voided_rows(circle.into()).unwrap());
+        stage.sync(&[&cleo]);
+        assert_eq!(column(&cleo, VOIDED), []);
+    }
+}
+
+#[test]
+fn a_member_who_has_given_her_lost_write_back_keeps_nothing_when_she_is_removed() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &note(circle, "saved"));
+    stage.sync(&[&cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo]);
+    ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ada, &cleo, &ben]);
+    assert_eq!(column(&ben, NOTES), [Value::from("saved")]);
+    assert_eq!(column(&cleo, VOIDED), []);
+}
+
+// Known issue keys-7.
+#[test]
+#[should_panic(expected = "no device has the note")]
+fn a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position_before_the_restart()
+ {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &note(circle, "saved"));
+    stage.sync(&[&cleo]);
+    ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    run(&ben, TAKE);
+    stage.sync(&[&ben]);
     restart(&mut stage);
     stage.sync(&[&cleo, &ben]);
     let copies = [column(&ben, NOTES), column(&cleo, VOIDED)].concat();

@@ -312,7 +312,8 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
 
 pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
     batch.take_writes_off()?;
-    if last_copy::is_here(batch, circle)? {
+    let is_last_copy = last_copy::is_here(batch, circle)?;
+    if is_last_copy {
         last_copy::keep(batch, circle)?;
     } else {
         held_over::forget(batch.database, circle.into())?;
@@ -320,7 +321,7 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
     hidden_circles::forget_tally(batch, circle)?;
-    keeping::forget_circle(batch, circle)?;
+    keeping::forget_circle(batch, circle, is_last_copy)?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;
     batch.sync_state.held.remove(&circle);

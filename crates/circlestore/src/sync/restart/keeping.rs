@@ -6,7 +6,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::{giving, unreturned, waiting};
+use super::{giving, own_writes, unreturned, waiting};
 use crate::{
     Result,
     storage::{
@@ -353,7 +353,12 @@ pub(super) fn has_rewind_expired(batch: &ReceiveBatch<'_>) -> Result<bool> {
 }
 
 /// Part of a purge. If the lost log had let the user in again, that part waits for as long as the add can come back.
-pub(in crate::sync) fn forget_circle(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
+/// `is_listed` says that all the circle's rows have been listed as voided.
+pub(in crate::sync) fn forget_circle(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+    is_listed: bool,
+) -> Result<()> {
     let is_open = (batch
         .sync_state
         .rosters
@@ -366,6 +371,9 @@ pub(in crate::sync) fn forget_circle(batch: &mut ReceiveBatch<'_>, circle: Circl
         && super::changes::lacks_an_add(batch, circle.into(), user)?
     {
         return Ok(());
+    }
+    if !is_listed {
+        own_writes::list(batch, circle.into())?;
     }
     batch.database.kept_entries().forget_circle(circle.into())?;
     waiting::forget(batch.database, |it| it == circle.into())?;

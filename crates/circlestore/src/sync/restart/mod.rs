@@ -16,6 +16,7 @@
 //! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
 //! | `last_copy` | keeps the rows of a circle that the user is out of only because the log lacked its end |
+//! | `own_writes` | keeps the user's lost writes to a circle that she can no longer give them back to |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `meanings` | withdraws a write whose migration is not back after that |
 //! | `lapses` | keeps a change that comes back from rejecting the writes that were made after it |
@@ -30,6 +31,7 @@ pub(super) mod keeping;
 mod lapses;
 pub(super) mod last_copy;
 mod meanings;
+mod own_writes;
 pub(super) mod recovery;
 mod restating;
 pub(super) mod rewind;

@@ -204,6 +204,7 @@ impl Recovery {
         waiting::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
         database.forget(super::last_copy::OUTLIVED)?;
+        database.forget(super::own_writes::LOST_FROM)?;
         database.rows().lost_deletes().forget()?;
         self.latest = None;
         database.put(RECORD, self)

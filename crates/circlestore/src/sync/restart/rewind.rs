@@ -312,6 +312,7 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
         rows.lost_deletes().keep(read.restarts)?;
     }
     let rewinds = (sync_state.recovery).note_rewind(database, rewind, is_admin)?;
+    super::own_writes::note_rewind(database, rewinds, former, restored, head)?;
     database.put(
         super::recovery::FORMER_DELETES,
         &rows.former_deletes(reached)?,

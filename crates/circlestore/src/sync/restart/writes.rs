@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// How many owed parts one step looks at. It is more than one write can have.
-const AT_ONCE: usize = 4 * limits::PARTS;
+pub(super) const AT_ONCE: usize = 4 * limits::PARTS;
 
 pub(super) struct WriteGiver {
     /// The log has the writes up to here, or this device cannot give them.

@@ -1,0 +1,93 @@
+//! A user's own lost writes to a circle that she is out of by the time that she could give them back.
+//!
+//! She is sent none of the circle's writes that come back, so her device cannot tell whether anyone else had
+//! hers. It lists their changes in `circlestore_voided_rows`, much as it keeps those of a rejected write. It keeps
+//! nothing that another user wrote.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Audience, Position, Rejection, ReturnedWrite, Rosters};
+use circlestore_rows::OpenedPart;
+
+use super::writes::{AT_ONCE, first_changes};
+use crate::{
+    Result,
+    storage::{
+        Database, Sql, held_over,
+        kept_entries::{KeptWrite, Owed, OwedPlace},
+    },
+    sync::receive::batch::ReceiveBatch,
+};
+
+/// The record of a position, for each rewind, from which on the log that the device left was certainly lost.
+pub(super) const LOST_FROM: &str = "lost from";
+type LostFrom = BTreeMap<u32, Position>;
+
+/// Notes that position, as the device leaves `former` for `restored`, which ends at `head`.
+pub(super) fn note_rewind(
+    database: &Database,
+    rewinds: u32,
+    former: &Rosters,
+    restored: &Rosters,
+    head: Position,
+) -> Result<()> {
+    let known = former.restarts().all();
+    let mut restarts = restored.restarts().all().iter();
+    let first_new = restarts.find(|it| known.iter().all(|known| known.id != it.id));
+    let mut lost_from: LostFrom = database.get(LOST_FROM)?.unwrap_or_default();
+    lost_from.insert(rewinds, first_new.map_or(head.next(), |it| it.position));
+    database.put(LOST_FROM, &lost_from)
+}
+
+/// Lists the changes of those writes. The circle's owed writes and former rows must not be forgotten yet.
+pub(super) fn list(batch: &ReceiveBatch<'_>, circle: Audience) -> Result<()> {
+    let database = &*batch.database;
+    let Some(lost_from) = database.get::<LostFrom>(LOST_FROM)? else {
+        return Ok(());
+    };
+    let mut after = OwedPlace::START;
+    loop {
+        let page = database.kept_entries().owed_writes(after, AT_ONCE)?;
+        let Some(last) = page.last() else {
+            return Ok(());
+        };
+        after = last.place;
+        for owed in page.iter().filter(|it| it.audience == circle) {
+            let (log, position) = owed.place.in_lost_log();
+            if lost_from.get(&log).is_some_and(|from| *from <= position)
+                && let Some(part) = own_changes(batch, owed)?
+            {
+                for change in
+                    (database.rows().loose_rows()).of_former_part(circle, position, &part)?
+                {
+                    held_over::keep_change(database, &change, Rejection::AccessLost.name())?;
+                }
+            }
+        }
+    }
+}
+
+/// The changes of an owed part that the user has written, unless the log or the outbox has it.
+fn own_changes(batch: &ReceiveBatch<'_>, owed: &Owed<KeptWrite>) -> Result<Option<OpenedPart>> {
+    let (database, entry) = (&*batch.database, &owed.kept.signed.entry);
+    let user = batch.sync_state.user_of(entry.author);
+    let is_own = entry.author == batch.identity.id()
+        || user.is_some_and(|it| Some(it) == database.progress().user);
+    if !is_own
+        || database.outbox().item(entry.stamp.id).is_some()
+        || (database.kept_entries()).has_write(owed.audience, entry.stamp.id)?
+    {
+        return Ok(None);
+    }
+    let Some(proof) = entry.prove_sequence(batch.sync_state.rosters.id()) else {
+        return Ok(None);
+    };
+    let header = ReturnedWrite {
+        author: entry.author,
+        proof,
+        withdrawn: false,
+    };
+    // What she has restated or corrected in an earlier restart was others' work too.
+    let part = first_changes(batch, &header, owed.audience, &owed.kept);
+    Ok(part.filter(|it| !it.terms.restates && it.terms.correction.is_none()))
+}
