@@ -138,3 +138,8 @@ As strict as before, or stricter:
 - 9eaa54fc accepts fewer causes for a removal's rejection, and no new one. c85bc3dd only adds tests.
 - The expected failures of reset-1 and seeds-3 became tests that ask more. The mutant `keys-encrypt-nothing` still leaves the plain text in place.
 - The Go tests only gained cases.
+
+## Two later changes
+
+Someone else read these too. `a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows` needs a removal that passes the gate, which [a manager's no longer does](bug-retry-3-all-who-stay-are-out.md).
+It now runs with an admin's removal as well as hers, and also looks at the log. The test of a slow hash in etcd keeps its history, its delay and its limit, and asks for one more revision to be compacted. Both are as strict as before.
