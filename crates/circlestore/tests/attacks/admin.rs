@@ -160,3 +160,20 @@ fn a_migration_that_loses_to_a_row_is_not_called_malformed() {
     let errors = column(&ben, "SELECT error FROM circlestore_conflicts");
     assert_eq!(errors, ["UniqueTaken".into()]);
 }
+
+#[test]
+fn a_proposal_of_a_keeper_leaves_the_list_when_a_second_admin_names_that_keeper() {
+    let mut stage = Stage::new();
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    ada.set_admin(ben.user().unwrap(), true).unwrap();
+    ada.require_consent(Some(0)).unwrap();
+    stage.sync(&[&ada]);
+    ada.trust_keeper(cleo.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &ben]);
+    let listed = |device| column(device, "SELECT id FROM circlestore_proposals").len();
+    assert_eq!([&ada, &ben].map(listed), [1, 1]);
+
+    ben.trust_keeper(cleo.user().unwrap(), true).unwrap();
+    stage.sync(&[&ben, &ada]);
+    assert_eq!([&ada, &ben].map(listed), [0, 0]);
+}

@@ -536,6 +536,7 @@ fn note_for_directory(
             StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Keeper { .. }
             | StoreChange::Restart(_),
         ) => unsaved.has_settings = true,
         Change::Circle(
@@ -551,9 +552,7 @@ fn note_for_directory(
                 .filter(|circle| batch.sync_state.held.contains_key(circle));
             unsaved.held.extend(held);
         }
-        Change::Store(
-            StoreChange::Revoke { .. } | StoreChange::Keeper { .. } | StoreChange::Anchor(_),
-        )
+        Change::Store(StoreChange::Revoke { .. } | StoreChange::Anchor(_))
         | Change::Key(_)
         | Change::Snapshot(_) => {}
     }
