@@ -396,3 +396,28 @@ The six faults of the simulation are corrected, and their seeds held when they w
 
 **What is left.** A write that must be withdrawn waits for the verdicts before it, so such an outbox drains at about one write to a round trip. In 208320 the last item applied 0.2 s before the minute ended, and the device then still had a vouch to send.
 The limit has not been raised. Two cases of 202572's bug remain, and the oracle of 153871 has not been corrected.
+
+## Seeds from 1,000 on
+
+These ran in a debug build, on ten processes that each took every tenth seed. Each sweep was stopped in the middle, so its last few hundred seeds have holes.
+**About 8,300 fresh seeds ran, and four failed. Seeds 9,857 to 19,999 have not been run on this code, and no sweep of 20,000 has held.**
+
+| commit | seeds | ran | failed |
+| --- | --- | --- | --- |
+| 49d267d4 | from 1,000 on | over 2,000, and it was not noted which | 0 |
+| a48be505 | 0 to 999 | all | 0 |
+| a48be505 | 3,000 to 6,914 | 3,691, with all up to 6,602 | 1 |
+| c172a089 | 0 to 999 | all | 0 |
+| c172a089 | 7,000 to 9,856 | 2,646, with all up to 9,462 | 3 |
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 5955 | the system | [After a backlog a keeper published the store twice](bug-sim-19-delta-as-large-as-the-full-checkpoint.md). It is fixed. |
+| 7411 | the checker | After the retention a circle keeps only its record of a nulled reference, as [the guide](../docs/guide/undoing.md) says. The checker took that record to mean that an undo would bring the circle's deleted rows back too. The correction has no staged test. |
+| 8583 | the system | [A proposal of a keeper stayed listed](bug-sim-21-proposal-of-a-keeper-stays-listed.md). It is fixed. |
+| 9035 | the system | [A revoked device called a code `unknown` that it never sent](bug-sim-22-unknown-for-a-code-behind-a-gap.md). **It is not fixed.** |
+
+The first three held when they were replayed with their corrections. The fix for 5955 changed the timing of a staged test, which then showed [one more bug](bug-sim-20-given-up-change-shown-as-pending.md). That is fixed.
+
+**What is left.** Withdrawn writes that follow each other [now go out together](bug-sim-18-withdrawn-writes-drain-one-by-one.md), but each write that holds between two of them still costs a round trip.
+The two cases of [202572's bug](bug-seeds-3-copy-gives-up-a-new-write.md) have become narrower. A slow link and a long enough backlog can still outlast the minute, and the oracle of 153871 has not been corrected.

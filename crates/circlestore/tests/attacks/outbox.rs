@@ -439,3 +439,23 @@ fn a_notice_whose_receipt_is_lost_rejects_its_run_of_writes_on_every_copy_and_no
     }
     assert_eq!(outcome(&ben, third), "rejected NotPermitted");
 }
+
+// Known issue sim-22.
+#[test]
+#[should_panic(expected = "the code was never sent")]
+fn a_revoked_device_rejects_a_code_that_was_queued_behind_a_gap_in_its_receipts() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    take(&ben, 1);
+    take(&ben, 10);
+    let (_, sent) = Script::begin(&ward.stage, &ben, Vec::new());
+    (sent.into_iter()).for_each(|entry| force(&mut ward.stage, entry));
+    ben.link(Invitation::WEEK).unwrap();
+    ada.revoke(&[ben.user().unwrap()], &[]).unwrap();
+    ward.stage.sync(&[&ada]);
+    ward.forget_receipts();
+    ward.stage.sync_with(&ben, |_, _| {}).unwrap();
+    let last = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
+    let state = column(&ben, last);
+    assert_eq!(state, ["rejected".into()], "the code was never sent");
+}
