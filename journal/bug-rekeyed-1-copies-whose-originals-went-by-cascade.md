@@ -1,6 +1,6 @@
 # rekeyed-1: a late delete was `applied` to a row that had been copied, and had then gone with its parent
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A migration inserted parents and their children under new keys, and deleted the old parents. The old children went by `ON DELETE CASCADE`. A late delete or update of one was `applied`, and its copy stayed as it was.
 So it was if a view under the table's former name read another view, which was then turned to a copy. And so it was if a view of a copy had a column with the name of the renamed table.
@@ -15,3 +15,4 @@ So it was if a view under the table's former name read another view, which was t
 A parent with an audience column counts whenever a migration changes its rows. A view that names its table only after a comma counts as a view of another.
 
 **What it does not cover.** A view that selects from both the table and its copy counts as showing the table.
+`a_late_delete_loses_if_the_view_with_its_tables_name_shows_both_the_table_and_a_copy` is expected to fail.

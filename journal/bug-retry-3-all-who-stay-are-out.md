@@ -15,3 +15,4 @@ Status: partly fixed.
 
 **What is left.** As in heirs-1, a log can take the removal before it has its lost changes back: a copied-back relay's, or one whose restarting admin had not read them.
 The removal does not wait beyond the restart for another admin, since the circle takes writes by then and the removed member would read them.
+`a_revoked_phone_does_not_erase_a_circle_on_a_relay_that_was_copied_back` is expected to fail.

@@ -729,6 +729,23 @@ fn a_late_delete_loses_just_if_the_view_with_its_tables_name_has_come_to_show_a_
     }
 }
 
+// Known issue rekeyed-1.
+#[test]
+#[should_panic(expected = "the row is still in view")]
+fn a_late_delete_loses_if_the_view_with_its_tables_name_shows_both_the_table_and_a_copy() {
+    let mut member = Member::new(PRICES);
+    member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+    let entry = member.device.make("DELETE FROM price");
+    member.migrate("CREATE TABLE copy AS SELECT * FROM price");
+    member.migrate(
+        "ALTER TABLE price RENAME TO cost;
+         CREATE VIEW price AS SELECT id FROM cost UNION SELECT id FROM copy",
+    );
+    let has_lost = member.fold(&entry).is_some();
+    let is_gone = member.device.read("SELECT id FROM price").is_empty();
+    assert!(has_lost || is_gone, "the row is still in view");
+}
+
 #[test]
 fn a_late_delete_applies_if_its_row_is_still_the_one_that_apps_see() {
     let backup = "CREATE TABLE backup AS SELECT * FROM price";
