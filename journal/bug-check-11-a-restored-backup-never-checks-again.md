@@ -14,3 +14,6 @@ But another copy can have sent only the writes that are older than the new id.
 
 **Cost.** A device that has changed its id keeps one small record for each of its audiences, even those that it never writes to. No format changes.
 Writes that a load passes together with an older one are still not compared, which is part of [admitted-u](bug-admitted-u-a-dropped-write-passes-for-applied.md).
+
+**Attacked.** By someone who had not written the fix. Staged: the dropped write is the first to the store under the new id, or the first to a circle that is younger than that id.
+Both end with `NoVerdict`, and as `applied` if the fix is undone. They are tests in `drops.rs`. A second change of id, and a restart in between, were not tried.

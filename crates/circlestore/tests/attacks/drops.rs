@@ -378,7 +378,60 @@ fn nor_does_it_on_a_restored_backup_that_has_long_had_its_new_id() {
     take(&ben, 10);
     assert_eq!(ward.taken(&[&ben]), 11);
     assert_ne!(ben.id(), original.id());
+    drop_the_first_of_two(ward, ben);
+}
 
+#[test]
+fn nor_does_it_if_that_is_the_first_write_to_its_audience_under_the_new_id() {
+    let (mut ward, original) = Ward::new(false);
+    let circle = ward.stage.circle(&original, &[]);
+    let ben = ward.copy("ben", "restored");
+    take(&original, 1);
+    ward.stage.sync(&[&original]);
+    run(
+        &ben,
+        &format!("INSERT INTO stock VALUES ('{circle}', 'caps', 0)"),
+    );
+    assert_eq!(ward.taken(&[&ben]), 1);
+    assert_ne!(ben.id(), original.id());
+    drop_the_first_of_two(ward, ben);
+}
+
+#[test]
+fn nor_does_it_in_a_circle_that_is_younger_than_the_new_id() {
+    let (mut ward, original) = Ward::new(false);
+    let ben = ward.copy("ben", "restored");
+    take(&original, 1);
+    ward.stage.sync(&[&original]);
+    take(&ben, 10);
+    assert_eq!(ward.taken(&[&ben]), 11);
+    let ada = ward.stage.ada.clone();
+    let circle = ward.stage.circle(&ada, &[&ben]);
+    ward.stage.sync(&[&ben]);
+    let insert = |id: &str| format!("INSERT INTO stock VALUES ('{circle}', '{id}', 0)");
+    let dropped = ben.execute(&insert("caps"), &[]).unwrap().write.unwrap();
+    run(&ben, &insert("gowns"));
+    let (script, sent) = Script::begin(&ward.stage, &ben, Vec::new());
+    let position = script.head.next();
+    drop(script);
+    force(&mut ward.stage, sent[1].clone());
+    (0..20).for_each(|bed| run(&ada, &insert(&format!("bed {bed}"))));
+    ward.forget_receipts();
+    let stamp = sent[0].stamp;
+    ward.stage.lie = Box::new(move |message| match message {
+        ToDevice::Own(own) => *own = vec![EntryReceipt { stamp, position }],
+        ToDevice::OwnProofs(proofs) => proofs.clear(),
+        _ => {}
+    });
+    let _ = ward.stage.sync_with(&ben, |_, messages| {
+        messages.retain(|message| !matches!(message, ToRelay::Submit { .. }))
+    });
+    let found = outcome(&ben, dropped);
+    assert_eq!(found, "saved NoVerdict", "a dropped write is applied");
+}
+
+/// Ben makes two writes. The relay gives a receipt for the first, logs only the second, and has him load past both.
+fn drop_the_first_of_two(mut ward: Ward, ben: circlestore::Device) {
     let dropped = take(&ben, 100);
     take(&ben, 1000);
     let (script, sent) = Script::begin(&ward.stage, &ben, Vec::new());
