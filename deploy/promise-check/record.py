@@ -200,7 +200,8 @@ class Phone:
         view["circles"] = [it for it, in ask("SELECT id FROM circlestore_circles")]
         view["conflicts"] = ask("SELECT DISTINCT write, audience, error = 'ParentDeleted' FROM circlestore_conflicts ORDER BY position DESC LIMIT 60")
         view["deletions"] = ask("SELECT DISTINCT write FROM circlestore_deletions ORDER BY position DESC LIMIT 12")
-        view["members"] = ask("SELECT audience, name, role FROM circlestore_members")
+        # A name is NULL while the device lacks the key that sealed it. This list only chooses whom to add or remove, by name.
+        view["members"] = ask("SELECT audience, name, role FROM circlestore_members WHERE name NOT NULL")
         view["waiting"] = [it for it, in ask("SELECT DISTINCT name FROM circlestore_waiting WHERE reason = 'keys-changed'")]
         database.close()
         if self.run.has_indexes and random.random() < 0.3:
