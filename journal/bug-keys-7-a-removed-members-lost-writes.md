@@ -8,7 +8,7 @@ After the restart it erases the circle, and the write is nowhere. That breaks P8
 **Cause.** Roster changes come back before writes. By the time her device could give the write back, she is out.
 
 **Fix.** As her device erases the circle, it lists her own lost changes in `circlestore_voided_rows`, with the error `AccessLost` (`sync/restart/own_writes.rs`).
-It takes them from the signed writes that it owes, so it keeps nothing that another user wrote, beyond the keys of the rows that she changed.
+It takes them from the plain edits among the signed writes that it owes, so it keeps nothing that another user wrote, beyond the keys of the rows that she changed.
 A write counts as lost if its position was that of the restart or later. It is left out if the device has read it in the restored log, or still has it in its outbox.
 
 **What else was considered.** None of this was built.
@@ -18,7 +18,7 @@ A write counts as lost if its position was that of the restart or later. It is l
 - Her device could [list all its rows](bug-heirs-1-a-restart-takes-the-last-member.md). Every removed member who had read further would then keep the circle's rows, against P51.
 
 **Tests.** In `attacks/restart_gaps.rs`: `a_lost_write_outlasts_the_lost_removal_of_the_only_member_who_has_it`, which was expected to fail, and `a_removed_member_keeps_her_own_lost_changes_and_nothing_else`.
-`a_member_who_has_given_her_lost_write_back_keeps_nothing_when_she_is_removed` holds the other side. Only its author has tried the fix.
+`a_member_who_has_given_her_lost_write_back_keeps_nothing_when_she_is_removed` holds the other side.
 
 **Cost.** She is sent none of the circle's writes that come back. So her device also lists the changes that another member has given back, until the app dismisses them.
 The changes do not return to the circle by themselves. A device keeps one more small record after a rewind. No format changes.
@@ -29,3 +29,7 @@ The changes do not return to the circle by themselves. A device keeps one more s
   That is mostly a relay whose folder was only copied back, since the gate holds back writes. Keeping all her writes of the retention would close this, and would keep those of the backup too, against P51.
   `a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position_before_the_restart` is expected to fail.
 - Another user's lost write is still erased if only her device has it. So is one of her own that the device has had no room to keep. Neither was staged.
+
+**Attacked.** By someone who had not written the fix. Staged: her lost move, undo, restore and delete of another user's row, and her write to a table that lost migrations had made and dropped.
+The move and the undo left her with his row, which is [final-1](bug-final-1-a-removed-member-keeps-copied-rows.md), since fixed. The restore and the delete left none of his values but the key, and the dropped table's change was listed.
+Only read: an update is listed without the values that it replaced, and cascaded rows are in no write. The listing passes over a part that it cannot open, and fails only if storage does or the former schema is damaged.

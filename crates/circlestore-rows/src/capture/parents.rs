@@ -21,7 +21,6 @@ use super::{
 };
 use crate::{
     Error, Result, WritePurpose,
-    fold::is_beyond_an_edit,
     key::Key,
     schema::LATEST,
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
@@ -130,8 +129,8 @@ impl<'a> RestorePlanner<'a> {
             // An undo that is repeated passes over the row, so one of these that loses must keep its content.
             Step::Fill(deferred) => {
                 let edits = self.filling(deferred)?;
-                let is_large = edits.iter().flat_map(|it| &it.new).any(is_beyond_an_edit);
-                match is_large && self.tables.format_at(LATEST)? >= StoreFormat::SIX {
+                // The values may be another user's, so they must not pass for an edit of this one's.
+                match self.tables.format_at(LATEST)? >= StoreFormat::SIX {
                     true => (edits, WritePurpose::Refill),
                     false => (edits, WritePurpose::Edit),
                 }

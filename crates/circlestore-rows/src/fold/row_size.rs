@@ -28,11 +28,6 @@ pub(crate) fn is_long(table: &Table, position: Position, value: &Value) -> bool 
     bytes > 0 && bytes * table.sent_columns(position).count() as u64 > SHORT_VALUES_BYTES
 }
 
-/// Whether an update that leaves this row may need to be a refill.
-pub(crate) fn is_beyond_an_edit(row: &Row) -> bool {
-    bytes_in(row) > ROW_BYTES
-}
-
 /// Whether not even refills could make this row.
 pub(crate) fn is_beyond_a_refill(table: &Table, position: Position, row: &Row) -> bool {
     json_weight(table, position, row) > JSON_BYTES

@@ -285,6 +285,110 @@ fn a_removed_member_keeps_her_own_lost_changes_and_nothing_else() {
 }
 
 #[test]
+fn a_removed_member_keeps_no_row_that_her_lost_write_had_only_copied() {
+    let mut kept = Vec::new();
+    for how in ["move", "undo", "restore", "delete"] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let other = stage.circle(&ben, &[&cleo]);
+        let home = if how == "move" { other } else { circle };
+        run(
+            &ben,
+            &format!("INSERT INTO note VALUES ('{home}', 'his', 'gloves')"),
+        );
+        stage.sync(&[&ben, &cleo]);
+        let delete = match how {
+            "undo" => ben.execute("DELETE FROM note", &[]).unwrap().write,
+            "restore" => ben.execute("DELETE FROM stock", &[]).unwrap().write,
+            _ => None,
+        };
+        stage.sync(&[&ben, &cleo]);
+        let backup = stage.engine.backup();
+        let (key, to) = (["his".into()], circle.into());
+        match how {
+            "move" => _ = cleo.move_row("note", &key, home.into(), to).unwrap(),
+            "undo" => _ = cleo.undo_delete(delete.unwrap(), None).unwrap(),
+            "restore" => _ = cleo.restore_conflicts(delete.unwrap(), None).unwrap(),
+            _ => run(&cleo, "DELETE FROM note"),
+        }
+        run(&cleo, &note(circle, "hers"));
+        stage.sync(&[&cleo]);
+        for circle in [circle, other] {
+            ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+        }
+        stage.sync(&[&ada]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben, &cleo]);
+        assert_eq!(column(&cleo, NOTES), []);
+        assert!(column(&cleo, VOIDED_NOTES).contains(&"hers".into()));
+        let his = "SELECT content FROM circlestore_voided_rows WHERE content LIKE '%gloves%'";
+        if !column(&cleo, his).is_empty() {
+            kept.push(how);
+        }
+    }
+    assert!(kept.is_empty(), "she keeps Ben's row after: {kept:?}");
+}
+
+#[test]
+fn a_removed_member_keeps_no_value_that_her_lost_undo_had_filled_in() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let scan = "CREATE TABLE scan (
+        audience TEXT NOT NULL REFERENCES circlestore_audiences,
+        id TEXT NOT NULL, front BLOB, back BLOB,
+        PRIMARY KEY (audience, id))";
+    ada.migrate(scan).unwrap();
+    stage.sync(&[&ada, &ben]);
+    // The row is too large for one write, so an undo fills one value in afterwards.
+    let side = format!(
+        "zeroblob({})",
+        circlestore_protocol::limits::WRITE_BYTES * 3 / 5
+    );
+    run(
+        &ben,
+        &format!("INSERT INTO scan VALUES ('{circle}', 'his', {side}, NULL)"),
+    );
+    run(&ben, &format!("UPDATE scan SET back = {side}"));
+    let delete = ben.execute("DELETE FROM scan", &[]).unwrap().write.unwrap();
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    assert_eq!(cleo.undo_delete(delete, None).unwrap().writes.len(), 2);
+    stage.sync(&[&cleo]);
+    ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo]);
+    let large = "SELECT table_name FROM circlestore_voided_rows WHERE length(content) > 1000";
+    assert_eq!(column(&cleo, large), [], "she keeps a value of Ben's");
+}
+
+#[test]
+fn a_removed_member_lists_her_changes_to_a_table_that_a_lost_migration_had_made() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    let memo = "CREATE TABLE memo (
+        audience TEXT NOT NULL REFERENCES circlestore_audiences,
+        body TEXT NOT NULL,
+        PRIMARY KEY (audience, body))";
+    ada.migrate(memo).unwrap();
+    stage.sync(&[&ada, &cleo]);
+    run(
+        &cleo,
+        &format!("INSERT INTO memo VALUES ('{circle}', 'hers')"),
+    );
+    stage.sync(&[&cleo]);
+    let allow = circlestore::Allow { destroy: true };
+    ada.migrate_with("DROP TABLE memo", allow).unwrap();
+    stage.sync(&[&ada, &cleo]);
+    ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&cleo, VOIDED_NOTES), [Value::from("hers")]);
+}
+
+#[test]
 fn a_member_who_has_given_her_lost_write_back_keeps_nothing_when_she_is_removed() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let backup = stage.engine.backup();
@@ -317,6 +421,32 @@ fn a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position
     stage.sync(&[&cleo, &ben]);
     let copies = [column(&ben, NOTES), column(&cleo, VOIDED)].concat();
     assert_eq!(copies.len(), 1, "no device has the note");
+}
+
+// Known issue final-2.
+#[test]
+#[should_panic(expected = "the write has not come back")]
+fn a_lost_write_comes_back_to_a_circle_that_has_only_the_custodian_left() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let paper = ada.name_custodian("Vault").unwrap().code;
+    let ben = stage.hire("Ben");
+    let vault = with_code(&paper);
+    let circle = stage.circle(&ben, &[]);
+    stage.sync(&[&vault, &ada]);
+    let backup = stage.engine.backup();
+    run(&ben, &note(circle, "saved"));
+    ben.leave_circle(circle).unwrap();
+    stage.sync(&[&ben, &vault, &ada]);
+    assert_eq!(column(&vault, NOTES), [Value::from("saved")]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &vault]);
+    end_restart(&mut stage);
+    stage.sync(&[&vault]);
+    let (notes, listed) = (column(&vault, NOTES), column(&vault, VOIDED_NOTES));
+    assert_eq!(notes.len() + listed.len(), 1, "no device has the note");
+    assert_eq!(notes, [Value::from("saved")], "the write has not come back");
 }
 
 #[test]

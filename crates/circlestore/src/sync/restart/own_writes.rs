@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position, Rejection, ReturnedWrite, Rosters};
-use circlestore_rows::OpenedPart;
+use circlestore_rows::{OpenedPart, WritePurpose};
 
 use super::writes::{AT_ONCE, first_changes};
 use crate::{
@@ -87,7 +87,7 @@ fn own_changes(batch: &ReceiveBatch<'_>, owed: &Owed<KeptWrite>) -> Result<Optio
         proof,
         withdrawn: false,
     };
-    // What she has restated or corrected in an earlier restart was others' work too.
+    // A move, an undo or a restore copies others' rows. So does what she has restated in an earlier restart.
     let part = first_changes(batch, &header, owed.audience, &owed.kept);
-    Ok(part.filter(|it| !it.terms.restates && it.terms.correction.is_none()))
+    Ok(part.filter(|it| it.terms.purpose == WritePurpose::Edit && !it.terms.restates))
 }
