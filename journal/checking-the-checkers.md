@@ -147,3 +147,4 @@ It now runs with an admin's removal as well as hers, and also looks at the log. 
 The simulation's check of an undo no longer expects a circle's deleted rows back after the retention, where only the record of a nulled reference is left. That is what the guide says, and a row that was set aside must still come back.
 It takes the device's word for which records are left, but only once the write is that old. The test of a backlog now forbids a delta checkpoint that it used to expect, and seeds-3's former expected failure also asks that the write applies.
 Two tests in `regressions/returns.rs` look at the device in each of 500 steps before they settle. That shows more, and also gives the device those steps beyond the usual limit.
+The promise check's recorder now leaves members whose names it cannot yet read out of the list from which it picks its next command. No judgement uses that list.
