@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A rule of format 6. Each such row takes a tick. A table whose app has chosen keys between 2³² and nearly 2⁵³ gets the same steps.
 
-**Attacked.** A late insert held against a migration's rows, also in a table without a key. A migration's key could meet [one of its own statement's](bug-schema-2-given-and-new-keys-in-one-insert.md), and can be [that of a deleted row](bug-schema-4-a-migration-uses-a-key-again.md).
+**Attacked.** A late insert held against a migration's rows, also in a table without a key. A migration's key could meet [one of its own statement's](bug-schema-2-given-and-new-keys-in-one-insert.md), and could be [that of a deleted row](bug-schema-4-a-migration-uses-a-key-again.md).

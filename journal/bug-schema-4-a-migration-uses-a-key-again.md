@@ -1,23 +1,26 @@
-# schema-4: a migration can give a new row the key of a deleted one
+# schema-4: a migration could give a new row the key of a deleted one
 
-Status: open.
+Status: fixed.
 
-**How it shows.** A migration inserts a row without a key, and it gets the key 1. Two devices delete it, one of them offline. A second migration inserts another row, which also gets the key 1. The late delete then applies to that row.
-A late update would change it, and an undo of the first delete finds the key in use.
+**How it showed.** A migration inserted a row without a key, and it got the key 1. Two devices deleted it, one of them offline. A second migration inserted another row, which also got the key 1. The late delete then applied to that row.
+A late update changed it, and an undo of the first delete found the key in use.
 
-**The cause.** A migration's keys follow the largest that the table has now. SQLite does the same, but not under `AUTOINCREMENT`. A key that a device has made is not used again, since a migration's keys have a device number of their own.
+**The cause.** A migration's keys followed the largest that the table had at the time. SQLite does the same, but not under `AUTOINCREMENT`. A device that has loaded a checkpoint has not seen the deleted rows, so no device could know better.
 
-**Why it is not fixed.** Every device would need the largest key that the table has ever had. A device that has loaded a checkpoint has not seen the deleted rows, so that number must be in checkpoints and digests, which changes their format.
-The admin's device cannot write the number into the migration, for the same reason. Keys from the migration's clock would need no such state, but tools and apps count on seed rows being numbered from 1. None of these was built.
+**The fix.** Each table's largest deleted integer key is state (`state/retired_keys.rs`). It is kept as the version of the empty key, so digests, checkpoints and purges treat it like any version. A migration's keys follow it, and follow the rows that the migration itself has deleted.
+A rebuilt table keeps the count. Only tables without an audience column have one. A migration numbers no circle's rows, so circles, their replays and their secrecy are not concerned.
 
-**What was tried.** Two fixes that need no new state were built, and run on six cases. Neither was kept.
+Logs have deletes from before the fix, and digests that were computed without their keys. So a delete counts only if its part has the new tag `RetiringChanges`, or if its migration has the new mark `rev1+r3`. Only such a migration follows the count.
+A mark on migrations alone would not have done: the deletes before a store's first migration must count too.
+
+**What was tried first.** Two fixes that need no new state were built, and run on six cases. Neither was kept.
 
 - *The late change loses.* An update or a delete lost as `SchemaChanged` if a missed migration had numbered rows in its table, and no device could have made its key. That stopped every late delete.
   But a late insert that referenced the deleted row still got the new one as its parent. And a late update of a row that had never been deleted lost too, as would any to the rows that a store was founded with.
 - *The schema's history keeps the count.* A migration's keys followed the number of rows that earlier migrations had listed in `VALUES`. That mended the case above and the late reference, and no other write lost.
   But a key was still used again if an app had chosen it, if its row had come from a query, or if it followed a device's key. Logs would have to be replayed by this rule for ever, beside the one that replaces it.
 
-| case | as it is | the change loses | the history counts |
+| case | as it was | the change loses | the history counts |
 | --- | --- | --- | --- |
 | late delete, key from `VALUES` | wrong | right | right |
 | late delete, key from an app | wrong | right | wrong |
@@ -26,6 +29,12 @@ The admin's device cannot write the number into the migration, for the same reas
 | late reference to the deleted row | wrong | wrong | right |
 | late update of a row that stayed | right | loses | right |
 
-**What is left to try.** Keep each table's largest key as state, in checkpoints and in the store's digest.
+The fix gets all six right.
 
-**The test.** `a_migration_does_not_give_a_new_row_the_key_of_a_deleted_one`, in `rows/tests/fold/late_writes.rs`, is expected to fail.
+**The tests.** `rows/tests/fold/retired_keys.rs` has the six cases, eleven routes by deletes, rebuilds and renames in migrations, checkpoints, and older logs.
+`a_late_delete_spares_a_migrations_new_row_also_on_a_device_that_loaded_past_the_first_delete`, in `circlestore/tests/attacks/checkpoints.rs`, goes through a relay.
+
+**The cost.** Format 6 has one more tag for a part, and one more mark for a migration. An earlier build of format 6 takes a part with that tag for `Malformed`, so all devices of a store in format 6 must be updated together. Stores in format 5 are unchanged.
+A write that deletes reads one record for each such table, and may write it. One deleted key for each table outlasts the retention. A migration that empties a table no longer numbers it from 1, unlike SQLite without `AUTOINCREMENT`.
+
+**What it does not cover.** A key is not retired if its row was deleted before the fix, or by a write of format 5. No checkpoint has those keys, so devices could not agree on them. Nor is one within 2³² of the largest integer, which would leave no room for others.

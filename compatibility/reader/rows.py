@@ -13,6 +13,8 @@ LAYOUTS = ["0000-00-00", "0000-00-00 00:00:00", "0000-00-00T00:00:00Z", "0000-00
 def read_body(body):
     cursor = Cursor(body)
     kind, content = cursor.read("PartBody")
+    # They differ only in the store's digest, which this reader does not compute.
+    kind = "Changes" if kind == "RetiringChanges" else kind
     if kind == "Changes":
         content |= cursor.read("Earlier") if cursor.has_more() else {"after": []}
         if content["after"]:

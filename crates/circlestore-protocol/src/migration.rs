@@ -33,14 +33,17 @@ pub enum MigrationTerms {
 
 /// How the salt of every new migration starts. The mark is there, and not in a variant of its own, so that a
 /// reader which does not know it still runs the migration.
+const REVISED_THRICE: &[u8] = b"rev1+r3";
+/// The second revision's mark. The third does not start with it, since the random bytes that follow could then pass
+/// for the rest.
 const REVISED_TWICE: &[u8] = b"rev1+r2";
-/// The first revision's mark. The second starts with it, so that a reader of the first keeps those rules.
+/// The first revision's mark. The others start with it, so that a reader of the first keeps those rules.
 const REVISED: &[u8] = b"rev1";
 
 impl MigrationTerms {
     /// The terms of a new migration. `salt` must be random.
     pub fn chained(destroy: bool, follows: Hash, mut salt: [u8; 16]) -> Self {
-        salt[..REVISED_TWICE.len()].copy_from_slice(REVISED_TWICE);
+        salt[..REVISED_THRICE.len()].copy_from_slice(REVISED_THRICE);
         Self::Chained {
             destroy,
             follows,
@@ -59,6 +62,13 @@ impl MigrationTerms {
     /// in which copies have replaced its rows, and the migration's new keys follow those that it gives itself.
     pub fn is_revised_twice(self) -> bool {
         matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED_TWICE))
+            || self.is_revised_thrice()
+    }
+
+    /// Whether it is also under the third revision. It then gives no new row the key of a deleted one, and a late
+    /// write loses if a view shows copies of its rows beside them.
+    pub fn is_revised_thrice(self) -> bool {
+        matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED_THRICE))
     }
 
     /// The terms that format 5 has.

@@ -26,6 +26,10 @@ pub struct OpenedPart {
     pub withdrawn_for: Option<Loss>,
     /// What it asks of the fold beyond its changes.
     pub terms: PartConditions,
+    /// Whether no migration may use the integer keys of the store's rows that it deletes. It travels ahead of
+    /// the part, and is set by whoever opens that. Every new part says so if it [may delete](Self::may_delete).
+    #[serde(skip)]
+    pub retires_keys: bool,
 }
 
 /// What [`Losses::losses_seen`](crate::Losses::losses_seen) said on the writing device when a part was
@@ -331,6 +335,12 @@ impl OpenedPart {
         } else {
             Err(BadPart)
         }
+    }
+
+    /// Whether it has a delete, or names conflicts that could hold one.
+    pub fn may_delete(&self) -> bool {
+        let is_a_delete = |change| matches!(change, &RowChange::Delete { .. });
+        self.changes.iter().any(is_a_delete) || self.terms.purpose.named_rows() > 0
     }
 
     /// The conflicts that it restores, if it does nothing but name some.

@@ -4,6 +4,7 @@ use circlestore_protocol::{Audience, UnsealedPart};
 use circlestore_rows::{OpenedPart, schema::Schema};
 
 const CHANGES: u8 = 0;
+const RETIRING_CHANGES: u8 = 9;
 /// A circle's part can start with this tag and 16 bytes that name its schema.
 const MARKED: u8 = 16;
 
@@ -23,5 +24,8 @@ pub fn changes(body: &[u8]) -> Option<OpenedPart> {
     let body = body
         .strip_prefix(&[MARKED])
         .map_or(Some(body), |it| it.get(16..))?;
-    OpenedPart::decode(body.strip_prefix(&[CHANGES])?).ok()
+    match body {
+        [CHANGES | RETIRING_CHANGES, part @ ..] => OpenedPart::decode(part).ok(),
+        _ => None,
+    }
 }

@@ -307,13 +307,21 @@ impl RunWriter {
             }
             Section::Versions => match self.from {
                 None => versions::write_all(rows, self.audience, &mut self.last_version, room),
-                Some(_) => versions::write_changed(
-                    rows,
-                    self.audience,
-                    &self.changed,
-                    &mut self.last_version,
-                    room,
-                ),
+                Some(from) => {
+                    // An empty table can lose its retired key although no row changes.
+                    let tables = rows.catalog().schema().tables.iter();
+                    let dropped = tables.filter(|it| it.past.dropped > Some(from));
+                    for table in dropped.filter(|it| it.can_hold(self.audience)) {
+                        self.changed.entry(table.id).or_default();
+                    }
+                    versions::write_changed(
+                        rows,
+                        self.audience,
+                        &self.changed,
+                        &mut self.last_version,
+                        room,
+                    )
+                }
             },
             Section::Table(id) => {
                 let table = &rows.catalog().schema()[id];

@@ -12,7 +12,10 @@ use crate::{
     Result, Rows, Value,
     order::SortKey,
     schema::TableId,
-    state::versions::{Revision, Version, Versioned, Versions},
+    state::{
+        retired_keys,
+        versions::{Revision, Version, Versioned, Versions},
+    },
     value::pack,
 };
 
@@ -29,7 +32,8 @@ pub(super) fn write_all(
     })
 }
 
-/// The same, for these rows only. A version changes only together with its row.
+/// The same, for these rows only. A version changes only together with its row, and a table's retired key only
+/// together with one of its rows or when it is dropped.
 pub(super) fn write_changed(
     rows: &Rows,
     audience: Audience,
@@ -39,13 +43,24 @@ pub(super) fn write_changed(
 ) -> Result<()> {
     let after = last.take();
     let tables = changed.range(after.as_ref().map_or(TableId(0), |row| row.table)..);
-    for (&table, keys) in
-        tables.filter(|(id, _)| rows.catalog().schema()[**id].versioned_since.is_some())
-    {
+    for (&table, keys) in tables {
+        let definition = &rows.catalog().schema()[table];
         let start = after
             .as_ref()
             .filter(|row| row.table == table)
             .map(|row| &row.key);
+        if let Some(record) = retired_keys::record_of(definition).filter(|_| start.is_none()) {
+            let retired = Versions(rows.connection()).get(&record)?;
+            if retired.is_some() || definition.past.dropped.is_some() {
+                push(room, last.insert(record), retired.as_ref());
+            }
+            if room.is_full() {
+                return Ok(());
+            }
+        }
+        if definition.versioned_since.is_none() {
+            continue;
+        }
         for key in keys.range((
             start.map_or(Bound::Unbounded, Bound::Excluded),
             Bound::Unbounded,

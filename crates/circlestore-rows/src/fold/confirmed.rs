@@ -16,6 +16,7 @@ use super::{
 use crate::{
     Entropy, Error, LossDetail, OpenedPart, Result, RowChange, Verdicts,
     key::Key,
+    schema::Table,
     state::{
         changes::Changes,
         conflicts::{self, Conflict, NewConflicts, Origin},
@@ -123,6 +124,8 @@ impl Folding<'_> {
         let origin = write.origin(position);
         let mut confirmed = self.confirmed(origin, write.is_spanning(), false);
         confirmed.fold.writer = write.writer();
+        confirmed.retires_keys = (write.parts.iter())
+            .any(|(of, part)| *of == Audience::Store && part.is_some_and(|it| it.retires_keys));
         confirmed
     }
 
@@ -151,6 +154,7 @@ impl Folding<'_> {
             digests: self.digests,
             changes: self.changes,
             remains: None,
+            retires_keys: false,
             new_conflicts: self.new_conflicts,
         }
     }
@@ -166,6 +170,8 @@ pub(super) struct Confirmed<'a> {
     changes: &'a mut Changes,
     /// Read when the first circle needs them.
     pub(super) remains: Option<DeletedParents>,
+    /// Whether the entry [retires](crate::state::retired_keys) the keys of the rows that it deletes.
+    pub(super) retires_keys: bool,
     new_conflicts: &'a mut Vec<NewConflicts>,
 }
 
@@ -353,8 +359,19 @@ impl Confirmed<'_> {
         let catalog = self.fold.tables.catalog();
         let digest = self.digests.of(audience);
         edits.iter().for_each(|edit| digest.follow(catalog, edit));
+        if self.retires_keys {
+            let revisions = self.fold.tables.retire_keys(edits)?;
+            revisions.iter().for_each(|it| digest.follow_version(it));
+        }
         self.changes
             .note(connection, catalog, (audience, self.origin.position), edits)
+    }
+
+    /// Erases a dropped table's retired key. Returns whether it had one.
+    pub(super) fn forget_retired_key(&mut self, table: &Table) -> Result<bool> {
+        let revision = self.fold.tables.set_retired_key(table, None)?;
+        let follow = |it| self.digests.of(Audience::Store).follow_version(it);
+        Ok(revision.as_ref().map(follow).is_some())
     }
 
     pub(super) fn revise(&mut self, audience: Audience, edits: &[RowEdit]) -> Result<()> {

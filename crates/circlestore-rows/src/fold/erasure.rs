@@ -49,7 +49,9 @@ impl Confirmed<'_> {
     /// Returns whether there was anything to erase.
     fn erase(&mut self, audience: Audience, table: &Table, deaths: &mut Vec<Gone>) -> Result<bool> {
         let (tables, position) = (self.fold.tables, self.fold.position);
-        let (mut last, mut has_erased) = (None, false);
+        let mut has_erased =
+            table.past.is_dropped_at(position) && self.forget_retired_key(table)?;
+        let mut last = None;
         loop {
             let mut edits = Vec::new();
             last = tables.scan_in_order(table, audience, last.as_ref(), |row| {

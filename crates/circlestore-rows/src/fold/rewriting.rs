@@ -38,17 +38,26 @@ const BYTES_IN_A_SLICE: usize = 4 << 20;
 /// device uses this number.
 const CONFLICTS_IN_A_SLICE: usize = 256;
 
+/// What a migration's statements leave to be followed in the store.
+#[derive(Default)]
+pub(crate) struct StoreEffects<'a> {
+    /// The rows that they may have changed.
+    pub(crate) earlier: &'a [EarlierRows],
+    /// The values that the reference history is to follow no further.
+    pub(crate) ended: Vec<Gone>,
+    /// Whether the keys of the rows that have gone are [retired](crate::state::retired_keys).
+    pub(crate) retires_keys: bool,
+}
+
 impl Folding<'_> {
-    /// Follows the migration at `position` in the store, once its statements have run. `earlier` has
-    /// the rows that those may have changed, and `ended` the values that the reference history is to
-    /// follow no further. It fails with the rule that makes the migration lose.
+    /// Follows the migration at `position` in the store, once its statements have run. It fails with the rule
+    /// that makes the migration lose.
     pub(crate) fn migrate_store(
         &mut self,
         position: Position,
-        earlier: &[EarlierRows],
-        ended: Vec<Gone>,
+        effects: StoreEffects<'_>,
     ) -> Result<()> {
-        self.rewrite(Audience::Store, position, (earlier, ended), false)?;
+        self.rewrite(Audience::Store, position, effects, false)?;
         self.erase(Audience::Store, position)
     }
 
@@ -88,7 +97,7 @@ impl Folding<'_> {
         position: Position,
         behind: bool,
     ) -> Result<()> {
-        verdict(self.rewrite(circle.into(), position, (&[], Vec::new()), behind))?
+        verdict(self.rewrite(circle.into(), position, StoreEffects::default(), behind))?
             .map_err(|_| Error::Damaged("schema"))?;
         self.erase(circle.into(), position)?;
         match ReferenceHistory(self.tables.connection()).deaths_at(position)? {
@@ -103,15 +112,14 @@ impl Folding<'_> {
         &mut self,
         audience: Audience,
         position: Position,
-        (earlier, ended): (&[EarlierRows], Vec<Gone>),
+        effects: StoreEffects<'_>,
         behind: bool,
     ) -> Result<()> {
         let latest = self.tables.catalog();
-        let confirmed = self.confirmed(Origin::of_migration(position), false, behind);
+        let mut confirmed = self.confirmed(Origin::of_migration(position), false, behind);
+        confirmed.retires_keys = effects.retires_keys;
         let mut rewriting = Rewriting::new(confirmed, audience)?;
-        earlier
-            .iter()
-            .try_for_each(|rows| rewriting.compare(rows))?;
+        (effects.earlier.iter()).try_for_each(|rows| rewriting.compare(rows))?;
         let rewrites = latest.schema().rewrites().iter().enumerate();
         let mut cut = Vec::new();
         for (index, rewrite) in rewrites.filter(|(_, it)| it.position == position) {
@@ -135,7 +143,7 @@ impl Folding<'_> {
             }
         }
         rewriting.settle_references()?;
-        rewriting.end(ended);
+        rewriting.end(effects.ended);
         rewriting.finish()?;
         self.erased.extend(cut);
         Ok(())

@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use super::budget::{Budget, too_costly};
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
-    fold::{FoldSavepoint, check_value},
+    fold::{FoldSavepoint, StoreEffects, check_value},
     schema::{
         MigrationStep, Rewrite, Rowid, Rules, Schema, SchemaChecker, SchemaErrors, Table, edition,
         new_keys, quote, sorting,
@@ -57,9 +57,11 @@ impl Rows {
         terms: MigrationTerms,
     ) -> Result<Result<(), SchemaErrors>> {
         edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
+        let format = self.format_at(position)?;
         let rules = Rules {
-            format: self.format_at(position)?,
+            format,
             is_revised_twice: terms.is_revised_twice(),
+            is_revised_thrice: terms.is_revised_thrice() && format >= StoreFormat::SIX,
         };
         let (schema, mut steps) = match self.migrated_schema(ddl, position, rules) {
             Ok(migrated) => migrated,
@@ -75,6 +77,9 @@ impl Rows {
         } else if let Err(errors) = schema.check_continuity(self.catalog.schema(), ddl) {
             return Ok(Err(errors));
         }
+        if rules.is_revised_thrice {
+            self.fill_in_used_keys(&mut steps)?;
+        }
         let attempt = (
             ddl,
             self.catalog.history_hash(),
@@ -83,7 +88,7 @@ impl Rows {
         let attempt: [u8; 32] = blake3::hash(&pack(Vec::new(), &attempt)).into();
         let outcome = match self.abandoned_migrations.contains(&attempt) {
             true => Err(too_costly()),
-            false => self.while_unwatched(|rows| rows.migrate_or_take_back(&schema, &steps)),
+            false => self.while_unwatched(|rows| rows.migrate_or_take_back(&schema, &steps, rules)),
         };
         let outcome = match outcome {
             Err(Error::Rule(failure)) => Err(failure),
@@ -140,6 +145,22 @@ impl Rows {
         (self.catalog.schema()).migrate_with(&mut self.checker, ddl, position, rules)
     }
 
+    /// Tells the statements that number rows which keys their tables have used before the migration.
+    fn fill_in_used_keys(&self, steps: &mut [MigrationStep]) -> Result<()> {
+        let tables = self.catalog.schema().tables.iter();
+        for table in tables.filter(|it| it.past.dropped.is_none()) {
+            let blank = new_keys::used_key_of(table.id);
+            if steps.iter().any(|it| it.sql.contains(&blank))
+                && let Some(key) = self.tables().largest_key_used(table)?
+            {
+                for step in steps.iter_mut().filter(|it| it.changes_rows()) {
+                    step.sql = step.sql.replace(&blank, &key.to_string());
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Live queries and search indexes start afresh after any migration. Noting each row for them
     /// would only take memory.
     fn while_unwatched<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -156,19 +177,20 @@ impl Rows {
         &mut self,
         schema: &Schema,
         steps: &[MigrationStep],
+        rules: Rules,
     ) -> Result<Result<(), LossDetail>> {
         // What is in memory from here on is then the migration's alone.
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
         self.run("SAVEPOINT circlestore_migration")?;
-        let mut failure = self.try_migration(schema, steps)?;
+        let mut failure = self.try_migration(schema, steps, rules)?;
         if failure.is_none() {
             self.folding().migrate_circles(schema.latest_position())?;
         } else if failure
             .as_ref()
             .is_some_and(|it| it.loss != Loss::TooCostly)
         {
-            failure = self.failure_in_key_order(schema, steps)?.or(failure);
+            failure = self.failure_in_key_order(schema, steps, rules)?.or(failure);
         }
         self.run("RELEASE circlestore_migration")?;
         Ok(failure.map_or(Ok(()), Err))
@@ -180,6 +202,7 @@ impl Rows {
         &mut self,
         schema: &Schema,
         steps: &[MigrationStep],
+        rules: Rules,
     ) -> Result<Option<LossDetail>> {
         if !steps.iter().any(MigrationStep::changes_rows) {
             return Ok(None);
@@ -197,7 +220,7 @@ impl Rows {
                 self.connection.execute_batch(&statements.join(";"))?;
             }
         }
-        let failure = self.try_migration(schema, steps)?;
+        let failure = self.try_migration(schema, steps, rules)?;
         if failure.is_none() {
             self.take_migration_back(before)?;
         }
@@ -209,9 +232,10 @@ impl Rows {
         &mut self,
         schema: &Schema,
         steps: &[MigrationStep],
+        rules: Rules,
     ) -> Result<Option<LossDetail>> {
         let before = self.fold.savepoint();
-        let failure = match self.run_migration(schema, steps) {
+        let failure = match self.run_migration(schema, steps, rules) {
             Ok(()) => None,
             Err(Error::Rule(failure))
                 if failure.loss == Loss::TooCostly && !self.in_transaction() =>
@@ -238,7 +262,12 @@ impl Rows {
         self.load_catalog()
     }
 
-    fn run_migration(&mut self, schema: &Schema, steps: &[MigrationStep]) -> Result<()> {
+    fn run_migration(
+        &mut self,
+        schema: &Schema,
+        steps: &[MigrationStep],
+        rules: Rules,
+    ) -> Result<()> {
         self.schema_version = None;
         let ended = self.values_of_ended_keys(schema)?;
         let earlier = self.copy_earlier_rows(schema, |rewrite, table| {
@@ -268,8 +297,13 @@ impl Rows {
             })?;
         }
         self.change_schema(schema, &[])?;
+        let effects = StoreEffects {
+            earlier: &earlier,
+            ended,
+            retires_keys: rules.is_revised_thrice,
+        };
         self.folding()
-            .migrate_store(schema.latest_position(), &earlier, ended)?;
+            .migrate_store(schema.latest_position(), effects)?;
         (earlier.into_iter()).try_for_each(|rows| rows.discard(&self.connection))
     }
 

@@ -1,6 +1,6 @@
 //! The SQL by which a statement or a default asks for a new key. `capture::new_keys` answers it.
 
-use super::{Table, quote};
+use super::{Table, TableId, quote};
 
 /// Takes a table's id and, if the key is the table's rowid, the largest key that it has.
 pub(crate) const FUNCTION: &str = "circlestore_new_key";
@@ -21,21 +21,27 @@ pub(crate) fn expression(table: &Table, key: &str) -> String {
 /// In a migration's statement, the condition on which it keeps clear of devices' keys.
 const KEEPS_CLEAR: &str = "/* keeps clear of devices */ 1";
 
+/// In a migration's statement, the place for the largest key that its table has used before the migration. As
+/// it stands it is below every key.
+pub(super) const USED_KEY: &str = "/* the largest key used */ -9223372036854775807";
+
+/// The same, once it is known which older table that is. The device puts the key in its place.
+pub(crate) fn used_key_of(table: TableId) -> String {
+    USED_KEY.replace("used", &format!("used in table {}", table.0))
+}
+
 /// SQL for the key of a migration's row, given its `number` among the statement's. The rows follow the
-/// table's largest key, as in SQLite, and the `floor` if there is one. If a device has made that, they take
+/// table's largest key, as in SQLite, and the `floors`. If a device has made that, they take
 /// whole ticks and the last device number, since the keys just above it are those of other devices.
-pub(crate) fn in_a_migration(
+pub(crate) fn in_a_migration<'a>(
     table: &Table,
     key: &str,
     number: &str,
-    floor: Option<&str>,
+    floors: impl IntoIterator<Item = &'a str>,
 ) -> String {
     let (name, tick) = (quote(&table.name), 1 << DEVICE_BITS);
     let largest = format!("(SELECT coalesce(max({key}), 0) FROM {name})");
-    let largest = match floor {
-        Some(floor) => format!("max({largest}, coalesce({floor}, 0))"),
-        None => largest,
-    };
+    let largest = (floors.into_iter()).fold(largest, |it, floor| format!("max({it}, {floor})"));
     let (least, most) = (1_i64 << 32, HIGHEST_FOLLOWED_TICK << DEVICE_BITS);
     format!(
         "CASE WHEN {KEEPS_CLEAR} AND {largest} BETWEEN {least} AND {most} \

@@ -27,6 +27,7 @@ pub(crate) mod reference_history;
 mod renewals;
 pub(crate) mod replaced_parents;
 mod resolved;
+pub(crate) mod retired_keys;
 pub(crate) mod sequences;
 pub(crate) mod statements;
 pub(crate) mod step_limit;

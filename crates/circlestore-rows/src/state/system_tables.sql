@@ -115,7 +115,8 @@ CREATE TABLE IF NOT EXISTS circlestore__numbers (
   PRIMARY KEY (audience, author)
 ) WITHOUT ROWID;
 
--- The version of each row of the tables that keep them, under its key in sorting order.
+-- The version of each row of the tables that keep them, under its key in sorting order. Under the empty
+-- key, a table without an audience column has its retired key.
 CREATE TABLE IF NOT EXISTS circlestore__versions (
   audience TEXT NOT NULL,
   table_id INTEGER NOT NULL,

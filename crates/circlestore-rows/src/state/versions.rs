@@ -42,6 +42,18 @@ impl Version {
         )
     }
 
+    /// The form in which a table's largest [retired key](super::retired_keys) is kept.
+    pub(super) fn of_retired_key(key: i64) -> Self {
+        Self {
+            inserted_by: key,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn as_retired_key(&self) -> i64 {
+        self.inserted_by
+    }
+
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let fits_everywhere =
             |it: &Self| it.columns.iter().all(|(id, _)| u32::try_from(*id).is_ok());

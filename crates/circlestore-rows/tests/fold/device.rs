@@ -70,8 +70,15 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(parts: impl IntoIterator<Item = (Audience, OpenedPart)>) -> Self {
-        let over_the_wire =
-            |(audience, part): (_, OpenedPart)| (audience, OpenedPart::decode(&part.encode()).ok());
+        let over_the_wire = |(audience, part): (_, OpenedPart)| {
+            let opened = OpenedPart::decode(&part.encode())
+                .ok()
+                .map(|it| OpenedPart {
+                    retires_keys: audience == Audience::Store && it.may_delete(),
+                    ..it
+                });
+            (audience, opened)
+        };
         let id = WriteId(fastrand::u64(..).to_le_bytes());
         Self {
             id,

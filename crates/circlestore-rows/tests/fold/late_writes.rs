@@ -819,17 +819,3 @@ fn a_migration_that_is_revised_only_once_keeps_its_keys_and_its_verdicts() {
         ["10", "2"]
     );
 }
-
-// Known issue schema-4.
-#[test]
-#[should_panic(expected = "has deleted another row")]
-fn a_migration_does_not_give_a_new_row_the_key_of_a_deleted_one() {
-    let mut member = Member::new(SUPPLIES);
-    member.migrate("INSERT INTO supply (name) VALUES ('gloves')");
-    let late = member.device.make("DELETE FROM supply");
-    member.write("DELETE FROM supply");
-    member.migrate("INSERT INTO supply (name) VALUES ('masks')");
-    member.fold(&late);
-    let names = member.device.read("SELECT name FROM supply");
-    assert_eq!(names, ["masks"], "the late write has deleted another row");
-}

@@ -37,6 +37,7 @@ mod random_rebuilds;
 mod rebuilds;
 mod replays;
 mod resolving;
+mod retired_keys;
 mod routes;
 mod sandbox;
 mod spanning;

@@ -23,6 +23,7 @@ use crate::{
 
 /// The first byte of a part's body.
 pub const CHANGES: u8 = 0;
+const RETIRING_CHANGES: u8 = 9;
 /// Starts a circle's part that names its schema, in the 16 bytes that follow.
 const MARKED: u8 = 16;
 pub const MIGRATION: u8 = 1;
@@ -620,6 +621,11 @@ impl Checker {
             });
             match body {
                 Some([CHANGES, bytes @ ..]) => changes = OpenedPart::decode(bytes).ok(),
+                Some([RETIRING_CHANGES, bytes @ ..])
+                    if part.audience == Audience::Store && write.format.0 >= 6 =>
+                {
+                    changes = OpenedPart::decode(bytes).ok()
+                }
                 Some([MIGRATION, bytes @ ..]) if by_admin => {
                     migration = decode::<Migration>(bytes).ok()
                 }

@@ -24,6 +24,8 @@ const RETURNED_RESTORE: u8 = 5;
 const RETURNED_UNDISPUTED: u8 = 6;
 const CORRECTION: u8 = 7;
 const LOST_DELETES: u8 = 8;
+/// Changes that [retire keys](OpenedPart::retires_keys).
+const RETIRING_CHANGES: u8 = 9;
 /// It leaves room for further kinds of body.
 const MARKED: u8 = 16;
 
@@ -159,9 +161,13 @@ pub(super) enum PartBody {
 }
 
 impl PartBody {
-    pub fn of_changes(part: &OpenedPart) -> Vec<u8> {
+    /// For a write of this format.
+    pub fn of_changes((audience, part): (Audience, &OpenedPart), format: StoreFormat) -> Vec<u8> {
         match &part.terms.correction {
             Some(correction) => encode(&(CORRECTION, correction, part.encode())),
+            None if can_retire_keys(audience, format) && part.may_delete() => {
+                [&[RETIRING_CHANGES], &part.encode()[..]].concat()
+            }
             None => [&[CHANGES], &part.encode()[..]].concat(),
         }
     }
@@ -179,7 +185,10 @@ impl PartBody {
             let migrations = Some(schema.migrations_behind(part));
             schema.mark(migrations.filter(|it| !rosters.store().has_settled(*it))?)
         });
-        marked(mark, Self::of_changes(part))
+        marked(
+            mark,
+            Self::of_changes((audience, part), rosters.store().format()),
+        )
     }
 
     pub fn of_migration(migration: &Migration) -> Vec<u8> {
@@ -254,7 +263,18 @@ impl PartBody {
             let part = Self::decode_correction(rest).filter(|_| may_be_one);
             return part.map_or(Self::Malformed, Self::Changes);
         }
-        match Self::decode(bytes) {
+        let body = match bytes {
+            [RETIRING_CHANGES, part @ ..] if can_retire_keys(audience, write.format) => {
+                OpenedPart::decode(part).map_or(Self::Malformed, |part| {
+                    Self::Changes(OpenedPart {
+                        retires_keys: true,
+                        ..part
+                    })
+                })
+            }
+            _ => Self::decode(bytes),
+        };
+        match body {
             // The roster says who may restate rows, and it sees only the kind.
             Self::Changes(part)
                 if part.terms.restates && !matches!(kind, WriteKind::Restated(_)) =>
@@ -305,6 +325,10 @@ impl PartBody {
 
 fn takes_marks(audience: Audience, format: StoreFormat) -> bool {
     audience != Audience::Store && format >= StoreFormat::SIX
+}
+
+fn can_retire_keys(audience: Audience, format: StoreFormat) -> bool {
+    audience == Audience::Store && format >= StoreFormat::SIX
 }
 
 fn marked(mark: Option<SchemaMark>, body: Vec<u8>) -> Vec<u8> {

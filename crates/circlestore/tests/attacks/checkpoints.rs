@@ -1,7 +1,7 @@
 //! A member who publishes checkpoints that state the true digest, which is all that witnesses
 //! check.
 
-use circlestore::{CircleId, Device, SyncStatus};
+use circlestore::{CheckpointRules, CircleId, Device, SyncStatus};
 use circlestore_protocol::{
     Body, Chain, Hash, Manifest, UserId, Write, WriteKind, codec::encode, message::ToRelay,
 };
@@ -180,4 +180,30 @@ fn a_row_too_large_for_a_checkpoint_stops_nobodys_sync() {
 
     stage.rules = eager();
     stage.sync(&[&ada]);
+}
+
+#[test]
+fn a_late_delete_spares_a_migrations_new_row_also_on_a_device_that_loaded_past_the_first_delete() {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE supply (id INTEGER PRIMARY KEY, name TEXT);
+         INSERT INTO supply (name) VALUES ('gloves')",
+    );
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    stage.sync(&[&ada, &ben]);
+    run(&ben, "DELETE FROM supply");
+    run(&ada, "DELETE FROM supply");
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    stage.sync(&[&ada, &ada, &ada]);
+    let cleo = stage.hire("Cleo");
+
+    ada.migrate("INSERT INTO supply (name) VALUES ('masks')")
+        .unwrap();
+    stage.sync(&[&ada, &ben, &ada, &cleo]);
+    for device in [&ada, &ben, &cleo] {
+        let rows = column(device, "SELECT id || name FROM supply");
+        assert_eq!(rows, ["2masks".into()]);
+    }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Rules {
     /// Whether it is a migration that [is revised twice](circlestore_protocol::MigrationTerms::is_revised_twice).
     /// Only the SQL of its statements on rows depends on that.
     pub is_revised_twice: bool,
+    /// The same, for [the third revision](circlestore_protocol::MigrationTerms::is_revised_thrice).
+    pub is_revised_thrice: bool,
 }
 
 impl Rules {
@@ -38,6 +40,7 @@ impl Rules {
     pub const NEWEST: Self = Self {
         format: StoreFormat::NEWEST,
         is_revised_twice: true,
+        is_revised_thrice: true,
     };
 
     /// Those of a text whose statements on rows are not to be run.
@@ -45,6 +48,7 @@ impl Rules {
         Self {
             format,
             is_revised_twice: false,
+            is_revised_thrice: false,
         }
     }
 }
@@ -73,10 +77,7 @@ impl SchemaChecker {
         let mut progress = self.take_progress(&schema.history);
         let source = SchemaSource::new(sql);
         let settled = progress.reader.draft.storage.len();
-        let (mut draft, mut report) =
-            progress
-                .reader
-                .try_out(&source, position, rules.is_revised_twice);
+        let (mut draft, mut report) = progress.reader.try_out(&source, position, rules);
         if edition::lacks_line(sql, &source) {
             report.add(0, Problem::NoEditionLine);
         }

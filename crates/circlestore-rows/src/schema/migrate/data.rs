@@ -440,6 +440,8 @@ impl StatementReader {
             .collect();
         let mut is_as_written = insertion.source.is_some();
         let mut rows = "circlestore_given".to_owned();
+        let is_revised_thrice = self.rules.is_some_and(|it| it.is_revised_thrice);
+        let used = (is_revised_thrice && table.is_numbered()).then_some(new_keys::USED_KEY);
         for id in table
             .shown_columns()
             .chain(table.hidden_key())
@@ -455,7 +457,9 @@ impl StatementReader {
             };
             let default = match (takes_default, is_numbered) {
                 (false, _) => continue,
-                (true, true) => match index.filter(|_| self.is_revised_twice) {
+                (true, true) => match index
+                    .filter(|_| self.rules.is_some_and(|it| it.is_revised_twice))
+                {
                     // Some rows may have keys of their own. Each other row follows all those before it, as in SQLite.
                     Some(key) => {
                         rows = format!(
@@ -464,9 +468,11 @@ impl StatementReader {
                         // A cast straight to an integer would ignore the exponent in a text.
                         let number = format!("CAST(CAST(c{key} AS NUMERIC) AS INTEGER)");
                         let floor = format!("max({number} - {KEYLESS}) {SO_FAR}");
-                        new_keys::in_a_migration(table, &quote(&column.name), KEYLESS, Some(&floor))
+                        let floor = format!("coalesce({floor}, 0)");
+                        let floors = [floor.as_str()].into_iter().chain(used);
+                        new_keys::in_a_migration(table, &quote(&column.name), KEYLESS, floors)
                     }
-                    None => new_keys::in_a_migration(table, &quote(&column.name), ROW_NUMBER, None),
+                    None => new_keys::in_a_migration(table, &quote(&column.name), ROW_NUMBER, used),
                 },
                 (true, false) if column.default.is_none() => continue,
                 (true, false) => default_of(column, time)?,

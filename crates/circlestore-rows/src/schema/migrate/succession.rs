@@ -21,6 +21,7 @@ use crate::{
         Column, ColumnId, DROPPED_PREFIX, KeyColumn, Past, Table, TableId,
         check::limits,
         draft::{Alteration, DeclaredSchema, DraftTable, ForeignKey, FormulaToken},
+        new_keys,
         parse::{reader::StatementReader, source::SchemaSource},
         problem::Problem,
         quote,
@@ -75,6 +76,7 @@ impl StatementReader {
         }
         self.check_new_tables(&successions, position);
         self.note_displaced_tables();
+        self.name_used_keys(&successions, position);
         self.check_rules_are_carried(position, |old| successions.iter().any(|it| it.old == old));
         let repointed = self.draft.repoint_references(&successions, position);
 
@@ -115,6 +117,35 @@ impl StatementReader {
         let what = "columns in the tables of statements that convert rows";
         if let Err(problem) = limits::at_most(limits::STAGE_COLUMNS, columns.sum(), what) {
             self.report.add(0, problem);
+        }
+    }
+
+    /// Says whose [used keys](new_keys::USED_KEY) each statement follows: those of its own table, or those of
+    /// the older one whose rebuild that table is a part of.
+    fn name_used_keys(&mut self, successions: &[Succession], position: Position) {
+        if !self.rules.is_some_and(|it| it.is_revised_thrice) {
+            return;
+        }
+        let tables = &self.draft.tables;
+        let older_table = |serial: usize| {
+            let index = tables.iter().position(|it| it.serial == serial)?;
+            let (table, lineage) = (&tables[index].table, self.migration.lineages.get(&index));
+            if table.since < position {
+                return Some(table.id);
+            }
+            let passed_on = lineage.filter(|_| table.past.dropped.is_some());
+            let is_its = |it: &&Succession| {
+                it.new == index || passed_on.is_some_and(|lineage| lineage.source == it.old)
+            };
+            Some(tables[successions.iter().find(is_its)?.old].table.id)
+        };
+        let steps = self.draft.storage.iter_mut();
+        for step in steps.filter(|it| it.position == position) {
+            if let Alteration::Rows { sql, .. } = &mut step.alteration
+                && let Some(table) = older_table(step.table)
+            {
+                *sql = sql.replace(new_keys::USED_KEY, &new_keys::used_key_of(table));
+            }
         }
     }
 

@@ -22,6 +22,7 @@ use super::{
     table::TableReader,
 };
 use crate::schema::{
+    Rules,
     check::limits::{self, Usage},
     draft::{Alteration, DeclaredSchema, DeclaredView, IndexOrigin},
     loose_references, loss_window,
@@ -39,8 +40,8 @@ pub(in crate::schema) struct StatementReader {
     pub report: ProblemReport,
     pub scratch: Scratch,
     pub migration: MigrationSoFar,
-    /// Whether the text that is being tried is a migration that [is revised twice](circlestore_protocol::MigrationTerms::is_revised_twice).
-    pub is_revised_twice: bool,
+    /// Those of the text that is being tried. The history is read under none.
+    pub rules: Option<Rules>,
     usage: Usage,
     /// Where that text writes to a search index, and to which. Only a fed one can ignore that.
     search_writes: Vec<(usize, String)>,
@@ -53,7 +54,7 @@ impl StatementReader {
             report: ProblemReport::default(),
             scratch: Scratch::new(),
             migration: MigrationSoFar::default(),
-            is_revised_twice: false,
+            rules: None,
             usage: Usage::default(),
             search_writes: Vec::new(),
         }
@@ -239,7 +240,7 @@ impl StatementReader {
         &mut self,
         source: &SchemaSource,
         position: Position,
-        is_revised_twice: bool,
+        rules: Rules,
     ) -> (DeclaredSchema, ProblemReport) {
         self.forget_places(
             source
@@ -249,9 +250,9 @@ impl StatementReader {
         );
         let (draft, usage) = (self.draft.clone(), self.usage.clone());
         let began = self.scratch.begin_trial();
-        self.is_revised_twice = is_revised_twice;
+        self.rules = Some(rules);
         self.read(source, position);
-        self.is_revised_twice = false;
+        self.rules = None;
         if let Err(refusal) = began.and_then(|()| self.scratch.end_trial()) {
             self.report.add(0, refusal.problem);
         }

@@ -2,7 +2,8 @@
 
 use circlestore_protocol::{
     Audience, Body, Change, CircleChange, CircleId, Entry, FirstSigned, Head, Invitee, Part,
-    PartSlot, Position, Role, Stamp, StoreChange, UserId, VerifiedEntry, Write, WriteId, WriteKind,
+    PartSlot, Position, Role, Stamp, StoreChange, StoreFormat, UserId, VerifiedEntry, Write,
+    WriteId, WriteKind,
 };
 use circlestore_rows::Loss;
 
@@ -200,16 +201,26 @@ pub(super) fn sign_again(
 ) -> Result<Vec<(Audience, SignedPart)>> {
     let (store, identity) = (batch.sync_state.rosters.id(), &*batch.identity);
     let (mut bodies, mut is_withdrawn) = (Vec::new(), loss.is_some());
+    // The first format has no padding, and the write that carries this one has its own.
+    let mut format = StoreFormat::FIRST;
     match &item.task {
         Task::Write(write) => {
             is_withdrawn |= write.is_doomed();
-            for (audience, part) in outbox::draft_of(batch.database, item)?.parts {
+            let parts = outbox::draft_of(batch.database, item)?.parts;
+            // But it cannot say that a part retires keys.
+            if parts
+                .get(&Audience::Store)
+                .is_some_and(|it| it.may_delete())
+            {
+                format = batch.sync_state.rosters.store().format();
+            }
+            for (audience, part) in parts {
                 let part = if is_withdrawn {
                     part.withdrawn(loss.or(part.withdrawn_for))
                 } else {
                     part
                 };
-                bodies.push((audience, PartBody::of_changes(&part)));
+                bodies.push((audience, PartBody::of_changes((audience, &part), format)));
             }
         }
         Task::Migrate(queued) => {
@@ -221,7 +232,7 @@ pub(super) fn sign_again(
     let (mut slots, mut keys) = (Vec::new(), Vec::new());
     for (audience, body) in bodies {
         if let Some((epoch, key)) = batch.sync_state.keyring.latest(audience) {
-            let sealed = key.seal_part((identity.id(), item.id), &body);
+            let sealed = key.seal_part((identity.id(), item.id), &format.pad(&body));
             slots.push(PartSlot::Shown(Part {
                 audience,
                 epoch,
@@ -235,8 +246,7 @@ pub(super) fn sign_again(
         }
     }
     let write = Write {
-        // It is padded with the write that carries it.
-        format: circlestore_protocol::StoreFormat::FIRST,
+        format,
         kind: if is_withdrawn {
             WriteKind::Withdrawn
         } else {

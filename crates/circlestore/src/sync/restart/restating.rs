@@ -132,7 +132,10 @@ impl Restating {
             }
             let body = match takes_tellings(batch, audience) {
                 true => PartBody::of_lost_deletes(&LostDeletes::ending()),
-                false => PartBody::of_changes(&OpenedPart::default()),
+                false => PartBody::of_changes(
+                    (audience, &OpenedPart::default()),
+                    batch.sync_state.rosters.store().format(),
+                ),
             };
             let mut write = restated(batch, audience, missing, body);
             write.parts[0].guard = guard;
