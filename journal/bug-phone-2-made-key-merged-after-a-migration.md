@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `nor_is_it_if_the_table_has_come_to_merge_inserts_since`, in `crates/circlestore-rows/tests/fold/new_keys.rs`. It failed before the fix.
 
 **Cost.** Each such insert takes a few more bytes, in any table. A write that was queued before the fix has no mark.
+
+**Attacked.** Ten cases were staged on two copies, each as a plain and as a strict write, with a rebuild that added `merge: upsert`. The rebuild converted a value, widened the key, computed it or renamed it, or made a hidden key visible.
+The insert came from a trigger, was an upsert, was updated or replaced in its own transaction, or took a key that was made for another table. Each late insert lost whole and kept its content. Restores and restarts were not staged.

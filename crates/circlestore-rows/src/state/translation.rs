@@ -313,6 +313,7 @@ impl<'a> Translator<'a> {
             | SideEffectKind::Filled
             | SideEffectKind::Sifted
             | SideEffectKind::Displaced
+            | SideEffectKind::Accompanied
             | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
@@ -382,7 +383,8 @@ impl<'a> Translator<'a> {
                 SideEffectKind::Copied { .. }
                 | SideEffectKind::KeyAssigned
                 | SideEffectKind::Sifted
-                | SideEffectKind::Displaced => false,
+                | SideEffectKind::Displaced
+                | SideEffectKind::Accompanied => false,
             };
             if is_replaced {
                 return Err(taken_elsewhere(table, position));
@@ -435,13 +437,19 @@ impl<'a> Translator<'a> {
         effects.sort_by_key(|it| it.0);
         let (mut has_lost_rows, mut has_gained_rows) = (false, false);
         for (position, kind) in effects {
+            let terms = Originals::new(self.tables).terms(position)?;
+            let is_revised_thrice = terms.is_some_and(MigrationTerms::is_revised_thrice);
             match kind {
                 SideEffectKind::Emptied | SideEffectKind::Sifted => has_lost_rows = true,
                 SideEffectKind::Filled => has_gained_rows = true,
+                // Only a row that its migration has inserted can get another key, which may come from a query.
+                SideEffectKind::KeyAssigned if is_revised_thrice => has_gained_rows = true,
                 SideEffectKind::Displaced => (has_lost_rows, has_gained_rows) = (true, true),
+                SideEffectKind::Accompanied if is_revised_thrice => {
+                    (has_lost_rows, has_gained_rows) = (true, true)
+                }
                 _ => continue,
             }
-            let terms = Originals::new(self.tables).terms(position)?;
             if has_lost_rows
                 && has_gained_rows
                 && terms.is_some_and(MigrationTerms::is_revised_twice)

@@ -720,30 +720,64 @@ fn a_late_delete_loses_just_if_the_view_with_its_tables_name_has_come_to_show_a_
         ([copy, aliased], Some(Loss::SchemaChanged)),
         ([copy, layered], None),
     ] {
-        let mut member = Member::new(PRICES);
-        member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
-        let entry = member.device.make("DELETE FROM price");
-        migrations.iter().for_each(|ddl| member.migrate(ddl));
-        assert_eq!(member.fold(&entry), expected, "{migrations:?}");
-        member.assert_a_newcomer_agrees();
+        assert_eq!(
+            loss_of_a_late_delete(&migrations),
+            expected,
+            "{migrations:?}"
+        );
     }
 }
 
-// Known issue rekeyed-1.
-#[test]
-#[should_panic(expected = "the row is still in view")]
-fn a_late_delete_loses_if_the_view_with_its_tables_name_shows_both_the_table_and_a_copy() {
+fn loss_of_a_late_delete(migrations: &[&str]) -> Option<Loss> {
     let mut member = Member::new(PRICES);
     member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
     let entry = member.device.make("DELETE FROM price");
-    member.migrate("CREATE TABLE copy AS SELECT * FROM price");
-    member.migrate(
-        "ALTER TABLE price RENAME TO cost;
-         CREATE VIEW price AS SELECT id FROM cost UNION SELECT id FROM copy",
-    );
-    let has_lost = member.fold(&entry).is_some();
-    let is_gone = member.device.read("SELECT id FROM price").is_empty();
-    assert!(has_lost || is_gone, "the row is still in view");
+    migrations.iter().for_each(|ddl| member.migrate(ddl));
+    let loss = member.fold(&entry);
+    member.assert_a_newcomer_agrees();
+    loss
+}
+
+#[test]
+fn a_late_delete_loses_if_the_view_with_its_tables_name_shows_both_the_table_and_a_copy() {
+    let copy = "CREATE TABLE copy AS SELECT * FROM price";
+    for view in [
+        "SELECT id FROM cost UNION SELECT id FROM copy",
+        "SELECT copy.* FROM cost, copy",
+        "SELECT * FROM copy WHERE id NOT IN (SELECT id FROM cost WHERE 0)",
+        "WITH cost AS (SELECT * FROM copy) SELECT * FROM cost",
+    ] {
+        let rename = format!("ALTER TABLE price RENAME TO cost; CREATE VIEW price AS {view}");
+        let loss = loss_of_a_late_delete(&[copy, &rename]);
+        assert_eq!(loss, Some(Loss::SchemaChanged), "{view}");
+    }
+}
+
+#[test]
+fn a_late_delete_loses_if_the_view_with_its_tables_name_is_older_than_the_copy_that_it_shows() {
+    let routes = [
+        [
+            "CREATE TABLE copy (id TEXT PRIMARY KEY); ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT * FROM copy",
+            "INSERT INTO copy SELECT id FROM cost",
+        ],
+        [
+            "ALTER TABLE price RENAME TO cost; CREATE VIEW live AS SELECT * FROM cost; CREATE VIEW price AS SELECT * FROM live",
+            "DROP VIEW live; CREATE TABLE live AS SELECT * FROM cost",
+        ],
+    ];
+    for migrations in routes {
+        let loss = loss_of_a_late_delete(&migrations);
+        assert_eq!(loss, Some(Loss::SchemaChanged), "{migrations:?}");
+    }
+}
+
+#[test]
+fn a_late_delete_loses_if_a_copy_of_its_row_has_got_its_key_by_an_update() {
+    let loss = loss_of_a_late_delete(&[
+        "CREATE TABLE copy AS SELECT * FROM price; DELETE FROM price",
+        "INSERT INTO price (id) VALUES (''); UPDATE price SET id = (SELECT upper(id) FROM copy)",
+    ]);
+    assert_eq!(loss, Some(Loss::SchemaChanged));
 }
 
 #[test]

@@ -61,6 +61,9 @@ pub(crate) enum SideEffectKind {
     Sifted,
     /// It has been renamed, and a view that does not select from it has taken its former name.
     Displaced,
+    /// It has been renamed, and its former name is that of a view which may select from another table. This is
+    /// noted at every migration after which it holds.
+    Accompanied,
 }
 
 /// What is known of an assignment to a column.
@@ -89,7 +92,8 @@ impl SideEffectKind {
             | Self::Emptied
             | Self::Filled
             | Self::Sifted
-            | Self::Displaced => true,
+            | Self::Displaced
+            | Self::Accompanied => true,
         }
     }
 }
@@ -392,12 +396,15 @@ impl StatementReader {
         }
     }
 
-    /// Notes the tables whose former names this migration has given to views of other tables. Apps that use
-    /// such a name no longer see what is written to the table.
+    /// Notes the tables whose former names have gone to views of other tables. Apps that use such a name may see
+    /// copies of its rows, which no write to the table reaches.
     pub(super) fn note_displaced_tables(&mut self) {
         let position = self.draft.position;
         for index in 0..self.draft.tables.len() {
             let table = &self.draft.tables[index].table;
+            if table.since == position || table.past.dropped.is_some() {
+                continue;
+            }
             let is_displaced = table.past.former_names().any(|name| {
                 let sources = self.sources_of_view(name);
                 let is_new = self.draft.views.iter().any(|view| {
@@ -405,14 +412,34 @@ impl StatementReader {
                 });
                 is_new && !sources.contains(&table.name.to_ascii_lowercase())
             });
-            if is_displaced
-                && table.since < position
-                && table.past.dropped.is_none()
-                && let Some(lineage) = self.lineage_of(index, position)
-            {
-                self.note_side_effect(&lineage, SideEffectKind::Displaced);
+            let is_accompanied = (table.past.former_names())
+                .any(|name| self.tables_in_view(name).iter().any(|&it| it != index));
+            let displaced = is_displaced.then_some(SideEffectKind::Displaced);
+            let accompanied = is_accompanied.then_some(SideEffectKind::Accompanied);
+            for kind in displaced.into_iter().chain(accompanied) {
+                if let Some(lineage) = self.lineage_of(index, position) {
+                    self.note_side_effect(&lineage, kind);
+                }
             }
         }
+    }
+
+    /// The tables that a view may select from, also by way of other views. Any of its words counts as a table or
+    /// a view if there is one of that name. There are none if there is no such view.
+    fn tables_in_view(&self, name: &str) -> BTreeSet<usize> {
+        let mut unread = Vec::from_iter(&self.draft.views);
+        let (mut names, mut tables) = (vec![name.to_owned()], BTreeSet::new());
+        while let Some(name) = names.pop() {
+            for view in unread.extract_if(.., |it| it.name.eq_ignore_ascii_case(&name)) {
+                let source = SchemaSource::new(&view.sql);
+                let text = source.whole();
+                for word in BTreeSet::from_iter((0..text.tokens.len()).map(|at| text.name(at))) {
+                    tables.extend(self.draft.position_of(&word));
+                    names.push(word);
+                }
+            }
+        }
+        tables
     }
 
     /// The names, in lower case, of a view and of all that it certainly selects from, also by way of other
