@@ -528,6 +528,8 @@ fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_reb
         "SELECT ($A, 'secret', 'open') IN note",
         "SELECT ($A, 'secret', 'open') = (WITH one AS (SELECT 1) SELECT * FROM note)",
         "SELECT ($A, 'secret', 'open') = (SELECT n.* FROM note n)",
+        "SELECT 1, (SELECT * FROM note) = ($A, 'secret', 'open')",
+        "SELECT ($A, 'secret', 'open') IS DISTINCT FROM (SELECT * FROM note)",
     ] {
         assert_keeps_its_meaning(query, SWAP);
     }
@@ -535,7 +537,17 @@ fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_reb
     let mut device = Device::new(schema, &[A]);
     device.migrate(SWAP);
     for query in [
+        "SELECT topic FROM (SELECT * FROM note ORDER BY 3 LIMIT 1)",
+        "SELECT * FROM note ORDER BY length(label), (+3) DESC",
+        "SELECT count(*) FROM (SELECT * FROM note GROUP BY 3)",
+    ] {
+        assert_eq!(device.refusal(query), "SqlNotAllowed", "{query}");
+    }
+    for query in [
         "SELECT * FROM note",
+        "SELECT * FROM note ORDER BY substr(label, 1, 3), topic IN (1, 2) LIMIT 1, 2",
+        "SELECT label, count(*) FROM note GROUP BY 1 ORDER BY 2",
+        "SELECT label FROM (SELECT 1), (SELECT * FROM note) WHERE topic = 1",
         "SELECT count(*), 2 * 3 FROM note UNION SELECT 1, 2",
         "SELECT label FROM (SELECT * FROM note) WHERE EXISTS (SELECT * FROM note)",
         "WITH n AS (SELECT * FROM note) SELECT * FROM n JOIN (SELECT * FROM note) USING (circle)",

@@ -54,7 +54,7 @@ impl Schema {
 }
 
 /// Whether SQL itself may pair the columns of a `*` with others: in a compound query, under a common table
-/// expression's list of names, or in a comparison of rows. A `*` whose columns keep their names is left to the app.
+/// expression's list of names, in a comparison of rows, or by a number after `BY`. A `*` whose columns keep their names is left to the app.
 fn pairs_columns_by_place(statement: Statement) -> bool {
     let kind_before = |index: usize| statement.kind(index.wrapping_sub(1));
     let pairs = |index: usize| match statement.kind(index) {
@@ -64,17 +64,55 @@ fn pairs_columns_by_place(statement: Statement) -> bool {
                 && matches!(statement.kind(index + 1), TK_LP | TK_MATERIALIZED | TK_NOT)
         }
         TK_LP if matches!(statement.kind(index + 1), TK_SELECT | TK_WITH) => {
-            let is_a_table = matches!(
-                kind_before(index),
-                TK_FROM | TK_JOIN | TK_COMMA | TK_EXISTS | TK_AS | TK_MATERIALIZED
-            );
             let query = statement
                 .slice(index..statement.tokens.len())
                 .parenthesised();
+            let is_compared = || {
+                let next = statement.kind(index + query.tokens.len() + 2);
+                matches!(
+                    next,
+                    TK_EQ
+                        | TK_NE
+                        | TK_LT
+                        | TK_LE
+                        | TK_GT
+                        | TK_GE
+                        | TK_IS
+                        | TK_IN
+                        | TK_NOT
+                        | TK_BETWEEN
+                )
+            };
+            let is_a_table = match kind_before(index) {
+                TK_FROM => kind_before(index - 1) != TK_DISTINCT,
+                TK_COMMA => !is_compared(),
+                kind => matches!(kind, TK_JOIN | TK_EXISTS | TK_AS | TK_MATERIALIZED),
+            };
             let from = query.outermost(TK_FROM).next().unwrap_or(0);
             !is_a_table && query.slice(0..from).selects_all()
         }
+        TK_BY => has_a_number(statement.after(index)),
         _ => false,
     };
     statement.has_in_table() || statement.selects_all() && (0..statement.tokens.len()).any(pairs)
+}
+
+/// Whether a term of the `ORDER BY` or `GROUP BY` that starts this text may be a column's number. SQLite also takes
+/// `(2)` and `+2` for one.
+fn has_a_number(terms: Statement) -> bool {
+    let (mut depth, mut starts_a_term) = (0, true);
+    for token in terms.tokens {
+        match token.kind {
+            TK_INTEGER if starts_a_term => return true,
+            TK_RP | TK_LIMIT if depth == 0 => break,
+            TK_LP => depth += 1,
+            TK_RP => depth -= 1,
+            _ => {}
+        }
+        starts_a_term = match token.kind {
+            TK_LP | TK_PLUS | TK_MINUS => starts_a_term,
+            kind => kind == TK_COMMA && depth == 0,
+        };
+    }
+    false
 }
