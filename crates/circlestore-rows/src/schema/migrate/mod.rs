@@ -27,4 +27,5 @@ mod rule_changes;
 pub(super) mod side_effects;
 mod skipped_triggers;
 mod spelling;
+mod stamps;
 mod succession;
