@@ -1,6 +1,6 @@
 # mend-2: the action of a key update changed a reference that was made after it
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** One `UPDATE` renumbered the rows of a table that references itself, and pointed a row at a key that another had just taken. `ON UPDATE CASCADE` then moved that reference to the key's former owner. SQLite leaves it.
 With `OR REPLACE`, a cascade could go on to delete the row.
@@ -40,5 +40,12 @@ The parameters are now left out: `a_renumbering_is_judged_by_its_text_whatever_v
 With no trigger, the others all gave SQLite's rows. A trigger that counts a row's updates can count otherwise, since the actions run later and skip a reference that the statement has assigned.
 And a trigger's `INSERT OR REPLACE` succeeded under an action, where SQLite fails the statement. The refusals are made only as an app's statement runs, so by reading no replay meets them.
 
-**Still open.** Those two differences that a trigger can see. The table's own rows are as in SQLite, and all devices agree. Ending them needs each row's action to run inside the statement, which was not built.
-`a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite` is expected to fail.
+## A trigger that the skipped action would have fired
+
+**Cause.** SQLite runs an earlier row's action on a reference, and then assigns to that reference. Here that action is skipped, and so are its triggers.
+
+**Fix.** Such a statement is refused as `SqlNotAllowed` if the table has a trigger that an update of the reference fires.
+
+**Test.** `a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite_or_that_is_refused` compares 2,000 random renumberings with SQLite, under triggers that count and one that has `INSERT OR REPLACE`. It fails without the fix.
+
+**Cost.** The statement is also refused where the trigger would have ended the same, as one that sets a time does. It takes two statements, or one that leaves the reference to the action.

@@ -474,11 +474,16 @@ impl ActionRunner<'_> {
         let clauses = text().and_then(|sql| SetClauses::of(self.tables, self.sandbox, &sql));
         self.with_recording(|it| it.assignments.clear())?;
         for ((table, is_in_a_trigger), rows) in updated {
-            let table = &self.tables.catalog().schema()[table];
+            let schema = self.tables.catalog().schema();
+            let table = &schema[table];
             if self.with_actions(|it| it.replaced_in.contains(&table.id))? {
                 return Err(StatementRefusal::RenumberedReference(table.name.clone()).into());
             }
-            for id in renumbering::assigned_references(clauses.as_ref(), table, is_in_a_trigger)? {
+            for id in renumbering::assigned_references(
+                clauses.as_ref(),
+                (schema, table),
+                is_in_a_trigger,
+            )? {
                 self.with_actions(|actions| {
                     for (key, at) in &rows {
                         if let Some(moments) = actions.linked_at.get_mut(key) {

@@ -4,6 +4,7 @@
 //! run after the statement. Both give the same rows unless a `SET` clause uses the reference:
 //!
 //! - If it only assigns to it, the earlier rows' actions must spare that value, even one that the row had before.
+//!   SQLite runs those actions first, and a trigger that they fire could tell. With one, the statement is refused.
 //! - If it reads it, SQLite may have read a value that an action had moved. The statement is refused.
 //!
 //! So is one that pushes a row out by `OR REPLACE`, since that row's delete action depends on the same order.
@@ -18,7 +19,7 @@ use rusqlite::hooks::{AuthAction, AuthContext};
 use super::Sandbox;
 use crate::{
     Result, StatementRefusal,
-    schema::{ColumnId, OnUpdate, Reference, ReferenceId, Table},
+    schema::{ColumnId, OnUpdate, Reference, ReferenceId, Schema, Table},
     state::tables::Tables,
 };
 
@@ -93,7 +94,7 @@ pub(super) fn self_references(table: &Table) -> impl Iterator<Item = (ReferenceI
 /// It fails if SQLite might have given that row other values.
 pub(super) fn assigned_references(
     clauses: Option<&SetClauses>,
-    table: &Table,
+    (schema, table): (&Schema, &Table),
     is_in_a_trigger: bool,
 ) -> Result<Vec<ReferenceId>> {
     let refusal = || StatementRefusal::RenumberedReference(table.name.clone());
@@ -117,6 +118,7 @@ pub(super) fn assigned_references(
             0 => true,
             // There is no telling which of the triggers' statements has updated the row.
             _ if is_in_a_trigger => false,
+            _ if schema.has_trigger_on(table, &reference.columns) => false,
             count if count == reference.columns.len() => {
                 assigned.push(id);
                 true

@@ -84,8 +84,8 @@ use search::SearchPlan;
 use serde::{Deserialize, Serialize};
 pub(crate) use unique_constraints::without_primary_key;
 pub(crate) use unlisted_stars::UnlistedStars;
-pub(crate) use write_rules::USER_FUNCTION;
 pub use write_rules::WriteRules;
+pub(crate) use write_rules::USER_FUNCTION;
 
 /// Starts the name of each local table, and of its indexes.
 pub(crate) const LOCAL: &str = "local__";
@@ -188,6 +188,18 @@ impl Schema {
     pub(crate) fn has_triggers(&self) -> bool {
         self.views_and_triggers()
             .any(|it| matches!(it, StepKind::Trigger(_)))
+    }
+
+    /// Whether an update of these columns can fire one of the app's triggers.
+    pub(crate) fn has_trigger_on(&self, table: &Table, columns: &[ColumnId]) -> bool {
+        let columns = Vec::from_iter(columns.iter().map(|&id| &*table.columns[id].name));
+        let mut steps = self.install.iter().rev().zip(self.views_and_triggers());
+        steps.any(|(sql, kind)| {
+            matches!(kind, StepKind::Trigger(_)) && {
+                let source = parse::source::SchemaSource::new(sql);
+                trigger::waits_for_update(source.whole(), &table.name, &columns)
+            }
+        })
     }
 
     /// Whether an app's text may name one of the views.

@@ -46,6 +46,17 @@ pub(super) fn target_and_event(trigger: Statement) -> Option<(usize, TokenType)>
     Some((trigger.skip_schema(trigger.find(TK_ON)? + 1), event))
 }
 
+/// Whether a trigger waits for an update of one of these columns of a table.
+pub(super) fn waits_for_update(trigger: Statement, table: &str, columns: &[&str]) -> bool {
+    let Some((target, TK_UPDATE)) = target_and_event(trigger) else {
+        return false;
+    };
+    let is_listed = |at| (columns.iter()).any(|it| trigger.name(at).eq_ignore_ascii_case(it));
+    let list = (1..target).find(|&at| trigger.is(at - 1, TK_UPDATE) && trigger.is(at, TK_OF));
+    trigger.name(target).eq_ignore_ascii_case(table)
+        && list.is_none_or(|of| (of + 1..target).any(is_listed))
+}
+
 /// The app's own condition and the statements of a trigger, as [`read`] has written it.
 pub(super) fn condition_and_body(
     trigger: Statement,

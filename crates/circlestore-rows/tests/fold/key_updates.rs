@@ -269,17 +269,67 @@ fn a_renumbering_is_judged_by_its_text_whatever_values_are_bound_to_it() {
     assert_eq!(other, Ok(()));
 }
 
-// Known issue mend-2.
 #[test]
-#[should_panic(expected = "next = 7")]
-fn a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite() {
-    let schema = "
-        CREATE TABLE node (id INTEGER PRIMARY KEY, next INTEGER REFERENCES node ON UPDATE CASCADE);
-        CREATE TABLE updates (id INTEGER PRIMARY KEY, n INTEGER);
-        CREATE TRIGGER counted AFTER UPDATE ON node BEGIN UPDATE updates SET n = n + 1; END;";
-    assert_transactions_agree(schema, "SELECT json_array(n) FROM updates", (1, 2), |_| {
-        "INSERT INTO updates VALUES (1, 0); INSERT INTO node VALUES (1, NULL), (2, 1), (7, NULL);
-         UPDATE node SET id = id + 10, next = 7 WHERE id < 7"
-            .into()
-    });
+fn a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite_or_that_is_refused() {
+    let (mut rng, mut compared) = (fastrand::Rng::with_seed(1), 0);
+    let everything = "SELECT json_array((SELECT json_group_array(json_array(id, n, next) ORDER BY id) FROM node),
+        (SELECT sum(n) FROM updates))";
+    let count = "UPDATE updates SET n = n + 1";
+    for (action, event, body) in [
+        ("CASCADE", "AFTER UPDATE", count),
+        ("CASCADE", "BEFORE UPDATE OF next", count),
+        ("CASCADE", "AFTER UPDATE OF id, n", count),
+        ("SET NULL", "AFTER UPDATE", count),
+        (
+            "CASCADE",
+            "AFTER UPDATE",
+            "INSERT OR REPLACE INTO updates VALUES (1, 1)",
+        ),
+    ] {
+        let schema = format!(
+            "CREATE TABLE node (id INTEGER PRIMARY KEY, n INTEGER,
+               next INTEGER REFERENCES node ON UPDATE {action} DEFERRABLE INITIALLY DEFERRED);
+             CREATE TABLE updates (id INTEGER PRIMARY KEY, n INTEGER);
+             CREATE TRIGGER counted {event} ON node BEGIN {body}; END"
+        );
+        let mut device = Device::new(&schema, &[]);
+        let plain = rusqlite::Connection::open_in_memory().unwrap();
+        (plain.execute_batch(&format!("PRAGMA foreign_keys = ON; {schema}"))).unwrap();
+        for _ in 0..400 {
+            let rows = (2..6).map(|id| format!("({id}, {}, {})", rng.u8(1..8), rng.u8(2..8)));
+            let rows = Vec::from_iter(rows).join(", ");
+            let fill = format!("INSERT INTO updates VALUES (1, 0); INSERT INTO node VALUES {rows}");
+            let mut any = |of: &[&'static str]| of[rng.usize(..of.len())];
+            let (key, set, filter) = (
+                any(&["id - 1", "id + 10", "iif(id = 2, 1, id)"]),
+                any(&["n = n + 1", "next = n", "next = 7"]),
+                any(&["1", "next > 2", "n < 5", "id = 4"]),
+            );
+            let update = format!("UPDATE node SET id = {key}, {set} WHERE {filter}");
+            plain.execute_batch(&format!("BEGIN; {fill}")).unwrap();
+            device.rows.start_capture().unwrap();
+            device.rows.execute(&fill, &[]).unwrap();
+            let (here, there) = (
+                device.rows.execute(&update, &[]),
+                plain.execute(&update, []),
+            );
+            let case = format!("{action}, {event}, {body}: {rows}; {update}");
+            if here.as_ref().is_err_and(|it| it.name() == "SqlNotAllowed") {
+                let is_harmless = set.starts_with("n =") || filter == "id = 4";
+                assert!(!is_harmless && !event.contains("OF id"), "{case}");
+            } else {
+                assert_eq!(here.is_ok(), there.is_ok(), "{case}");
+            }
+            if here.is_ok() {
+                let expected: String = plain.query_one(everything, [], |it| it.get(0)).unwrap();
+                assert_eq!(device.read(everything), [expected], "{case}");
+                compared += 1;
+            }
+            if !device.rows.in_transaction() {
+                device.rows.begin().unwrap();
+            }
+            plain.execute_batch("ROLLBACK").unwrap();
+        }
+    }
+    assert!(compared > 800, "{compared}");
 }
