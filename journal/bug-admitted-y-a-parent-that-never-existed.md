@@ -12,6 +12,10 @@ Its content is kept, and only a manager can dismiss it. It can be restored once 
 Elsewhere the fold would have to treat her write otherwise, by asking the reference history for the deletion or by leaving the row as it was. Devices prune that history at different times, and a verdict may not depend on that.
 Leaving the row changes the outcome of the honest race too, which logs of format 6 already hold. A mark on new writes would spare those logs, but she would leave it off. So that rule needs a new store format.
 
+**What was tried.** A circle's part was made to lose as `NotPermitted` if a missing parent would set aside a stored row that its writer may not delete. The expected failure then passed.
+But an honest spanning write that met a delete of its new parent applied in the store and lost in the circle, since its guard does not name the store's deletes. A guard like a move's could prevent that for new writes.
+It would not help the honest races that logs already hold, which would replay to other rows. So the rule was taken out.
+
 `write: append` or `write: author` on the table prevents it today.
 
 Anyone can also take the key of a row that was set aside. Its restore then fails as `DuplicateKey` until the new row is deleted, and the content stays.
