@@ -20,3 +20,7 @@ The pieces would have to wait outside the row, in state that digests and checkpo
 Keeping each such deleted row as a conflict would let a restore name it, but a delete would then no longer erase it.
 
 **Cost.** None.
+
+**Attacked.** A row of 77 MB as JSON was deleted, and a checkpoint was then to carry its record. That failed, which is [mend-6](bug-mend-6-a-deleted-row-stops-checkpoints.md).
+A delete of a parent with a value of 3 MB and of a small one was undone, where both had rows in one circle. The small parent came back. Its row stayed in the conflicts with the other's, since a write's conflicts
+are restored together, and `left` counted all three.

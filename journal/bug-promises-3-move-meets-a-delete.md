@@ -1,6 +1,6 @@
 # promises-3: a move that met a delete in the store was set aside in both circles
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** An outsider's delete of a row's parent reached the log just before a move of that row. The move applied, and both circles kept a copy. An undo brought the row back where it had come from, and a restore made two.
 
@@ -16,13 +16,15 @@ anyone else's restore fails as `NotPermitted`, and her undo counts the rows as l
 
 The fold looks through 1 MiB of conflicts at most. Where there are more, it notes the bare key, and the search is completed when a restore or an undo is drafted, or when that record expires.
 
-Still open: a row under a write rule comes back with its parent in two cases. On a device that loaded a checkpoint past its delete, no vouch covers the record, and a forged one would have a manager discard a protected row.
-Behind 1 MiB of newer conflicts, the completed search no longer knows the deleter's role. Ending both needs the row taken out of the conflicts themselves. That needs an index of conflicts by key, a new record in delta checkpoints
-and a mark on new writes, would shift the ordinals that pending restores name, and has not been built.
+For a row under a write rule, the fold also keeps the deleter's roles beside the bare keys, so the completed search can judge her.
+No vouch covers a checkpoint's records, and a forged one must not have a manager discard a protected row. So a checkpoint carries such a delete only as a claim. A device that has only the claim neither discards the row
+nor brings it back: its restore fails as `CannotRestore`, and its undo counts the rows as left. A device that has folded the delete can restore them. So can any, once the doubted row has been inserted again.
 By reading, a record is also not renewed if it expires while an undecided restore or dismissal hides its conflict. The row can come back if that write then loses. No test shows this.
 
-**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The tests in `crates/circlestore-rows/tests/fold/undeleting.rs` that have `whose_delete_applied` or `write_rule` in their names are for the other deletes. `a_row_under_a_write_rule_does_not_come_back_from_behind_a_mebibyte_of_conflicts` is expected to fail.
+**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The tests in `crates/circlestore-rows/tests/fold/undeleting.rs` that have `whose_delete_applied` or `write_rule` in their names are for the other deletes. Those two cases had brought the row back, behind a mebibyte and after a load.
 
-**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts, and 4 MiB of deletions if it finds one there. Behind more conflicts, once they are resolved, such a delete can be undone only on a device that had completed its search. When a circle's deletions expire, its set-aside rows are read once. No format changes.
+**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts, and 4 MiB of deletions if it finds one there. Behind more conflicts, once they are resolved, such a delete can be undone only on a device that had completed its search. When a circle's deletions expire, its set-aside rows are read once.
+A member who publishes a false claim holds up that restore on the devices that load it, as she can by taking a row's key. A circle's checkpoints have records of the new kind `claimed`, which an older reader never inserts.
+One that an older program has published has no claims.
 
 **Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had deletes of rows that were set aside, restores and undos, and all devices agreed. They had no moves, no write rules and no mebibyte of conflicts.

@@ -491,7 +491,7 @@ impl<'a> Restoration<'a> {
         mut wanted: BTreeSet<Key>,
     ) -> Result<()> {
         let (tables, mut large) = (self.tables, Vec::new());
-        for parent in deletions::large_store_rows(tables, position)? {
+        for parent in deletions::large_store_rows(tables, audience, position)? {
             large.extend(self.row_of_parent(&parent, position)?.ok().flatten());
         }
         if large.is_empty() {
@@ -510,7 +510,7 @@ impl<'a> Restoration<'a> {
         while let Some(index) = large.iter().position(|(table, row)| {
             (tables.catalog().referenced_values(table.id, row)).any(|it| wanted.contains(&it))
         }) {
-            let (table, row) = large.swap_remove(index);
+            let (table, row) = large.remove(index);
             wanted.extend(parent_keys(table, &row, LATEST));
             self.bring_back(table, row, audience, position)?;
         }

@@ -302,8 +302,8 @@ impl RunWriter {
                 self.write_history(rows, REFERENCE_HISTORY, self.horizon, room)
             }
             Section::Deletions => {
-                let table = crate::state::deletions::table_for(self.audience);
-                self.write_history(rows, &DELETIONS.replace("{}", table), from, room)
+                let select = crate::state::deletions::select_for_a_checkpoint(self.audience);
+                self.write_history(rows, &select, from, room)
             }
             Section::Versions => match self.from {
                 None => versions::write_all(rows, self.audience, &mut self.last_version, room),
@@ -484,8 +484,6 @@ fn push_row(block: &mut BlockWriter, table: &Table, deleted: bool, row: &Row) {
 const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_name, change, content, parents, parts \
     FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, ordinal";
-const DELETIONS: &str = "SELECT position, ordinal, write, author, noted_at, table_name, change, content \
-    FROM {} WHERE audience = ?1 AND ordinal >= 0 AND (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";
 const RESOLVED: &str = "SELECT position, resolved \
     FROM circlestore__resolved WHERE audience = ?1 AND (position, resolved) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, resolved";

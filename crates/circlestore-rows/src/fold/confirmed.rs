@@ -5,22 +5,18 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    Fold, FoldInput, Folding, LaterWrites, Undo,
-    footprint::WriteFootprint,
-    merge::{Merged, RowMerge},
-    permission::Writer,
-    reach::Reach,
-    undo::Effect,
-    verdict,
+    Fold, FoldInput, Folding, LaterWrites, Undo, footprint::WriteFootprint, merge::Merged,
+    permission::Writer, undo::Effect, verdict,
 };
 use crate::{
     Entropy, Error, LossDetail, OpenedPart, Result, RowChange, Verdicts,
     key::Key,
-    schema::Table,
+    schema::{Roles, Table},
     state::{
         changes::Changes,
         conflicts::{self, Conflict, NewConflicts, Origin},
         deleted_parents::DeletedParents,
+        deleted_since::Deleter,
         deletions::Deletions,
         digest::Digests,
         edit::RowEdit,
@@ -275,11 +271,17 @@ impl Confirmed<'_> {
         if missed.is_empty() {
             return Ok(());
         }
-        let reach = Reach::of(part);
-        let mut judge = RowMerge::new(self.fold, audience, &part.terms, &reach)?;
-        let may_delete =
-            |table: &_, row: &_| Ok(verdict(judge.permit_delete(table, Some(row)))?.is_ok());
-        tables.note_missed(audience, self.origin, missed, may_delete, || {
+        // Only write rules ask for the roles.
+        let has_rules = (tables.catalog().schema()).has_write_rules_at(self.origin.position);
+        let is_manager = has_rules && self.fold.manages(audience)?;
+        let deleter = Deleter::Known {
+            roles: Roles {
+                is_admin: self.fold.writer.is_admin,
+                is_manager,
+            },
+            restates: part.terms.restates && is_manager,
+        };
+        tables.note_missed(audience, self.origin, missed, deleter, || {
             self.clock.unix_ms()
         })
     }

@@ -19,11 +19,13 @@ use super::{Fold, merge::RowMerge};
 use crate::{
     Error, Loss, Result, RowChange, Value, WritePurpose,
     key::Key,
-    schema::{ColumnId, Table, WriteRules},
+    schema::{ColumnId, Roles, Table, WriteRules},
     state::kept::Kept,
     state::kept::Redoing,
     value::Row,
 };
+
+const NOT_THE_AUTHOR: &str = "only a row's author may change or delete it";
 
 /// What the fold asks of the rosters. For a write in the log, the answers must be the same on every
 /// reader. The connection is for a view that is kept in the caller's own tables.
@@ -183,23 +185,22 @@ impl RowMerge<'_> {
     pub(super) fn permit_delete(&mut self, table: &Table, stored: Option<&Row>) -> Result<()> {
         self.permit_table(table)?;
         let rules = self.rules(table);
-        if rules.names_deleters() {
-            let may_delete = rules.admins_delete && self.fold.writer.is_admin
-                || rules.managers_delete && self.writer_manages()?;
-            let deleters = match (rules.admins_delete, rules.managers_delete, self.audience) {
-                (_, _, Audience::Store) | (_, false, _) => "only admins may delete its rows",
-                (false, true, _) => "only the circle's managers may delete its rows",
-                (true, true, _) => "only admins and the circle's managers may delete its rows",
-            };
-            (may_delete.then_some(())).ok_or_else(|| refusal(table, deleters))
-        } else if rules.append {
-            Err(refusal(
-                table,
-                "it is append-only, so no row may be deleted",
-            ))
-        } else {
-            self.require_author(table, stored)
+        let roles = Roles {
+            is_admin: self.fold.writer.is_admin,
+            is_manager: rules.managers_delete && self.writer_manages()?,
+        };
+        let is_author = |id| stored.is_none_or(|row: &Row| self.fold.writer.is_named_by(&row[id]));
+        if rules.let_delete(roles, is_author) {
+            return Ok(());
         }
+        let why = match (rules.admins_delete, rules.managers_delete, self.audience) {
+            (false, false, _) if rules.append => "it is append-only, so no row may be deleted",
+            (false, false, _) => NOT_THE_AUTHOR,
+            (_, _, Audience::Store) | (_, false, _) => "only admins may delete its rows",
+            (false, true, _) => "only the circle's managers may delete its rows",
+            (true, true, _) => "only admins and the circle's managers may delete its rows",
+        };
+        Err(refusal(table, why))
     }
 
     /// Judges the end of the conflicts that a part resolves, once its changes have been merged.
@@ -299,10 +300,9 @@ impl RowMerge<'_> {
 
     fn require_author(&self, table: &Table, row: Option<&Row>) -> Result<()> {
         match self.rules(table).author.zip(row) {
-            Some((id, row)) if !self.fold.writer.is_named_by(&row[id]) => Err(refusal(
-                table,
-                "only a row's author may change or delete it",
-            )),
+            Some((id, row)) if !self.fold.writer.is_named_by(&row[id]) => {
+                Err(refusal(table, NOT_THE_AUTHOR))
+            }
             Some(_) | None => Ok(()),
         }
     }

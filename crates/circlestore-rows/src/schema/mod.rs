@@ -85,7 +85,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use unique_constraints::without_primary_key;
 pub(crate) use unlisted_stars::UnlistedStars;
 pub use write_rules::WriteRules;
-pub(crate) use write_rules::USER_FUNCTION;
+pub(crate) use write_rules::{Roles, USER_FUNCTION};
 
 /// Starts the name of each local table, and of its indexes.
 pub(crate) const LOCAL: &str = "local__";

@@ -42,6 +42,25 @@ impl WriteRules {
     pub(crate) fn names_deleters(self) -> bool {
         self.admins_delete || self.managers_delete
     }
+
+    /// Whether a user may delete a row. `is_author` says whether a column of it holds her id.
+    pub(crate) fn let_delete(self, roles: Roles, is_author: impl FnOnce(ColumnId) -> bool) -> bool {
+        let may_delete = match self.names_deleters() {
+            true => {
+                self.admins_delete && roles.is_admin || self.managers_delete && roles.is_manager
+            }
+            false => !self.append && self.author.is_none_or(is_author),
+        };
+        may_delete && (roles.is_admin || !self.admins_write)
+    }
+}
+
+/// What a delete rule asks of the user who deletes.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Roles {
+    pub is_admin: bool,
+    /// Whether she manages the row's audience.
+    pub is_manager: bool,
 }
 
 /// All that the fold asks of the rosters about a write to one table.

@@ -8,16 +8,20 @@
 //! also notes the bare keys. The search is completed when a restore or an undo needs it, or the keys expire.
 //!
 //! A delete that finds no row is not judged by all the write rules. So a row under one is noted only if the
-//! writer could have deleted it, and is left out only by a device that has judged that itself.
+//! writer could have deleted it, and is left out only by a device that has judged that itself. A checkpoint can
+//! only [claim](CLAIMED) it. A false claim must not discard the row, and a true one must not bring it back, so a
+//! device that has only the claim refuses the restore.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, UserId};
+use serde_json::{Value as Json, json};
 
 use super::{
     conflicts::Origin,
     deletions::{
-        JUDGED, MISSED, OF_CIRCLES, Record, UNJUDGED, reinsertion, reversals_within, text_of,
+        CLAIMED, DELETE, JUDGED, MISSED, OF_CIRCLES, Record, UNJUDGED, reinsertion,
+        reversals_within, text_of,
     },
     in_transaction,
     kept::{Content, Kept, Redoing},
@@ -25,9 +29,9 @@ use super::{
     tables::Tables,
 };
 use crate::{
-    Result, RowChange,
+    Error, Result, RowChange,
     key::Key,
-    schema::{LATEST, OnDelete, Table},
+    schema::{LATEST, OnDelete, Roles, Table},
     value::Row,
 };
 
@@ -37,6 +41,45 @@ const SEARCHED_BYTES: i64 = 1 << 20;
 const COMPARED_BYTES: i64 = 4 * SEARCHED_BYTES;
 /// What each conflict or record counts for besides its content.
 const BYTES_FOR_A_CONFLICT: i64 = 100;
+
+/// The kind of record that keeps a [`Deleter`] beside the bare keys. It is among those that are [`JUDGED`].
+const ROLES: &str = "roles";
+
+const IN_DOUBT: Error = Error::CannotRestore(
+    "a checkpoint says that one of its rows, which is under a write rule, has been deleted since, and this device \
+     cannot check that; restore on a device that has read that delete, or insert the row again first",
+);
+
+/// Who made a delete that found no row.
+#[derive(Clone, Copy)]
+pub(crate) enum Deleter {
+    /// This device has folded the write. One that `restates` rows after a restart is under no write rule.
+    Known { roles: Roles, restates: bool },
+    /// The keys have come from a checkpoint.
+    Claimed,
+}
+
+impl Deleter {
+    fn may_delete(self, user: UserId, position: Position, table: &Table, row: &Row) -> bool {
+        let is_author = |id: usize| row[id].as_text() == Some(&user.to_string());
+        match self {
+            Self::Known { roles, restates } => {
+                restates || table.rules_at(position).let_delete(roles, is_author)
+            }
+            Self::Claimed => true,
+        }
+    }
+
+    fn from_json(text: &str) -> Option<Self> {
+        let json: Json = serde_json::from_str(text).ok()?;
+        let roles = Roles {
+            is_admin: json["admin"].as_bool()?,
+            is_manager: json["manager"].as_bool()?,
+        };
+        let restates = json["restates"].as_bool()?;
+        Some(Self::Known { roles, restates })
+    }
+}
 
 /// A row that a conflict keeps.
 struct SetAside<'a> {
@@ -98,17 +141,19 @@ impl<'a> SetAsideRows<'a> {
     fn take(
         &mut self,
         tables: Tables<'_>,
-        position: Position,
+        Origin {
+            position, author, ..
+        }: Origin,
         keys: &[Key],
-        mut may_delete: impl FnMut(&Table, &Row) -> Result<bool>,
-    ) -> Result<BTreeSet<usize>> {
+        deleter: Deleter,
+    ) -> BTreeSet<usize> {
         let newest = keys
             .iter()
             .filter_map(|it| self.before(it, position).next());
         let (mut due, mut taken) = (Vec::from_iter(newest), BTreeSet::new());
         while let Some(index) = due.pop() {
             let SetAside { at, table, row } = &self.rows[index];
-            if table.rules_at(position).restricts() && !may_delete(table, row)? {
+            if !deleter.may_delete(author, position, table, row) {
                 continue;
             }
             for value in tables.catalog().referenced_values(table.id, row) {
@@ -116,14 +161,14 @@ impl<'a> SetAsideRows<'a> {
             }
             taken.insert(index);
         }
-        Ok(taken)
+        taken
     }
 
-    /// The records of those rows that are not `noted` yet: first of those under no write rule, then of the others.
+    /// The records of those rows that are not `noted` yet: first those that are not judged, then the others.
     fn records(
         &self,
         taken: BTreeSet<usize>,
-        position: Position,
+        (position, deleter): (Position, Deleter),
         noted: &mut Noted,
     ) -> Result<[Vec<Record>; 2]> {
         let mut records = [Vec::new(), Vec::new()];
@@ -132,12 +177,15 @@ impl<'a> SetAsideRows<'a> {
             let Some(text) = text_of(table, position, &change)? else {
                 continue;
             };
-            let is_judged = table.rules_at(position).restricts();
+            let (kind, is_judged) = match (table.rules_at(position).restricts(), deleter) {
+                (true, Deleter::Claimed) => (CLAIMED, false),
+                (restricts, _) => (DELETE, restricts),
+            };
             let name = table.name_at(position).to_string();
             let last = noted.entry((name, text, is_judged)).or_default();
             if *last <= *at {
                 *last = position;
-                records[usize::from(is_judged)].push((change, "delete"));
+                records[usize::from(is_judged)].push((change, kind));
             }
         }
         Ok(records)
@@ -149,6 +197,7 @@ struct Unsearched {
     origin: Origin,
     noted_at: i64,
     keys: Vec<Key>,
+    deleter: Deleter,
 }
 
 impl<'a> Tables<'a> {
@@ -158,28 +207,65 @@ impl<'a> Tables<'a> {
         audience: Audience,
         origin: Origin,
         deletes: BTreeMap<Key, RowChange>,
-        may_delete: impl FnMut(&Table, &Row) -> Result<bool>,
+        deleter: Deleter,
         unix_ms: impl Fn() -> u64,
     ) -> Result<()> {
         let (position, (keys, deletes)): (_, (Vec<_>, Vec<_>)) =
             (origin.position, deletes.into_iter().unzip());
         let mut rows = self.newest_set_aside(audience, position, SEARCHED_BYTES)?;
-        let taken = rows.take(*self, position, &keys, may_delete)?;
+        let taken = rows.take(*self, origin, &keys, deleter);
         let mut noted = match taken.is_empty() {
             true => Noted::new(),
             false => self.newest_noted(audience, COMPARED_BYTES)?,
         };
-        let [mut free, judged] = rows.records(taken, position, &mut noted)?;
+        let [mut free, judged] = rows.records(taken, (position, deleter), &mut noted)?;
         if rows.has_older {
             free.extend(deletes.into_iter().map(|it| (it, MISSED)));
         }
-        let first = -(judged.len() as i64);
-        self.note_records(audience, origin, judged, Some(first), &unix_ms)?;
-        self.note_records(audience, origin, free, None, &unix_ms)
+        self.note_found(audience, origin, [free, judged], &unix_ms)?;
+        if rows.has_older
+            && self.catalog().schema().has_write_rules_at(position)
+            && let Deleter::Known { roles, restates } = deleter
+        {
+            let content = json!({ "admin": roles.is_admin, "manager": roles.is_manager, "restates": restates });
+            let insert =
+                format!("INSERT INTO {OF_CIRCLES} VALUES (?, ?, ?, ?, ?, '', '{ROLES}', ?, ?)");
+            self.connection().prepare_cached(&insert)?.execute((
+                audience.to_string(),
+                sql(position),
+                origin.write.to_string(),
+                origin.author.to_string(),
+                unix_ms().cast_signed(),
+                content.to_string(),
+                self.lowest_ordinal(audience, position)? - 1,
+            ))?;
+        }
+        Ok(())
     }
 
-    /// Notes the rows that the fold did not get to. Nobody knows the writer's role any more, so it passes over
-    /// those under a write rule.
+    fn note_found(
+        &self,
+        audience: Audience,
+        origin: Origin,
+        [unjudged, judged]: [Vec<Record>; 2],
+        unix_ms: impl Fn() -> u64,
+    ) -> Result<()> {
+        if !judged.is_empty() {
+            let first = self.lowest_ordinal(audience, origin.position)? - judged.len() as i64;
+            self.note_records(audience, origin, judged, Some(first), &unix_ms)?;
+        }
+        self.note_records(audience, origin, unjudged, None, &unix_ms)
+    }
+
+    /// That of a write's judged records, or else 0.
+    fn lowest_ordinal(&self, audience: Audience, position: Position) -> Result<i64> {
+        let mut select = self.connection().prepare_cached(&format!(
+            "SELECT coalesce(min(ordinal), 0) FROM {OF_CIRCLES} WHERE audience = ? AND position = ? AND ordinal < 0"
+        ))?;
+        Ok(select.query_one((audience.to_string(), sql(position)), |row| row.get(0))?)
+    }
+
+    /// Notes the rows that the fold did not get to.
     pub(crate) fn complete_searches(&self, audience: Audience) -> Result<()> {
         if audience == Audience::Store || !in_transaction(self.connection()) {
             return Ok(());
@@ -201,11 +287,12 @@ impl<'a> Tables<'a> {
                 origin,
                 noted_at,
                 keys,
+                deleter,
             } in alike
             {
-                let taken = rows.take(tables, origin.position, keys, |_, _| Ok(false))?;
-                let [free, _] = rows.records(taken, origin.position, &mut noted)?;
-                tables.note_records(audience, *origin, free, None, || noted_at.cast_unsigned())?;
+                let taken = rows.take(tables, *origin, keys, *deleter);
+                let found = rows.records(taken, (origin.position, *deleter), &mut noted)?;
+                tables.note_found(audience, *origin, found, || noted_at.cast_unsigned())?;
             }
         }
         Ok(())
@@ -214,8 +301,10 @@ impl<'a> Tables<'a> {
     /// In the order of the log. A record from a checkpoint may hold anything, and is then passed over.
     fn unsearched(&self, audience: Audience) -> Result<Vec<Unsearched>> {
         let mut select = self.connection().prepare_cached(&format!(
-            "SELECT position, write, author, noted_at, table_name, content FROM {OF_CIRCLES} \
-             WHERE audience = ? AND change = '{MISSED}' ORDER BY position"
+            "SELECT position, write, author, noted_at, table_name, content, \
+               (SELECT content FROM {OF_CIRCLES} AS r WHERE r.audience = d.audience AND r.position = d.position \
+                AND r.ordinal < 0 AND r.change = '{ROLES}') \
+             FROM {OF_CIRCLES} AS d WHERE audience = ? AND change = '{MISSED}' ORDER BY position"
         ))?;
         let (mut records, mut writes) = (
             select.query([audience.to_string()])?,
@@ -256,6 +345,9 @@ impl<'a> Tables<'a> {
                     },
                     noted_at: record.get(3)?,
                     keys: Vec::from_iter(key),
+                    deleter: (record.get::<_, Option<String>>(6)?)
+                        .and_then(|it| Deleter::from_json(&it))
+                        .unwrap_or(Deleter::Claimed),
                 }),
             }
         }
@@ -264,7 +356,7 @@ impl<'a> Tables<'a> {
 
     fn newest_noted(&self, audience: Audience, mut room: i64) -> Result<Noted> {
         let mut select = self.connection().prepare_cached(&format!(
-            "SELECT position, ordinal < 0, table_name, content, change = 'delete' FROM {OF_CIRCLES} \
+            "SELECT position, ordinal < 0, table_name, content, change IN ('{DELETE}', '{CLAIMED}') FROM {OF_CIRCLES} \
              WHERE audience = ? ORDER BY position DESC, ordinal DESC"
         ))?;
         let (mut records, mut noted) = (select.query([audience.to_string()])?, Noted::new());
@@ -282,6 +374,7 @@ impl<'a> Tables<'a> {
     }
 
     /// Takes the rows that have been deleted since out of one write's conflicts, unless another needs them.
+    /// It fails if only a checkpoint's claim would take one out.
     pub(crate) fn leave_out_deleted_since(&self, kept: &mut Vec<Kept>) -> Result<()> {
         let mut later = BTreeMap::new();
         let (mut left_out, mut needed, mut by_value) =
@@ -295,24 +388,31 @@ impl<'a> Tables<'a> {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(new) => new.insert(self.deleted_after(conflict.audience, it.at)?),
             };
-            let is_deleted = later
-                .get(&it.key())
-                .is_some_and(|rows| rows.contains(&it.row));
-            if is_deleted {
+            let same =
+                (later.get(&it.key()).into_iter().flatten()).filter(|(row, _)| *row == it.row);
+            let is_certain = match same.map(|(_, is_certain)| *is_certain).max() {
+                // A restore passes over a row that is there again.
+                Some(false) if self.row(it.table, &it.row)?.is_some() => None,
+                found => found,
+            };
+            if let Some(is_certain) = is_certain {
                 let values = self.catalog().referenced_values(it.table.id, &it.row);
                 by_value.extend(values.map(|value| (value, index)));
-                left_out.insert(index, it);
+                left_out.insert(index, (it, is_certain));
             } else {
                 needed.extend(it.parents());
             }
         }
         while let Some(value) = needed.pop() {
-            if let Some(it) = by_value
+            if let Some((it, _)) = by_value
                 .get(&value)
                 .and_then(|index| left_out.remove(index))
             {
                 needed.extend(it.parents());
             }
+        }
+        if left_out.values().any(|(_, is_certain)| !is_certain) {
+            return Err(IN_DOUBT);
         }
         let mut indexes = 0..;
         kept.retain(|_| {
@@ -378,12 +478,12 @@ impl<'a> Tables<'a> {
         }))
     }
 
-    /// By key, each content with which a circle's rows were deleted.
+    /// By key, each content with which a circle's rows were deleted, and whether that is more than a claim.
     fn deleted_after(
         &self,
         audience: Audience,
         position: Position,
-    ) -> Result<BTreeMap<Key, Vec<Row>>> {
+    ) -> Result<BTreeMap<Key, Vec<(Row, bool)>>> {
         let mut select = self.connection().prepare_cached(&format!(
             "SELECT DISTINCT position FROM {OF_CIRCLES} WHERE audience = ? AND position > ?"
         ))?;
@@ -392,17 +492,16 @@ impl<'a> Tables<'a> {
             position_at(row, 0)
         })? {
             let later = later?;
-            for ordinals in [JUDGED, UNJUDGED] {
+            for (ordinals, kind) in [(JUDGED, DELETE), (UNJUDGED, DELETE), (UNJUDGED, CLAIMED)] {
                 let is_judged = ordinals == JUDGED;
-                let changes = reversals_within(*self, audience, later, ordinals)?
+                let changes = reversals_within(*self, audience, later, ordinals, &[kind])?
                     .into_iter()
                     .flatten();
                 for (table, row) in changes.filter_map(|it| self.inserted(audience, LATEST, it)) {
-                    if is_judged || !table.rules().restricts() {
-                        deleted
-                            .entry(Key::primary(table, &row))
-                            .or_default()
-                            .push(row);
+                    let is_certain = is_judged || !table.rules().restricts();
+                    if is_certain || kind == CLAIMED {
+                        let rows = deleted.entry(Key::primary(table, &row)).or_default();
+                        rows.push((row, is_certain));
                     }
                 }
             }

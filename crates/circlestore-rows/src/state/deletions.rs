@@ -39,6 +39,10 @@ pub(super) const FORGOTTEN_AT_ONCE: i64 = 10_000;
 /// A larger row is not noted, since its JSON can be six times as long, and SQLite holds 10^9 bytes.
 /// No write leaves such a row from format 6 on.
 const LARGEST_ROW_BYTES: u64 = 128 << 20;
+/// A checkpoint has no room for a longer record, and carries it with no columns, as this kind. An undo counts
+/// that row as left, as it does on the devices that have it whole.
+const CARRIED_BYTES: usize = 56 << 20;
+const TOO_LONG: &str = "too long";
 
 /// The two are apart so that the purge of a circle need not write the store's again.
 pub(crate) const OF_THE_STORE: &str = "circlestore__store_deletions";
@@ -53,8 +57,22 @@ pub(crate) fn table_for(audience: Audience) -> &'static str {
     }
 }
 
+/// The kind of record that has a deleted row, and the kind that has a reference's former values.
+pub(super) const DELETE: &str = "delete";
+pub(super) const UPDATE: &str = "update";
 /// The kind of record that has only the key of a delete which found no row. See [`super::deleted_since`].
 pub(super) const MISSED: &str = "missed";
+/// What a checkpoint makes of a [judged](JUDGED) record. No undo inserts its row.
+pub(super) const CLAIMED: &str = "claimed";
+/// A checkpoint gives such records ordinals just below this, clear of the write's others.
+const CLAIMED_BELOW: i64 = 1 << 60;
+/// The kind of a circle's record that has a store row which was [too large](super::deleted_parents) for that
+/// circle's conflicts. Only the circle's checkpoints make these, for those who join after the retention.
+pub(super) const PARENT: &str = "parent";
+/// A checkpoint gives such records ordinals from this on.
+const PARENTS_FROM: i64 = 1 << 61;
+/// A record with a larger ordinal is not loaded, so that there is always a next one.
+const LARGEST_ORDINAL: i64 = 1 << 62;
 
 /// One change to be noted, and its kind.
 pub(super) type Record = (RowChange, &'static str);
@@ -89,10 +107,10 @@ impl Tables<'_> {
             match (&edit.old, &edit.new) {
                 (Some(old), None) if bytes_in(old) > LARGEST_ROW_BYTES => None,
                 (Some(old), None) if !is_set_aside(old) => {
-                    Some((reinsertion(table, old, origin.position), "delete"))
+                    Some((reinsertion(table, old, origin.position), DELETE))
                 }
                 (Some(old), Some(new)) if notes_nulls => {
-                    Some((relinking(table, old, new)?, "update"))
+                    Some((relinking(table, old, new)?, UPDATE))
                 }
                 _ => None,
             }
@@ -168,10 +186,48 @@ pub(super) fn text_of(
     }
 }
 
+/// The query for the records in an audience's checkpoint. It takes the audience, the position and the ordinal
+/// after which to begin, and the last position.
+pub(crate) fn select_for_a_checkpoint(audience: Audience) -> String {
+    let select = |ordinal: &str, kind: &str, from: &str| {
+        let fits = format!("octet_length(content) <= {CARRIED_BYTES}");
+        format!(
+            "SELECT position, {ordinal}, write, author, noted_at, table_name, \
+               iif({fits}, {kind}, '{TOO_LONG}'), iif({fits}, content, '{{}}') FROM {from} \
+             AND (position, {ordinal}) > (?2, ?3) AND position <= ?4"
+        )
+    };
+    let own = format!("{} WHERE audience = ?1", table_for(audience));
+    let mut selects = vec![select(
+        "ordinal",
+        "change",
+        &format!("{own} AND ordinal >= 0"),
+    )];
+    if audience != Audience::Store {
+        selects.push(select(
+            &format!("ordinal + {CLAIMED_BELOW}"),
+            &format!("'{CLAIMED}'"),
+            &format!("{own} AND ordinal < 0 AND change = '{DELETE}'"),
+        ));
+        let (store, large) = (Audience::Store, LARGE_BYTES);
+        selects.push(select(
+            &format!("max(ordinal, ~ordinal) + {PARENTS_FROM}"),
+            &format!("'{PARENT}'"),
+            &format!(
+                "{OF_THE_STORE} WHERE audience = '{store}' AND change = '{DELETE}' AND octet_length(content) > {large} \
+                 AND position IN (SELECT position FROM circlestore_conflicts \
+                   WHERE audience = ?1 AND position BETWEEN ?2 AND ?4 AND error = 'ParentDeleted')"
+            ),
+        ));
+    }
+    selects.join(" UNION ALL ") + " ORDER BY 1, 2"
+}
+
 /// Notes a record from a checkpoint: its position and ordinal, and then the table's other columns.
 ///
 /// No vouch covers it. Any member can publish a circle's, and could have another insert rows under her own
-/// name by making them up. So a circle's records count only for tables in which anyone may write anything.
+/// name by making them up. So a circle's records count only for tables in which anyone may write anything,
+/// except for the kinds from which no row is inserted.
 pub(crate) fn load_deletion(
     tables: Tables<'_>,
     audience: Audience,
@@ -184,7 +240,7 @@ pub(crate) fn load_deletion(
         author @ Text(_),
         noted_at @ Integer(_),
         Text(name),
-        kind @ Text(_),
+        Text(kind),
         Text(content),
     ] = rest
     else {
@@ -194,10 +250,16 @@ pub(crate) fn load_deletion(
     };
     let table = tables.catalog().schema().table_named_at(name, position);
     let is_believed = |it: &&Table| {
-        audience == Audience::Store || !(it.rules().admins_write || it.rules().author.is_some())
+        audience == Audience::Store
+            || [MISSED, CLAIMED].contains(&kind.as_str())
+            || !(it.rules().admins_write || it.rules().author.is_some())
+    };
+    let home = match kind.as_str() {
+        PARENT => Audience::Store,
+        _ => audience,
     };
     let table = table
-        .filter(|it| it.past.dropped.is_none() && it.can_hold(audience))
+        .filter(|it| it.past.dropped.is_none() && it.can_hold(home) && ordinal <= LARGEST_ORDINAL)
         .filter(is_believed);
     let Some(Ok(content)) = table.map(|it| without_dropped_columns(it, position, content)) else {
         return Ok(());
@@ -216,7 +278,7 @@ pub(crate) fn load_deletion(
         author,
         noted_at,
         name.as_str(),
-        kind,
+        kind.as_str(),
         content,
         ordinal,
     );
@@ -303,35 +365,52 @@ pub(crate) fn reversals(
     audience: Audience,
     position: Position,
 ) -> Result<Vec<Option<RowChange>>> {
-    reversals_within(tables, audience, position, i64::MIN..=i64::MAX)
+    reversals_within(
+        tables,
+        audience,
+        position,
+        i64::MIN..=i64::MAX,
+        &[DELETE, UPDATE, TOO_LONG],
+    )
 }
 
 /// The store rows that the write at `position` deleted, of those that may be too large for a circle's conflicts.
-pub(crate) fn large_store_rows(tables: Tables<'_>, position: Position) -> Result<Vec<Parent>> {
+/// The store's own records come before those from the circle's checkpoints.
+pub(crate) fn large_store_rows(
+    tables: Tables<'_>,
+    circle: Audience,
+    position: Position,
+) -> Result<Vec<Parent>> {
     let mut select = tables.connection().prepare_cached(&format!(
         "SELECT table_name, content FROM {OF_THE_STORE} \
-         WHERE audience = ? AND position = ? AND change = 'delete' AND octet_length(content) > {LARGE_BYTES}"
+         WHERE audience = ?1 AND position = ?2 AND change = '{DELETE}' AND octet_length(content) > {LARGE_BYTES} \
+         UNION ALL SELECT table_name, content FROM {OF_CIRCLES} WHERE audience = ?3 AND position = ?2 AND change = '{PARENT}'"
     ))?;
     let read = |record: &rusqlite::Row<'_>| {
         let (table, content): (String, String) = record.try_into()?;
         let content = serde_json::from_str(&content).map_err(|_| DAMAGED)?;
         Ok(Parent { table, content })
     };
-    let place = (Audience::Store.to_string(), sql(position));
+    let place = (
+        Audience::Store.to_string(),
+        sql(position),
+        circle.to_string(),
+    );
     select.query_and_then(place, read)?.collect()
 }
 
 /// The ordinals of the records which say that a write rule has allowed the delete, and those of the others. No
-/// other device may take that on trust: checkpoints leave negative ordinals out, and loaders refuse them.
+/// other device may take that on trust: checkpoints only [claim](CLAIMED) it, and loaders refuse negative ordinals.
 pub(super) const JUDGED: RangeInclusive<i64> = i64::MIN..=-1;
 pub(super) const UNJUDGED: RangeInclusive<i64> = 0..=i64::MAX;
 
-/// The same, of the records that have these ordinals.
+/// The same, of the records that have these ordinals and one of these kinds.
 pub(super) fn reversals_within(
     tables: Tables<'_>,
     audience: Audience,
     position: Position,
     ordinals: RangeInclusive<i64>,
+    kinds: &[&str],
 ) -> Result<Vec<Option<RowChange>>> {
     let mut select = tables.connection().prepare_cached(&format!(
         "SELECT table_name, change, content FROM {} WHERE position = ? AND audience = ? AND ordinal BETWEEN ? AND ?",
@@ -346,14 +425,21 @@ pub(super) fn reversals_within(
     let mut reversals = Vec::new();
     while let Some(record) = records.next()? {
         let (table, kind, columns): (String, String, String) = record.try_into()?;
+        if !kinds.contains(&&*kind) {
+            continue;
+        } else if kind == TOO_LONG {
+            reversals.push(None);
+            continue;
+        }
+        let is_a_whole_row = kind == DELETE || kind == CLAIMED;
         let content = Content {
             audience,
             position,
             table: &table,
             columns: &serde_json::from_str(&columns).map_err(|_| DAMAGED)?,
-            is_a_whole_row: kind == "delete",
+            is_a_whole_row,
         };
-        let kind = if kind == "delete" { "insert" } else { "update" };
+        let kind = if is_a_whole_row { "insert" } else { "update" };
         match content.redo(kind, tables, Redoing::Drafting)? {
             Ok(redo) => reversals.extend(redo.map(|it| Some(it.change))),
             Err(_) => reversals.push(None),

@@ -5,7 +5,7 @@ pub(crate) mod catalog;
 pub(crate) mod changes;
 pub(crate) mod conflicts;
 pub(crate) mod deleted_parents;
-mod deleted_since;
+pub(crate) mod deleted_since;
 pub(crate) mod deletions;
 pub(crate) mod digest;
 pub(crate) mod displaced;

@@ -5,7 +5,7 @@
 //! - A row that was [deleted after it was set aside](super::deleted_since) is kept while a conflict has it, or
 //!   it would come back with that conflict.
 //! - What a write deleted in the store is kept while it has rows set aside, if one of those deleted rows may have
-//!   been too large for [their conflicts](super::deleted_parents).
+//!   been too large for [their conflicts](super::deleted_parents). So is such a row from a circle's checkpoint.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -16,7 +16,10 @@ use circlestore_protocol::{Audience, Position};
 
 use super::{
     deleted_parents::LARGE_BYTES,
-    deletions::{FORGOTTEN_AT_ONCE, MISSED, OF_CIRCLES, OF_THE_STORE, reversals_within},
+    deletions::{
+        CLAIMED, DELETE, FORGOTTEN_AT_ONCE, MISSED, OF_CIRCLES, OF_THE_STORE, PARENT, UPDATE,
+        reversals_within,
+    },
     position_at,
     tables::Tables,
 };
@@ -89,6 +92,14 @@ fn needed_in_circles(tables: Tables<'_>, due: Due, uncover: Uncover<'_>) -> Resu
         .collect::<Result<_>>()?;
     (unsearched.into_iter()).try_for_each(|it| tables.complete_searches(it))?;
 
+    let select = format!(
+        "SELECT rowid FROM {OF_CIRCLES} AS d WHERE {DUE} AND change = '{PARENT}' AND EXISTS \
+           (SELECT 1 FROM circlestore_conflicts AS c WHERE c.audience = d.audience AND c.position = d.position)"
+    );
+    let mut needed: Vec<i64> = (tables.connection().prepare_cached(&select)?)
+        .query_map(due, |row| row.get(0))?
+        .collect::<Result<_, _>>()?;
+
     // Most deleted rows are in a circle with no earlier conflict, and need not be read.
     let select = format!(
         "SELECT rowid, audience, position, ordinal FROM {OF_CIRCLES} AS d WHERE {DUE} \
@@ -107,9 +118,10 @@ fn needed_in_circles(tables: Tables<'_>, due: Due, uncover: Uncover<'_>) -> Resu
         .query_and_then(due, read)?
         .collect::<Result<_>>()?;
 
-    let (mut set_aside, mut needed) = (BTreeMap::new(), Vec::new());
+    let mut set_aside = BTreeMap::new();
     for (rowid, audience, position, ordinal) in due {
-        let mut changes = reversals_within(tables, audience, position, ordinal..=ordinal)?;
+        let kinds = [DELETE, UPDATE, CLAIMED];
+        let mut changes = reversals_within(tables, audience, position, ordinal..=ordinal, &kinds)?;
         let is_needed = match changes.pop().flatten() {
             Some(RowChange::Update { table, key, values }) => {
                 is_still_nulled(tables, audience, (table, key), &values, uncover)?

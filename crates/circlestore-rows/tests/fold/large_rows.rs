@@ -1,7 +1,7 @@
 //! The bound on a row's size splits neither a spanning write nor a circle's readers.
 
-use circlestore_protocol::{Position, StoreFormat};
-use circlestore_rows::{Loss, RowChange, WritePurpose};
+use circlestore_protocol::{Audience, Position, StoreFormat};
+use circlestore_rows::{ImportMode, Loss, RowChange, WritePurpose};
 
 use crate::{
     device::{A, BEN, Device, Entry},
@@ -237,4 +237,20 @@ fn in_format_5_a_row_whose_text_no_conflict_can_hold_does_not_stop_its_circle() 
             ["kept"]
         );
     }
+}
+
+#[test]
+fn a_deleted_row_that_is_too_long_for_a_checkpoint_does_not_stop_checkpoints() {
+    let schema = "CREATE TABLE patient (id INTEGER PRIMARY KEY, a, b, c, d, e, f, g, h)";
+    let (mut device, mut joiner) = (Device::new(schema, &[]), Device::new(schema, &[]));
+    let text = "printf('%.*c', 1600000, char(1))";
+    device.write(&format!(
+        "INSERT INTO patient (id, a) VALUES (1, {text}), (2, 'x')"
+    ));
+    device.migrate("UPDATE patient SET b = a, c = a, d = a, e = a, f = a, g = a, h = a");
+    let delete = device.write("DELETE FROM patient");
+    let checkpoint = device.publish(Audience::Store, None);
+    joiner.load(&checkpoint, ImportMode::Install).unwrap();
+    assert_eq!(joiner.undo(&delete, BEN).1, 1);
+    assert_eq!(joiner.read("SELECT id FROM patient"), ["2"]);
 }

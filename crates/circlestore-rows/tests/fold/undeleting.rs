@@ -388,9 +388,14 @@ fn a_row_under_a_write_rule_whose_delete_applied_does_not_come_back_with_its_par
 }
 
 #[test]
-fn a_row_under_a_write_rule_comes_back_unless_this_device_has_seen_a_rightful_delete_of_it() {
+fn a_row_under_a_write_rule_comes_back_unless_its_delete_was_rightful() {
     let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
-    for (author, loads, left) in [(MAY, false, 0), (BEN, false, 4), (MAY, true, 4)] {
+    for (author, loads, left) in [
+        (MAY, false, 0),
+        (BEN, false, 4),
+        (MAY, true, 0),
+        (BEN, true, 4),
+    ] {
         let [mut device, mut joiner] = [&[A][..], &[]].map(|it| Device::new(&schema, it));
         joiner.fold(&device.write(MEDICATIONS));
         let stop = Entry::new(device.draft("DELETE FROM medication").unwrap().parts);
@@ -470,9 +475,7 @@ fn a_delete_from_behind_a_mebibyte_of_conflicts_outlasts_the_retention() {
     assert_eq!(short_rows_in_care(&device), ["aspirin", "aspirin dose"]);
 }
 
-// Known issue promises-3.
 #[test]
-#[should_panic(expected = "a deleted row has come back")]
 fn a_row_under_a_write_rule_does_not_come_back_from_behind_a_mebibyte_of_conflicts() {
     let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
     let mut device = Device::new(&schema, &[A]);
@@ -490,6 +493,85 @@ fn a_row_under_a_write_rule_does_not_come_back_from_behind_a_mebibyte_of_conflic
     device.undo(&delete, MAY);
     let back = device.read("SELECT 1 FROM dose");
     assert_eq!(back, [""; 0], "a deleted row has come back");
+}
+
+/// A member, and a device that has loaded her checkpoint, after `deleter` has deleted doses that were set aside.
+fn with_protected_doses_deleted(
+    rule: &str,
+    (deleter, is_behind_a_mebibyte): (UserId, bool),
+    clock: &Arc<Days>,
+) -> ([Device; 2], Entry) {
+    let schema = CARE.replace("dose (", &format!("dose ( /* {rule} */ "));
+    let mut member = going_by_with(&schema, clock.clone());
+    let mut joiner = going_by_with(&schema, clock.clone());
+    member.write(MEDICATIONS);
+    if is_behind_a_mebibyte {
+        member.write("INSERT INTO medication VALUES ($A, 'z' || hex(zeroblob(600000)), 'p')");
+    }
+    let stop = member.draft("DELETE FROM medication WHERE id = 'warfarin'");
+    let stop = Entry {
+        author: deleter,
+        ..Entry::new(stop.unwrap().parts)
+    };
+    let delete = member.write("DELETE FROM patient");
+    assert_eq!(member.loss(&stop), None);
+    for audience in [Audience::Store, A.into()] {
+        let checkpoint = member.publish(audience, None);
+        joiner.load(&checkpoint, ImportMode::Install).unwrap();
+    }
+    joiner.position = member.position;
+    ([member, joiner], delete)
+}
+
+fn restore_as_a_manager(device: &mut Device, delete: &Entry) -> Result<(), &'static str> {
+    let draft = device.rows.resolver().draft_restoration(delete.id, None);
+    let restore = Entry {
+        author: MAY,
+        ..Entry::new(draft.map_err(|it| it.name())?.parts)
+    };
+    device.loss(&restore).map_or(Ok(()), |it| Err(it.name()))
+}
+
+#[test]
+fn a_checkpoints_claim_of_a_delete_under_a_write_rule_neither_discards_the_row_nor_brings_it_back()
+{
+    for (is_behind_a_mebibyte, days) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        let clock = Arc::new(Days(20_000.into()));
+        let (mut devices, delete) =
+            with_protected_doses_deleted("delete: managers", (MAY, is_behind_a_mebibyte), &clock);
+        for _ in 0..days {
+            clock.0.fetch_add(8, Relaxed);
+            (devices.iter_mut()).for_each(|it| it.rows.forget_old_deletions().unwrap());
+        }
+        let [mut member, mut joiner] = devices;
+        assert_eq!(restore_as_a_manager(&mut member, &delete), Ok(()));
+        assert_eq!(short_rows_in_care(&member), ["aspirin", "aspirin dose"]);
+
+        assert_eq!(
+            restore_as_a_manager(&mut joiner, &delete),
+            Err("CannotRestore")
+        );
+        joiner.write(
+            "INSERT INTO patient VALUES ('p'); INSERT INTO medication VALUES ($A, 'warfarin', 'p');
+             INSERT INTO dose VALUES ($A, 'warfarin dose', 'warfarin')",
+        );
+        assert_eq!(restore_as_a_manager(&mut joiner, &delete), Ok(()));
+        assert_eq!(short_rows_in_care(&joiner).len(), 4);
+    }
+}
+
+#[test]
+fn a_delete_that_a_write_rule_forbids_discards_nothing_from_behind_a_mebibyte_of_conflicts() {
+    for (rule, deleter) in [
+        ("delete: managers", BEN),
+        ("delete: admins", MAY),
+        ("write: append", MAY),
+    ] {
+        let clock = Arc::new(Days(20_000.into()));
+        let ([mut member, _], delete) = with_protected_doses_deleted(rule, (deleter, true), &clock);
+        assert_eq!(restore_as_a_manager(&mut member, &delete), Ok(()));
+        assert_eq!(short_rows_in_care(&member).len(), 4, "{rule}");
+    }
 }
 
 #[test]
@@ -669,31 +751,54 @@ fn a_restore_brings_back_only_the_large_rows_that_its_own_rows_need() {
     assert_eq!(device.read("SELECT bed FROM chart"), ["b"]);
 }
 
-// Known issue admitted-f.
+/// A device that loads the checkpoints of the store and the circle, and then sees the retention pass.
+fn joining_from(device: &mut Device, clock: &Arc<Days>) -> Device {
+    let mut newcomer = going_by_with(CARE, clock.clone());
+    for audience in [Audience::Store, A.into()] {
+        let checkpoint = device.publish(audience, None);
+        newcomer.load(&checkpoint, ImportMode::Install).unwrap();
+    }
+    newcomer.position = device.position;
+    clock.0.fetch_add(8, Relaxed);
+    newcomer.rows.forget_old_deletions().unwrap();
+    newcomer
+}
+
 #[test]
-#[should_panic(expected = "the newcomer lacks the parent")]
 fn a_device_that_joins_after_the_retention_restores_a_parent_of_any_size() {
     let clock = Arc::new(Days(20_000.into()));
     let (mut device, delete) = with_a_large_parent_deleted(clock.clone());
     clock.0.store(20_008, Relaxed);
     device.rows.forget_old_deletions().unwrap();
-    let mut newcomer = going_by_with(CARE, clock);
-    for (audience, mode) in [
-        (Audience::Store, ImportMode::Install),
-        (A.into(), ImportMode::Install),
-    ] {
-        newcomer
-            .load(&device.publish(audience, None), mode)
-            .unwrap();
-    }
-    newcomer.position = device.position;
-    let outcome = restore(&mut newcomer, &delete);
-    assert_ne!(
-        outcome,
-        Err("ParentMissing"),
-        "the newcomer lacks the parent"
+    let mut newcomer = joining_from(&mut joining_from(&mut device, &clock), &clock);
+    assert_eq!(restore(&mut newcomer, &delete), Ok(()));
+    let patient = newcomer.read("SELECT length(a || b) FROM patient");
+    assert_eq!(patient, ["3000000"]);
+    assert_eq!(newcomer.read(IN_CARE).len(), 4);
+
+    clock.0.fetch_add(8, Relaxed);
+    newcomer.rows.forget_old_deletions().unwrap();
+    assert_eq!(
+        newcomer.read("SELECT 1 FROM circlestore_deletions"),
+        [""; 0]
     );
-    assert_eq!(outcome, Ok(()));
+}
+
+// Known issue admitted-f.
+#[test]
+#[should_panic(expected = "the newcomer lacks the parent")]
+fn a_device_that_joins_after_the_retention_restores_a_large_parent_that_only_admins_may_write() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, delete) = with_a_large_parent_deleted(clock.clone());
+    device.migrate("ALTER TABLE patient SET RULES /* write: admins */");
+    clock.0.store(20_008, Relaxed);
+    device.rows.forget_old_deletions().unwrap();
+    let newcomer = joining_from(&mut device, &clock);
+    let steps = newcomer
+        .rows
+        .restore_planner()
+        .plan_parents(delete.id, None);
+    assert!(!steps.unwrap().is_empty(), "the newcomer lacks the parent");
 }
 
 #[test]
