@@ -18,3 +18,6 @@ A shorter way was tried, and taken out again: a cascade kept only each row's key
 for the record from which a delete is undone, and to take a queued write off. Sixteen of the fold's first 229 tests changed their outcome, with wrong rows among them. Each of those uses would have to read its rows from disk, where a write that loses must find them too.
 
 `a_small_delete_does_not_hold_all_the_rows_that_it_reaches_in_memory`, in `crates/circlestore-rows/tests/fold/costs.rs`, is expected to fail.
+
+**Attacked.** Two queued deletes each came to reach megabytes of rows. They were taken off and put back, one undo shrank to fit its column again, and both were confirmed. The device ended as one that had not queued them, with no piece left.
+That is now the test before the first. That a purge and a fresh enrolment cover the table of pieces was only read.

@@ -510,6 +510,48 @@ fn a_large_write_that_beats_many_queued_ones_is_not_folded_again_for_each() {
     assert!(items.iter().all(|item| !item.showing.is_shown()));
 }
 
+#[test]
+fn two_queued_deletes_with_large_undos_are_taken_off_and_put_back_like_any_others() {
+    let (mut phone, mut other) = (Phone::new(ME, false), Phone::new(OTHER, true));
+    let mut by_other = |id, sql: &str| {
+        assert!(other.commit(id_of(id), sql, false));
+        let entry = other.entry_for(&other.database.outbox.items()[0], false);
+        other.read([&entry]);
+        entry
+    };
+    let add_note = |id: u64| {
+        let (circle, bed, text) = (CIRCLES[0], 1 + id % 2, "hex(zeroblob(300000))");
+        format!("INSERT INTO note VALUES ('{circle}', {id}, {bed}, NULL, 'n{id}' || {text})")
+    };
+    let pieces = |phone: &Phone| -> i64 {
+        let count = "SELECT count(DISTINCT seq) FROM circlestore__undo_pieces";
+        (phone
+            .database
+            .connection()
+            .query_one(count, [], |it| it.get(0)))
+        .unwrap()
+    };
+    phone.read([&by_other(1, "INSERT INTO bed (id) VALUES (1), (2)")]);
+    for bed in [1, 2] {
+        let delete = format!("DELETE FROM bed WHERE id = {bed}");
+        assert!(phone.commit(id_of(1 + bed), &delete, false));
+    }
+    (10..16).for_each(|id| drop(phone.read([&by_other(id, &add_note(id))])));
+    assert_eq!(pieces(&phone), 2);
+    let changed = rebase::rehearse_full_rebase(&mut phone.database, ME, |_| Ok(()));
+    assert_eq!(changed.unwrap(), []);
+
+    // The first undo shrinks to fit its column again.
+    phone.read([&by_other(20, "DELETE FROM note WHERE bed = 1")]);
+    assert_eq!(pieces(&phone), 1);
+    for _ in 0..2 {
+        let delete = phone.entry_for(&phone.database.outbox.items()[0], false);
+        assert_eq!([phone.read([&delete]), other.read([&delete])], [[None]; 2]);
+    }
+    assert_eq!(pieces(&phone), 0);
+    assert!(phone.state() == other.state());
+}
+
 /// SQLite's limit on a row is lowered, so that megabytes stand for gigabytes.
 #[test]
 fn a_queued_delete_may_reach_more_than_fits_in_one_row() {
