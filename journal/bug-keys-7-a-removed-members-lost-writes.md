@@ -28,7 +28,10 @@ The changes do not return to the circle by themselves. A device keeps one more s
 - No device knows the position at which the two logs part. If the restored log takes some entries before its restart, her writes at those positions of the lost log pass for the backup's, and are erased.
   That is mostly a relay whose folder was only copied back, since the gate holds back writes. Keeping all her writes of the retention would close this, and would keep those of the backup too, against P51.
   `a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position_before_the_restart` is expected to fail.
-- Another user's lost write is still erased if only her device has it. So is one of her own that the device has had no room to keep. Neither was staged.
+- Another user's lost write is still erased if only her device has it. `another_users_lost_write_is_kept_although_only_a_removed_member_has_it` is expected to fail.
+  Her device cannot tell that case from the usual one, in which others have the write too, so listing it would leave every such member with others' rows. That was [final-1](bug-final-1-a-removed-member-keeps-copied-rows.md).
+  To take it from her would give her the power that was [tried for a read-only member](bug-final-2-only-the-custodian-has-a-lost-write.md), who then destroyed a write with it.
+- So is one of her own that the device has had no room to keep. That was not staged.
 
 **Attacked.** By someone who had not written the fix. Staged: her lost move, undo, restore and delete of another user's row, and her write to a table that lost migrations had made and dropped.
 The move and the undo left her with his row, which is [final-1](bug-final-1-a-removed-member-keeps-copied-rows.md), since fixed. The restore and the delete left none of his values but the key, and the dropped table's change was listed.

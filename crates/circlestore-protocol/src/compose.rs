@@ -304,11 +304,11 @@ impl Composer<'_> {
         }) {
             return Err(Denial::from(Rejection::AccessLost).into());
         }
-        if !kind.is_open_to_read_only()
-            && parts
-                .iter()
-                .any(|part| self.rosters.is_read_only(author, part.audience))
-        {
+        let is_barred = |part: &UnsealedPart| {
+            self.rosters.is_read_only(author, part.audience)
+                && !(self.rosters).reader_may_log(author, &kind, part.audience, Rosters::NOW)
+        };
+        if parts.iter().any(is_barred) {
             return Err(Denial::from(Rejection::NotPermitted).into());
         }
         let is_closed = |part: &UnsealedPart| self.rosters.is_closed(part.audience, Rosters::NOW);

@@ -251,11 +251,7 @@ impl Rosters {
             .ok_or(Rejection::AccessLost)?;
         let epochs = self.epochs(audience).ok_or(Rejection::AccessLost)?;
         // Nobody else is left to give up a key that was withheld from her.
-        let is_lone_custodian = || {
-            let circle = audience.circle().and_then(|circle| self.circle(circle));
-            circle.is_some_and(|circle| circle.members(&self.store, position).eq([user]))
-                && role == Role::Custodian
-        };
+        let is_lone_custodian = || self.is_lone_custodian(user, audience, position);
         let circle = audience.circle().and_then(|circle| self.circle(circle));
         let lacks_history = circle.is_some_and(CircleRoster::lacks_history);
         let is_remembered = |epoch: &Epoch| lacks_history || epochs.get(*epoch).is_some();

@@ -322,11 +322,13 @@ impl Rosters {
             .audience
             .circle()
             .and_then(|circle| self.circle(circle));
-        let is_open_to_all = entry
-            .write()
-            .is_some_and(|write| write.kind.is_open_to_read_only());
+        let may_as_a_reader = || {
+            (entry.write()).is_some_and(|it| {
+                self.reader_may_log(entry.author, &it.kind, part.audience, position)
+            })
+        };
         require(
-            is_open_to_all || !circle.is_some_and(|it| it.is_read_only(user, position)),
+            !circle.is_some_and(|it| it.is_read_only(user, position)) || may_as_a_reader(),
             Rejection::NotPermitted,
         )?;
         if let Some(write) = entry.write() {
@@ -346,6 +348,27 @@ impl Rosters {
             self.open_epoch(part.audience, position) == Some(part.epoch),
             Denial::Stale,
         )
+    }
+
+    /// Whether a device may log a write of this kind in a circle that it may only read.
+    pub(crate) fn reader_may_log(
+        &self,
+        device: DeviceId,
+        kind: &WriteKind,
+        audience: Audience,
+        position: Position,
+    ) -> bool {
+        if let WriteKind::Returned(write) = kind {
+            return self.gives_back_as_custodian(device, write.author, audience, position);
+        }
+        kind.is_open_to_read_only()
+    }
+
+    /// Whether a user is the custodian, and a circle's only member.
+    fn is_lone_custodian(&self, user: UserId, audience: Audience, position: Position) -> bool {
+        let circle = audience.circle().and_then(|circle| self.circle(circle));
+        self.store.custodian() == Some(user)
+            && circle.is_some_and(|circle| circle.members(&self.store, position).eq([user]))
     }
 
     /// Whether a roster still has the history by which a write at `position` is checked.

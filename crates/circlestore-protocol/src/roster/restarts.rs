@@ -206,6 +206,24 @@ impl Rosters {
         !was_revoked || self.runs(giver, audience, position)
     }
 
+    /// Whether `giver` may give back a write of `author` to a circle although she may only read it.
+    ///
+    /// Whoever gives a write back can shut it out, or pass a new one off as lost. So only a custodian who is left
+    /// alone may, who could add its author as a manager anyway. Her own user's writes never count.
+    pub fn gives_back_as_custodian(
+        &self,
+        giver: DeviceId,
+        author: DeviceId,
+        audience: Audience,
+        position: Position,
+    ) -> bool {
+        self.store.format_at(position) >= StoreFormat::SIX
+            && self.store.acting_user(giver, position).is_ok_and(|user| {
+                self.is_lone_custodian(user, audience, position)
+                    && (self.store.principal(author)).is_some_and(|it| it.user != user)
+            })
+    }
+
     /// Whether a circle takes nothing that `giver` gives back, because it is closed.
     ///
     /// A lost write may have been made before the closing, so anyone can give it back while a restart is open.

@@ -18,7 +18,7 @@ const STOCK: &str = "SELECT id || ' ' || count FROM stock ORDER BY id";
 const VOIDED: &str = "SELECT content FROM circlestore_voided_rows ORDER BY content";
 const LISTED_MASKS: &str = r#"{"id":"masks","name":"Masks","count":5}"#;
 
-fn end_restart(stage: &mut Stage) {
+pub fn end_restart(stage: &mut Stage) {
     let ada = stage.ada.clone();
     ada.end_restart().unwrap();
     stage.sync(&[&ada]);
@@ -237,7 +237,7 @@ fn a_lost_write_outlasts_the_lost_removal_of_the_only_member_who_has_it() {
     assert_eq!(copies.len(), 1, "no device has the note");
 }
 
-const VOIDED_NOTES: &str = "SELECT content ->> 'body' FROM circlestore_voided_rows";
+pub const VOIDED_NOTES: &str = "SELECT content ->> 'body' FROM circlestore_voided_rows";
 
 #[test]
 fn a_removed_member_keeps_her_own_lost_changes_and_nothing_else() {
@@ -327,6 +327,58 @@ fn a_removed_member_keeps_no_row_that_her_lost_write_had_only_copied() {
         }
     }
     assert!(kept.is_empty(), "she keeps Ben's row after: {kept:?}");
+}
+
+#[test]
+fn a_removed_member_keeps_no_more_of_a_row_from_her_lost_edit_than_from_a_rejected_one() {
+    let schema = "
+        CREATE TABLE chart (
+            audience TEXT NOT NULL REFERENCES circlestore_audiences,
+            id TEXT NOT NULL, drug TEXT, seen INTEGER, nurse TEXT /* merge: first */,
+            PRIMARY KEY (audience, id));
+        CREATE TABLE dose (
+            audience TEXT NOT NULL REFERENCES circlestore_audiences,
+            chart TEXT NOT NULL, drug TEXT,
+            PRIMARY KEY (audience, chart),
+            FOREIGN KEY (audience, chart) REFERENCES chart ON UPDATE CASCADE ON DELETE CASCADE);";
+    let edits = [
+        "UPDATE chart SET id = 'hers'",
+        "UPDATE chart SET drug = 'none', nurse = 'Cleo'",
+        "UPDATE chart SET drug = drug, seen = 1",
+        "INSERT INTO chart (audience, id) SELECT audience, id FROM chart WHERE true ON CONFLICT DO UPDATE SET seen = 1",
+        "REPLACE INTO chart (audience, id, seen) SELECT audience, id, 1 FROM chart",
+        "DELETE FROM chart",
+    ];
+    let kept = |edit: &str, is_lost: bool| {
+        let mut stage = Stage::with_schema(schema);
+        let (ada, cleo) = (stage.ada.clone(), stage.hire("Cleo"));
+        let circle = stage.circle(&ada, &[&cleo]);
+        let rows = format!(
+            "INSERT INTO chart (audience, id, drug) VALUES ('{circle}', 'his', 'warfarin');
+             INSERT INTO dose VALUES ('{circle}', 'his', 'warfarin')"
+        );
+        run(&ada, &rows);
+        stage.sync(&[&ada, &cleo]);
+        let backup = stage.engine.backup();
+        run(&cleo, edit);
+        if is_lost {
+            stage.sync(&[&cleo]);
+        }
+        ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+        stage.sync(&[&ada]);
+        if is_lost {
+            restore(&mut stage, &backup);
+            restart(&mut stage);
+        }
+        stage.sync(&[&cleo]);
+        let left = "SELECT content FROM circlestore_voided_rows UNION ALL SELECT content FROM circlestore_outbox";
+        format!("{:?}", column(&cleo, left))
+            .matches("warfarin")
+            .count()
+    };
+    for edit in edits {
+        assert!(kept(edit, true) <= kept(edit, false), "{edit}");
+    }
 }
 
 #[test]
@@ -423,30 +475,23 @@ fn a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position
     assert_eq!(copies.len(), 1, "no device has the note");
 }
 
-// Known issue final-2.
+// Known issue keys-7.
 #[test]
-#[should_panic(expected = "the write has not come back")]
-fn a_lost_write_comes_back_to_a_circle_that_has_only_the_custodian_left() {
-    let mut stage = Stage::new();
-    let ada = stage.ada.clone();
-    let paper = ada.name_custodian("Vault").unwrap().code;
-    let ben = stage.hire("Ben");
-    let vault = with_code(&paper);
-    let circle = stage.circle(&ben, &[]);
-    stage.sync(&[&vault, &ada]);
+#[should_panic(expected = "no device has the note")]
+fn another_users_lost_write_is_kept_although_only_a_removed_member_has_it() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let gone = stage.link(&ben);
+    stage.sync(&[&gone]);
     let backup = stage.engine.backup();
-    run(&ben, &note(circle, "saved"));
-    ben.leave_circle(circle).unwrap();
-    stage.sync(&[&ben, &vault, &ada]);
-    assert_eq!(column(&vault, NOTES), [Value::from("saved")]);
+    run(&gone, &note(circle, "saved"));
+    stage.sync(&[&gone, &cleo]);
+    ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
     restore(&mut stage, &backup);
     restart(&mut stage);
-    stage.sync(&[&ben, &vault]);
-    end_restart(&mut stage);
-    stage.sync(&[&vault]);
-    let (notes, listed) = (column(&vault, NOTES), column(&vault, VOIDED_NOTES));
-    assert_eq!(notes.len() + listed.len(), 1, "no device has the note");
-    assert_eq!(notes, [Value::from("saved")], "the write has not come back");
+    stage.sync(&[&cleo, &ben]);
+    let copies = [column(&ben, NOTES), column(&cleo, VOIDED)].concat();
+    assert_eq!(copies.len(), 1, "no device has the note");
 }
 
 #[test]

@@ -4,8 +4,8 @@
 //! refusal, a lost connection or another device's getting there first needs no handling of its own.
 
 use circlestore_protocol::{
-    Audience, Chain, Head, Intent, Rejection, RestartStep, Rosters, SchemaStanding, Unready,
-    UnsealedPart, WriteId, WriteKind,
+    Audience, Chain, DeviceId, Head, Intent, Rejection, RestartStep, Rosters, SchemaStanding,
+    Unready, UnsealedPart, WriteId, WriteKind,
 };
 
 use super::{
@@ -531,9 +531,26 @@ pub(super) fn send(
 
 /// Whether the device has an audience in view, and may write to it.
 pub(super) fn may_write(batch: &ReceiveBatch<'_>, audience: Audience) -> bool {
+    is_open_to(batch, audience)
+        && !(batch.sync_state.rosters).is_read_only(batch.identity.id(), audience)
+}
+
+/// Whether the device has an audience in view, and may give back to it what `author` wrote.
+pub(super) fn may_give_back(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+    author: DeviceId,
+) -> bool {
+    let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
+    is_open_to(batch, audience)
+        && rosters.may_give_back(me, author, audience, Rosters::NOW)
+        && (!rosters.is_read_only(me, audience)
+            || rosters.gives_back_as_custodian(me, author, audience, Rosters::NOW))
+}
+
+fn is_open_to(batch: &ReceiveBatch<'_>, audience: Audience) -> bool {
     let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
     is_ready(batch.sync_state, audience)
         && rosters.access(me, audience, Rosters::NOW).is_some()
-        && !rosters.is_read_only(me, audience)
         && !rosters.is_closed_to_giver(me, audience, Rosters::NOW)
 }

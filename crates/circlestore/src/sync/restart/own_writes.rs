@@ -2,7 +2,7 @@
 //!
 //! She is sent none of the circle's writes that come back, so her device cannot tell whether anyone else had
 //! hers. It lists their changes in `circlestore_voided_rows`, much as it keeps those of a rejected write. It keeps
-//! nothing that another user wrote.
+//! no more of what other users wrote than it would of that.
 
 use std::collections::BTreeMap;
 

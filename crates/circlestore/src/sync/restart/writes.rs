@@ -201,8 +201,7 @@ impl WriteGiver {
                     && rosters.restarts().open_at(Rosters::NOW).is_some());
             if is_next
                 && reached < proof.write_sequence
-                && giving::may_write(batch, audience)
-                && rosters.may_give_back(me, entry.author, audience, Rosters::NOW)
+                && giving::may_give_back(batch, audience, entry.author)
                 && !self.restated.contains(&audience)
             {
                 lacking.push((part, proof));
