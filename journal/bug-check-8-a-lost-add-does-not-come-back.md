@@ -11,13 +11,20 @@ The add then never comes back, and she is out of the circle with no error on the
 **Fix.** In format 6, a change that is given back may name its users' devices without those that they have copied or linked since the restart. The key is wrapped for those too.
 Each must descend from a device of the same user that the change names, and which could pass the key on anyway. So an admin who uses an invite again still gains nothing.
 
-**What remains.** The add is still skipped if its user has revoked a device or used a code that it names before it is back, or has linked one ahead of the restart. A manager must then add her again.
-The add has only a digest of its devices. To try that against devices that have ended, every reader would have to know them, and a snapshot may forget them. Readers would then disagree about the entry.
-And a device from before the restart may be a stolen one, whose revocation is among the lost changes.
+The add was still skipped if a device or a code that it names had ended before it was back. That needed no command, since a link that expires is cancelled by its maker's device.
+The add has only a digest of its devices. Readers cannot try that against devices that have ended, since a snapshot may forget those. So the giver does (`Rosters::names_ended_devices`).
+If she manages the circle, she then gives the add back for the devices that its users have now. Readers accept that from a manager, who could add them anyway.
 
-**Cost.** A rule of the rosters in format 6. It admits only entries that were refused before.
+**What remains.** A manager must still add her again in these cases.
+
+- She has linked a device ahead of the restart. A device from before the restart may be a stolen one, whose revocation is among the lost changes.
+- One of her devices or codes has ended, and someone who does not manage the circle passes over the add, and gives back a later change of its author's.
+  To leave the circle's later changes to a manager would lose them all if none returns. That was not built.
+
+**Cost.** Two rules of the rosters in format 6. They admit only entries that were refused before.
 
 **Test.** `a_lost_add_comes_back_although_a_copy_of_its_users_device_has_returned_first`, in `crates/circlestore/tests/attacks/restart_rosters.rs`, failed without the fix. So did `a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restart`.
-`a_lost_add_comes_back_although_its_user_has_revoked_a_device_since_the_restart` is expected to fail.
+So did `a_lost_add_comes_back_although_its_user_has_revoked_a_device_since_the_restart` and `a_lost_add_comes_back_although_a_link_that_it_names_has_expired` without the second part.
+`a_lost_add_does_not_let_in_whoever_has_used_a_replacement_code_for_its_user` holds the other side. `a_lost_add_comes_back_although_its_user_has_revoked_a_device_before_the_restart` is expected to fail.
 
-**Attacked.** It held on the command line for an add of two users, where one had since printed a paper key, made or cancelled a link, or linked devices and revoked one of those. What remains needs no command: a link from before the backup that expires is cancelled by its maker's device, and the add is then skipped for all the users that it names.
+**Attacked.** It held on the command line for an add of two users, where one had since printed a paper key, made or cancelled a link, or linked devices and revoked one of those. It found the expired link. Only its author has tried the second part.

@@ -118,6 +118,22 @@ impl FirstSigned {
     pub(crate) fn means(&self, change: &Change) -> bool {
         self.change.meaning().is_some() && self.change.meaning() == change.meaning()
     }
+
+    /// Whether both are adds that ask for the same, but for the devices that they name.
+    pub(crate) fn adds_the_same_users(&self, change: &Change) -> bool {
+        let mut change = change.clone();
+        let (
+            Change::Circle(CircleChange::Add {
+                recipients: was, ..
+            }),
+            Change::Circle(CircleChange::Add { recipients, .. }),
+        ) = (&self.change, &mut change)
+        else {
+            return false;
+        };
+        *recipients = *was;
+        self.means(&change)
+    }
 }
 
 impl Change {

@@ -59,6 +59,7 @@ pub(crate) fn compose(
         Ok((epoch, key.seal_name(rosters.store().format(), name, rng)))
     };
 
+    let carrier = composer.identity.id();
     let mut change = lost.first.change.clone();
     match &mut change {
         Change::Store(StoreChange::Invite {
@@ -69,8 +70,21 @@ pub(crate) fn compose(
         Change::Circle(CircleChange::Create { recipients, .. }) => {
             *recipients = digest(&rosters.store().first_members(actor()?, now))
         }
-        Change::Circle(CircleChange::Add { decided_at, .. }) => {
-            *decided_at = admitted_at(*decided_at)
+        Change::Circle(CircleChange::Add {
+            users,
+            passes,
+            recipients,
+            decided_at,
+            ..
+        }) => {
+            *decided_at = admitted_at(*decided_at);
+            let users = rosters.let_in(circle, users, passes, now);
+            if *recipients != digest(&users)
+                && rosters.may_name_other_devices(carrier, audience, now)
+                && rosters.names_ended_devices((circle, &users), recipients)
+            {
+                *recipients = digest(&users);
+            }
         }
         Change::Circle(CircleChange::Enter { recipients, .. }) => *recipients = digest(&[actor()?]),
         Change::Circle(CircleChange::Confirm {
@@ -99,7 +113,6 @@ pub(crate) fn compose(
         returned: Some(lost.first.clone().into()),
         ..composer.on_current_rosters(lost.first.author, audience, change)
     };
-    let carrier = composer.identity.id();
     rosters.check_carrier(carrier, &roster, lost.first, now)?;
     rosters.decide(carrier, &roster, now)?;
     rosters.store().check_room(&roster.change)?;

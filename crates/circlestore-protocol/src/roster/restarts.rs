@@ -150,7 +150,12 @@ impl Rosters {
     ) -> Result<(), Denial> {
         let restart = self.restarts().open_at(position);
         let restart = restart.ok_or(Rejection::NotPermitted)?;
-        require(first.means(&roster.change), Denial::Invalid)?;
+        require(
+            first.means(&roster.change)
+                || (self.may_name_other_devices(carrier, roster.audience, position)
+                    && first.adds_the_same_users(&roster.change)),
+            Denial::Invalid,
+        )?;
         require(
             self.can_tell_if_logged(roster.audience, first),
             Denial::OutOfOrder,
@@ -189,6 +194,16 @@ impl Rosters {
             | Change::Snapshot(_) => true,
         };
         require(may, Rejection::NotPermitted)
+    }
+
+    /// Whether `carrier` may give an add back for the devices that its users have now. A manager could add them anyway.
+    pub(crate) fn may_name_other_devices(
+        &self,
+        carrier: DeviceId,
+        circle: Audience,
+        position: Position,
+    ) -> bool {
+        self.store.format_at(position) >= StoreFormat::SIX && self.runs(carrier, circle, position)
     }
 
     /// Whether `giver` is trusted with the writes of `author`. A device that was revoked before the latest

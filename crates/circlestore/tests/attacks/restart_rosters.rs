@@ -104,14 +104,82 @@ fn a_lost_add_comes_back_to_the_device_that_has_linked_another_since_the_restart
     assert_eq!(notes, ["dose".into()], "the add has not come back");
 }
 
-// Known issue check-8.
 #[test]
-#[should_panic(expected = "the add has not come back")]
 fn a_lost_add_comes_back_although_its_user_has_revoked_a_device_since_the_restart() {
     let notes = add_after(|_, [phone, laptop]| {
         phone.revoke(&[], &[laptop.id()]).unwrap();
         phone
     });
+    assert_eq!(notes, ["dose".into()], "the add has not come back");
+}
+
+#[test]
+fn a_lost_add_comes_back_although_a_link_that_it_names_has_expired() {
+    let (mut stage, [_, ben, _], circle) = with_team();
+    let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
+    let hour = std::time::Duration::from_secs(3600);
+    dan.link(hour).unwrap();
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&dan, &ben]);
+    let backup = stage.engine.backup();
+    let users = [&dan, &eve].map(|it| it.user().unwrap());
+    ben.add_members(circle, &users, false).unwrap();
+    stage.sync(&[&ben]);
+
+    restore_by_command(&mut stage, &backup);
+    stage.relay.advance(2 * hour);
+    restart(&mut stage);
+    stage.sync(&[&dan]);
+    assert_eq!(column(&dan, "SELECT id FROM circlestore_codes"), []);
+    stage.sync(&[&ben, &dan, &eve]);
+    for device in [&dan, &eve] {
+        let notes = column(device, NOTES);
+        assert_eq!(notes, ["dose".into()], "the add has not come back");
+    }
+}
+
+#[test]
+fn a_lost_add_comes_back_although_its_user_has_replaced_her_laptop_since_the_restart() {
+    let notes = add_after(|stage, [phone, laptop]| {
+        phone.revoke(&[], &[laptop.id()]).unwrap();
+        stage.link(&phone)
+    });
+    assert_eq!(notes, ["dose".into()], "the add has not come back");
+}
+
+#[test]
+fn a_lost_add_does_not_let_in_whoever_has_used_a_replacement_code_for_its_user() {
+    let notes = add_after(|stage, [phone, _]| {
+        let ada = stage.ada.clone();
+        let made = ada.invite_replacement(phone.user().unwrap(), Invitation::WEEK);
+        stage.sync(&[&ada]);
+        crate::restarts::with_code(&made.unwrap().code)
+    });
+    assert_eq!(notes, []);
+}
+
+// Known issue check-8.
+#[test]
+#[should_panic(expected = "the add has not come back")]
+fn a_lost_add_comes_back_although_its_user_has_revoked_a_device_before_the_restart() {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let dan = stage.hire("Dan");
+    let laptop = stage.link(&dan);
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&laptop, &dan, &ben]);
+    let backup = stage.engine.backup();
+    ben.add_members(circle, &[dan.user().unwrap()], false)
+        .unwrap();
+    // The admin passes over the add, and gives this back. Nothing earlier of Ben's can follow it.
+    ben.close_circle(circle).unwrap();
+    stage.sync(&[&ben, &ada]);
+
+    restore_by_command(&mut stage, &backup);
+    dan.revoke(&[], &[laptop.id()]).unwrap();
+    stage.sync(&[&dan]);
+    restart(&mut stage);
+    stage.sync(&[&ben, &dan]);
+    let notes = column(&dan, NOTES);
     assert_eq!(notes, ["dose".into()], "the add has not come back");
 }
 
