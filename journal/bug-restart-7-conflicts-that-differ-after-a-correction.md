@@ -1,6 +1,6 @@
 # restart-7: a circle's conflicts can differ after its correction
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** About one in a hundred of the generated histories with crashes ended with other conflicts than it would have had without the restore. All members had the same ones.
 A conflict was left that had been restored or dismissed, or a row that had been set aside was there as an insert and its updates. After a second restore, a row could also be set aside again, or be deleted with no conflict to keep it.
@@ -14,12 +14,10 @@ A conflict was left that had been restored or dismissed, or a row that had been 
 - An undo names positions of the log that first had it. After a second restore, a member who had not read it now leaves all her conflicts to its giver (5131).
 - A member could keep rows that another had yet to correct, and then delete one that only that correction would have brought. She now deletes none there that no conflict keeps (4218).
 - A lost insert lost as `UniqueTaken` to a row that should be gone, if any row of its table was in dispute. The giver now looks whether such a row has the value (3095, 6193).
-
-**What remains.** A row that was written between two restores, and then set aside, can be filed under another write, without its deleted parent or beside an older copy (seeds 7773 and 9194). That was one of the last 400 seeds, and it was not traced.
-Seed 7773 passed before the fixes for 5131 and 4218, which were kept because they save rows.
+- The fix for 5131 went too far. A member left even the conflicts of rows that were not back yet, because her own later writes had made them. Nobody else knew of those, so they stayed under another write, without their deleted parents. She now leaves only the rows that the log has (7773, 9194).
 
 **Tests.** In `attacks/restart_order.rs`, `a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way` and `a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_from_its_table` failed without their fixes.
-So did the seeds that two tests of `restart_histories.rs` now name. There `the_conflicts_of_a_row_that_was_written_between_two_restores_are_as_they_were` is expected to fail. `RESTART_SEEDS=FIRST..END` runs other seeds.
+So did the seeds that three tests of `restart_histories.rs` now name. `RESTART_SEEDS=FIRST..END` runs other seeds.
 
 **Cost.** A few more records in a folder during a restart. A giver reads a circle's whole table for each row that she gives back to it, if it has a unique index and a row in dispute. That was not timed.
 If the member who had yet to correct never returns after a second restore, a row that had been dismissed can stay.

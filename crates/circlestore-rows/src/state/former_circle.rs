@@ -384,8 +384,17 @@ impl<'a> FormerCircle<'a> {
         if self.standing()?.is_some_and(|it| it.read.restarts == 0) {
             orphans.retain(|it| it.position.is_none_or(|at| positions.contains(&at)));
         }
-        let key = |it: &FormerOrphan| self.tables.key_named_by(self.audience, &it.orphan.change);
-        self.contest(orphans.iter().filter_map(key))
+        // The writes before it are back. A row that none of those has brought is from a later one.
+        let filed = self.tables.filed(self.audience)?;
+        let filed = BTreeSet::from_iter(filed.into_iter().filter_map(|it| it.key));
+        let changes = orphans.iter().map(|it| &it.orphan.change);
+        for (table, row) in changes.filter_map(|it| self.tables.row_named_by(self.audience, it)) {
+            let key = Key::primary(table, &row);
+            if filed.contains(&key) || self.tables.row(table, &row)?.is_some() {
+                self.contest([key])?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes the former rows through the store's deletes up to `through` that are new to them.

@@ -500,9 +500,7 @@ fn a_correction_that_a_second_restore_has_interrupted_is_finished_and_not_undone
     check_seeds([1092, 2063, 4218, 5131, 7694], with_accidents);
 }
 
-// Known issue restart-7.
 #[test]
-#[should_panic(expected = "differ:")]
 fn the_conflicts_of_a_row_that_was_written_between_two_restores_are_as_they_were() {
     check_seeds([7773, 9194], with_accidents);
 }
