@@ -39,4 +39,4 @@ A relay could notice some copies by its files' inode numbers. That was not built
 Only read: accomplices whom she adds, invited members, and the custodian. Someone new whom she adds does write for her, as in any circle that she manages.
 The hold on a member's removal, the wait for another admin and the listing of rows were first tried only by their author. With 150,000 rows the listing first made a staging copy again and again, which is fixed.
 A second attack got past the wait for another admin ([retry-2](bug-retry-2-the-restarting-admin-does-not-wait.md)) and past the hold ([retry-3](bug-retry-3-all-who-stay-are-out.md)). It only read the listing of rows, and found no way to list a row that the user had not read as a member.
-Also only read: the wait for an admin's device ends when that greets from the restored log, which is a little before it has given back its changes.
+It also saw that the wait for an admin's device ended when that greeted from the restored log, before it had given back its changes. That is [givers-1](bug-givers-1-the-gate-opens-at-a-greeting.md).

@@ -14,3 +14,5 @@ Status: fixed.
 **Tests.** `the_restarting_admins_leave_waits_for_an_admin_who_is_known_to_have_read_further` in `attacks/restored_members.rs`, and `the_restarting_admin_cancels_no_code_whose_use_an_awaited_admin_may_have_read` in `attacks/restore_gate.rs`. Both failed before the fix.
 
 **Cost.** With such a change waiting, her sync can say `RelayRestored` until the other device connects, or she ends the restart.
+
+**Attacked.** By someone who had not written the fix. Both cases were staged again, with Ada connected while the other admin's device returns, and both failed: [givers-1](bug-givers-1-the-gate-opens-at-a-greeting.md).

@@ -16,3 +16,6 @@ Status: partly fixed.
 **What is left.** As in heirs-1, a log can take the removal before it has its lost changes back: a copied-back relay's, or one whose restarting admin had not read them.
 The removal does not wait beyond the restart for another admin, since the circle takes writes by then and the removed member would read them.
 `a_revoked_phone_does_not_erase_a_circle_on_a_relay_that_was_copied_back` is expected to fail.
+
+**Attacked.** By someone who had not written the fix. Staged: the removal of a member whom the backup did not have passed the gate, which is [givers-2](bug-givers-2-a-removal-meets-a-lost-add.md).
+Only read: making a member read-only erases nothing, and a leave waits.

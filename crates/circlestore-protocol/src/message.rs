@@ -201,6 +201,9 @@ pub enum ToRelay {
         /// About how long the probe waited for the device's own work, and not for the network.
         busy_ms: u32,
     },
+    /// From version 6: the device has no roster change left to give back in the open restart. A restored relay
+    /// that has been waiting for it goes on. There is no answer.
+    ChangesGivenBack,
 }
 
 /// Some of an audience's history.

@@ -88,43 +88,36 @@ impl Rosters {
         roster: &RosterChange,
         since: Position,
     ) -> bool {
-        let (removed, staying) = self.split_other_members(author, roster, since);
+        let circle = roster.audience.circle().and_then(|it| self.circle(it));
+        let (Some(circle), Some((author, users))) = (circle, self.new_removal(author, roster))
+        else {
+            return false;
+        };
+        let (removed, staying): (Vec<_>, Vec<_>) = (circle.members(&self.store, since))
+            .filter(|it| *it != author && circle.has_member(&self.store, *it, Self::NOW))
+            .partition(|it| users.contains(it));
         !removed.is_empty() && staying.is_empty()
     }
 
-    /// Whether it takes out any of them. Those who stay may all be out too.
-    pub fn counts_on_those_who_stay(
-        &self,
-        author: DeviceId,
-        roster: &RosterChange,
-        since: Position,
-    ) -> bool {
-        let (removed, _) = self.split_other_members(author, roster, since);
-        !removed.is_empty()
+    /// Whether it names anyone else. Those who stay may all be out too. Someone who is no member counts, since her
+    /// add may be among the lost changes, and a removal would supersede that.
+    pub fn counts_on_those_who_stay(&self, author: DeviceId, roster: &RosterChange) -> bool {
+        (self.new_removal(author, roster))
+            .is_some_and(|(author, users)| users.iter().any(|it| *it != author))
     }
 
-    /// The members since `since`, besides its author, whom a new removal takes out, and those whom it leaves.
-    /// An admin's removal that may erase the circle counts on nobody.
-    fn split_other_members(
+    /// The user who makes a new removal, and those whom it names. An admin's that may erase the circle counts on nobody.
+    fn new_removal<'a>(
         &self,
         author: DeviceId,
-        roster: &RosterChange,
-        since: Position,
-    ) -> (Vec<UserId>, Vec<UserId>) {
-        let circle = roster.audience.circle().and_then(|it| self.circle(it));
-        let (Some(circle), Ok(author), Change::Circle(CircleChange::Remove { users, destroy, .. })) = (
-            circle,
-            self.store.acting_user(author, Self::NOW),
-            &roster.change,
-        ) else {
-            return Default::default();
+        roster: &'a RosterChange,
+    ) -> Option<(UserId, &'a [UserId])> {
+        let Change::Circle(CircleChange::Remove { users, destroy, .. }) = &roster.change else {
+            return None;
         };
-        if roster.returned.is_some() || (*destroy && self.store.is_admin(author)) {
-            return Default::default();
-        }
-        (circle.members(&self.store, since))
-            .filter(|it| *it != author && circle.has_member(&self.store, *it, Self::NOW))
-            .partition(|it| users.contains(it))
+        let author = self.store.acting_user(author, Self::NOW).ok()?;
+        let is_exempt = roster.returned.is_some() || (*destroy && self.store.is_admin(author));
+        (!is_exempt).then_some((author, users))
     }
 
     /// Where consent is required, an admin may remove anyone and revoke a few users on her own. This says

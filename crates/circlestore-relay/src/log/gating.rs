@@ -1,6 +1,6 @@
 //! Keeping a store's [`RestoreGate`] up to date with what devices say of the log that they followed.
 
-use circlestore_protocol::{DeviceId, StoreFormat};
+use circlestore_protocol::{DeviceId, StoreFormat, Versions};
 
 use super::StoreLog;
 use crate::{
@@ -18,8 +18,19 @@ impl StoreLog {
     }
 
     /// Follows a greeting whose marks are on this log.
-    pub async fn note_agreement(&self, device: DeviceId) {
-        self.change_gate(RestoreGate::after_agreement, device).await
+    pub async fn note_agreement(&self, device: DeviceId, versions: Versions) {
+        // A device of version 5 says no more than this.
+        let step = match versions.wire >= 6 {
+            true => RestoreGate::after_agreement,
+            false => RestoreGate::after_giving_back,
+        };
+        self.change_gate(step, device).await
+    }
+
+    /// Follows a device's word that it has no roster change left to give back.
+    pub async fn note_changes_given_back(&self, device: DeviceId) {
+        self.change_gate(RestoreGate::after_giving_back, device)
+            .await
     }
 
     /// Follows an enrolled device's greeting whose marks are not.

@@ -96,7 +96,7 @@ pub(super) async fn greet(
     } = identified?;
     // A device that reads only the rosters of a restored log states no marks.
     if !is_to_send && !hello.rosters_only {
-        log.note_agreement(reader.id).await;
+        log.note_agreement(reader.id, hello.versions).await;
     }
     require_readable(log, reader, head)?;
     let lane = outlet.lane(ReadLane::Greeting);

@@ -253,6 +253,10 @@ impl Requests {
                 }
                 // Its probe was forgotten, or never sent.
                 ToRelay::Acknowledge { .. } => return Ok(Handled::Done),
+                ToRelay::ChangesGivenBack => {
+                    log.note_changes_given_back(self.device).await;
+                    return Ok(Handled::Done);
+                }
                 ToRelay::Ping(token) => {
                     let log = self.store.log.clone();
                     async move {

@@ -8,7 +8,7 @@
 //! had, it is waited for until an admin has restarted the store and given back what she has.
 //!
 //! The admin may not have read a removal that a manager has. So a manager's device that has shown that it had read
-//! further holds up her circles for longer: until it has followed the restart, or that has ended.
+//! further holds up her circles for longer: until it has given back its roster changes, or the restart has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,8 +38,8 @@ pub(crate) struct RestoreGate {
 struct Claim {
     /// Where the log ended then.
     at: Position,
-    /// Whether the device has since greeted from this log. It may have been an old copy of itself, which was
-    /// only late for a restart.
+    /// Whether the device has since followed this log, and given back its roster changes if it was awaited for
+    /// those. It may have been an old copy of itself, which was only late for a restart.
     has_followed: bool,
 }
 
@@ -73,8 +73,20 @@ impl RestoreGate {
         }
     }
 
-    /// The gate once a device has shown that it followed this log, if that changes it.
+    /// The gate once a device has greeted from this log, if that changes it. One that has only just left the lost
+    /// log has yet to give anything back, so the wait for that goes on.
     pub fn after_agreement(
+        gate: Option<&Self>,
+        state: &LogState,
+        device: DeviceId,
+    ) -> Option<Self> {
+        let claim = gate.and_then(|it| it.ahead.get(&device));
+        let is_awaited = claim.is_some_and(|it| it.awaits_device(state.rosters(), device));
+        Self::after_giving_back(gate.filter(|_| !is_awaited), state, device)
+    }
+
+    /// The gate once a device follows this log and has no roster change to give back, if that changes it.
+    pub fn after_giving_back(
         gate: Option<&Self>,
         state: &LogState,
         device: DeviceId,
@@ -151,12 +163,19 @@ impl RestoreGate {
     /// Whether an entry must wait. Those that seal something new do, and those that may erase a circle.
     /// Revocations, keys, checkpoints and new devices do not, since the restart may need them.
     pub fn holds_back(&self, rosters: &Rosters, entry: &Entry, unix_ms: u64) -> bool {
+        // Nobody else gives anything back before the restarting device is done, so it must not wait for them.
+        // Once it has read its restart, and until it is done, it cancels only the codes that it has seen end.
+        let goes_first = |roster: &RosterChange| {
+            restart_after(rosters, self.since).is_some_and(|it| {
+                it.author == entry.author && it.position <= roster.store_seen && !it.has_resumed
+            })
+        };
         let counts_on_the_lost_part = entry.roster().is_some_and(|roster| {
             // That may have left whom it takes out alone in a circle.
             rosters.counts_on_other_members(entry.author, roster)
                 || rosters.counts_on_its_author(entry.author, roster, self.since)
                 // It may also have used a code before that expired, and the join can come back only to a live code.
-                || cancels_only_expired_codes(rosters, roster, unix_ms)
+                || (!goes_first(roster) && cancels_only_expired_codes(rosters, roster, unix_ms))
         });
         // The restarting device knows no more than any other of what that admin has read.
         if counts_on_the_lost_part && self.awaits_an_admin(rosters) {
@@ -172,7 +191,8 @@ impl RestoreGate {
         if let Some(write) = entry.write() {
             return write.has_changes() && write.parts().any(|it| is_shut(it.audience));
         }
-        entry.roster().is_some_and(|roster| {
+        // A change that is given back comes behind all that its giver had read before it, and she may be awaited.
+        (entry.roster().filter(|it| it.returned.is_none())).is_some_and(|roster| {
             let seals_a_name = matches!(
                 roster.change,
                 Change::Circle(CircleChange::Rename { .. })
@@ -184,13 +204,13 @@ impl RestoreGate {
             // No change from before a snapshot can be given back.
             let is_snapshot = matches!(roster.change, Change::Snapshot(_));
             // A circle that is shut takes no write, so a member whose removal waits reads nothing new.
-            let may_erase = rosters.counts_on_those_who_stay(entry.author, roster, self.since);
+            let may_erase = rosters.counts_on_those_who_stay(entry.author, roster);
             (seals_a_name || is_snapshot || may_erase || counts_on_the_lost_part)
                 && is_shut(roster.audience)
         })
     }
 
-    /// Whether an admin's device that had read further has yet to follow the restart. It has every roster's lost changes.
+    /// Whether an admin's device that had read further has yet to give back. It has every roster's lost changes.
     fn awaits_an_admin(&self, rosters: &Rosters) -> bool {
         self.ahead.iter().any(|(&device, claim)| {
             claim.awaits_device(rosters, device)

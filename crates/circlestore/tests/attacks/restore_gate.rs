@@ -102,6 +102,61 @@ fn a_circle_waits_beyond_the_restart_for_a_manager_who_is_known_to_have_read_fur
     assert_eq!(column(&ben, NOTES), [Value::from("about Cleo")]);
 }
 
+/// Syncs a device that had read further, and runs `meanwhile` before each of its entries reaches the relay.
+pub fn overtake(stage: &mut Stage, device: &Device, mut meanwhile: impl FnMut(&mut Stage)) {
+    let synced = stage.sync_with(device, |stage, sent| {
+        if sent.iter().any(|it| matches!(it, ToRelay::Submit { .. })) {
+            meanwhile(stage);
+        }
+    });
+    synced.unwrap();
+}
+
+#[test]
+fn a_circle_waits_for_that_manager_until_she_has_given_her_removal_back() {
+    let (mut stage, [_, ben, cleo, dan], _, backup) = with_a_lost_removal();
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    restart(&mut stage);
+    overtake(&mut stage, &ben, |stage| {
+        for device in [&dan, &cleo] {
+            stage.crash_after(device, 100, |_, _| {});
+        }
+        assert_eq!(column(&cleo, NOTES), [], "the removed member reads it");
+    });
+    stage.sync(&[&dan, &ben]);
+    assert_eq!(column(&ben, NOTES), [Value::from("about Cleo")]);
+}
+
+#[test]
+fn two_awaited_managers_do_not_wait_for_each_other_with_a_lost_name() {
+    let (mut stage, [_, ben, cleo], circle) = with_team();
+    (ben.add_members(circle, &[cleo.user().unwrap()], true)).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    ben.rename_circle(circle, "Ward").unwrap();
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben, &cleo]);
+    restore_by_command(&mut stage, &backup);
+    for device in [&ben, &cleo] {
+        assert_eq!(failure(&mut stage, device), "RelayRolledBack");
+    }
+    restart(&mut stage);
+    assert_eq!(failure(&mut stage, &ben), "RelayRestored");
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
+
+#[test]
+fn a_manager_who_had_not_read_further_after_all_ends_the_wait_for_her() {
+    let (mut stage, [_, ben, cleo], circle) = with_team();
+    claim_to_have_read_further(&mut stage, &ben);
+    restart(&mut stage);
+    run(&cleo, &note(circle, "dose"));
+    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+    stage.sync(&[&ben, &cleo]);
+}
+
 #[test]
 fn the_restarting_admins_own_new_write_waits_for_that_manager_too() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
@@ -482,6 +537,34 @@ fn the_restarting_admin_cancels_no_code_whose_use_an_awaited_admin_may_have_read
     let (mut stage, [ada, ben, cleo, dan]) = with_an_awaited_admin();
     stage.sync(&[&ben, &dan, &cleo, &ada]);
     assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+}
+
+#[test]
+fn no_code_is_cancelled_between_an_awaited_admins_greeting_and_her_lost_join() {
+    let (mut stage, [ada, ben, cleo, dan]) = with_an_awaited_admin();
+    overtake(&mut stage, &ben, |stage| {
+        stage.crash_after(&ada, 100, |_, _| {})
+    });
+    stage.sync(&[&dan, &cleo, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+}
+
+#[test]
+fn a_restart_that_must_cancel_an_expired_code_again_does_not_wait_for_an_admin_who_waits_for_it() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    ada.set_admin(ben.user().unwrap(), true).unwrap();
+    let code = ada.invite("Dan", false, HOUR).unwrap().code;
+    stage.sync(&[&ada, &ben]);
+    let backup = stage.engine.backup();
+    ada.revoke(&[], &[code.id()]).unwrap();
+    stage.sync(&[&ada]);
+    crate::restart_gaps::crowd_out_old_changes(&mut stage, &ada);
+    crate::restart_gaps::let_the_retention_pass(&mut stage, &ada);
+    stage.sync(&[&ben]);
+    restore_by_command(&mut stage, &backup);
+    stage.relay.advance(2 * HOUR);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    restart(&mut stage);
 }
 
 #[test]

@@ -712,6 +712,19 @@ fn a_read_only_admin_gives_nothing_back_to_a_manager_whom_she_may_not_remove_aga
 
 #[test]
 fn the_restarting_admins_leave_waits_for_an_admin_who_is_known_to_have_read_further() {
+    leave_while_an_admin_is_awaited(|_, _| {});
+}
+
+#[test]
+fn a_leave_waits_for_that_admin_until_she_has_given_her_changes_back() {
+    leave_while_an_admin_is_awaited(|stage, cy| {
+        let ada = stage.ada.clone();
+        crate::restore_gate::overtake(stage, cy, |stage| stage.crash_after(&ada, 100, |_, _| {}));
+    });
+}
+
+/// Only Cy, a second admin, has read that Bea's devices were replaced. Ada restarts the store, and leaves their circle.
+fn leave_while_an_admin_is_awaited(meanwhile: impl Fn(&mut Stage, &Device)) {
     let mut stage = Stage::new();
     let (ada, bea, cy) = (stage.ada.clone(), stage.hire("Bea"), stage.hire("Cy"));
     let circle = stage.circle(&ada, &[&bea]);
@@ -729,6 +742,7 @@ fn the_restarting_admins_leave_waits_for_an_admin_who_is_known_to_have_read_furt
     restart(&mut stage);
 
     let item = ada.leave_circle(circle).unwrap();
+    meanwhile(&mut stage, &cy);
     try_sync(&mut stage, &[&ada, &cy, &ada, &cy, &ada]);
     assert_eq!(column(&ada, NOTES), ["warfarin".into()]);
     assert_eq!(error_of(&ada, item).as_deref(), Some("WouldDestroy"));
@@ -737,6 +751,43 @@ fn the_restarting_admins_leave_waits_for_an_admin_who_is_known_to_have_read_furt
 #[test]
 fn a_revoked_phone_does_not_erase_a_circle_by_leaving_it_another_revoked_member() {
     remove_the_last_true_member(restore_by_command);
+}
+
+#[test]
+fn a_revoked_phone_does_not_erase_a_circle_by_removing_a_member_whose_add_is_lost() {
+    for has_add_come_back in [false, true] {
+        let mut stage = Stage::new();
+        let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
+        let circle = stage.circle(&ann, &[]);
+        let stolen = stage.link(&ann);
+        stage.sync(&[&stolen, &ada]);
+        let backup = stage.engine.backup();
+        stage.sync(&[&ann]);
+        ann.add_members(circle, &user(&bea), false).unwrap();
+        stage.sync(&[&ann, &bea]);
+        let note = format!("INSERT INTO note VALUES ('{circle}', 'n', 'warfarin')");
+        run(&bea, &note);
+        stage.sync(&[&bea, &ada]);
+        ada.revoke(&user(&ann), &[]).unwrap();
+        stage.sync(&[&ada, &bea]);
+
+        restore_by_command(&mut stage, &backup);
+        ada.restart_store().unwrap();
+        let mut has_tried = false;
+        crate::restore_gate::overtake(&mut stage, &ada, |stage| {
+            let log = stage.engine.full_records(ada.store());
+            let last = log.last().unwrap().record.entry.roster();
+            let is_back = last.is_some_and(|it| it.returned.is_some());
+            if is_back == has_add_come_back && !std::mem::replace(&mut has_tried, true) {
+                stage.crash_after(&stolen, 100, |_, _| {});
+                stolen.remove_members(circle, &user(&bea)).unwrap();
+                stage.crash_after(&stolen, 100, |_, _| {});
+            }
+        });
+        assert!(has_tried);
+        try_sync(&mut stage, &[&bea, &ada, &bea]);
+        assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+    }
 }
 
 // Known issue retry-3.

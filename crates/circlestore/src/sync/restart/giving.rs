@@ -5,7 +5,7 @@
 
 use circlestore_protocol::{
     Audience, Chain, DeviceId, Head, Intent, Rejection, RestartStep, Rosters, SchemaStanding,
-    Unready, UnsealedPart, WriteId, WriteKind,
+    Unready, UnsealedPart, Versions, WriteId, WriteKind, message::ToRelay,
 };
 
 use super::{
@@ -21,6 +21,7 @@ use crate::{
     Result, Syncer, Tampering,
     storage::Database,
     sync::{
+        connection::session::Session,
         receive::{batch::ReceiveBatch, circles},
         send::{
             anchoring, outbound,
@@ -52,6 +53,8 @@ pub(in crate::sync) struct Giving {
     unclaimed_in: Option<usize>,
     /// The latest restart when the phases began, and whether it had ended.
     restart: Option<(WriteId, bool)>,
+    /// The restart in which the relay has been told that the device has no roster change left to give back.
+    told_in: Option<WriteId>,
     /// The id under which each removal that is being made again went out last.
     removals: Vec<(Intent, WriteId)>,
 }
@@ -134,6 +137,10 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     let standing = restart.map(|it| (it.id, it.until.is_some()));
     if std::mem::replace(&mut syncer.session.giving.restart, standing) != standing {
         syncer.session.giving.phase = GivingPhase::default();
+    }
+    if rewind.is_none() {
+        let (session, versions) = (&mut syncer.session, syncer.greeting.versions());
+        tell_changes_given_back(session, sync_state, versions, me);
     }
     let is_owing = rewind.is_some_and(|it| !it.has_given);
     let is_done = matches!(syncer.session.giving.phase, GivingPhase::Done(held) if held == sync_state.held.len())
@@ -280,6 +287,8 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
     if let GivingPhase::Changes(giver) = phase {
         let step = giver.give(syncer, basis)?;
         if let GivingStep::Nothing = step {
+            let (versions, me) = (syncer.greeting.versions(), syncer.identity.id());
+            tell_changes_given_back(&mut syncer.session, &syncer.sync_state, versions, me);
             *phase = GivingPhase::StoreRows(Restating::new(Audience::Store));
         }
         return Ok(step);
@@ -354,6 +363,26 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
         GivingPhase::Done(_) | GivingPhase::Changes(_) => *phase = GivingPhase::default(),
     }
     Ok(GivingStep::Nothing)
+}
+
+/// A restored relay holds back what a lost roster change would have stopped, until the devices that may have one
+/// have said this. Any device may be one of those, since another copy of it may have read further.
+fn tell_changes_given_back(
+    session: &mut Session,
+    sync_state: &SyncState,
+    versions: Versions,
+    me: DeviceId,
+) {
+    if let Some(restart) = sync_state.rosters.restarts().open_at(Rosters::NOW)
+        && restart.author != me
+        && versions.wire >= 6
+        && session.is_welcome()
+        && session.giving.told_in.replace(restart.id) != Some(restart.id)
+    {
+        session.outgoing.push(ToRelay::ChangesGivenBack);
+        // A sync must not end before the relay has read it.
+        session.confirm();
+    }
 }
 
 /// Starts to go through the owed writes, from the first that the log may lack.
