@@ -1,6 +1,6 @@
 # restart-7: a circle's conflicts can differ after its correction
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** About one in a hundred of the generated histories with crashes ended with other conflicts than it would have had without the restore. All members had the same ones.
 A conflict was left that had been restored or dismissed, or a row that had been set aside was there as an insert and its updates. After a second restore, a row could also be set aside again, or be deleted with no conflict to keep it.
@@ -16,8 +16,13 @@ A conflict was left that had been restored or dismissed, or a row that had been 
 - A lost insert lost as `UniqueTaken` to a row that should be gone, if any row of its table was in dispute. The giver now looks whether such a row has the value (3095, 6193).
 - The fix for 5131 went too far. A member left even the conflicts of rows that were not back yet, because her own later writes had made them. Nobody else knew of those, so they stayed under another write, without their deleted parents. She now leaves only the rows that the log has (7773, 9194).
 
+**What remains.** Two of 1,000 further seeds differ, with or without that last fix. Both have two restores.
+
+- In 20866 a member had read only the second log, which nobody had corrected yet. In the third, others correct the circle before her writes are back, so she does not give way to them. Her correction then puts back a reference that a lost delete had nulled.
+- In 20514 a row stays set aside, with its updates as conflicts, in about half of the runs.
+
 **Tests.** In `attacks/restart_order.rs`, `a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way` and `a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_from_its_table` failed without their fixes.
-So did the seeds that three tests of `restart_histories.rs` now name. `RESTART_SEEDS=FIRST..END` runs other seeds.
+So did the seeds that three tests of `restart_histories.rs` now name. There `a_member_who_had_read_only_an_uncorrected_log_does_not_undo_a_correction` is expected to fail. `RESTART_SEEDS=FIRST..END` runs other seeds.
 
 **Cost.** A few more records in a folder during a restart. A giver reads a circle's whole table for each row that she gives back to it, if it has a unique index and a row in dispute. That was not timed.
 If the member who had yet to correct never returns after a second restore, a row that had been dismissed can stay.

@@ -505,6 +505,13 @@ fn the_conflicts_of_a_row_that_was_written_between_two_restores_are_as_they_were
     check_seeds([7773, 9194], with_accidents);
 }
 
+// Known issue restart-7.
+#[test]
+#[should_panic(expected = "differ:")]
+fn a_member_who_had_read_only_an_uncorrected_log_does_not_undo_a_correction() {
+    check_seeds([20866], with_accidents);
+}
+
 fn with_accidents(seed: u64) -> Story {
     let mut dice = Rng::with_seed(seed).fork();
     let read_on: [&[usize]; 6] = [&[0], &[1], &[2], &[0, 1], &[0, 2], &[1, 2]];
