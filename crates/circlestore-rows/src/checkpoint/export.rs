@@ -113,8 +113,14 @@ impl Export {
     }
 
     /// How many of the app's rows the first run has so far, deleted ones included.
+    ///
+    /// A padded full checkpoint rounds that up to a power of two. The number decides after how many writes
+    /// the next one is due, which a relay can count.
     pub fn rows(&self) -> u64 {
-        self.run.rows
+        match self.run.padded.is_some() && self.run.from.is_none() {
+            true => self.run.rows.next_power_of_two(),
+            false => self.run.rows,
+        }
     }
 
     /// The next chunk of the export's first run, or `None` when that is complete. The chunk is

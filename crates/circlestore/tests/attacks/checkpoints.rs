@@ -74,6 +74,49 @@ fn circle_with_mallory() -> (Stage, Mallory, CircleId) {
     (stage, mallory, circle)
 }
 
+/// An admin's migration takes out the secret notes. A relay counts the writes between two full checkpoints.
+#[test]
+fn the_time_of_a_circles_next_full_checkpoint_does_not_count_the_rows_that_a_migration_has_left() {
+    let writes_until_the_next = |secret: u32| {
+        let mut stage = Stage::new();
+        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+        let circle = stage.circle(&ben, &[]);
+        for id in 0..30 {
+            run(
+                &ben,
+                &format!("INSERT INTO note VALUES ('{circle}', {id}, {id} < {secret})"),
+            );
+        }
+        stage.sync(&[&ben]);
+        let ddl = "DELETE FROM note WHERE body = '1'";
+        ada.migrate_with(ddl, circlestore::Allow::DESTROY).unwrap();
+        stage.sync(&[&ada, &ben]);
+        assert_eq!(
+            column(&ben, "SELECT id FROM note").len() as u32,
+            30 - secret
+        );
+        stage.rules = circlestore::CheckpointRules {
+            delta_weight: 1000,
+            ..eager()
+        };
+        let manifests = |stage: &Stage| {
+            let records = stage.engine.full_records(ada.store());
+            let writes = records.iter().filter_map(|it| it.record.entry.write());
+            writes.filter(|it| it.manifest().is_some()).count()
+        };
+        let write = "UPDATE note SET body = hex(randomblob(4)) WHERE id = '29'";
+        (0..100).position(|_| {
+            run(&ben, write);
+            stage.sync(&[&ben]);
+            manifests(&stage) > 1
+        })
+    };
+    assert_eq!(
+        writes_until_the_next(1).unwrap(),
+        writes_until_the_next(7).unwrap()
+    );
+}
+
 #[test]
 fn a_full_checkpoint_with_no_runs_does_not_keep_a_newcomer_loading_for_ever() {
     let (mut stage, mallory, circle) = circle_with_mallory();
