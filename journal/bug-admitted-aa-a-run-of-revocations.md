@@ -14,3 +14,5 @@ But a thief could then spend the budget, and the revocation of the stolen device
 Any rule that delays a revocation fails in this way, since each step of the run is what some victim would send. What remains is to have a revocation and its opening admitted together, which a thief could keep stale by changing the list of devices.
 
 **Tests.** `a_thief_cannot_spend_the_budget_to_put_off_the_revocation_by_a_user_with_many_devices` guards against such a rule. `a_member_cannot_close_the_stores_epoch_once_for_each_of_her_devices`, in `attacks/budgets.rs`, is expected to fail.
+
+**Attacked.** The daily bound held in a staged case. With her budget spent, a member got no further link or paper key to revoke (`a_member_who_has_spent_her_budget_gets_nothing_more_to_revoke`).

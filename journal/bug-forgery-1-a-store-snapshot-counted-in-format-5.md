@@ -11,3 +11,6 @@ Status: fixed.
 **The test.** `no_line_leads_to_an_heir_so_a_newcomer_follows_the_changes_since_the_last_appointed_manager`, in the protocol's `snapshots.rs`, failed without the fix.
 
 **The cost.** None.
+
+**Attacked.** It held in 256 staged histories. Each roster had a snapshot or none before a raise to format 6, before a restart, during it, and after it. A newcomer and a device that had been away both ended with the followers' rosters.
+That is `a_newcomer_counts_a_snapshot_as_its_followers_do_on_either_side_of_a_raise_and_of_a_restart`.

@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_pass_whose_invite_was_cancelled_does_not_keep_a_used_links_key_in_use`, in `attacks/shutting_out.rs`.
 
 **Cost.** None.
+
+**Attacked.** It held when the pass was still out at the join, and then ended in each of four ways: the code was cancelled, or its user joined and was revoked, was removed, or entered. Those are staged in the test after it.
+Only read: someone who has joined and never shows her pass keeps the key in use until a manager removes her.

@@ -12,3 +12,6 @@ If the block had a migration in it, rows that the reset had not touched were lis
 **Tests.** `a_reset_keeps_the_rows_that_came_in_the_same_block_as_a_withheld_key` and `voided_rows_come_back_through_the_migrations_before_and_after_their_copy`, in `attacks/last_copies.rs`.
 
 **Cost.** None.
+
+**Attacked.** It held in two staged cases, which are tests in the same file. In one the unreadable write spanned the store, and a migration followed it in the block. In the other the withheld key was the store's.
+A device folds none of such a block, so it never has that block's rows. The devices that had them keep them.

@@ -209,6 +209,27 @@ fn a_purge_leaves_no_trace_in_an_encrypted_folder_even_for_whoever_has_its_key()
     purge_and_search(Device::encrypt);
 }
 
+#[test]
+fn each_of_several_purges_in_one_day_leaves_no_trace_in_an_encrypted_folder() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.encrypt();
+    let words = ["FIRST", "SECOND", "THIRD"];
+    let circles = words.map(|_| ada.field(&["circle", "create", "Team"], "id"));
+    for (circle, word) in circles.iter().zip(words) {
+        ada.write(&churn(circle, word));
+    }
+    let _following = ada.spawn(&["watch", "SELECT 'open'"]);
+    ada.sync();
+    for (circle, word) in circles.iter().zip(words) {
+        assert!(traces(&ada, word) > 0);
+        ada.ok(&["circle", "leave", circle, "--destroy"]);
+        ada.sync();
+        assert_eq!(traces(&ada, word), 0, "{word}");
+    }
+}
+
 fn purge_and_search(prepare: fn(&Device)) {
     let site = Site::new();
     let relay = site.relay();

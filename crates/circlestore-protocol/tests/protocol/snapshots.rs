@@ -111,6 +111,35 @@ fn a_newcomer_who_starts_from_snapshots_has_the_rosters_of_one_who_followed() {
 }
 
 #[test]
+fn a_newcomer_counts_a_snapshot_as_its_followers_do_on_either_side_of_a_raise_and_of_a_restart() {
+    let steps = [
+        Intent::Set(Setting::Format(StoreFormat::SIX)),
+        Intent::Restart(RestartStep::Begin),
+        Intent::Restart(RestartStep::End),
+    ];
+    // Each bit says whether one roster gets a snapshot before one step, or after the last.
+    for choice in 0..1 << 8 {
+        let (mut log, [bob, cy, _], circle) = Log::with_circle();
+        let mut away = log.rosters.clone();
+        for (index, step) in steps.iter().map(Some).chain([None]).enumerate() {
+            for (bit, (signer, audience)) in
+                [(bob, circle.into()), (ADA, STORE)].into_iter().enumerate()
+            {
+                log.change(signer, open(audience)).unwrap();
+                if choice >> (2 * index + bit) & 1 == 1 {
+                    log.snapshot(signer, audience).unwrap();
+                }
+            }
+            step.into_iter()
+                .for_each(|it| log.change(ADA, it.clone()).unwrap());
+        }
+        log.catch_up(cy, &mut away).unwrap();
+        assert_eq!(log.newcomer(cy).unwrap(), log.rosters, "{choice:b}");
+        assert_eq!(encode(&away), encode(&log.rosters), "{choice:b}");
+    }
+}
+
+#[test]
 fn an_heir_an_invited_manager_and_a_replaced_admin_can_each_sign() {
     let (mut log, [bob, cy, dee], circle) = Log::with_circle();
     let before = log.rosters.clone();

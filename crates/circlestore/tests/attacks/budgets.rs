@@ -2,10 +2,13 @@
 //! needless.
 
 use circlestore::{Device, Error, Invitation, Value};
-use circlestore_protocol::Identity;
+use circlestore_protocol::{Identity, Intent};
 use circlestore_relay::{Limits, testing::Stepped};
 
-use crate::stage::{Stage, column, run};
+use crate::{
+    mallory::Mallory,
+    stage::{Stage, column, run},
+};
 
 #[test]
 fn a_removal_passes_the_changes_that_wait_for_tomorrows_budget() {
@@ -321,6 +324,32 @@ fn a_thief_cannot_spend_the_budget_to_put_off_the_revocation_by_a_user_with_many
     ben.revoke(&[], &[stolen.id()]).unwrap();
     let _ = stage.sync_with(&ben, |_, _| {});
     assert_eq!(latest(&ben, 1), [Value::from("applied")]);
+}
+
+#[test]
+fn a_member_who_has_spent_her_budget_gets_nothing_more_to_revoke() {
+    let mut stage = Stage::new();
+    let mut mallory = Mallory::hired(&mut stage);
+    let limits = Limits {
+        user_roster_bytes_per_day: 1,
+        ..Limits::default()
+    };
+    limit(&mut stage, limits);
+    let mut closed = 0;
+    for round in 0..6 {
+        let (keys, expires) = (Identity::from_seed([round; 32]).keys(), u64::MAX / 4);
+        let code = match round % 2 {
+            0 => Intent::Link { keys, expires },
+            _ => Intent::PaperKey { keys },
+        };
+        let code = mallory.change(&stage, &code);
+        if mallory.submit(&mut stage, code).is_ok() {
+            let (users, devices) = (Vec::new(), vec![keys.id()]);
+            mallory.make(&mut stage, &Intent::Revoke { users, devices });
+            closed += 1;
+        }
+    }
+    assert!(closed <= 1, "{closed}");
 }
 
 // Known issue admitted-aa.

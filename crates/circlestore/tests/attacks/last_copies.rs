@@ -159,6 +159,67 @@ fn a_reset_keeps_the_rows_that_came_in_the_same_block_as_a_withheld_key() {
     assert_eq!(column(&ben, VOIDED), ["readable".into()]);
 }
 
+/// The block goes on past the write that Ben cannot open, with a migration and a write that spans both audiences.
+#[test]
+fn rows_are_held_over_as_they_were_at_the_withheld_key_whatever_follows_in_its_block() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    let ada = stage.ada.clone();
+    note(&cleo, circle, "readable");
+    stage.sync(&[&cleo]);
+    withhold_a_key(&mut stage, &mut mallory, circle, &ben);
+    let spanning =
+        format!("INSERT INTO note VALUES ('store', 'a', 'open'), ('{circle}', 'a', 'shut')");
+    run(&cleo, &spanning);
+    stage.sync(&[&cleo]);
+    let ddl = "UPDATE note SET body = body || '!'";
+    ada.migrate_with(ddl, Allow::DESTROY).unwrap();
+    stage.sync(&[&ada]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+
+    mallory.make(&mut stage, &opening(circle, &[Epoch(1), Epoch(2)]));
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, VOIDED), ["readable".into()]);
+    assert_eq!(ben.restore_voided_rows(circle.into()).unwrap().left, 0);
+    let all = ["early!".into(), "open!".into(), "readable!".into()];
+    assert_eq!(column(&ben, NOTES), all);
+}
+
+#[test]
+fn the_store_folds_none_of_a_block_with_a_withheld_key_so_a_reset_takes_no_row_of_it() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let mut mallory = Mallory::hired(&mut stage);
+    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
+    let circle = stage.circle(&ada, &[&ben]);
+    stage.sync(&[&ben]);
+    let audience = Audience::Store;
+    let open = |void| Intent::Open { audience, void };
+    mallory.make(&mut stage, &open(Vec::new()));
+    stage.sync(&[&ada]);
+    run(&ada, "INSERT INTO note VALUES ('store', 'a', 'readable')");
+    note(&ada, circle, "private");
+    stage.sync(&[&ada]);
+    let mut submission = mallory.change(&stage, &open(Vec::new()));
+    submission
+        .wraps
+        .iter_mut()
+        .filter(|it| it.recipient == ben.id())
+        .for_each(|it| it.bytes = Default::default());
+    mallory.submit(&mut stage, submission).unwrap();
+    run(&ada, "INSERT INTO note VALUES ('store', 'b', 'unreadable')");
+    stage.sync(&[&ada]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    assert_eq!(column(&ben, NOTES), []);
+
+    mallory.make(&mut stage, &open(vec![Epoch(1), Epoch(2)]));
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ben, NOTES), ["private".into()]);
+    assert_eq!(
+        column(&ada, VOIDED),
+        ["readable".into(), "unreadable".into()]
+    );
+}
+
 #[test]
 fn voided_rows_come_back_through_the_migrations_before_and_after_their_copy() {
     let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();

@@ -13,6 +13,7 @@ use circlestore_protocol::{
 use rusqlite::Connection;
 
 use crate::{
+    mallory::Mallory,
     script::{Script, force},
     stage::{Stage, column, run},
 };
@@ -416,6 +417,42 @@ fn a_pass_whose_invite_was_cancelled_does_not_keep_a_used_links_key_in_use() {
     );
     stage.sync(&[&ann]);
     try_a_used_link(&mut stage, &ann, circle.into());
+}
+
+#[test]
+fn the_used_links_key_ends_once_a_pass_that_was_out_at_the_join_is_used_or_of_no_use() {
+    for end in ["code cancelled", "joined and revoked", "removed", "entered"] {
+        let mut stage = Stage::new();
+        let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+        let circle = stage.circle(&ann, &[]);
+        let invite = ada.invite("Eve", false, Invitation::WEEK).unwrap().code;
+        stage.sync(&[&ada, &ann]);
+        let eve = [ann.find_user("Eve").unwrap()];
+        ann.add_members(circle, &eve, false).unwrap();
+        let tablet = stage.link(&ann);
+        stage.sync(&[&tablet]);
+        let mut reader = Mallory::hired(&mut stage);
+        let mut open_epoch = |stage: &Stage| {
+            let now = circlestore_protocol::Rosters::NOW;
+            reader.rosters(stage).open_epoch(circle.into(), now)
+        };
+        let wrapped_for_the_link = open_epoch(&stage).unwrap();
+        match end {
+            "code cancelled" => _ = ada.revoke(&[], &[invite.id()]).unwrap(),
+            "removed" => _ = ann.remove_members(circle, &eve).unwrap(),
+            _ => {
+                let device = join(&invite);
+                stage.sync(&[&device, &ada]);
+                match end {
+                    "entered" => _ = device.enter_with(&ann.pass_for(eve[0])).unwrap(),
+                    _ => _ = ada.revoke(&eve, &[]).unwrap(),
+                }
+                stage.sync(&[&device]);
+            }
+        }
+        stage.sync(&[&ada, &ann, &tablet]);
+        assert_ne!(open_epoch(&stage), Some(wrapped_for_the_link), "{end}");
+    }
 }
 
 // Known issue admitted-bb.
