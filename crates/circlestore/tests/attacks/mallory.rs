@@ -16,7 +16,7 @@ use circlestore_protocol::{
 use circlestore_relay::testing::ConnectionId;
 use rand::rng;
 
-use crate::stage::Stage;
+use crate::{script::force, stage::Stage};
 
 /// Randomness that gives away every key made from it.
 #[derive(Default)]
@@ -74,9 +74,8 @@ impl Mallory {
 
     /// The rosters as they are now.
     pub fn rosters(&mut self, stage: &Stage) -> &Rosters {
-        for full_record in
-            &stage.engine.full_records(self.device.store())[self.read.position.0 as usize..]
-        {
+        let (log, read) = (stage.engine.full_records(self.device.store()), self.read);
+        for full_record in log.iter().filter(|it| it.record.position() > read.position) {
             let (entry, position) = (&full_record.record.entry, full_record.record.position());
             if entry.roster().is_some() {
                 let signer = self.rosters.signer(entry).unwrap();
@@ -264,6 +263,13 @@ impl Mallory {
     pub fn make(&mut self, stage: &mut Stage, intent: &Intent) {
         let submission = self.change(stage, intent);
         self.submit(stage, submission).unwrap();
+    }
+
+    /// Logs a snapshot of the store's roster that no relay has asked for. She must be an admin.
+    pub fn sign_a_snapshot(&mut self, stage: &mut Stage) {
+        let (audience, terms) = (Audience::Store, Default::default());
+        let snapshot = self.change(stage, &Intent::Snapshot { audience, terms });
+        force(stage, snapshot.entry);
     }
 
     /// All that the relay sends to someone who has her seed, claims to have read up to `cursor` and

@@ -1,16 +1,20 @@
 //! A publisher whose checkpoint agrees with its own digest but not with the log, alone and with the
 //! relay's help.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use circlestore::{
     Audience, CheckpointRules, CircleId, Device, Error, Event, Invitation, Position, Subscription,
     SyncStatus, SystemEntropy, Tampering, Value, WriteId,
 };
 use circlestore_protocol::{
-    Entry, Hash, Manifest, Vouch, WriteKind,
+    Entry, Hash, Intent, Manifest, Offer, Vouch, WriteKind,
     message::{PositionedEntry, ToDevice, ToRelay},
 };
+use circlestore_relay::{Limits, testing::Stepped};
 use circlestore_rows::{OpenedPart, RowChange, Rows, schema::TableId};
 use rusqlite::Connection;
 use tempfile::TempDir;
@@ -160,6 +164,59 @@ impl Plot {
             .unwrap();
         self.stage.sync(&[&self.mallory.device]);
         self.stage.link(&ben)
+    }
+
+    /// Mallory removes Ada, publishes a false checkpoint, and adds her again. Returns an offer which says
+    /// that the log has been trimmed for that checkpoint.
+    fn forge_while_alone(&mut self) -> Box<Offer> {
+        let (ada, mallory) = (self.stage.ada.clone(), self.mallory.device.clone());
+        let members = [ada.user().unwrap()];
+        mallory.remove_members(self.circle, &members).unwrap();
+        self.stage.sync(&[&mallory, &ada]);
+        drop(mallory);
+        self.forge_the_note();
+        let (mallory, audience) = (self.mallory.device.clone(), self.audience);
+        self.publish(&mallory);
+
+        // The relay keeps the offer that it makes to her own new device, while no vouch is needed.
+        let kept = Arc::new(Mutex::new(None));
+        let shared = kept.clone();
+        self.stage.lie = Box::new(move |message| match message {
+            ToDevice::Offer(offer) if offer.audience == audience && !offer.load_plan.is_empty() => {
+                *shared.lock().unwrap() = Some(offer.clone());
+            }
+            _ => {}
+        });
+        let tablet = self.stage.link(&mallory);
+        self.stage.sync(&[&tablet]);
+        let mut old = kept.lock().unwrap().take().unwrap();
+        old.trimmed = old.through.position;
+
+        self.stage.lie = Box::new(|_| {});
+        mallory.add_members(self.circle, &members, false).unwrap();
+        self.stage.sync(&[&mallory]);
+        old
+    }
+
+    /// Mallory opens an epoch and gives it up again, once Ada has its key.
+    fn make_members_reload(&mut self) {
+        let audience = self.audience;
+        let open = |void| Intent::Open { audience, void };
+        self.mallory.make(&mut self.stage, &open(Vec::new()));
+        self.stage.sync(&[&self.stage.ada.clone()]);
+        let epochs = self.mallory.rosters(&self.stage).epochs(audience).unwrap();
+        let reset = open(Vec::from_iter(epochs.newest()));
+        self.mallory.make(&mut self.stage, &reset);
+    }
+
+    /// Syncs with a relay that makes no other offer of the audience.
+    fn sync_with_offer(&mut self, device: &Device, only: Box<Offer>) {
+        self.stage.lie = Box::new(move |message| match message {
+            ToDevice::Offer(offer) if offer.audience == only.audience => *offer = only.clone(),
+            _ => {}
+        });
+        let _ = self.stage.sync_with(device, |_, _| {});
+        self.stage.lie = Box::new(|_| {});
     }
 
     fn entries(&self, fits: impl Fn(&WriteKind) -> bool) -> Vec<PositionedEntry> {
@@ -471,40 +528,68 @@ fn a_device_that_has_loaded_false_rows_reloads_and_keeps_its_outbox() {
     }
 }
 
+#[test]
+fn a_member_who_has_read_the_log_does_not_reload_from_a_checkpoint_of_a_former_only_member() {
+    let mut plot = Plot::new(false);
+    let (old, ada) = (plot.forge_while_alone(), plot.stage.ada.clone());
+    plot.stage.sync(&[&ada]);
+    assert_eq!(dose(&ada), ["5 mg".into()]);
+
+    plot.make_members_reload();
+    plot.sync_with_offer(&ada, old);
+    assert_ne!(dose(&ada), ["50 mg".into()], "the member has false rows");
+
+    plot.stage.sync(&[&ada]);
+    assert_eq!(dose(&ada), ["5 mg".into()]);
+}
+
+/// The honest history that a newcomer cannot tell from the one below.
+#[test]
+fn a_circle_that_was_trimmed_on_its_only_members_word_is_loaded_and_reloaded_by_a_later_member() {
+    let mut plot = Plot::new(false);
+    let limits = Limits {
+        retention: Duration::from_secs(600),
+        ..Limits::default()
+    };
+    plot.stage.relay = Stepped::new(plot.stage.engine.clone(), limits, 1);
+    let (ada, mallory) = (plot.stage.ada.clone(), plot.mallory.device.clone());
+    let members = [ada.user().unwrap()];
+    mallory.remove_members(plot.circle, &members).unwrap();
+    ada.trust_keeper(mallory.user().unwrap(), false).unwrap();
+    run(&mallory, "UPDATE note SET body = '50 mg'");
+    plot.publish(&mallory);
+    // No circle is trimmed past the store's own trim point.
+    run(&ada, "INSERT INTO notice VALUES ('later', NULL)");
+    plot.audience = Audience::Store;
+    plot.publish(&ada);
+    plot.audience = plot.circle.into();
+    (0..60).for_each(|_| plot.stage.relay.advance(Duration::from_secs(30)));
+
+    mallory.add_members(plot.circle, &members, false).unwrap();
+    plot.stage.sync(&[&mallory]);
+    let offers = Arc::new(Mutex::new(0));
+    let (count, audience) = (offers.clone(), plot.audience);
+    plot.stage.lie = Box::new(move |message| {
+        if let ToDevice::Offer(offer) = message {
+            let is_on_her_word = offer.trimmed > Position::START && offer.vouch.is_none();
+            *count.lock().unwrap() += usize::from(offer.audience == audience && is_on_her_word);
+        }
+    });
+    plot.stage.sync(&[&ada]);
+    plot.make_members_reload();
+    plot.stage.sync(&[&ada]);
+    assert_eq!(
+        (dose(&ada), *offers.lock().unwrap()),
+        (vec!["50 mg".into()], 2)
+    );
+}
+
 // Known issue admitted-v.
 #[test]
 #[should_panic(expected = "the loader has false rows")]
 fn a_relay_cannot_pass_off_a_checkpoint_from_when_its_publisher_was_alone_as_the_trim_point() {
     let mut plot = Plot::new(false);
-    let (ada, mallory) = (plot.stage.ada.clone(), plot.mallory.device.clone());
-    let members = [ada.user().unwrap()];
-    mallory.remove_members(plot.circle, &members).unwrap();
-    plot.stage.sync(&[&mallory, &ada]);
-    drop(mallory);
-    plot.forge_the_note();
-    let (mallory, audience) = (plot.mallory.device.clone(), plot.audience);
-    plot.publish(&mallory);
-
-    // The relay keeps the offer that it makes to her own new device, while no vouch is needed.
-    let kept = Arc::new(Mutex::new(None));
-    let shared = kept.clone();
-    plot.stage.lie = Box::new(move |message| match message {
-        ToDevice::Offer(offer) if offer.audience == audience && !offer.load_plan.is_empty() => {
-            *shared.lock().unwrap() = Some(offer.clone());
-        }
-        _ => {}
-    });
-    let tablet = plot.stage.link(&mallory);
-    plot.stage.sync(&[&tablet]);
-    let mut old = kept.lock().unwrap().take().unwrap();
-    old.trimmed = old.through.position;
-
-    mallory.add_members(plot.circle, &members, false).unwrap();
-    plot.stage.sync(&[&mallory]);
-    plot.stage.lie = Box::new(move |message| match message {
-        ToDevice::Offer(offer) if offer.audience == audience => *offer = old.clone(),
-        _ => {}
-    });
-    let _ = plot.stage.sync_with(&ada, |_, _| {});
+    let (old, ada) = (plot.forge_while_alone(), plot.stage.ada.clone());
+    plot.sync_with_offer(&ada, old);
     assert_ne!(dose(&ada), ["50 mg".into()], "the loader has false rows");
 }

@@ -9,6 +9,7 @@
 //! | module | what it knows |
 //! | --- | --- |
 //! | `offer` | checking the load plan that a relay offers |
+//! | `first_trim_points` | what a device that loads a circle again can hold a relay to |
 //! | `transfer`, `download` | the record of a load plan, and fetching its chunks |
 //! | `tails` | fetching circles' tails |
 //! | `work`, `arrival` | the steps of a load, and its last, which are the same wherever they run |
@@ -23,6 +24,7 @@
 mod arrival;
 pub(super) mod continuation;
 pub(super) mod download;
+pub(super) mod first_trim_points;
 pub(super) mod last_verdicts;
 pub(super) mod loader;
 pub(super) mod offer;

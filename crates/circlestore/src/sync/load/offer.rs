@@ -3,7 +3,7 @@
 use circlestore_protocol::{Audience, Epoch, Identity, Offer, Position};
 
 use super::{
-    last_verdicts, rereading, retry_state,
+    first_trim_points, last_verdicts, rereading, retry_state,
     tails::{self, Gaps},
     transfer::{self, ManifestRun, Transfer},
 };
@@ -35,6 +35,8 @@ enum Grounds {
     /// Its publisher has been the circle's only member since the trim point. That will do only if
     /// all other checkpoints are false.
     LastResort,
+    /// It would do for a newcomer, but this device has seen that the log was not trimmed for it.
+    Refuted,
 }
 
 /// `entries` are the offer's cover, and then its vouch if it has one.
@@ -78,15 +80,16 @@ pub(in crate::sync) fn read_offer(
         retry_state::ask_again_at(batch, audience, position);
         return Ok(());
     }
-    if let Some(last) = load_plan.last()
-        && check_vouched(batch.sync_state, &batch.identity, offer, last, vouch, start)?
-            == Grounds::LastResort
-    {
-        // The terms can have changed since the relay was asked, so this is no sign of a lie.
+    if let Some(last) = load_plan.last() {
+        // The terms or the trim point can have changed meanwhile, so neither refusal is a sign of a lie.
         let retry_state = batch.sync_state.retry_states.get(&audience);
-        if !retry_state.is_some_and(|it| it.takes_last_resort()) {
-            retry_state::wait_for_a_route(batch, audience);
-            return Ok(());
+        match check_vouched(batch, offer, last, vouch, start)? {
+            Grounds::LastResort if !retry_state.is_some_and(|it| it.takes_last_resort()) => {
+                retry_state::wait_for_a_route(batch, audience);
+                return Ok(());
+            }
+            Grounds::Refuted => return retry_state::seek_another_route(batch, audience, &[last.0]),
+            Grounds::Confirmed | Grounds::LastResort => {}
         }
     }
     if load_plan.is_empty() && (offer.trimmed > start || audience == Audience::Store) {
@@ -183,19 +186,19 @@ fn begin_transfer(
 /// Checks that the state which a load plan leads to is not one user's word, wherever there
 /// could be another's.
 fn check_vouched(
-    sync_state: &SyncState,
-    identity: &Identity,
+    batch: &ReceiveBatch<'_>,
     offer: &Offer,
     (position, entry): &Verified,
     vouch: Option<&Verified>,
     start: Position,
-) -> Result<Grounds, Tampering> {
+) -> Result<Grounds> {
+    let sync_state = &*batch.sync_state;
     let (rosters, audience) = (&sync_state.rosters, offer.audience);
     if let Some((at, vouch)) = vouch {
         let checked = rosters.check_vouch(audience, (*position, entry), (*at, vouch));
         return checked
             .map(|()| Grounds::Confirmed)
-            .map_err(|denial| Tampering::Entry(*at, denial));
+            .map_err(|denial| Tampering::Entry(*at, denial).into());
     }
     let pin = entry
         .write()
@@ -205,24 +208,36 @@ fn check_vouched(
     let publisher = sync_state
         .user_of(entry.author)
         .ok_or(Tampering::Nonsense)?;
+    let reader = sync_state.user_of(batch.identity.id()).unwrap_or_default();
+    if rosters.may_load_unvouched(reader, audience, publisher, pin) {
+        return Ok(Grounds::Confirmed);
+    }
     // A user who has been alone for the retention has had the log trimmed on her word, and
     // those who come later have nothing else to start from. As long as a replay is possible,
     // their coming makes a vouch necessary.
-    let is_enough = if offer.trimmed > start {
-        !rosters.needs_vouch(audience, publisher, pin, *position)
-    } else {
-        let reader = sync_state.user_of(identity.id()).unwrap_or_default();
-        rosters.may_load_unvouched(reader, audience, publisher, pin)
+    let grounds = |trimmed: Position| {
+        if trimmed <= start {
+            None
+        } else if !rosters.needs_vouch(audience, publisher, pin, *position) {
+            Some(Grounds::Confirmed)
+        } else {
+            let was_alone = rosters.was_only_member(audience, publisher, trimmed, pin);
+            was_alone.then_some(Grounds::LastResort)
+        }
     };
-    if is_enough {
-        Ok(Grounds::Confirmed)
-    } else if offer.trimmed > start
-        && rosters.was_only_member(audience, publisher, offer.trimmed, pin)
-    {
-        Ok(Grounds::LastResort)
+    let claimed = grounds(offer.trimmed).ok_or(Tampering::Unvouched(*position))?;
+    // Neither the publisher nor the custodian counts as a second member.
+    let is_second = reader != publisher && rosters.store().custodian() != Some(reader);
+    let first_trimmed = match audience.circle().filter(|_| is_second) {
+        Some(circle) => first_trim_points::of(batch.database, circle)?,
+        None => None,
+    };
+    let is_refuted = first_trimmed.is_some_and(|it| pin < it || grounds(it).is_none());
+    Ok(if is_refuted {
+        Grounds::Refuted
     } else {
-        Err(Tampering::Unvouched(*position))
-    }
+        claimed
+    })
 }
 
 /// The transfer that a load plan makes, unless this device cannot use a manifest in it.

@@ -14,7 +14,7 @@ use crate::{
     storage::{CheckpointState, Sql, held_over},
     sync::{
         body::PartBody,
-        load::{loader, retry_state, tails, transfer},
+        load::{first_trim_points, loader, retry_state, tails, transfer},
         restart::{keeping, last_copy},
         revocation,
         send::hidden_circles,
@@ -154,6 +154,7 @@ fn reload_from(
         batch.take_writes_off()?;
         held_over::keep(batch.database, circle.into(), folded)?;
         hidden_circles::keep_tally(batch, circle, folded)?;
+        first_trim_points::note(batch.database, circle, checkpoint_state.trimmed)?;
         batch.database.rows_mut().purge(circle)?;
     }
     drop_work_on(batch, circle)?;
@@ -321,6 +322,7 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
     hidden_circles::forget_tally(batch, circle)?;
+    first_trim_points::forget_circle(batch.database, circle)?;
     keeping::forget_circle(batch, circle, is_last_copy)?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;

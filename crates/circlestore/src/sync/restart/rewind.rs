@@ -17,6 +17,7 @@ use crate::{
     storage::{Database, Durability, Item, Sql, Task, outbox},
     sync::{
         connection::greeting::{ConnectionPurpose, Invited},
+        load::first_trim_points,
         receive::{batch::ReceiveBatch, expected_writes, reopened, writes},
         send::hidden_circles,
     },
@@ -199,6 +200,7 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     reopened::forget(batch.database)?;
     expected_writes::forget(batch.database)?;
+    first_trim_points::forget(batch.database)?;
     writes::replay_store(batch)?;
     hidden_circles::forget_tallies(batch)?;
     let shown = batch.database.directory().shown_circles()?;
