@@ -6,11 +6,13 @@ Status: fixed.
 
 **Cause.** A join keeps the keys of an unfinished one, since that may have used up its code. The relay knew those keys and welcomed the device, so the second code was never looked at.
 
-**Fix.** At its first welcome a device checks that its code is for the user whom it acts for (`Enrolment::check_user`). Otherwise it fails as `DeviceExists`, and sends nothing.
+**Fix.** At its first welcome a device checks that its code is for the user whom it acts for (`Enrolment::check_welcome`). Otherwise it fails as `DeviceExists`, and sends nothing.
 The first code still finishes the join, and the second is unused.
 
 **Tests.** In `crates/circlestore/tests/attacks/second_joins.rs`. The first fails without the fix.
 
 **Cost.** None.
 
-**Limits.** A second code that the roster lacks is not checked, since a snapshot forgets used codes and it may be the device's own. The command prints the name of the user who has joined.
+**Attacked.** The second code was not checked if the roster lacked it, so an invite that its maker had yet to send still let the device go on as the first user.
+A device's signatures say which code it has used, even after a snapshot. Any other code that the roster lacks now fails as `InviteEnded`, and `nor_does_it_go_on_as_the_first_user_if_the_log_has_yet_to_get_the_second_invite` fails without that.
+A second link could also accuse an honest relay: see [trust-14](bug-trust-14-a-snapshot-skips-the-check-of-a-code.md).

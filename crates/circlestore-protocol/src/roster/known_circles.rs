@@ -1,8 +1,11 @@
-//! What a link tells the new device of its user's circles.
+//! What a code tells the new device of the store's roster, and a link of its user's circles too.
 //!
 //! A relay can end a circle's roster before a removal, and a removed manager can go on from there. A device
 //! that has read the removal refuses both. So a link says how far its maker had read each roster that has
 //! had one, and who managed that circle then. The new device takes only a roster that leads through that point.
+//!
+//! A former admin can do the same to the store, so its roster is listed like a circle's once it has had one. After a
+//! later restart a code says nothing, so that restart must be by one of the admins whom the code names.
 //!
 //! A link must stay short, so it holds short hashes. They are salted with its seed, which leaves a forger one guess.
 
@@ -10,10 +13,10 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{CircleRoster, Rosters, snapshot::appointed_by};
+use super::{CircleRoster, Rosters, StoreRoster, snapshot::appointed_by};
 use crate::{
-    Audience, CircleId, Denial, Hash, Position, Rejection, SignerLink, StoreFormat, UserId,
-    VerifiedEntry,
+    Audience, Change, CircleId, Denial, Fingerprint, Hash, Position, Rejection, RestartStep,
+    SignerLink, StoreChange, StoreFormat, UserId, VerifiedEntry,
     codec::{digest, prefix},
     denial::require,
 };
@@ -21,6 +24,8 @@ use crate::{
 /// A link names the circles whose rosters have changed last, up to so many, and leaves out any with more managers.
 const MOST_CIRCLES: usize = 24;
 const MOST_MANAGERS: usize = 8;
+/// A code leaves out a store with more admins than this, those who are invited included.
+const MOST_ADMINS: usize = 32;
 
 type ShortHash = [u8; 4];
 
@@ -38,6 +43,7 @@ struct KnownCircle {
     id: [u8; 6],
     length: u64,
     head: ShortHash,
+    /// For the store, these are of each admin's first keys, since a former admin could have replaced her devices.
     managers: Vec<ShortHash>,
 }
 
@@ -59,14 +65,33 @@ impl KnownCircles {
 }
 
 impl ExpectedCircles {
+    /// What is left for a device that has the store's roster.
+    pub fn without_the_store(mut self) -> Self {
+        let store = self.id_of(Audience::Store);
+        self.known.circles.retain(|it| it.id != store);
+        self
+    }
+
+    fn id_of(&self, audience: Audience) -> [u8; 6] {
+        match audience {
+            Audience::Store => self.hash(&()),
+            Audience::Circle(circle) => self.hash(&circle),
+        }
+    }
+
+    fn knows_restarts_of(&self, store: &StoreRoster) -> bool {
+        let mut restarts = store.restarts.all().iter();
+        restarts.all(|it| self.known.restarts.contains(&self.hash(&it.id)))
+    }
+
     fn hash<const N: usize>(&self, value: &impl Serialize) -> [u8; N] {
         prefix(digest("known circle", &(self.salt, value)))
     }
 }
 
 impl Rosters {
-    /// What a user's link with this seed is to say.
-    pub fn known_circles(&self, user: UserId, seed: &[u8; 32]) -> KnownCircles {
+    /// What a code with this seed is to say. Only a link has a `user` whose circles it names.
+    pub fn known_circles(&self, user: Option<UserId>, seed: &[u8; 32]) -> KnownCircles {
         let salted = KnownCircles::default().expected_by(seed);
         let describe = |(id, circle): (CircleId, &CircleRoster)| {
             let manages = |user: &UserId| {
@@ -76,17 +101,21 @@ impl Rosters {
             let managers = circle.listed(Self::NOW).filter(manages);
             let head = circle.record.chain.head();
             KnownCircle {
-                id: salted.hash(&id),
+                id: salted.id_of(id.into()),
                 length: head.length,
                 head: salted.hash(&head),
                 managers: managers.map(|it| salted.hash(&it)).collect(),
             }
         };
-        let own = (self.circles_of(user, Self::NOW)).map(|id| (id, &*self.circles[&id]));
+        let own = user
+            .into_iter()
+            .flat_map(|user| self.circles_of(user, Self::NOW));
+        let own = own.map(|id| (id, &*self.circles[&id]));
         let mut own: Vec<_> = own.filter(|(_, it)| it.has_had_a_removal()).collect();
         own.sort_by_key(|(_, it)| Reverse(it.record.chain.last()));
         let short = (own.into_iter().map(describe)).filter(|it| it.managers.len() <= MOST_MANAGERS);
-        let circles: Vec<_> = short.take(MOST_CIRCLES).collect();
+        let store = self.known_store(&salted);
+        let circles: Vec<_> = short.take(MOST_CIRCLES).chain(store).collect();
         // An app that reads only format 5 could not parse the link.
         if circles.is_empty() || self.store.format() < StoreFormat::SIX {
             return KnownCircles::default();
@@ -96,6 +125,20 @@ impl Rosters {
             restarts: restarts.map(|it| salted.hash(&it.id)).collect(),
             circles,
         }
+    }
+
+    fn known_store(&self, salted: &ExpectedCircles) -> Option<KnownCircle> {
+        let head = self.store.record.chain.head();
+        let admins = self
+            .store
+            .has_a_former_admin()
+            .then(|| self.keys_of_admins())?;
+        (admins.len() <= MOST_ADMINS).then(|| KnownCircle {
+            id: salted.id_of(Audience::Store),
+            length: head.length,
+            head: salted.hash(&head),
+            managers: admins.iter().map(|it| salted.hash(it)).collect(),
+        })
     }
 
     /// From now on these rosters take no history that contradicts the link. That is not in their rows.
@@ -108,7 +151,13 @@ impl Rosters {
         Some(self.still_expected(circle.into())?.length)
     }
 
-    /// Passes unless a change takes the place of the last that the link's maker had seen.
+    /// Whether the store's roster ends before the last change that the code's maker had seen.
+    pub fn is_store_cut_short(&self) -> bool {
+        self.still_expected(Audience::Store).is_some()
+    }
+
+    /// Passes unless a change takes the place of the last that the link's maker had seen, or is a restart
+    /// before that by someone who was no longer an admin.
     pub(super) fn check_expected_change(
         &self,
         audience: Audience,
@@ -118,6 +167,20 @@ impl Rosters {
         let Some(known) = self.still_expected(audience) else {
             return Ok(());
         };
+        let restart = Change::Store(StoreChange::Restart(RestartStep::Begin));
+        let is_news =
+            !(self.expected.known.restarts).contains(&self.expected.hash(&entry.stamp.id));
+        if is_news && entry.roster().is_some_and(|it| it.change == restart) {
+            let user = self.store.acting_user(entry.author, position)?;
+            let keys = self
+                .store
+                .user(user)
+                .and_then(|it| it.first_keys_at(position));
+            return require(
+                keys.is_some_and(|it| self.names_admin(known, it)),
+                Denial::Forked,
+            );
+        }
         let mut chain = self.chain(audience).cloned().unwrap_or_default();
         chain.extend(entry, position);
         let head = chain.head();
@@ -132,9 +195,10 @@ impl Rosters {
     /// that was on its way when the link was made. So the link is called out of date, and nobody is accused.
     pub(super) fn check_expected_signer(
         &self,
-        audience: Audience,
+        circle: CircleId,
         line: &[SignerLink],
     ) -> Result<(), Denial> {
+        let audience = circle.into();
         let (Some(known), Some(last)) = (self.still_expected(audience), line.last()) else {
             return Ok(());
         };
@@ -158,15 +222,35 @@ impl Rosters {
         require(is_by_one_of(&managers, last), Rejection::InviteEnded)
     }
 
+    /// The same for a snapshot that states this roster of the store. One with a new restart passes over the change too.
+    pub(super) fn check_expected_admin(
+        &self,
+        store: &StoreRoster,
+        line: &[SignerLink],
+    ) -> Result<(), Denial> {
+        let Some(known) = self.still_expected(Audience::Store) else {
+            return Ok(());
+        };
+        let is_earlier = store.record.chain.head().length.saturating_add(1) < known.length;
+        let is_named = |keys| self.names_admin(known, keys);
+        require(
+            is_earlier && self.expected.knows_restarts_of(store)
+                || self.line_leads_from(is_named, known.length, store, line),
+            Rejection::InviteEnded,
+        )
+    }
+
+    fn names_admin(&self, known: &KnownCircle, keys: Fingerprint) -> bool {
+        known.managers.contains(&self.expected.hash(&keys))
+    }
+
     fn still_expected(&self, audience: Audience) -> Option<&KnownCircle> {
-        let (expected, known) = (&self.expected, &self.expected.known);
-        let circle = audience.circle().filter(|_| !known.circles.is_empty())?;
-        let id = expected.hash(&circle);
-        let found = known.circles.iter().find(|it| it.id == id)?;
+        let expected = Some(&self.expected).filter(|it| !it.known.circles.is_empty())?;
+        let id = expected.id_of(audience);
+        let found = expected.known.circles.iter().find(|it| it.id == id)?;
         let has = self.chain(audience).map(|it| it.head().length);
-        let has_had = has.max(self.owed_changes.get(&circle).copied());
-        let mut restarts = self.restarts().all().iter();
-        let is_same_log = restarts.all(|it| known.restarts.contains(&expected.hash(&it.id)));
-        (is_same_log && has_had < Some(found.length)).then_some(found)
+        let owed = audience.circle().and_then(|it| self.owed_changes.get(&it));
+        let has_had = has.max(owed.copied());
+        (expected.knows_restarts_of(&self.store) && has_had < Some(found.length)).then_some(found)
     }
 }

@@ -424,7 +424,7 @@ fn linked_by(log: &Log, maker: usize) -> Rosters {
         store: log.rosters.id(),
         seed: [7; 32],
         relays: Vec::new(),
-        known: log.rosters.known_circles(log.user(maker), &[7; 32]),
+        known: log.rosters.known_circles(Some(log.user(maker)), &[7; 32]),
     };
     let code: Code = code.to_string().parse().unwrap();
     let mut rosters = Rosters::new(code.store);
@@ -459,10 +459,80 @@ fn a_removed_manager_and_a_relay_cannot_give_a_linked_device_a_roster_that_has_h
     }
 }
 
+/// She may be the founder. In her history she may make up a restart, or take the place of the true admin.
+#[test]
+fn a_former_admin_and_a_relay_cannot_give_a_new_device_a_store_that_has_her() {
+    for choice in 0..1 << 5 {
+        let [is_founder, restarts, replaces, pads, signs] =
+            [0, 1, 2, 3, 4].map(|bit| choice >> bit & 1 == 1);
+        let (mut log, [bob, cy, _], _) = Log::with_circle_in_format_6();
+        log.change(ADA, log.set_admin(bob, true)).unwrap();
+        let (mut forger, remover) = if is_founder { (ADA, bob) } else { (bob, ADA) };
+        let mut fork = log.clone();
+        log.change(remover, log.revoke(forger)).unwrap();
+        for _ in 0..4 {
+            log.change(remover, open(STORE)).unwrap();
+        }
+        if replaces {
+            let code = fork.replacement(forger, remover).unwrap();
+            forger = fork.join(code).unwrap();
+        }
+        if restarts {
+            fork.change(forger, Intent::Restart(RestartStep::Begin))
+                .unwrap();
+        }
+        for _ in 0..if pads { 140 } else { 0 } {
+            fork.change(forger, open(STORE)).unwrap();
+        }
+        if signs {
+            fork.snapshot(forger, STORE).unwrap();
+        }
+        let mut victim = linked_by(&log, cy);
+        let is_refused = fork.catch_up(cy, &mut victim).is_err();
+        assert!(is_refused || victim.is_store_cut_short(), "{choice:b}");
+    }
+}
+
+#[test]
+fn a_new_device_takes_whatever_truly_follows_what_its_code_says_of_the_store() {
+    let (mut log, [bob, cy, dee], _) = Log::with_circle_in_format_6();
+    log.change(ADA, log.set_admin(bob, true)).unwrap();
+    log.snapshot(ADA, STORE).unwrap();
+    let mut restored = log.clone();
+    log.change(bob, log.set_admin(ADA, false)).unwrap();
+    log.change(bob, open(STORE)).unwrap();
+    let (mut linked, mut admin) = (Vec::new(), bob);
+    let check = |log: &Log, mut rosters: Rosters| {
+        log.catch_up(cy, &mut rosters).unwrap();
+        assert!(!rosters.is_store_cut_short());
+        assert_eq!(encode(&rosters), encode(&log.rosters));
+    };
+    for step in 0..9 {
+        linked.push(linked_by(&log, cy));
+        match step {
+            0 => log.change(bob, log.set_admin(dee, true)).unwrap(),
+            1 => admin = dee,
+            3 => admin = log.invite(admin, true).unwrap(),
+            6 => admin = log.replacement(admin, bob).unwrap(),
+            4 | 7 => admin = log.join(admin).unwrap(),
+            _ => log.snapshot(admin, STORE).unwrap(),
+        }
+        linked.iter().for_each(|it| check(&log, it.clone()));
+    }
+
+    // Bob is an admin in the backup too.
+    restored
+        .change(bob, Intent::Restart(RestartStep::Begin))
+        .unwrap();
+    check(&restored, linked[1].clone());
+    restored.snapshot(bob, STORE).unwrap();
+    check(&restored, linked[1].clone());
+}
+
 #[test]
 fn a_linked_device_takes_whatever_truly_follows_what_its_link_says() {
     let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
-    let nothing = log.rosters.known_circles(log.user(cy), &[7; 32]);
+    let nothing = log.rosters.known_circles(Some(log.user(cy)), &[7; 32]);
     assert_eq!(nothing, KnownCircles::default());
     let mut linked = Vec::new();
     for step in 0..6 {

@@ -334,13 +334,21 @@ impl Device {
         };
         let valid_for_ms = valid_for.as_millis().try_into().unwrap_or(u64::MAX);
         let new = NewCode::new(identity.keys(), valid_for_ms, holder);
-        let known = match new.kind() {
-            CodeKind::Link => self.lock().read(|database| {
-                let rosters = database.keys().load_rosters(self.store())?;
-                Ok(rosters.known_circles(database.user()?, identity.seed()))
-            })?,
-            CodeKind::Invite | CodeKind::PaperKey | CodeKind::Replacement => Default::default(),
-        };
+        let known = self.lock().read(|database| {
+            let user = match new.kind() {
+                CodeKind::Link => Some(database.user()?),
+                CodeKind::Invite | CodeKind::Replacement
+                    if database.keys().may_have_a_former_admin()? =>
+                {
+                    None
+                }
+                CodeKind::Invite | CodeKind::Replacement | CodeKind::PaperKey => {
+                    return Ok(Default::default());
+                }
+            };
+            let rosters = database.keys().load_rosters(self.store())?;
+            Ok(rosters.known_circles(user, identity.seed()))
+        })?;
         let code = Code {
             kind: new.kind(),
             store: self.store(),

@@ -1,6 +1,6 @@
 //! What a device keeps until it is enrolled.
 
-use circlestore_protocol::{CodeKind, DeviceId, Identity, Rosters, UserId};
+use circlestore_protocol::{CodeKind, DeviceId, Identity, Rejection, Rosters, UserId};
 use serde::{Deserialize, Serialize};
 
 use super::CodeSeed;
@@ -27,24 +27,26 @@ pub(crate) enum Enrolment {
 }
 
 impl Enrolment {
-    /// A join keeps the keys of an unfinished one, since that may have used up its code. If it has, the
+    /// Passes if the rosters with which a relay first welcomes `device` are what its code promises.
+    ///
+    /// The code was checked before the join was sent, but a dishonest relay may have shown other rosters then.
+    /// Also, a join keeps the keys of an unfinished one, since that may have used up its code. If it has, the
     /// device acts for that code's `user`, who need not be this code's.
-    pub fn check_user(&self, rosters: &Rosters, user: UserId) -> Result<()> {
+    pub fn check_welcome(&self, rosters: &Rosters, device: DeviceId, user: UserId) -> Result<()> {
         let Self::Join { code_seed, .. } = *self else {
             return Ok(());
         };
-        match rosters
-            .store()
-            .principal(Identity::from_seed(code_seed).id())
-        {
+        let (code, store) = (Identity::from_seed(code_seed).id(), rosters.store());
+        match store.principal(code) {
             Some(code) if code.user != user => Err(Error::JoinedAsAnother),
-            // A snapshot forgets used codes.
-            Some(_) | None => Ok(()),
+            // A snapshot forgets used codes, but not which of them a device has used.
+            None if !store.has_joined_with(device, code) => Err(Rejection::InviteEnded.into()),
+            Some(_) | None => self.check_code(rosters, code),
         }
     }
 
     /// A code's text is its maker's word, and she can write any kind there. The signed roster
-    /// decides. But the roster may be a false one, and must have the custodian and the migrations that the maker knew.
+    /// decides. But the roster may be a false one, and must have the custodian, the migrations and the changes that the maker knew.
     pub fn check_code(&self, rosters: &Rosters, code: DeviceId) -> Result<()> {
         let Self::Join {
             kind: claimed,
@@ -58,6 +60,7 @@ impl Enrolment {
             return Err(Tampering::OtherCustodian.into());
         }
         if CodeSeed::from_bytes(&code_seed).is_some_and(|it| !it.allows_migrations(rosters.store()))
+            || rosters.is_store_cut_short()
         {
             return Err(Tampering::Fork.into());
         }

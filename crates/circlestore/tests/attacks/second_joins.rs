@@ -2,9 +2,16 @@
 
 use std::path::Path;
 
-use circlestore::{Code, Device, ExpectedCode, Invitation, Options};
+use circlestore::{Code, Device, ExpectedCode, Invitation, Options, WriteId};
+use circlestore_protocol::{Change, Composer, Identity, Intent, Keyring, Stamp};
+use rusqlite::Connection;
 
-use crate::{restarts::failure, stage::Stage};
+use crate::{
+    mallory::Mallory,
+    restarts::{failure, restore},
+    script::force,
+    stage::{SCHEMA, Stage, new_store},
+};
 
 fn join(folder: &Path, code: &Code) -> Device {
     let relays = vec!["ws://127.0.0.1:1".into()];
@@ -63,4 +70,88 @@ fn a_join_with_another_link_of_the_same_user_goes_on() {
     let laptop = join(folder.path(), &second);
     stage.sync(&[&laptop]);
     assert_eq!(laptop.user().unwrap(), ada.user().unwrap());
+}
+
+#[test]
+fn nor_does_it_go_on_as_the_first_user_if_the_log_has_yet_to_get_the_second_invite() {
+    let (mut stage, folder) = (Stage::new(), tempfile::tempdir().unwrap());
+    let ada = stage.ada.clone();
+    let invite = |name| ada.invite(name, false, Invitation::WEEK).unwrap().code;
+    let bens = invite("Ben");
+    stage.sync(&[&ada]);
+    enrol_only(&mut stage, folder.path(), &bens);
+    let cleos = invite("Cleo");
+    assert_eq!(
+        failure(&mut stage, &join(folder.path(), &cleos)),
+        "InviteEnded"
+    );
+    stage.sync(&[&join(folder.path(), &bens)]);
+}
+
+#[test]
+fn a_second_link_accuses_no_relay_of_hiding_a_migration_that_came_after_the_first_join() {
+    let (mut stage, folder) = (Stage::new(), tempfile::tempdir().unwrap());
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let first = ben.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ben]);
+    enrol_only(&mut stage, folder.path(), &first);
+    ada.migrate("ALTER TABLE note ADD COLUMN more").unwrap();
+    stage.sync(&[&ada, &ben, &ada, &ben]);
+    let second = ben.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ben]);
+    stage.sync(&[&join(folder.path(), &second)]);
+}
+
+#[test]
+fn a_join_is_finished_by_its_own_code_although_a_snapshot_has_taken_its_place() {
+    let (mut stage, folder) = (Stage::new(), tempfile::tempdir().unwrap());
+    let (ada, mut admin) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    ada.set_admin(admin.device.user().unwrap(), true).unwrap();
+    let code = ada.invite("Ben", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    enrol_only(&mut stage, folder.path(), &code);
+    admin.sign_a_snapshot(&mut stage);
+    stage.sync(&[&join(folder.path(), &code)]);
+}
+
+/// The relay shows the code the true roster, and keeps the join. It then shows the device a snapshot of
+/// another history, which has that join in it.
+#[test]
+fn a_relay_cannot_get_past_what_a_code_knows_by_a_snapshot_that_lists_the_new_device() {
+    let mut founder = Mallory::hired_by(|entropy| {
+        let memory = Connection::open_in_memory().unwrap();
+        Device::create_in(memory, entropy, &new_store(SCHEMA)).unwrap()
+    });
+    let mut stage = Stage::founded_by(founder.device.clone());
+    let spare = stage.link(&founder.device);
+    stage.sync(&[&spare]);
+    let backup = stage.engine.backup();
+    let ben = stage.hire("Ben");
+    let link = ben.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    spare.name_custodian("Ada again").unwrap();
+    stage.sync(&[&spare]);
+    stage.ada = spare;
+    let mut accomplice = Mallory::hired(&mut stage);
+    let code = Identity::from_seed(link.seed);
+    let (keys, expires) = (code.keys(), u64::MAX / 4);
+    accomplice.make(&mut stage, &Intent::Link { keys, expires });
+    // The snapshot needs only the join's signatures, so this join stands in for the one that the relay kept.
+    let phone = Mallory::hired_by(|entropy| {
+        Device::join_in(Connection::open_in_memory().unwrap(), entropy, &link).unwrap()
+    });
+    let (phone, identity) = phone.into_device_and_keys();
+    let proof = code.sign(Change::join_proof(link.store, &identity.keys()));
+    let composer = Composer {
+        identity: &identity,
+        rosters: accomplice.rosters(&stage),
+        keyring: &Keyring::default(),
+    };
+    let (invite, stamp) = (code.id(), Stamp::first(WriteId([1; 8])));
+    let join = composer.change(stamp, &Intent::Join { invite, proof }, &mut rand::rng());
+    force(&mut stage, join.unwrap().entry);
+    founder.sign_a_snapshot(&mut stage);
+    assert_eq!(failure(&mut stage, &phone), "RelayTampered");
 }

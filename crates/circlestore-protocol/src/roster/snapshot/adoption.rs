@@ -43,7 +43,9 @@ impl Rosters {
         if is_past && !brings_history || copy.roster.is_none() && circle.is_none() {
             return Ok(None);
         }
-        self.check_expected_signer(audience, &copy.line)?;
+        if let Some(circle) = audience.circle() {
+            self.check_expected_signer(circle, &copy.line)?;
+        }
         let people = |rosters: &Self| {
             audience
                 .circle()
@@ -83,6 +85,7 @@ impl Rosters {
         }
         let entry = Signers::follow(self, &store, audience, known, &copy.line)?;
         let snapshot = check_stated(&entry, bytes, &store.record, position)?;
+        self.check_expected_admin(&store, &copy.line)?;
         // A new device takes the first schema from there, and the founder can sign a second one at any time.
         let founding = (copy.line.first()).and_then(|it| self.verify(it.entry.clone()).ok());
         require(

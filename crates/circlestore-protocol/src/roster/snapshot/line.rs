@@ -36,6 +36,65 @@ pub(super) struct Signers<'a> {
     codes: BTreeMap<DeviceId, (PublicKeys, UserId)>,
 }
 
+impl Rosters {
+    /// The first keys of the store's admins, and the keys of the unused codes that will make one.
+    pub(in crate::roster) fn keys_of_admins(&self) -> Vec<Fingerprint> {
+        let signers = Signers::new(self, &self.store, Audience::Store, Position::START, false);
+        let codes = signers.codes.into_values();
+        let admins = self
+            .store
+            .current_admins()
+            .filter_map(|it| self.store.user(it));
+        let admins = admins.filter_map(|it| it.first_keys_at(Self::NOW));
+        admins
+            .chain(codes.map(|(keys, _)| keys.fingerprint()))
+            .collect()
+    }
+
+    /// Whether the signer of the store's snapshot was among such [keys](Self::keys_of_admins) when the roster had
+    /// `length` changes, or has had her right from them since.
+    pub(in crate::roster) fn line_leads_from(
+        &self,
+        is_named: impl Fn(Fingerprint) -> bool,
+        length: u64,
+        store: &StoreRoster,
+        line: &[SignerLink],
+    ) -> bool {
+        let empty = Self::new(self.id);
+        let mut signers = Signers::new(&empty, store, Audience::Store, Position::START, false);
+        for (id, user) in store
+            .admins
+            .iter()
+            .filter_map(|it| Some((*it, store.user(*it)?)))
+        {
+            let first_keys = user
+                .spans()
+                .filter_map(|span| user.first_keys_at(span.from));
+            for keys in first_keys.filter(|it| is_named(*it)) {
+                signers.name(id, Some(keys), Position::START);
+            }
+        }
+        let Some((last, earlier)) = line.split_last() else {
+            return false;
+        };
+        for (link, roster) in earlier
+            .iter()
+            .filter_map(|it| Some((it, it.entry.roster()?)))
+        {
+            if let Change::Store(StoreChange::Invite { keys, invitee, .. }) = &roster.change
+                && is_named(keys.fingerprint())
+            {
+                signers.note_code(*keys, invitee);
+            } else if let Change::Store(StoreChange::Found { .. }) = roster.change {
+                // The founder can sign another that has seen any number of changes.
+            } else if roster.seen.length >= length {
+                let _ = signers.take(link);
+            }
+        }
+        signers.take(last).is_ok()
+    }
+}
+
 impl<'a> Signers<'a> {
     /// Starts from what `rosters` know of an audience, which they have followed up to `followed`.
     fn new(

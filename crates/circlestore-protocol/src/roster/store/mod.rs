@@ -149,6 +149,13 @@ impl StoreRoster {
         principal.maker().or(original).or_else(code)
     }
 
+    /// Whether a device's chain of signatures leads through this code, which the roster may have forgotten.
+    pub fn has_joined_with(&self, device: DeviceId, code: DeviceId) -> bool {
+        self.principal(device).is_some_and(|it| {
+            it.sponsor() == Some(code) || it.invite_keys().is_some_and(|keys| keys.id() == code)
+        })
+    }
+
     /// The device that made the link with which a device joined, or that it is a copy of. A user's
     /// first device has none.
     pub fn linked_by(&self, device: DeviceId) -> Option<DeviceId> {
@@ -201,6 +208,15 @@ impl StoreRoster {
             && self
                 .user(user)
                 .is_some_and(|user| user.has(Right::Admin, position))
+    }
+
+    /// Whether anyone has been an admin who is none now, or was one with other first keys.
+    pub fn has_a_former_admin(&self) -> bool {
+        let was_replaced = |user| {
+            self.user(user)
+                .is_some_and(|it| it.keys_changed().is_some())
+        };
+        (self.admins.iter()).any(|user| !self.is_admin(*user) || was_replaced(*user))
     }
 
     /// Whether a user is, or was, an admin.

@@ -353,7 +353,7 @@ impl Invited {
         for copy in self.snapshot_pieces.complete(copies) {
             let (audience, position) = copy.place().ok_or(Tampering::Nonsense)?;
             let adopted = (self.rosters.adopt(&copy, self.code.id(), Position::START))
-                .map_err(|denial| refusal(audience, position, denial))?;
+                .map_err(|denial| refusal(position, denial))?;
             if audience == Audience::Store && adopted.is_some() {
                 self.signer = copy.line.last().map(|link| link.entry.author);
                 (self.last_actor, self.last_restart) = (self.signer, None);

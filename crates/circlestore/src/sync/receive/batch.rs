@@ -372,7 +372,12 @@ impl<'a> ReceiveBatch<'a> {
         if let Some(settings) = self.database.settings()?
             && let Some(enrolment) = &settings.enrolment
         {
-            enrolment.check_user(&self.sync_state.rosters, user)?;
+            let rosters = &mut self.sync_state.rosters;
+            enrolment.check_welcome(rosters, self.identity.id(), user)?;
+            // From here on the device judges the store's roster by what it has read itself.
+            let expected = self.database.keys().expected_circles()?.without_the_store();
+            self.database.keys().keep_expected_circles(&expected)?;
+            rosters.expect(expected);
             self.database.put_settings(&Settings {
                 enrolment: None,
                 ..settings

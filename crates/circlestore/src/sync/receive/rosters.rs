@@ -239,8 +239,9 @@ fn read_change(
                 has_rows: start.has_rows(),
             })
         }
-        Change::Store(StoreChange::Join { invite, .. }) => {
-            read_join(batch, position, entry.actor(), *invite)
+        Change::Store(StoreChange::Join { .. }) => {
+            read_join(batch, position, entry.actor());
+            Ok(())
         }
         Change::Circle(CircleChange::Create { .. }) => audience.circle().map_or(Ok(()), |circle| {
             circles::hold_if_created_here(batch, circle, position)
@@ -380,21 +381,10 @@ fn note_keys_owed_to_codes(
     batch.database.put(OWED_TO_CODES, &state.owed_to_codes)
 }
 
-fn read_join(
-    batch: &mut ReceiveBatch<'_>,
-    position: Position,
-    device: DeviceId,
-    code: DeviceId,
-) -> Result<()> {
+fn read_join(batch: &mut ReceiveBatch<'_>, position: Position, device: DeviceId) {
     let rosters = &batch.sync_state.rosters;
     if device == batch.identity.id() {
-        // The code was checked before the join was sent, but a dishonest relay may have shown
-        // another roster then.
-        let enrolment = batch
-            .database
-            .settings()?
-            .and_then(|settings| settings.enrolment);
-        return enrolment.map_or(Ok(()), |enrolment| enrolment.check_code(rosters, code));
+        return;
     }
     // Until its own join this device has no user, so it does not announce the devices that came
     // before it.
@@ -413,7 +403,6 @@ fn read_join(
             linked_by,
         }));
     }
-    Ok(())
 }
 
 /// A copy that has taken new keys is one more device that acts for its user, so her other

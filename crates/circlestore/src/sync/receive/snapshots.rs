@@ -49,10 +49,10 @@ pub(in crate::sync) fn first_schema_in(
 }
 
 /// The error for a snapshot that could not be adopted.
-pub(in crate::sync) fn refusal(audience: Audience, position: Position, denial: Denial) -> Error {
-    match (audience, denial) {
-        // The device's link cannot vouch for the signer, which is no proof of a lie.
-        (Audience::Circle(_), Denial::Rejected(ended @ Rejection::InviteEnded)) => ended.into(),
+pub(in crate::sync) fn refusal(position: Position, denial: Denial) -> Error {
+    match denial {
+        // The device's code cannot vouch for the signer, which is no proof of a lie.
+        Denial::Rejected(ended @ Rejection::InviteEnded) => ended.into(),
         _ => Tampering::Entry(position, denial).into(),
     }
 }
@@ -73,9 +73,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     let was_enrolled = rosters.store().principal(me).is_some();
 
     let adopted = rosters.adopt(copy, me, followed);
-    let Some(Adopted { rows, .. }) =
-        adopted.map_err(|denial| refusal(audience, position, denial))?
-    else {
+    let Some(Adopted { rows, .. }) = adopted.map_err(|denial| refusal(position, denial))? else {
         return Ok(());
     };
     tracing::debug!(%audience, %position, "a roster starts from a snapshot");
