@@ -16,14 +16,15 @@ That case was not staged. A device that reads the store again shows nothing unti
 
 - A device that has been shown another copy of itself expects another hash, and takes the relay's word [until it has a new id and has settled its older writes](bug-check-11-a-restored-backup-never-checks-again.md). Doubting there was built, and [cost honest backups their verdicts](bug-check-10-a-backups-write-gets-no-verdict.md).
   To check it, relays would have to keep and list the id and the audiences of every write.
-- In store format 5 a withdrawn write is not in the hash, and a device does not record how a write went out. So if one of its writes may have lost meanwhile, only the count is compared. That must now be equal, but one write can still stand in for one.
+- In store format 5 a withdrawn write is not in the hash, and a device does not record how a write went out. So it tries each way of leaving out the writes that have lost, and each loss doubles that work.
+  Only the count is compared if more than 6 have lost, if a load passes more than 256 writes and one has lost, or if the records of losses have been pruned. One write can then still stand in for one. Raising the store's format ends this.
 - A restart brings writes back in its own way. Nothing is compared in an audience until the restart has ended and the device has had a verdict or a load there. The same holds at first in a folder that an earlier version wrote.
 
 **The tests.** `a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_place` and `a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a_receipt`, in `circlestore/tests/attacks/drops.rs`. Both fail without the fix.
-`nor_does_it_beside_a_write_that_lost` and the test after it show what is left, and are expected to fail. The simulation does not allow the new `NoVerdict` with an honest relay.
+`nor_does_it_beside_a_write_that_lost` failed while any loss left only the count to compare. The two tests after it show what is left, and are expected to fail. The simulation does not allow the new `NoVerdict` with an honest relay.
 
 **The cost.** A device that was never copied can lose a verdict only in the case above that was not staged, or if it had signed a write, rejected it, and then lost the receipts.
-A folder has one more record for each audience that the device writes to, and updates it with each verdict.
+A folder has one more record for each audience that the device writes to, and updates it with each verdict. In format 5 it has two.
 
 **Attacked.** Three staged cases gave an honest device that was never copied a wrong `NoVerdict`. They are fixed as [phone-1](bug-phone-1-no-verdict-after-a-reset-or-a-restart.md).
 After that fix, about 400 random histories of unread writes, loads, reloads, removals and restarts gave no more. Forgotten receipts were only read.

@@ -295,45 +295,55 @@ fn a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a
     }
 }
 
-/// In a store of format 5, a relay logs Ben's first write, and his third in the place of his second.
-fn outcome_of_a_replaced_write_in_format_5(first_loses: bool) -> circlestore::Value {
+/// In a store of format 5, a relay logs Ben's last write in the place of the one before. So many of his earlier
+/// ones lose.
+fn outcome_of_a_replaced_write_in_format_5(losses: usize) -> circlestore::Value {
     let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     let circle = stage.circle(&ada, &[&ben]).to_string();
     stage.sync(&[&ben]);
-    for meal in ["lunch", "tea", "supper"] {
-        run(&ben, &format!("INSERT INTO notice VALUES ('{meal}', NULL)"));
-    }
+    let (insert, dropped) = (
+        |id| format!("INSERT INTO notice VALUES ({id}, NULL)"),
+        losses.max(1),
+    );
+    (0..dropped + 2).for_each(|id| run(&ben, &insert(id)));
     let (script, sent) = Script::begin(&stage, &ben, Vec::new());
     let position = script.head.next();
     drop(script);
-    if first_loses {
-        run(&ada, "INSERT INTO notice VALUES ('lunch', NULL)");
-        stage.sync(&[&ada]);
+    (0..losses).for_each(|id| run(&ada, &insert(id)));
+    stage.sync(&[&ada]);
+    for entry in sent[..dropped].iter().chain([&sent[dropped + 1]]) {
+        force(&mut stage, entry.clone());
     }
-    force(&mut stage, sent[0].clone());
-    force(&mut stage, sent[2].clone());
     let _ = load_past(
         &mut stage,
         &ben,
         &circle,
-        (&sent[..2], position),
+        (&sent[..=dropped], position),
         Route::BroughtAlong,
     );
-    outcomes(&ben).remove(1)
+    outcomes(&ben).remove(dropped)
 }
 
 #[test]
 fn a_later_write_does_not_stand_in_for_a_dropped_one_in_format_5() {
-    let outcome = outcome_of_a_replaced_write_in_format_5(false);
+    let outcome = outcome_of_a_replaced_write_in_format_5(0);
     assert_eq!(outcome, "saved NoVerdict".into());
+}
+
+#[test]
+fn nor_does_it_beside_a_write_that_lost() {
+    for losses in [1, 6] {
+        let outcome = outcome_of_a_replaced_write_in_format_5(losses);
+        assert_eq!(outcome, "saved NoVerdict".into());
+    }
 }
 
 // Known issue admitted-u.
 #[test]
 #[should_panic(expected = "a dropped write is applied")]
-fn nor_does_it_beside_a_write_that_lost() {
-    let outcome = outcome_of_a_replaced_write_in_format_5(true);
+fn nor_does_it_beside_many_that_lost() {
+    let outcome = outcome_of_a_replaced_write_in_format_5(7);
     assert_ne!(outcome, "applied".into(), "a dropped write is applied");
 }
 

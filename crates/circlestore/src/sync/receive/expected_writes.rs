@@ -20,6 +20,14 @@ use crate::{
 /// How the name of each audience's record starts.
 const EXPECTED: &str = "expected writes in ";
 
+/// In format 5 each lost write doubles the number of hashes that can be right. They are tried for up to so
+/// many writes, of which so many have lost.
+const MOST_LISTED: usize = 256;
+const MOST_LOST: usize = 6;
+
+/// An earlier expected hash, and the writes that have been counted since. All that may be in format 5 are among them.
+type Listed = (WritesHash, Vec<WriteId>);
+
 /// What an audience has had from this device, if it has had just the writes that the device knows of.
 #[derive(Serialize, Deserialize)]
 struct Expected {
@@ -69,6 +77,10 @@ fn name(audience: Audience) -> String {
     format!("{EXPECTED}{audience}")
 }
 
+fn name_of_list(audience: Audience) -> String {
+    format!("{EXPECTED}{audience}, listed")
+}
+
 /// Counts an item that is said to be in the log, after the saved ones before it. A load may finish them
 /// in another order than the log's.
 pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
@@ -81,6 +93,13 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
         if last <= expected.through {
             continue;
         }
+        let (before, mut ids): Listed = match expected.in_format_5_after {
+            Some(_) => batch
+                .database
+                .get(&name_of_list(audience))?
+                .unwrap_or_default(),
+            None => (expected.hash, Vec::new()),
+        };
         let items = batch.database.outbox().items();
         let first = items.partition_point(|it| it.seq <= expected.through);
         for item in items.range(first..).take_while(|it| it.seq <= last) {
@@ -92,11 +111,17 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
                 if has_changed_id(batch) && item.made_at < expected.author {
                     expected.restarts = None;
                 }
+                ids.push(item.id);
                 expected.count += 1;
                 expected.hash = expected.hash.followed_by(WritesHash(item.id.0));
             }
         }
         expected.through = last;
+        if expected.in_format_5_after.is_some() && ids.len() <= MOST_LISTED {
+            batch
+                .database
+                .put(&name_of_list(audience), &(before, ids))?;
+        }
         batch.database.put(&name(audience), &expected)?;
     }
     Ok(())
@@ -112,25 +137,44 @@ pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> 
     let restarts = batch.sync_state.rosters.restarts().all().len();
     let found = (batch.database.rows().sequences()).sequence_numbers(audience, expected.author)?;
     let differs = found.write_count != expected.count
-        || found.writes_hash != expected.hash && !may_lack_withdrawn(batch, audience, &expected)?;
+        || found.writes_hash != expected.hash
+            && !may_lack_withdrawn(batch, audience, &expected, found.writes_hash)?;
     Ok(differs && expected.restarts == Some(restarts))
 }
 
-/// In format 5 a write is left out of the hash if it went out as withdrawn. It has then lost.
+/// In format 5 a write is left out of the hash if it went out as withdrawn. It has then lost. Returns whether
+/// that can explain the hash that was `found`.
 fn may_lack_withdrawn(
     batch: &ReceiveBatch<'_>,
     audience: Audience,
     expected: &Expected,
+    found: WritesHash,
 ) -> Result<bool> {
     let Some(after) = expected.in_format_5_after else {
         return Ok(false);
     };
     let losses = batch.database.rows().losses();
     let since = after.next()..=Position(i64::MAX.cast_unsigned());
-    Ok(losses.verdicts_start(audience)? > after
-        || !losses
-            .losses_by(audience, batch.identity.id(), since)?
-            .is_empty())
+    if losses.verdicts_start(audience)? > after {
+        return Ok(true);
+    }
+    let lost = losses.losses_by(audience, batch.identity.id(), since)?;
+    let (before, ids): Listed = (batch.database.get(&name_of_list(audience))?).unwrap_or_default();
+    let with = |hash: WritesHash, id: &WriteId| hash.followed_by(WritesHash(id.0));
+    if lost.len() > MOST_LOST || ids.iter().fold(before, with) != expected.hash {
+        return Ok(!lost.is_empty());
+    }
+    let mut hashes = vec![before];
+    for id in &ids {
+        let has_lost = lost.iter().any(|(_, it, _)| it == id);
+        let without = if has_lost { hashes.clone() } else { Vec::new() };
+        hashes = hashes
+            .iter()
+            .map(|it| with(*it, id))
+            .chain(without)
+            .collect();
+    }
+    Ok(hashes.contains(&found))
 }
 
 /// Goes on from the audience's state, which has come to `reached`, unless a counted write has yet to get its
