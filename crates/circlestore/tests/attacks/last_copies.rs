@@ -628,6 +628,29 @@ fn an_admin_who_has_not_heard_of_a_circle_makes_no_code_that_would_erase_it() {
     assert_eq!(error.as_deref(), Some("WouldDestroy"));
 }
 
+#[test]
+fn a_key_that_a_relay_keeps_from_all_other_members_costs_no_honest_write() {
+    let mut stage = Stage::new();
+    let (ann, ben) = (stage.hire("Ann"), stage.hire("Ben"));
+    let circle = stage.circle(&ann, &[&ben]);
+    stage.sync(&[&ben]);
+    ann.reset(circle.into()).unwrap();
+    stage.sync(&[&ann]);
+    note(&ann, circle, "honest");
+    stage.sync(&[&ann]);
+    stage.lie = Box::new(|message| {
+        if let ToDevice::Rosters { wraps, .. } = message {
+            wraps.clear();
+        }
+    });
+    for _ in 0..2 {
+        let _ = stage.sync_with(&ben, |_, _| {});
+    }
+    stage.lie = Box::new(|_| {});
+    stage.sync(&[&ann, &ben]);
+    assert_eq!(column(&ben, NOTES), ["honest".into()]);
+}
+
 // Known issue admitted-z.
 #[test]
 #[should_panic(expected = "Ben cannot read on")]
