@@ -14,5 +14,5 @@ Status: fixed.
 
 **Test.** `a_large_folder_merges_at_once_for_a_second_purge_in_one_day`, in `crates/circlestore/src/storage/merges.rs`, starts from a budget that is used up.
 
-**Attacked.** It held on the command line for three purges in a row, with another process following the folder. No old version of a page had a row of a lost circle (`each_of_several_purges_in_one_day_leaves_no_trace_in_an_encrypted_folder`).
+**Attacked.** It held on the command line for three purges in a row, while another process had the folder open. No old version of a page had a row of a lost circle (`each_of_several_purges_in_one_day_leaves_no_trace_in_an_encrypted_folder`).
 That folder is small. Only read: no budget is left, and a purge during a merge needs a further merge.

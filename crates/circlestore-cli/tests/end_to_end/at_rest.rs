@@ -220,7 +220,8 @@ fn each_of_several_purges_in_one_day_leaves_no_trace_in_an_encrypted_folder() {
     for (circle, word) in circles.iter().zip(words) {
         ada.write(&churn(circle, word));
     }
-    let _following = ada.spawn(&["watch", "SELECT 'open'"]);
+    let mut open = ada.spawn(&["watch", "--offline", "SELECT 'open'"]);
+    open.await_text("open");
     ada.sync();
     for (circle, word) in circles.iter().zip(words) {
         assert!(traces(&ada, word) > 0);
