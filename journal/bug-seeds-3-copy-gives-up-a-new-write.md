@@ -24,6 +24,9 @@ In the last of them a third copy has logged the write, and only a checkpoint sho
   That would take a signed proof of each id's last write to each circle, which relays do not keep. To wait for the key instead would let one dishonest member hold up the whole outbox.
 - The numbers reach the write's own sequence number, and have no time to tell the two writes apart. That is so for rows that were restated after a restart, and for a checkpoint if the write was made while the store was in format 5.
 
+**What was tried.** In the first case the write was made to wait for the key. The device's sync then timed out for as long as the key was withheld, also with a write to the store queued behind it, which applies at once today.
+One member could so stop another's writes to every audience, and it was taken out.
+
 `a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_that_it_can_read`, in `unreadable_circles.rs`, is expected to fail.
 
 **Attacked.** By reading only, and before checkpoints and restarts were counted. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
