@@ -68,6 +68,9 @@ impl Request<'_> {
             // A later add has given her another pass.
             "enter" => state.barred_at.get(&(circle, author)) > Some(&self.made_at),
             "remove" => {
+                // In format 5 a custodian who is left alone may only add.
+                let may_admit =
+                    may_admit && (!state.is_format_five || state.user_manages(author, circle));
                 !(stays_admin || may_admit || users == [author] && state.is_member(circle, author))
                     || names_custodian
                     || state.user_takes_over(author, circle, &users)
