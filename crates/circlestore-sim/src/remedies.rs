@@ -105,8 +105,14 @@ impl World {
             .collect()
     }
 
+    /// Whether a device has an audience's rows, and could be let publish them. The custodian can never be
+    /// given the right to write to a circle.
     fn has_rows(&self, phone: usize, audience: Audience) -> bool {
-        let phone = &self.phones[phone];
+        let (phone, members) = (&self.phones[phone], &self.checker.members);
+        let user = members.owner(phone.device().id());
+        if audience != Audience::Store && user.is_some() && user == members.custodian {
+            return false;
+        }
         let is_behind = matches!(
             phone.standing(),
             SyncStatus::BadCheckpoint(Audience::Store) | SyncStatus::BadKey(Audience::Store, _)
