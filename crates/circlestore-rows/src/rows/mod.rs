@@ -266,15 +266,20 @@ impl Rows {
         }
         // The changes of an unfinished capture are in no write, so they must not become durable.
         self.abandon_capture()?;
+        self.flush_records()?;
+        self.level_searches()?;
+        self.save_local_edits()?;
+        self.announce_schema_change()?;
+        self.run("COMMIT")
+    }
+
+    /// All that a commit does to the tables that [`Self::hash_of_records`] covers.
+    fn flush_records(&mut self) -> Result<()> {
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
         self.index_edits.flush(&self.connection)?;
         self.fold.save_replays(&self.connection)?;
         let rowids = self.sandbox.state().take_rowids();
-        rowids.restore(self.tables())?;
-        self.level_searches()?;
-        self.save_local_edits()?;
-        self.announce_schema_change()?;
-        self.run("COMMIT")
+        rowids.restore(self.tables())
     }
 }

@@ -33,8 +33,7 @@ impl Rows {
     /// A hash of SQLite's schema and of the system tables that no digest covers, as a commit would now
     /// leave them. The caller leaves out those that it checks in another way.
     pub fn hash_of_records(&mut self, except: &[String]) -> Result<[u8; 32]> {
-        self.changes.flush(&self.connection)?;
-        self.fold.save_replays(&self.connection)?;
+        self.flush_records()?;
         let system = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name GLOB 'circlestore_*' ORDER BY name";
         let mut names = self.connection.prepare(system)?;
         let mut queries = vec!["SELECT name, sql FROM sqlite_schema ORDER BY name".to_owned()];

@@ -246,6 +246,26 @@ fn a_late_reader_judges_by_the_rules_and_names_of_the_time() {
 }
 
 #[test]
+fn a_commit_that_gives_a_dropped_tables_row_its_rowid_back_leaves_the_hash_of_records_as_it_was() {
+    let (mut member, first) = agency();
+    let insert = |id| format!("INSERT INTO note (circle, id) VALUES ($A, '{id}')");
+    let delete = "DELETE FROM note WHERE id = 'n'".to_owned();
+    let mut log = vec![first];
+    log.extend([insert("o"), delete, insert("n")].map(|sql| member.write(&sql)));
+
+    let mut joiner = Device::new(SCHEMA, &[]);
+    log.iter().for_each(|entry| drop(joiner.fold(entry)));
+    joiner.migrate("DROP TABLE note");
+    joiner.rows.set_staging_copy(true).unwrap();
+    for (position, entry) in (1..).zip(&log) {
+        fold_lagging(&mut joiner, position, entry);
+    }
+    let before = joiner.rows.hash_of_records(&[]).unwrap();
+    joiner.commit();
+    assert_eq!(joiner.rows.hash_of_records(&[]).unwrap(), before);
+}
+
+#[test]
 fn a_unique_index_that_finds_duplicates_changes_nothing_and_a_load_passes_over_them() {
     let ddl =
         "ALTER TABLE client ADD email TEXT; CREATE UNIQUE INDEX one_name ON client (lower(name))";
