@@ -11,6 +11,6 @@ still holds a write that would owe another: one to a lost circle, or one that is
 
 **Test.** `rejecting_a_queue_four_times_as_long_changes_four_times_as_many_rows`, in `crates/circlestore/tests/attacks/outbox.rs`. It also has writes that build on each other, and store writes in between. It failed before the fix.
 
-**Cost.** Traces of a finished write stay on disk until the last such write has left the outbox, which holds the like meanwhile.
+**Cost.** Traces of a finished write stay on disk until the last such write has left the outbox, which holds the like meanwhile. [That wait has since been bounded](bug-seeds-8-a-scrub-waits-for-a-stuck-outbox.md).
 
 **Attacked.** Only by reading, for a crash while the scrub waits. The debt is written in the transaction that rejects, so a crash keeps it.

@@ -1,6 +1,6 @@
 //! What a purge once left on a disk. The last checks of each scene search it.
 
-use circlestore::{CircleId, Epoch, Invitation};
+use circlestore::{Audience::Store, CircleId, Epoch, Invitation};
 use circlestore_protocol::message::ToDevice;
 
 use super::scene::{FOUNDER, stage};
@@ -248,4 +248,29 @@ fn one_failed_sync_does_not_put_off_the_merge_that_ends_a_purge() {
             world.let_pass(200)
         });
     }
+}
+
+#[test]
+fn a_scrub_does_not_wait_for_ever_for_a_write_that_is_stuck_in_the_outbox() {
+    stage(3, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.take_offline(NURSE);
+        for audience in [circle.into(), Store, circle.into()] {
+            world.insert(NURSE, &[audience])?;
+        }
+        world.change(FOUNDER, |it| it.remove_members(circle, &[nurse]))?;
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        world.until(|world| world.states_of_writes(NURSE).contains(&"rejected".into()))?;
+
+        // The store's write does not get through, and the other one to the circle waits behind it.
+        world.connection_of(NURSE).unwrap().up.stalled_until = u64::MAX;
+        world.let_pass(6_000)?;
+        let states = world.states_of_writes(NURSE);
+        assert_eq!(
+            states.iter().filter(|it| **it == "pending".into()).count(),
+            2
+        );
+        world.check_scrubbed(NURSE)
+    });
 }

@@ -73,6 +73,8 @@ pub use crate::storage::CheckpointRules;
 
 /// The least time between two polls that try to finish a purge.
 const WIPE_AGAIN_AFTER_MS: u64 = 5_000;
+/// The longest that a scrub waits for the queued writes that will owe another. They may never get their turn.
+const LONGEST_WAIT_TO_SCRUB_MS: u64 = 5_000;
 
 /// Where a [`Syncer`] stands, after the latest [`Syncer::poll`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -137,6 +139,8 @@ pub struct Syncer {
     has_traces: bool,
     /// When a poll may next try to wipe them.
     wipe_again_at: u64,
+    /// Until when a scrub that is owed waits for the outbox.
+    scrub_waits_until: Option<u64>,
     loader: Loader,
     merger: Merger,
     shrinker: Shrinker,
@@ -170,6 +174,7 @@ impl Syncer {
             left_unanswered: false,
             has_traces,
             wipe_again_at: 0,
+            scrub_waits_until: None,
             loader: Loader::default(),
             merger: Merger::default(),
             shrinker: Shrinker::default(),
@@ -359,11 +364,19 @@ impl Syncer {
         if self.ahead_of_disk {
             return Ok(());
         }
-        self.has_traces = self.has_traces
-            || self.device.lock().read(|database| {
-                Ok(traces::owes_tables(database)?
-                    && !expects_leftovers(database, &self.sync_state, self.identity.id()))
+        let until = self.scrub_waits_until.take();
+        let until = until.unwrap_or(now_ms + LONGEST_WAIT_TO_SCRUB_MS);
+        if !self.has_traces {
+            self.device.lock().read(|database| {
+                if traces::owes_tables(database)? {
+                    let waits = now_ms < until
+                        && expects_leftovers(database, &self.sync_state, self.identity.id());
+                    self.scrub_waits_until = waits.then_some(until);
+                    self.has_traces = !waits;
+                }
+                Ok(())
             })?;
+        }
         if self.purges_due_at().is_some_and(|at| at <= now_ms) {
             self.wipe_again_at = now_ms + WIPE_AGAIN_AFTER_MS;
             self.wipe_traces();
@@ -373,7 +386,8 @@ impl Syncer {
 
     /// When [`Self::finish_purges`] has work to try again.
     pub fn purges_due_at(&self) -> Option<u64> {
-        (self.has_traces && !self.ahead_of_disk).then_some(self.wipe_again_at)
+        let retry = self.has_traces.then_some(self.wipe_again_at);
+        (retry.or(self.scrub_waits_until)).filter(|_| !self.ahead_of_disk)
     }
 
     /// When to poll again if nothing else happens.
