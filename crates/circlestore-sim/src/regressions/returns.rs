@@ -2,6 +2,7 @@
 
 use circlestore::{Audience::Store, CircleId, Device, Invitation, SyncStatus};
 use circlestore_protocol::message::ToDevice;
+use circlestore_relay::Limits;
 
 use super::{
     NURSE,
@@ -303,12 +304,32 @@ fn forget_a_change_of_a_new_id_and_restore(revokes_other_ids: bool) {
 
 /// The original sends a change that its backup holds, and then makes eight other entries.
 fn forget_a_change_and_restore(make_entry: impl Fn(&mut World, usize) -> Checked) {
+    forget_a_change_behind_a_write_and_restore(false, make_entry);
+}
+
+#[test]
+fn nor_does_it_repeat_one_that_was_queued_behind_a_write_which_is_still_in_the_log() {
+    forget_a_change_behind_a_write_and_restore(true, |world, number| {
+        world.change(NURSE, |it| it.limit_circle_creators(number % 2 == 0))
+    });
+}
+
+fn forget_a_change_behind_a_write_and_restore(
+    has_write: bool,
+    make_entry: impl Fn(&mut World, usize) -> Checked,
+) {
     stage_with_checkpoints(4, SOON, |world, circle| {
         world.keep_two_receipts();
         let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         world.settle()?;
+        // Nobody else writes to this circle, so it is never trimmed.
+        let quiet = has_write.then(|| world.team(FOUNDER)).transpose()?;
         world.take_offline(NURSE);
+        if let Some(quiet) = quiet {
+            world.insert(NURSE, &[Store])?;
+            world.insert(NURSE, &[quiet.into()])?;
+        }
         world.change(NURSE, |it| it.set_admin(colleague, true))?;
         world.back_up(NURSE);
         world.phones[NURSE].offline_until = 0;
@@ -331,6 +352,47 @@ fn forget_a_change_and_restore(make_entry: impl Fn(&mut World, usize) -> Checked
             select(world.phones[NURSE].device(), sql, &[])?,
             [["unknown"]]
         );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_backup_does_not_repeat_a_removal_that_went_ahead_of_the_writes_whose_receipts_are_left() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.keep_two_receipts();
+        let (nurse, leaver) = (world.user(NURSE), world.user(LEAVER));
+        world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+        let other = world.team(FOUNDER)?;
+        world.take_offline(NURSE);
+        (0..2).try_for_each(|_| world.insert(NURSE, &[other.into()]))?;
+        world.change(NURSE, |it| it.remove_members(circle, &[leaver]))?;
+        world.back_up(NURSE);
+
+        // A budget holds the writes back, and the removal passes them.
+        let (limits, length) = (world.relays.limits.clone(), world.log_length());
+        world.restart_relays(Limits {
+            user_write_bytes_per_day: 0,
+            ..limits.clone()
+        });
+        world.phones[NURSE].offline_until = 0;
+        world.until(|world| world.log_length() > length)?;
+        world.restart_relays(limits);
+        world.until(|world| !world.states_of_writes(NURSE).contains(&"pending".into()))?;
+        world.take_offline(NURSE);
+        world.change(FOUNDER, |it| it.add_members(circle, &[leaver], false))?;
+        // The removal is deleted in the first round, and the writes push its receipt out in the second.
+        for circle in [circle, other] {
+            world.settle()?;
+            world.pass_both_horizons(circle)?;
+        }
+        world.restart_relays(world.relays.limits.clone());
+        crate::actions::faults::restore(world)?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'remove'";
+        let states = select(world.phones[NURSE].device(), sql, &[])?;
+        assert_eq!(states, [["unknown"]]);
+        assert!(world.checker.members.is_member(circle, leaver));
         Ok(())
     });
 }

@@ -14,6 +14,8 @@
 //!
 //! A third copy can still hold a write that is taken along. `sync/send/shared_writes.rs` deals with that.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{
     Audience, DeviceId, Identity, MovedWrites, OtherCopies, Position, SequenceProof, WriteId,
     WritesHash,
@@ -134,16 +136,25 @@ pub(crate) fn is_by_another_copy(database: &Database, proof: &SequenceProof) -> 
 /// The `seq` of the last write that an entry with a forgotten receipt may have been for. A folder that lacks
 /// this record counts all that [`IdentityHistory`] does.
 const UNACCOUNTED_WRITES: &str = "unaccounted writes";
+/// The same for roster changes, with the `seq` of each.
+const UNACCOUNTED_CHANGES: &str = "unaccounted changes";
 
 /// Notes that a relay has left some of the device's entries out of its receipts.
 ///
 /// None of those can be for a write that is later than the `latest` in the log. Nor can one be for a write that
-/// this copy has not signed, and has made since it parted from the copy that made `other`.
+/// this copy has not signed, and has made since it parted from the copy that made `other`. Of the roster changes,
+/// they can be for those whose `seq` is in `changes`.
 pub(crate) fn note_gap_in_receipts(
     database: &mut Database,
     latest: Option<u64>,
     other: Option<&SequenceProof>,
+    mut changes: BTreeSet<i64>,
 ) -> Result<()> {
+    let items = database.outbox.items().iter();
+    let earlier = items.filter(|it| it.task.is_roster_change() && is_unaccounted(database, it));
+    changes.extend(earlier.map(|item| item.seq));
+    database.put(UNACCOUNTED_CHANGES, &changes)?;
+
     let may_be_logged = |(item, sequence): &(&Item, u64)| {
         latest.is_none_or(|latest| *sequence <= latest)
             && !other.is_some_and(|other| is_only_here(database, item, *sequence, other))
@@ -166,8 +177,11 @@ fn unaccounted_writes(database: &Database) -> Result<i64> {
 /// as doubt.
 pub(crate) fn is_unaccounted(database: &Database, item: &Item) -> bool {
     item.seq <= database.progress.identity.unaccounted_through
-        && (item.write_sequence.is_none()
-            || unaccounted_writes(database).map_or(true, |last| item.seq <= last))
+        && match item.write_sequence {
+            Some(_) => unaccounted_writes(database).map_or(true, |last| item.seq <= last),
+            None => (database.get::<BTreeSet<i64>>(UNACCOUNTED_CHANGES))
+                .map_or(true, |it| it.is_none_or(|seqs| seqs.contains(&item.seq))),
+        }
 }
 
 /// Whether nobody can have signed a queued write under the present id, given a write of another copy's.

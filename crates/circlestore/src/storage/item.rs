@@ -95,6 +95,15 @@ impl Task {
         }
     }
 
+    /// Whether it is a roster change that may be sent ahead of the items that were queued before it.
+    pub fn may_go_early(&self) -> bool {
+        self.shuts_out_of().is_some()
+            || matches!(
+                self,
+                Self::Change(Intent::Open { .. } | Intent::Keeper { .. } | Intent::Restart(_))
+            )
+    }
+
     /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge
     /// if it fails.
     pub fn copies_rows(&self) -> bool {

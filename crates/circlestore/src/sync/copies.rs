@@ -25,7 +25,7 @@ use super::{
     Syncer,
     connection::{handshake, phase::EndReason},
     load::{loader, transfer},
-    receive::{batch::ReceiveBatch, circles, verdicts},
+    receive::{batch::ReceiveBatch, circles, expected_writes, receipt_gap::ReceiptGap, verdicts},
     revocation,
     send::{rejections, shared_writes},
     sync_state::SyncState,
@@ -220,11 +220,13 @@ pub(in crate::sync) fn notice_other_copy(batch: &mut ReceiveBatch<'_>) {
 /// if the other copy may have had it.
 pub(in crate::sync) fn reject_passed_writes(
     batch: &mut ReceiveBatch<'_>,
-    after_gap: &BTreeSet<WriteId>,
-    retention_s: u64,
+    gap: &ReceiptGap,
 ) -> Result<()> {
+    let items = batch.database.outbox().items().iter();
+    let changes = items.filter(|it| it.task.is_roster_change() && gap.may_hold(batch.database, it));
+    let changes = changes.map(|item| item.seq).collect();
     let seen = &batch.session.own_signatures;
-    identity::note_gap_in_receipts(batch.database, seen.latest, seen.foreign.as_ref())?;
+    identity::note_gap_in_receipts(batch.database, seen.latest, seen.foreign.as_ref(), changes)?;
     let is_genuine =
         |it: &SequenceProof| it.is_signed_by(batch.sync_state.rosters.id(), &batch.identity.keys());
     if batch.database.progress().identity.successor().is_none() {
@@ -236,15 +238,14 @@ pub(in crate::sync) fn reject_passed_writes(
     let last_logged = items.iter().rfind(|item| {
         item.write_sequence.is_some() && (item.saved.is_some() || outbox::is_passed(database, item))
     });
-    // A relay forgets no receipt within the retention. Both clocks must agree that the item is well within it.
-    let is_recent = |item: &Item| {
-        let mut clocks = [database.unix_ms(), batch.session.relay_unix_ms].into_iter();
-        clocks.all(|now| now.abs_diff(database.unix_ms_of(item)) < retention_s.saturating_mul(500))
+    // A change that can only have gone ahead of its turn is sent all the same, unless that could do harm.
+    let may_be_in_the_gap = |item: &Item| {
+        let may_repeat_a_removal = || {
+            would_undo_a_later_add(&batch.sync_state.rosters, item)
+                && may_be_behind_a_snapshot(database, batch.sync_state, &batch.identity, item)
+        };
+        gap.may_hold(database, item) && (gap.may_hold_its_turn(item) || may_repeat_a_removal())
     };
-    // Items go out in order, so those behind one that was logged after the gap are not in it.
-    let first_after_gap = items.iter().find(|item| after_gap.contains(&item.id));
-    let may_be_in_the_gap =
-        |item: &Item| !is_recent(item) && first_after_gap.is_none_or(|it| item.seq < it.seq);
     let may_be_shared = |item: &Item| {
         last_logged.is_some_and(|later| item.seq < later.seq)
             || match foreign {
@@ -278,15 +279,24 @@ pub(in crate::sync) fn reject_passed_writes(
         }
     }
     (changes.into_iter()).try_for_each(|id| batch.finish_in_doubt(id))?;
-    // If the device has no copy, and only its receipts were lost, these are in the log.
+    // These are in the log, unless another copy has rejected them. The hash of a loaded state will tell.
     for &id in &writes {
         let item = batch.database.outbox().item(id);
-        if item.is_some_and(|it| it.may_be_signed && outbox::is_passed(batch.database, it)) {
-            super::receive::expected_writes::count_through(batch, id)?;
+        if item.is_some_and(|it| outbox::is_passed(batch.database, it)) {
+            expected_writes::count_without_receipt(batch, id)?;
         }
     }
     let mut writes = writes.into_iter();
     batch.reject_each(|_| writes.next().map(|id| (id, Rejection::Superseded)))
+}
+
+/// Whether an item removes someone from a circle who has been added to it since the item was made.
+fn would_undo_a_later_add(rosters: &Rosters, item: &Item) -> bool {
+    let Task::Change(Intent::Remove { circle, users, .. }) = &item.task else {
+        return false;
+    };
+    let mut periods = (users.iter()).filter_map(|it| rosters.circle(*circle)?.periods(*it).last());
+    periods.any(|it| it.from > item.made_at && it.until.is_none())
 }
 
 /// Follows the first listing of a new id's entries. The device may have been copied again in

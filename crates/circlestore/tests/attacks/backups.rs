@@ -120,10 +120,11 @@ impl Ward {
     /// rest by checkpoints.
     pub fn forget_receipts(&mut self) {
         let ada = self.stage.ada.clone();
+        let length = self.stage.engine.full_records(ada.store()).len();
         (0..20).for_each(|shed| {
             run(
                 &ada,
-                &format!("INSERT INTO stock (id) VALUES ('shed {shed}')"),
+                &format!("INSERT INTO stock (id) VALUES ('shed {shed} of {length}')"),
             )
         });
         let lazy = std::mem::replace(

@@ -440,22 +440,49 @@ fn a_notice_whose_receipt_is_lost_rejects_its_run_of_writes_on_every_copy_and_no
     assert_eq!(outcome(&ben, third), "rejected NotPermitted");
 }
 
-// Known issue sim-22.
 #[test]
-#[should_panic(expected = "the code was never sent")]
 fn a_revoked_device_rejects_a_code_that_was_queued_behind_a_gap_in_its_receipts() {
     let (mut ward, ben) = Ward::new(false);
     let ada = ward.stage.ada.clone();
+    let team = ward.stage.circle(&ben, &[&ada]);
     take(&ben, 1);
     take(&ben, 10);
     let (_, sent) = Script::begin(&ward.stage, &ben, Vec::new());
     (sent.into_iter()).for_each(|entry| force(&mut ward.stage, entry));
-    ben.link(Invitation::WEEK).unwrap();
+    let code = ben.link(Invitation::WEEK).unwrap().id;
+    // A removal can go ahead of its turn, but the gap has room only for the first write.
+    let removal = ben.remove_members(team, &[ada.user().unwrap()]).unwrap();
     ada.revoke(&[ben.user().unwrap()], &[]).unwrap();
     ward.stage.sync(&[&ada]);
     ward.forget_receipts();
     ward.stage.sync_with(&ben, |_, _| {}).unwrap();
-    let last = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
-    let state = column(&ben, last);
-    assert_eq!(state, ["rejected".into()], "the code was never sent");
+    let outcomes = [code, removal].map(|id| outcome(&ben, id));
+    assert_eq!(outcomes, ["rejected AccessLost"; 2]);
+}
+
+#[test]
+fn a_backup_gets_the_verdict_on_a_write_that_follows_one_whose_receipt_is_forgotten() {
+    let (mut ward, _) = Ward::new(false);
+    // It has not synced since it was opened, so it has signed neither write.
+    let ben = ward.open("ben", |_| {});
+    let writes = [1, 10].map(|masks| take(&ben, masks));
+    let backup = ward.copy("ben", "backup");
+    ward.stage.sync(&[&ben]);
+    ward.forget_receipts();
+    assert_eq!(ward.taken(&[&backup]), 11);
+    let outcomes = writes.map(|id| outcome(&backup, id));
+    assert_eq!(outcomes, ["unknown DeviceCopied", "applied"]);
+}
+
+#[test]
+fn so_does_a_device_that_first_finishes_a_load_from_before_those_writes() {
+    let (mut ward, ben) = Ward::new(false);
+    ward.forget_receipts();
+    // Ben is offered a checkpoint, sends his writes, and hears no more.
+    let writes = [1, 10].map(|masks| take(&ben, masks));
+    ward.stage.crash_after(&ben, 2, |_, _| {});
+    ward.forget_receipts();
+    assert_eq!(ward.taken(&[&ben]), 11);
+    let outcomes = writes.map(|id| outcome(&ben, id));
+    assert_eq!(outcomes, ["unknown DeviceCopied", "applied"]);
 }

@@ -12,7 +12,9 @@ use circlestore_rows::Loss;
 use super::{
     circles,
     inbound::{InboundAction, InboundMessage, Verified},
-    own_writes, rosters, snapshots, writes,
+    own_writes,
+    receipt_gap::ReceiptGap,
+    rosters, snapshots, writes,
 };
 use crate::{
     Device, Error, Event, ItemState, Result,
@@ -351,19 +353,20 @@ impl<'a> ReceiveBatch<'a> {
         }
         own_writes::finish_unseen_changes(self, head.position)?;
         let is_unlisted = own_writes::is_any_unlisted(self);
-        let after_gap = self
+        let gap = self
             .session
             .sender
             .pipeline
             .close_gap_in_receipts(&mut self.database.progress_mut().last);
-        if is_unlisted && after_gap.is_none() {
+        if is_unlisted && gap.is_none() {
             return Err(Error::RelayRolledBack);
         }
         self.session.sender.pipeline.end_listing();
         copies::settle_new_identity(self)?;
         copies::notice_other_copy(self);
-        if let Some(after_gap) = after_gap {
-            copies::reject_passed_writes(self, &after_gap, retention_s)?;
+        if let Some((length, after)) = gap {
+            let gap = ReceiptGap::new(self, length, &after, retention_s);
+            copies::reject_passed_writes(self, &gap)?;
         }
         copies::finish_given_up_changes(self)?;
 

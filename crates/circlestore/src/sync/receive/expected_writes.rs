@@ -127,6 +127,25 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
     Ok(())
 }
 
+/// Counts a write whose receipt is forgotten. Its position is not known, but it is before that of the next
+/// saved write. No earlier state may be taken to have all the counted writes.
+pub(in crate::sync) fn count_without_receipt(
+    batch: &mut ReceiveBatch<'_>,
+    id: WriteId,
+) -> Result<()> {
+    let mut items = (batch.database.outbox().items().iter()).skip_while(|it| it.id != id);
+    let audiences = items.next().map(|it| it.task.written()).unwrap_or_default();
+    let before = items
+        .filter(|it| !it.task.is_roster_change())
+        .find_map(|it| it.saved);
+    for audience in audiences {
+        if let Some((state, _)) = batch.checkpoint_state(audience) {
+            state.own.through = state.own.through.max(before.unwrap_or_default());
+        }
+    }
+    count_through(batch, id)
+}
+
 /// Whether the audience's state leaves it open which of the counted writes are in it.
 pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
     let is_changing_id = batch.database.progress().identity.successor().is_some();

@@ -6,6 +6,7 @@ pub(super) mod circles;
 pub(super) mod expected_writes;
 pub(super) mod inbound;
 pub(super) mod own_writes;
+pub(super) mod receipt_gap;
 pub(super) mod reopened;
 pub(super) mod rosters;
 mod sequences;

@@ -376,11 +376,15 @@ impl Pipeline {
     }
 
     /// If the relay no longer has the receipts of some own entries, `last` moves past them, and this
-    /// returns the ids of the entries that follow.
-    pub fn close_gap_in_receipts(&mut self, last: &mut Stamp) -> Option<BTreeSet<WriteId>> {
+    /// returns how many they are, and the ids of the entries that follow the last of them.
+    pub fn close_gap_in_receipts(&mut self, last: &mut Stamp) -> Option<(u64, BTreeSet<WriteId>)> {
         let ahead = std::mem::take(&mut self.ahead);
-        *last = *ahead.values().next_back()?;
-        Some(ahead.values().map(|stamp| stamp.id).collect())
+        let before = std::mem::replace(last, *ahead.values().next_back()?);
+        let forgotten = (last.number).saturating_sub(before.number + ahead.len() as u64);
+        // Audiences are trimmed at different times, so some receipts may be left between those that are gone.
+        let numbers = (0..=last.number).rev();
+        let following = numbers.map_while(|number| Some(ahead.get(&number)?.id));
+        Some((forgotten, following.collect()))
     }
 
     pub fn was_listed(&self, id: WriteId) -> bool {
