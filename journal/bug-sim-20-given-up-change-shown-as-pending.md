@@ -12,3 +12,6 @@ Until then the app saw `pending` for a change that would never be sent, and that
 **Tests.** The two that call `forget_a_change_of_a_new_id_and_restore`, in `crates/circlestore-sim/src/regressions/returns.rs`. They now have the checker look at every step, and both fail without the fix.
 
 **Cost.** None is known. The outcome is the same, and comes sooner.
+
+**Attacked.** Someone else staged the same scene with a removal, a link code and a rejected renaming, and with a power cut at each of ten moments of the catching up. Those held. The creation of a circle did not, which is [seeds-11](bug-seeds-11-a-logged-creation-stays-pending.md).
+They also judged the 500 steps that the two tests had been given. No fault runs during those steps, each adds a check, and both tests pass without them on the fixed code. So they loosen nothing, and stay.

@@ -302,6 +302,44 @@ fn forget_a_change_of_a_new_id_and_restore(revokes_other_ids: bool) {
     });
 }
 
+#[test]
+fn a_backup_shows_as_applied_the_creation_of_a_circle_that_it_gets_a_snapshot_of() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        let [founder, colleague, leaver] = [FOUNDER, COLLEAGUE, LEAVER].map(|it| world.user(it));
+        world.back_up(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.settle()?;
+        // She takes a new id, and creates the circle under that.
+        crate::actions::faults::restore(world)?;
+        world.take_offline(NURSE);
+        let mut own = circle;
+        let creation = "SELECT id, state FROM circlestore_outbox WHERE kind = 'create'";
+        world.change(NURSE, |it| {
+            own = it.create_circle("Own")?;
+            Ok(select::<2>(it, creation, &[]).unwrap()[0][0]
+                .parse()
+                .unwrap())
+        })?;
+        world.insert(NURSE, &[own.into()])?;
+        world.back_up(NURSE);
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.change(NURSE, |it| it.add_members(own, &[founder, colleague], true))?;
+        world.change(FOUNDER, |it| it.revoke(&[leaver], &[]))?;
+        for _ in 0..2 {
+            world.settle()?;
+            world.pass_both_horizons(own)?;
+        }
+        world.restart_relays(world.relays.limits.clone());
+        crate::actions::faults::restore(world)?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let listed = select::<2>(world.phones[NURSE].device(), creation, &[])?;
+        assert_eq!(listed[0][1], "applied");
+        Ok(())
+    });
+}
+
 /// The original sends a change that its backup holds, and then makes eight other entries.
 fn forget_a_change_and_restore(make_entry: impl Fn(&mut World, usize) -> Checked) {
     forget_a_change_behind_a_write_and_restore(false, make_entry);

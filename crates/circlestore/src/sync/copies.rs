@@ -550,6 +550,23 @@ fn is_shared_with_another_id(sync_state: &SyncState, identity: &Identity, item: 
         .any(|id| *id != me && is_good(id) && (is_new(id) || is_new(&me)))
 }
 
+/// Ends the queued creation of a circle of which the device has been sent a snapshot. A circle's id is made
+/// from that item's, so some copy of the device has logged it.
+pub(in crate::sync) fn finish_creation(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+) -> Result<()> {
+    let creator = (batch.database.progress().identity).first_id(batch.identity.id());
+    let creation = batch.database.outbox().items().iter().find(|item| {
+        matches!(item.task, Task::Change(Intent::Create { .. }))
+            && CircleId::created_by(creator, item.id) == circle
+    });
+    match creation.map(|item| item.id) {
+        Some(id) => batch.finish_item(id, ItemState::Applied, None),
+        None => Ok(()),
+    }
+}
+
 /// Gives up the queued changes to a roster whose entries this device is passing over, up to `snapshot`, if
 /// another of its ids may have logged them there. It would get no receipt for that.
 pub(in crate::sync) fn give_up_changes_behind(

@@ -80,8 +80,9 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     rosters::require_readable(&batch.sync_state.rosters)?;
     rosters::follow_formats(batch)?;
     rosters::note_end_of_consent(batch, was_bound, (position, None))?;
-    if audience == Audience::Store {
-        rosters::note_skipped_standings_down(batch, known, position)?;
+    match audience {
+        Audience::Store => rosters::note_skipped_standings_down(batch, known, position)?,
+        Audience::Circle(circle) => copies::finish_creation(batch, circle)?,
     }
     copies::give_up_changes_behind(batch, audience, position)?;
     crate::sync::restart::keeping::note_snapshot(batch, audience)?;
