@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_keeper_publishes_while_a_migration_waits_for_a_second_witness`, in `crates/circlestore-sim/src/regressions/rights.rs`. The simulation now lets a write wait with `SchemaUnconfirmed` while no other user's device can read the store.
 
 **Cost.** None.
+
+**Attacked.** Someone else staged the whole deadlock, with a short and a long retention. The keeper's write to a circle waits, she publishes, a newcomer joins and witnesses the migration, and the write goes out. It held
+(`a_newcomer_witnesses_a_migration_while_a_keepers_write_waits_for_that`).

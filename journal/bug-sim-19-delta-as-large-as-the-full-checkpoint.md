@@ -13,3 +13,6 @@ It spent 32 s on a delta checkpoint of 388 chunks that spanned all of that, and 
 The seed holds with the fix, but that can change its run from early on.
 
 **Cost.** A reader that is behind such a backlog loads the full checkpoint, or replays. If the backlog's writes all went to a few rows, the delta checkpoint would have been smaller.
+
+**Attacked.** Someone else staged a backlog of 200 writes that follows a full checkpoint and one small delta checkpoint. The keeper then still publishes twice: a delta checkpoint of 202 chunks, and a full one of 110.
+The fix covers only a backlog that begins at the full checkpoint. Both checkpoints are true and both end, so this costs time and breaks no promise. It was left as it is, and no seed of the later sweeps has failed by it.

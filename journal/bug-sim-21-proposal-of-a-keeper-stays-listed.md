@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_proposal_of_a_keeper_leaves_the_list_when_a_second_admin_names_that_keeper`, in `crates/circlestore/tests/attacks/admin.rs`. It fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** Someone else read every way in which the roster ends a proposal, and staged five: consent, a retraction, the proposer's standing down, the revocation of her device, and new keys for the keeper.
+The list was right after each (`a_proposal_of_a_keeper_leaves_the_list_however_else_it_ends`).

@@ -182,3 +182,35 @@ fn a_keeper_publishes_while_a_migration_waits_for_a_second_witness() {
         Ok(())
     });
 }
+
+#[test]
+fn a_newcomer_witnesses_a_migration_while_a_keepers_write_waits_for_that() {
+    for retention in [super::scene::SOON, super::scene::NEVER] {
+        super::scene::stage_with_checkpoints(2, retention, |world, circle| {
+            let nurse = world.user(NURSE);
+            world.change(FOUNDER, |device| device.trust_keeper(nurse, true))?;
+            let code = world.code()?;
+            let length = world.log_length();
+            world.change(FOUNDER, |device| {
+                device.migrate("ALTER TABLE patient ADD COLUMN extra0 INTEGER")
+            })?;
+            world.until(|world| world.log_length() > length)?;
+            world.take_offline(FOUNDER);
+            world.let_pass(500)?;
+            (0..8).try_for_each(|_| world.insert(NURSE, &[circlestore::Audience::Store]))?;
+            world.insert(NURSE, &[circle.into()])?;
+            world.let_pass(2_000)?;
+            let is_waiting =
+                |world: &mut World| world.states_of_writes(NURSE).contains(&"pending".into());
+            assert!(is_waiting(world));
+
+            let published = world.checker.published.manifests.len();
+            world.set_rules(NURSE, |rules| rules.keeper = true);
+            world.until(|world| world.checker.published.manifests.len() > published)?;
+            world.let_pass(2_000)?;
+            assert!(is_waiting(world));
+            crate::actions::membership::join_with(world, &code)?;
+            world.until(|world| !is_waiting(world))
+        });
+    }
+}

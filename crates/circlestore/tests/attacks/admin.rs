@@ -1,6 +1,8 @@
 //! An admin who is not in a circle, and migrates the schema to get at it.
 
-use circlestore::{Device, Value};
+use std::sync::Arc;
+
+use circlestore::{Device, Invitation, Position, SystemEntropy, Value};
 
 use crate::stage::{Stage, column, run};
 
@@ -176,4 +178,46 @@ fn a_proposal_of_a_keeper_leaves_the_list_when_a_second_admin_names_that_keeper(
     ben.trust_keeper(cleo.user().unwrap(), true).unwrap();
     stage.sync(&[&ben, &ada]);
     assert_eq!([&ada, &ben].map(listed), [0, 0]);
+}
+
+#[test]
+fn a_proposal_of_a_keeper_leaves_the_list_however_else_it_ends() {
+    for end in [
+        "consent",
+        "retraction",
+        "standing down",
+        "revocation",
+        "new keys",
+    ] {
+        let mut stage = Stage::new();
+        let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+        let (proposer, keeper) = (ben.user().unwrap(), cleo.user().unwrap());
+        ada.set_admin(proposer, true).unwrap();
+        ada.require_consent(Some(5)).unwrap();
+        stage.sync(&[&ada, &ben]);
+        ben.trust_keeper(keeper, true).unwrap();
+        stage.sync(&[&ben, &ada]);
+        let listed = || column(&ada, "SELECT id FROM circlestore_proposals");
+        let [Value::Integer(at)] = listed()[..] else {
+            panic!("nothing was proposed")
+        };
+
+        let proposal = Position(at.cast_unsigned());
+        match end {
+            "consent" => _ = ada.consent_to(proposal).unwrap(),
+            "retraction" => _ = ben.retract_proposal(proposal).unwrap(),
+            "standing down" => _ = ben.set_admin(proposer, false).unwrap(),
+            "revocation" => _ = ben.revoke(&[], &[ben.id()]).unwrap(),
+            _ => {
+                let code = ada.invite_replacement(keeper, Invitation::WEEK).unwrap();
+                stage.sync(&[&ada]);
+                let file = rusqlite::Connection::open_in_memory().unwrap();
+                let new = Device::join_in(file, Arc::new(SystemEntropy), &code.code).unwrap();
+                stage.sync(&[&new]);
+            }
+        }
+        let _ = stage.sync_with(&ben, |_, _| {});
+        stage.sync(&[&ada]);
+        assert_eq!(listed(), [], "{end}");
+    }
 }
