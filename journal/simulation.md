@@ -421,3 +421,19 @@ The first three held when they were replayed with their corrections. The fix for
 
 **What is left.** Withdrawn writes that follow each other [now go out together](bug-sim-18-withdrawn-writes-drain-one-by-one.md), but each write that holds between two of them still costs a round trip.
 The two cases of [202572's bug](bug-seeds-3-copy-gives-up-a-new-write.md) have become narrower. A slow link and a long enough backlog can still outlast the minute, and the oracle of 153871 has not been corrected.
+
+## Seeds 9,857 to 19,999
+
+All 10,143 ran at 256507fc, on 12 processes that each took every twelfth seed. The build was optimised, with debug assertions and overflow checks on and no link-time optimisation. It gave the same fingerprints and counts as the debug build on the 20 seeds that were compared.
+It ran about 525 seeds a minute on a busy machine while all 12 were at work, and ended after 25 minutes. **Seven failed.**
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 10968 | the system | [A scrub waited for a stuck outbox](bug-seeds-8-a-scrub-waits-for-a-stuck-outbox.md). |
+| 12486 | the system | [The same as 9035](bug-sim-22-unknown-for-a-code-behind-a-gap.md). |
+| 14504 | the system | [A sound staging copy was called damaged](bug-seeds-7-a-rowid-spoils-a-staging-copys-checksum.md). |
+| 17939, 18569 | the system | [A write behind a gap in the receipts got no verdict](bug-seeds-10-no-verdict-behind-a-gap.md). |
+| 13350 | the simulation | A circle's only member had published a false checkpoint and left, and only the custodian had the rows. The simulation tried to let her publish, which no change can do. Such a circle is now beyond repair, as [the limits](../docs/internals/security/admins.md) say. That still passes only after a lie. |
+| 16046 | the checker | In format 5 a custodian who is left alone may remove nobody. The checker knew that when it chose an action, but not when it looked for a rejection's cause. |
+
+The five faults of the system are fixed, with staged tests. The two corrections have none. All seven seeds, and 9035, held when they were replayed with those changes.
