@@ -12,3 +12,6 @@ The leader stopped compacting. Deleted values would have piled up until the quot
 **Test.** `TestAMemberWhoseHashHangsDoesNotHoldBackCompaction` fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** Two more cases were staged, three times each, and held. The member whose hash hangs was made the leader: compaction went on, and it answered no client. And its hash was let go after its time was up: it had not answered
+until then, and did once it had compared again. By reading, if the third member is down too, the healthy one holds compaction back for twice as long at each try, and lets it go on in between.

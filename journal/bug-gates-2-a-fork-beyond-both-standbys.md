@@ -14,3 +14,7 @@ It looks for that WAL again after the stop, so it cannot have acknowledged a wri
 **Test.** `TestStandbysThatHaveTheHistoryOfATimelineBeyondTheirLogsElectAPrimary` fails without the fix.
 
 **Cost.** Such a failover takes one more restart of PostgreSQL, and one more election.
+
+**Attacked.** The history file was a real one this time. The primary was promoted again with WAL that neither standby had, its file was copied to both, and it was killed. It came back while the candidate was forgetting the file, after the
+election, in a cold start after the election, and in a cold start with an old disk and with an empty one. In a sixth case the candidate had reached a first fork, and had the file of a second beyond its log, and its witness lagged.
+Each was run once, and followed by a kill of the primary and a cold start. All three nodes served again, and no acknowledged write was lost. Writes stopped for 16 to 20 s where a candidate had to forget a file. An operator's `alone` was not staged with such a file.
