@@ -19,6 +19,7 @@ In the history that was examined no acknowledged write was lost, and the full de
 later ones wait behind it. So the wait is the devices' lack of processor time. With all cores of the same busy machine, the longest stall in that trial was 5 s.
 
 **Tests.** `TestAFaultThatComesLateStillMeetsTheLoad`, which fails without the further writes, and the bound on memory in every trial. No test fails every time without the setting of the allocator.
+What remains has no test. It takes a machine that is starved for over 120 s, and a test with a shorter limit and paused devices would show only that the limit works.
 
 **Cost.** The allocator makes more system calls, which was not timed. The setting takes one `unsafe` call. The test command is longer by the time for which the trials used to overlap other stages.
 

@@ -8,6 +8,6 @@ Status: partly fixed.
 
 **Fix.** The command fails at once as `NoOldProgram`, unless `CIRCLESTORE_OLD` names such a program. The docs say so, and that other hashes which they cite are gone too. The commit itself cannot be brought back.
 
-**Test.** None. Both refusals were run by hand.
+**Test.** `the_commit_that_the_mixed_fleet_builds_its_old_program_from_is_in_the_history`, in `crates/circlestore-cli/tests/end_to_end/upgrades.rs`, is expected to fail. Both refusals were run by hand.
 
 **Cost.** No test runs real programs of versions 5 and 6 side by side. The fixtures and the simulation's rollouts remain.

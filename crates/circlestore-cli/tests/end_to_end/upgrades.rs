@@ -205,3 +205,16 @@ fn a_log_from_before_version_5_was_stable_is_refused_and_left_as_it_was() {
     }
     assert!(folders.each_ref().map(|it| contents(it)) == before);
 }
+
+// Known issue review-5.
+#[test]
+#[should_panic(expected = "the history lacks the stable commit")]
+fn the_commit_that_the_mixed_fleet_builds_its_old_program_from_is_in_the_history() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let commit = fs::read_to_string(root.join("compatibility/version-5/commit")).unwrap();
+    let mut git = Command::new("git");
+    git.args(["merge-base", "--is-ancestor", commit.trim(), "HEAD"]);
+    let answer = git.current_dir(root).output();
+    let is_there = answer.is_ok_and(|it| it.status.success());
+    assert!(is_there, "the history lacks the stable commit");
+}
