@@ -215,7 +215,8 @@ pub enum Error {
     RelayTampered(#[from] Tampering),
     #[error(
         "the relay has lost history that this device has seen, as after a restore from a backup; if there is no newer \
-         one, an admin must restart the store (`circlestore restart`), and this device then carries on by itself"
+         one, an admin must restart the store (`circlestore restart`) on a device that is older than the backup, and \
+         this device then carries on by itself"
     )]
     RelayRolledBack,
     #[error(
