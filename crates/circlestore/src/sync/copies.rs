@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleId, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position,
-    Rejection, Rosters, SequenceProof, Stamp, Unready, WriteId,
+    Rejection, Rosters, SequenceProof, Stamp, Unready, Write, WriteId,
 };
 use circlestore_rows::Loss;
 
@@ -187,6 +187,21 @@ pub(in crate::sync) fn read_own_proofs(
         } else if batch.database.outbox().index_of(proof.id).is_some() {
             seen.queued = Some(proof);
         }
+    }
+    Ok(())
+}
+
+/// Takes note of a write that has been given back after a restore, if another copy of this device had made it.
+/// A relay shows no proof of such a write, which is in the log under its giver's name.
+pub(in crate::sync) fn read_returned_proof(
+    batch: &mut ReceiveBatch<'_>,
+    write: &Write,
+) -> Result<()> {
+    let me = batch.identity.id();
+    if let Some(own) = write.returned().filter(|it| it.author == me)
+        && identity::is_by_another_copy(batch.database, &own.proof)?
+    {
+        read_own_proofs(batch, [own.proof])?;
     }
     Ok(())
 }

@@ -65,6 +65,9 @@ pub(in crate::sync) fn read_block(
         outbox::correct_saved(batch.database, entry.stamp.id, position)?;
         copies::read_own_proofs(batch, entry.sequence_proof())?;
     }
+    for (_, _, write) in &writes {
+        copies::read_returned_proof(batch, write)?;
+    }
     copies::notice_other_copy(batch);
     if batch.session.passes_over_for_a_load() {
         pass_over(batch, through.position);
