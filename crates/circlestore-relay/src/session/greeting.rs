@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use circlestore_protocol::{
-    Audience, Position, Rosters, UserId, limits,
+    Audience, Position, Rosters, UserId, WriteId, limits,
     message::{CloseReason, Hello, Mark, ToDevice},
 };
 
@@ -83,9 +83,12 @@ pub(super) async fn greet(
     }
     // What a revoked device is sent depends on its marks having been checked.
     if !is_to_send || identified.as_ref().is_ok_and(|it| it.is_revoked) {
-        check_mark(log, &hello, hello.roster, outlet).await?;
+        let is_checked = check_mark(log, &hello, hello.roster, outlet).await?;
         if hello.data != hello.roster {
             check_mark(log, &hello, hello.data, outlet).await?;
+        }
+        if !is_checked && let Some(restart) = earlier_restart(log, &hello) {
+            outlet.send(&ToDevice::EarlierRestart(restart)).await?;
         }
     }
     let Identified {
@@ -275,24 +278,30 @@ async fn mark_or_position(
     }
 }
 
-/// A mark whose record has been trimmed passes unchecked.
+/// The latest restart that a device must have read, if its roster cursor is in this log.
+fn earlier_restart(log: &StoreLog, hello: &Hello) -> Option<WriteId> {
+    let view = log.view();
+    let mut restarts = view.state.rosters().restarts().all().iter();
+    let restart = restarts.rfind(|it| it.position <= hello.roster.position);
+    restart.filter(|_| hello.versions.wire >= 6).map(|it| it.id)
+}
+
+/// Returns whether it could be checked. A mark whose record has been trimmed passes unchecked.
 async fn check_mark(
     log: &StoreLog,
     hello: &Hello,
     mark: Mark,
     outlet: &mut Outlet<'_>,
-) -> Result<(), End> {
-    let compare = async {
+) -> Result<bool, End> {
+    let look_up = async {
         match log.mark_at(mark.position, ReadLane::Greeting).await {
-            Err(Unserved::Trimmed) => Ok(true),
-            found => Ok(found? == mark),
+            Err(Unserved::Trimmed) => Ok(None),
+            found => found.map(Some),
         }
     };
-    let is_on_this_log = outlet.await_read(compare).await?;
-    if is_on_this_log {
-        Ok(())
-    } else {
-        Err(rolled_back(log, hello).await.into())
+    match outlet.await_read(look_up).await? {
+        Some(own) if own != mark => Err(rolled_back(log, hello).await.into()),
+        own => Ok(own.is_some()),
     }
 }
 

@@ -77,7 +77,10 @@ impl Light {
                 self.move_roster(head);
                 return Ok(Heard::Welcome { heartbeat_ms });
             }
-            ToDevice::Wait | ToDevice::OwnProofs(_) | ToDevice::SnapshotsDue(_) => {}
+            ToDevice::Wait
+            | ToDevice::EarlierRestart(_)
+            | ToDevice::OwnProofs(_)
+            | ToDevice::SnapshotsDue(_) => {}
             ToDevice::Behind => return Ok(Heard::Again),
             ToDevice::Bye(CloseReason::Unavailable | CloseReason::Stopping) => {
                 return Ok(Heard::Bye);

@@ -54,6 +54,13 @@ pub(in crate::sync) fn greet(
         syncer.cache.name(url, syncer.greeting.relay());
         return Ok(None);
     }
+    if let ToDevice::EarlierRestart(restart) = message {
+        // A code's cursor is not the device's, and is moments old.
+        if syncer.greeting.is_for_device() {
+            rewind::require_read(syncer, restart)?;
+        }
+        return Ok(None);
+    }
     match syncer
         .greeting
         .receive(now_ms, syncer.device.store(), message)?

@@ -45,6 +45,16 @@ pub(in crate::sync) fn look_at_restored_log(
     Ok(())
 }
 
+/// Follows a relay's word that its log has this restart, somewhere before the device's cursor. If the device
+/// has not read it, its cursor is in another log.
+pub(in crate::sync) fn require_read(syncer: &mut Syncer, restart: WriteId) -> Result<()> {
+    let read = syncer.sync_state.rosters.restarts().all();
+    match read.iter().any(|it| it.id == restart) {
+        true => Ok(()),
+        false => look_at_restored_log(syncer, Some(restart)),
+    }
+}
+
 /// The restart that this device's user has asked for, while it is not in the log.
 pub(super) fn queued_restart(database: &Database) -> Option<&Item> {
     queued_step(database, RestartStep::Begin)
