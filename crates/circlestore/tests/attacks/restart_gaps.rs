@@ -592,7 +592,7 @@ fn a_write_loses_if_the_insert_that_it_builds_on_had_lost_before_its_rows_were_r
     assert_eq!(column(&ada, STOCK), stock, "it lands on the winner's row");
 }
 
-fn sign_snapshot(stage: &mut Stage, signer: &mut Mallory, audience: Audience) {
+pub fn sign_snapshot(stage: &mut Stage, signer: &mut Mallory, audience: Audience) {
     let terms = SnapshotTerms::default();
     // A relay would wait for more changes.
     let snapshot = signer.change(stage, &Intent::Snapshot { audience, terms });

@@ -5,8 +5,8 @@
 //! these takes a connection.
 
 use circlestore_protocol::{
-    Audience, Change, CircleClaim, Identity, Keyring, OfferTerms, Position, RestartStep, Rosters,
-    SnapshotCopy, StoreChange, StoreId, Versions,
+    Audience, Change, CircleClaim, FirstSigned, Identity, Keyring, OfferTerms, Position,
+    RestartStep, Rosters, SnapshotCopy, StoreChange, StoreId, Versions,
     message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -82,6 +82,8 @@ pub(in crate::sync) struct Invited {
     pub signer: Option<circlestore_protocol::DeviceId>,
     /// The latest restart whose own entry has been read.
     pub last_restart: Option<circlestore_protocol::WriteId>,
+    /// The changes that have been read behind a restart, each with its first form if it was given back.
+    pub after_a_restart: Vec<(Position, Audience, Option<Box<FirstSigned>>)>,
     pub snapshot_pieces: SnapshotPieces,
 }
 
@@ -345,6 +347,7 @@ impl Invited {
             last_actor: None,
             signer: None,
             last_restart: None,
+            after_a_restart: Vec::new(),
             snapshot_pieces: SnapshotPieces::default(),
         })
     }
@@ -383,6 +386,10 @@ impl Invited {
                 .apply(&entry, position)
                 .map_err(|denial| Tampering::Entry(position, denial))?;
             require_readable(&self.rosters)?;
+            if let Some(roster) = entry.roster().filter(|_| self.last_restart.is_some()) {
+                let change = (position, roster.audience, roster.returned.clone());
+                self.after_a_restart.push(change);
+            }
             let Some(roster) = entry.roster().filter(|it| it.audience == Audience::Store) else {
                 continue;
             };

@@ -58,15 +58,19 @@ impl Welcome {
 }
 
 impl Absent {
-    /// Adds those who are out in `former`, which `reader` has followed. `restored` ends at `head`.
+    /// Adds those who are out in `former`, which `reader` has followed. `restored` ends at `head`, and
+    /// `former` cannot have forgotten its changes at the positions in `too_new`.
     pub fn extend(
         &mut self,
         former: &Rosters,
         restored: &Rosters,
         head: Position,
+        too_new: &BTreeSet<Position>,
         reader: DeviceId,
     ) {
         let was = former.store();
+        let may_be_forgotten =
+            |audience, at: Position| at <= former.horizon(audience) && !too_new.contains(&at);
         // After an earlier rewind, `former` may itself have some who are yet to be put out.
         self.devices.extend(self.unwelcome_devices(former));
         for (id, principal) in was.principals() {
@@ -77,7 +81,7 @@ impl Absent {
         }
         // Only a device that had been revoked can have been forgotten.
         let forgotten = restored.store().principals().filter(|(id, it)| {
-            was.principal(*id).is_none() && it.span.from <= former.horizon(Audience::Store)
+            was.principal(*id).is_none() && may_be_forgotten(Audience::Store, it.span.from)
         });
         self.devices.extend(forgotten.map(|(id, _)| id));
         self.custodian = self.custodian.or(former.store().settled_custodian());
@@ -98,7 +102,8 @@ impl Absent {
             if let Some(now) = restored.circle(id) {
                 let is_forgotten = |user: &UserId| {
                     let since = now.periods(*user).last().map(|period| period.from);
-                    circle.periods(*user).is_empty() && since <= Some(former.horizon(id.into()))
+                    circle.periods(*user).is_empty()
+                        && since.is_none_or(|it| may_be_forgotten(id.into(), it))
                 };
                 let forgotten = now.listed(Rosters::NOW).filter(is_forgotten);
                 self.members.extend(forgotten.map(|user| (id, user, head)));

@@ -1,5 +1,7 @@
 //! Deciding whether to leave the history that the device has followed for a restored log, and leaving it.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{
     Audience, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters, UserId,
     WriteId,
@@ -145,9 +147,23 @@ pub(in crate::sync) fn follow_if_restarted(
     }
     tracing::warn!(head = %head.position, "the device leaves its history for a restored log");
     // What it has kept is all that may be left of some writes.
+    let too_new = too_new_to_be_forgotten(former, shown);
     syncer.transact_with(Durability::Durable, |batch| {
-        rewind(batch, restored, head.position)
+        rewind(batch, restored, head.position, &too_new)
     })
+}
+
+/// The positions of the restored log's changes that were made after the restart, or after the latest snapshot
+/// in `former`. That log is the shorter, so a low position there does not make a change old.
+fn too_new_to_be_forgotten(former: &Rosters, shown: &Invited) -> BTreeSet<Position> {
+    let is_unread = |id| former.restarts().all().iter().all(|it| it.id != id);
+    let mut restarts = shown.rosters.restarts().all().iter();
+    let restart = restarts.find(|it| is_unread(it.id));
+    let changes = (shown.after_a_restart.iter()).filter(|(position, audience, first)| {
+        restart.is_some_and(|it| it.position < *position)
+            && (first.as_ref()).is_none_or(|it| former.can_tell_if_logged(*audience, it))
+    });
+    changes.map(|(position, ..)| *position).collect()
 }
 
 fn is_a_known_admins(former: &Rosters, restored: &Rosters, device: DeviceId) -> bool {
@@ -197,7 +213,12 @@ fn may_end(former: &Rosters, restored: &Rosters, actor: DeviceId, me: DeviceId) 
             .is_some_and(is_a_good_replacement)
 }
 
-fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
+fn rewind(
+    batch: &mut ReceiveBatch<'_>,
+    restored: &Rosters,
+    head: Position,
+    too_new: &BTreeSet<Position>,
+) -> Result<()> {
     batch.take_writes_off()?;
     // The rows from an earlier rewind stand for the present ones only if they have followed every write.
     for audience in batch.sync_state.recovery.with_former_rows() {
@@ -205,7 +226,7 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
             unreturned::give_up(batch, audience)?;
         }
     }
-    set_aside(batch, restored, head)?;
+    set_aside(batch, restored, head, too_new)?;
 
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     reopened::forget(batch.database)?;
@@ -257,12 +278,17 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
 }
 
 /// Makes the kept entries owed, and copies the rows, since nobody may have the entries of some.
-fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
+fn set_aside(
+    batch: &mut ReceiveBatch<'_>,
+    restored: &Rosters,
+    head: Position,
+    too_new: &BTreeSet<Position>,
+) -> Result<()> {
     let (database, sync_state) = (&*batch.database, &mut *batch.sync_state);
     let (rows, former) = (database.rows(), &sync_state.rosters);
     let earlier = sync_state.recovery.latest();
     let mut absent = earlier.map(|it| it.absent.clone()).unwrap_or_default();
-    absent.extend(former, restored, head, batch.identity.id());
+    absent.extend(former, restored, head, too_new, batch.identity.id());
     let mut circle_tables = (earlier.map(|it| it.circle_tables.clone())).unwrap_or_default();
     for (table, origin) in rows.originals().of_circle_tables() {
         circle_tables.entry(table).or_insert(origin);
