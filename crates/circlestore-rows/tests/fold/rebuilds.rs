@@ -673,3 +673,16 @@ fn a_keyword_that_is_also_a_columns_name_does_not_pass_for_a_copy_of_it() {
         rows.digest(Audience::Store).unwrap()
     );
 }
+
+#[test]
+fn references_are_listed_with_the_new_name_of_a_table_that_was_renamed_and_then_rebuilt() {
+    let mut member = crate::replays::Member::new(SCHEMA);
+    member.write(ROWS[0]);
+    member.write(ROWS[1]);
+    let columns = "id TEXT PRIMARY KEY, name TEXT, fee INTEGER NOT NULL, calls INTEGER";
+    let rebuild = crate::replays::rebuilt("customer", columns, "*");
+    member.migrate(&format!("ALTER TABLE client RENAME TO customer; {rebuild}"));
+    let parents = "SELECT \"table\" FROM pragma_foreign_key_list('bill')";
+    assert_eq!(member.device.read(parents), ["customer"]);
+    member.assert_a_newcomer_agrees();
+}

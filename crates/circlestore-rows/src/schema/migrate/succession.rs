@@ -311,7 +311,8 @@ impl StatementReader {
             conversion: None,
         };
         former.retire(position);
-        self.draft.leave_references_alone(&former, position);
+        self.draft
+            .leave_references_alone(&former, &draft.table.name, position);
         (self.draft.tables[old], self.draft.tables[new]) = (draft, former);
         self.convert(&mut rewrite, lineage, outputs);
         rewrite
@@ -707,14 +708,15 @@ impl DeclaredSchema {
         (key.parent.to_ascii_lowercase(), pairs.collect(), action)
     }
 
-    /// SQLite would have other tables' definitions follow a replaced table to its new names.
-    fn leave_references_alone(&mut self, replaced: &DraftTable, position: Position) {
-        let steps = self
-            .storage
-            .iter_mut()
-            .filter(|it| it.table == replaced.serial);
-        for step in steps.filter(|it| it.position == position) {
+    /// SQLite would have other tables' definitions follow a replaced table to its new names. They must
+    /// follow it no further than to the name that its successor ends with.
+    fn leave_references_alone(&mut self, replaced: &DraftTable, name: &str, position: Position) {
+        let steps = self.storage.iter_mut().rev();
+        for step in steps.filter(|it| (it.table, it.position) == (replaced.serial, position)) {
             if let Alteration::Rename(to) = &step.alteration {
+                if to.eq_ignore_ascii_case(name) {
+                    break;
+                }
                 step.alteration = Alteration::RenameAlone(to.clone());
             }
         }
