@@ -594,6 +594,23 @@ struct Translation<'a> {
     returned: BTreeSet<(usize, ColumnId)>,
 }
 
+/// Where the conversions have taken a change's values. One that ends in a dropped column is kept as a conflict.
+struct Trail {
+    /// The columns that it wrote, and the dropped ones that have taken over the value of a dropped one of those.
+    own: BTreeSet<ColumnId>,
+    /// The columns whose values have gone into others.
+    used: BTreeSet<ColumnId>,
+}
+
+impl Trail {
+    fn of(written: impl Iterator<Item = ColumnId>) -> Self {
+        Self {
+            own: written.collect(),
+            used: BTreeSet::new(),
+        }
+    }
+}
+
 impl Translation<'_> {
     fn insert(&self, values: &[Value]) -> Result<Option<RowChange>> {
         let sent: Vec<_> = self.table.sent_columns(self.position).collect();
@@ -603,8 +620,8 @@ impl Translation<'_> {
         let mut row = self.catalog.blank_row(self.table, self.audience);
         (sent.iter().zip(values)).for_each(|(&id, value)| row[id] = value.clone());
         let is_merged = self.is_exact && self.table.merges_inserts && self.stored.is_some();
-        // A dropped column's value is no loss if it has gone into another, or was never written.
-        let mut used: BTreeSet<_> = omitted.iter().copied().collect();
+        let given = sent.iter().zip(values).filter(|it| !it.1.is_null());
+        let mut trail = Trail::of(given.map(|it| *it.0));
         let mut count = values.len();
         for missed in &self.missed {
             // What a rule would have made of the two values cannot be told from the converted ones.
@@ -621,18 +638,21 @@ impl Translation<'_> {
                 .convert(missed.index, missed.conversion, &row)?;
             for (output, value) in missed.conversion.outputs.iter().zip(converted.values) {
                 row[output.column] = value;
-                used.extend(output.other_inputs());
+                self.follow_values(&mut trail, missed, output)?;
                 count = count.max(sent.partition_point(|&id| id <= output.column));
             }
         }
+        // A dropped column's value is no loss if it has gone into another, or was never written.
+        let is_no_loss =
+            |id| trail.used.contains(&id) || omitted.contains(&id) && !trail.own.contains(&id);
         // It still says nothing of later columns, which matters if it is merged into a row.
-        let value = |id: ColumnId| match used.contains(&id) && !self.keeps(id) {
+        let value = |id: ColumnId| match !self.keeps(id) && is_no_loss(id) {
             true => Value::Null,
             false => std::mem::take(&mut row[id]),
         };
         Ok(Some(RowChange::Insert {
             table: self.table.id,
-            values: sent.into_iter().take(count).map(value).collect(),
+            values: sent.iter().copied().take(count).map(value).collect(),
         }))
     }
 
@@ -654,11 +674,12 @@ impl Translation<'_> {
         let blank = || self.catalog.blank_row(self.table, self.audience);
         let mut row = self.stored.cloned().unwrap_or_else(blank);
         (self.table.sent_key().zip(key)).for_each(|(id, value)| row[id] = value.clone());
-        let (mut written, mut used) = (BTreeSet::new(), BTreeSet::<ColumnId>::new());
+        let mut written = BTreeSet::new();
         for (id, value) in values {
             row[*id] = value.clone();
             written.insert(*id);
         }
+        let mut trail = Trail::of(written.iter().copied());
         let mut stale = BTreeSet::new();
         for (index, missed) in self.missed.iter().enumerate() {
             let affected = self.affected_outputs(index, &written, read)?;
@@ -680,12 +701,12 @@ impl Translation<'_> {
             for (place, output) in affected {
                 row[output.column] = std::mem::take(&mut new.values[place]);
                 written.insert(output.column);
-                used.extend(output.other_inputs());
+                self.follow_values(&mut trail, missed, output)?;
             }
         }
         // A dropped column's value is no loss if it has gone into another, or if only a conversion wrote it.
-        let is_its_own = |id: &ColumnId| !self.is_exact || values.iter().any(|it| it.0 == *id);
-        written.retain(|id| self.keeps(*id) || !used.contains(id) && is_its_own(id));
+        let is_its_own = |id: &ColumnId| !self.is_exact || trail.own.contains(id);
+        written.retain(|id| self.keeps(*id) || !trail.used.contains(id) && is_its_own(id));
         let values = written
             .into_iter()
             .map(|id| (id, std::mem::take(&mut row[id])));
@@ -694,6 +715,28 @@ impl Translation<'_> {
             key: key.to_vec(),
             values: values.collect(),
         }))
+    }
+
+    /// Notes where one output of a missed conversion takes the change's values.
+    fn follow_values(&self, trail: &mut Trail, missed: &Missed<'_>, output: &Output) -> Result<()> {
+        // Before the third revision a value counts as living on even in a dropped column, and such logs must
+        // keep their verdicts.
+        let dropped = self.table.columns[output.column].past.dropped;
+        if let Some(dropped) = dropped.filter(|_| self.is_exact && !self.keeps(output.column))
+            && (Originals::new(self.translator.tables).terms(dropped)?)
+                .is_some_and(MigrationTerms::is_revised_thrice)
+        {
+            // A column that goes with the migration that fills it takes nothing over.
+            if dropped == missed.position {
+                return Ok(());
+            }
+            let mut inputs = output.other_inputs();
+            if inputs.any(|id| trail.own.contains(&id) && !self.keeps(id)) {
+                trail.own.insert(output.column);
+            }
+        }
+        trail.used.extend(output.other_inputs());
+        Ok(())
     }
 
     /// The columns that the update would have changed by the end of a missed conversion, and that cannot be

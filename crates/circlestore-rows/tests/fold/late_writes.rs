@@ -853,3 +853,73 @@ fn a_migration_that_is_revised_only_once_keeps_its_keys_and_its_verdicts() {
         ["10", "2"]
     );
 }
+
+const MOVE_REMARKS: &str = "ALTER TABLE shift ADD note TEXT; UPDATE shift SET note = upper(remark);
+    ALTER TABLE shift DROP remark";
+const DROP_NOTES: &str = "ALTER TABLE shift DROP note";
+
+#[test]
+fn a_late_value_is_kept_if_the_column_that_it_moved_to_has_been_dropped_too() {
+    let at_once = format!("{MOVE_REMARKS}; {DROP_NOTES}");
+    let columns = "day TEXT PRIMARY KEY, nurse TEXT NOT NULL, remark TEXT";
+    let after_a_rebuild = rebuilt("shift", columns, "*") + "ALTER TABLE shift DROP remark";
+    for migrations in [
+        &[MOVE_REMARKS, DROP_NOTES][..],
+        &[&at_once],
+        &[&after_a_rebuild],
+    ] {
+        for sql in [
+            "UPDATE shift SET remark = 'ill'",
+            "UPDATE shift SET remark = 'ill', nurse = 'bea'",
+            "INSERT INTO shift VALUES ('monday', 'bea', 'ill')",
+        ] {
+            let mut member = shifts();
+            let late = (member.device).make(&format!("{sql}; UPDATE tally SET shifts = 1"));
+            migrations.iter().for_each(|ddl| member.migrate(ddl));
+            assert_eq!(member.fold(&late), None);
+            assert_eq!(member.device.read("SELECT shifts FROM tally"), ["1"]);
+            let conflicts = member.device.conflicts();
+            assert!(
+                matches!(&conflicts[..], [it] if it.starts_with("ColumnDropped") && it.to_lowercase().contains("ill")),
+                "{sql} after {migrations:?}: {conflicts:?}"
+            );
+            member.assert_a_newcomer_agrees();
+        }
+    }
+}
+
+#[test]
+fn a_late_value_that_has_only_passed_through_a_dropped_column_leaves_no_conflict() {
+    let back =
+        format!("ALTER TABLE shift ADD memo TEXT; UPDATE shift SET memo = note; {DROP_NOTES}");
+    let at_once = format!("{MOVE_REMARKS}; {back}");
+    for migrations in [&[MOVE_REMARKS, &*back][..], &[&*at_once][..]] {
+        let mut member = shifts();
+        let late = member.device.make("UPDATE shift SET remark = 'ill'");
+        migrations.iter().for_each(|ddl| member.migrate(ddl));
+        assert_eq!(member.fold(&late), None);
+        assert_eq!(member.device.read("SELECT memo FROM shift"), ["ILL"]);
+        assert_eq!(member.device.conflicts(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_late_value_keeps_its_verdict_after_a_drop_that_is_revised_only_twice() {
+    use circlestore_protocol::{Identity, Migration, MigrationTerms};
+    let mut device = shifts().device;
+    let late = device.make("UPDATE shift SET remark = 'ill'");
+    let terms = MigrationTerms::Chained {
+        destroy: false,
+        follows: Default::default(),
+        salt: *b"rev1+r2, no more",
+    };
+    for ddl in [MOVE_REMARKS, DROP_NOTES] {
+        device.position = device.position.next();
+        let outcome = device.rows.migrate_under(device.position, ddl, terms);
+        outcome.unwrap().unwrap();
+        let admin = Identity::from_seed(Default::default());
+        let signed = Migration::sign(Default::default(), &admin, ddl, terms);
+        device.rows.originals().keep_original(&signed).unwrap();
+    }
+    assert_eq!(device.loss(&late), Some(Loss::Malformed));
+}
