@@ -27,6 +27,7 @@ The refusal goes by an app's statements and the views that they name. It does no
 
 **Cost.** In a store that has a dropped column or a hidden key, the text of a query with `*` is read once more. So is a statement that names an FTS table which the app fills. It is refused even if it only sorts by the device's rowid.
 An app that is right is also refused, if it has numbers below 2³² in such an FTS table, as after an import, and addresses another table's rows by a device's own rowids. It must use that table's key.
+A test of imports was such an app. Its check that the founder keeps her rowids now runs on the same database with no entries in those FTS tables.
 Where a view or a trigger keeps a hidden column, the refusal goes by the text. So it also meets a statement that counts another `*` beside that view, or whose trigger would not have met its `WHEN`.
 
 **Attacked.** The subquery missed `ORDER BY (2)` and `ORDER BY +2`. It also took a keyword that was an alias for a clause, and showed in the names of result columns. These are fixed, with a test in `plain_answers.rs`.
