@@ -15,6 +15,8 @@ parser.add_argument("--embedded", action="store_true", help="one embedded relay,
 parser.add_argument("--pace", type=float, default=1, help="multiplies the rate of writes")
 parser.add_argument("--storm", action="store_true", help="far more migrations, churn, restores, copies and checkpoints, and a retention of 8 s")
 parser.add_argument("--restore", action="store_true", help="in the end, restore an embedded relay from an old backup, and restart the store")
+parser.add_argument("--behind", action="store_true", help="as --restore, but devices are behind, hold unsent writes or are lost with the relay")
+parser.add_argument("--trimmed", action="store_true", help="as --behind, but the log has been trimmed before the backup")
 parser.add_argument("--reset", action="store_true", help="in the end, a manager gives up a key that the other members have, and they write its rows back")
 parser.add_argument("--keys", action="store_true", help="make only the migrations that change keys and referenced values")
 parser.add_argument("--sdk", action="store_true", help="five of the users have an app that uses the Python SDK; needs sdk/python/build")
@@ -24,6 +26,8 @@ parser.add_argument("--judge", type=Path, metavar="DIR", help="only check a reco
 parser.add_argument("--falsify", action="store_true", help="also falsify the record in many ways, each of which must be noticed")
 parser.add_argument("--control", action="store_true", help="put an embedded relay back on an old disk, which must be noticed")
 options = parser.parse_args()
+options.behind |= options.trimmed
+options.restore |= options.behind
 if options.reset and options.restore:
     parser.error("a run can end with only one of --reset and --restore")
 root = options.judge

@@ -20,8 +20,8 @@ def lone_write(judge, verdict, shape=None):
             and "saw" in judge.items[it["id"]] and shape in (None, judge.items[it["id"]]["shape"])][-1]
 
 
-def in_last_view(record, change, user="witness"):
-    target = next(it for it in record.of["look"] if it["final"] and it["phone"].startswith(user + "~"))
+def in_last_view(record, change, user="witness", is_restored=False):
+    target = next(it for it in (record.ending if is_restored else record.of)["look"] if it["final"] and it["phone"].startswith(user + "~"))
     true_view = record.view
 
     def view(look):
@@ -190,6 +190,46 @@ def both_admins_migrations_apply(record, judge):
     assert judge.log[position]["verdicts"]["store"] == "SchemaChanged"
     for entry in entries(record, lambda it: it["position"] == position):
         entry["verdict"] = "applied"
+
+
+def last_write(judge, shape, wanted):
+    """One of the last writes of `--behind` that applied in the end."""
+    assert judge.loss
+    return next(it for it in judge.loss.writes.values() if it["shape"] in shape and judge.loss.state(it) == ("applied", None) and wanted(it))
+
+
+def without_ticks(record, item):
+    def change(view):
+        for tables in view.rows.values():
+            tables["tick"] = {key: row for key, row in tables["tick"].items() if f"-{item['token']};" not in row["label"]}
+    in_last_view(record, change, is_restored=True)
+
+
+@breaks(81)
+def an_unsent_write_is_gone_after_a_restore(record, judge):
+    without_ticks(record, last_write(judge, ("claim", "visit", "task", "dose"), lambda it: it["id"] not in judge.loss.lost_log))
+
+
+@breaks(81)
+def a_write_that_the_admin_had_not_read_does_not_come_back(record, judge):
+    is_unread = lambda readers: readers and judge.loss.restarter not in readers
+    without_ticks(record, last_write(judge, ("claim", "visit", "task", "dose"), lambda it: is_unread(judge.loss.readers["store", it["token"]])))
+
+
+@breaks(82)
+def a_transfer_counts_twice_after_a_restore(record, judge):
+    item = last_write(judge, ("transfer",), lambda it: True)
+
+    def change(view):
+        for _, table, _, row in item["changes"][:2]:
+            view.rows["store"][table][row["id"]]["balance"] += row["balance"]["add"]
+    in_last_view(record, change, is_restored=True)
+
+
+@breaks(81)
+def a_write_comes_back_without_one_of_its_updates(record, judge):
+    key = last_write(judge, ("stock",), lambda it: True)["changes"][0][3]["id"]
+    in_last_view(record, lambda view: view.rows["store"]["stock"][key].update(judge.loss.base.rows["store"]["stock"][key]), is_restored=True)
 
 
 def falsify(root, judge):

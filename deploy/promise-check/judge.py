@@ -9,6 +9,7 @@ from itertools import accumulate
 from math import inf
 from pathlib import Path
 
+from loss import Loss
 from model import CODES, STORE_PARENTS, Model, filled, footprint, name_of, plain, reference, tidy
 
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
@@ -93,7 +94,7 @@ class Judge:
     def __init__(self, record):
         self.record, self.of = record, record.of
         self.checked, self.broken, self.excused, self.counts, self.remarks = Counter(), defaultdict(list), defaultdict(list), Counter(), []
-        self.phones = {it["phone"]: it for it in self.of["born"]}
+        self.phones, self.loss = {it["phone"]: it for it in self.of["born"]}, None
         self.has_short_window = self.of["settings"][0].get("loss_window", inf) < 10**6
         self.admin = next(it["phone"] for it in self.of["born"])
         reports = sorted((it["t"], it["position"]) for it in self.of["sync"] + self.of["look"])
@@ -899,7 +900,9 @@ class Judge:
                 self.check((2, 4), all(labels[it] == 1 for it in late_ticks), lambda: f"{where()} has these writes from after the reset so many times: {[(it, labels[it]) for it in late_ticks if labels[it] != 1]}")
 
     def check_restore(self):
-        """Every device that had read the lost part came back, and the restored relay took nothing that could beat a lost write. So all must be as it was."""
+        """Every device that had read the lost part came back, and the restored relay took nothing that could beat a lost write. So all must be as it was.
+
+        If devices had fallen behind, `Loss` says what the rows and members must be."""
         later, digests = self.record.ending, {}
         before = {it["phone"]: it for it in self.of["look"] if it["final"]}
         late_ticks = {it["label"] for it in later["tick"]}
@@ -913,10 +916,12 @@ class Judge:
             self.check(84, it["error"] == "RelayRolledBack", lambda: f"{it['phone']} had read further than the restored log, and its sync said {it['error']}")
         for it in later["settled"]:
             self.check(81, it["done"], lambda: f"{it['phone']} cannot sync after the restart: {short([(e['error'], e['message']) for e in later['error'] if e['phone'] == it['phone']][-1:])}")
-        for look in later["look"]:
+        self.loss = loss = Loss(self, before) if later["loss"] else None
+        before = loss.looks if loss else before
+        for look in [it for it in later["look"] if not loss or it["t"] > later["loss"][0]["t"]]:
             phone, view, old = look["phone"], self.record.view(look), self.record.view(before[look["phone"]])
             where = lambda: f"{phone} ({look['file']}, and {before[phone]['file']} before the restore)"
-            for aud in ["store", *old.circles]:
+            for aud in ["store", *old.circles] if not (loss and look["final"]) else ():
                 was, now = rows(old, aud), rows(view, aud)
                 differences = [f"{it} is {short(now.get(it), 150)}, not {short(was.get(it), 150)}" for it in was.keys() | now.keys() if was.get(it) != now.get(it)]
                 self.check(81 if look["final"] else 84, not differences, lambda: f"{where()} has {len(differences)} other rows in {aud}: {short(sorted(differences))}")
@@ -924,10 +929,14 @@ class Judge:
                 continue
             labels = Counter(row["label"] for tables in view.rows.values() for row in tables["tick"].values())
             self.check(82, max(labels.values(), default=1) == 1, lambda: f"{where()} has a tick twice: {labels.most_common(1)}")
-            unlisted = set_aside(old) - set_aside(view)
+            unlisted = set_aside(self.record.view(loss.current[phone]) if loss else old) - set_aside(view)
+            unlisted = [it for it in unlisted if not loss or it[0] in view.circles]
             self.check(102, not unlisted, lambda: f"{where()} no longer lists {len(unlisted)} rows that were set aside: {short(list(unlisted))}")
-            self.check(83, view.members == old.members, lambda: f"{where()}: the members lack {old.members - view.members} and add {view.members - old.members}")
-            missing = [it["label"] for it in later["tick"] if it["aud"] in ("store", *view.circles) and it["label"] not in labels]
+            if loss:
+                loss.check(phone, view, where)
+            else:
+                self.check(83, view.members == old.members, lambda: f"{where()}: the members lack {old.members - view.members} and add {view.members - old.members}")
+            missing = [it["label"] for it in later["tick"] if it["aud"] in ("store", *view.circles) and it["label"] not in labels and not (loss and loss.is_rejected(it))]
             in_doubt = {it["label"] for it in later["tick"] if self.has_copies(it["phone"]) and any(row[5] == "DeviceCopied" and it["label"] in row[8] for row in view.conflicts)}
             self.excused[14] += [f"{where()} has {it} only as a conflict, since two copies of a device wrote" for it in in_doubt]
             missing = set(missing) - in_doubt

@@ -24,6 +24,8 @@ from wire import Wire
 
 HERE = Path(__file__).parent
 STOCK, SCANS, ACCOUNTS = 2500, 1500, 6
+# With --behind, each device takes this many steps between the last moment at which all are current and the loss of the relay.
+STEPS = 20
 WATCHED = "SELECT (SELECT sum(balance) FROM account), (SELECT count(*) FROM tick)"
 PARENTS = {"patient": "patient", "visit": "visit", "med": "med", "task": "task"}
 INDEXED = ("task", "med", "chart")
@@ -457,6 +459,7 @@ class Run:
     def __init__(self, root, binary, node_program, embedded, options):
         seed, seconds, control, pace, storm, restore = options.seed, options.seconds, options.control, options.pace, options.storm, options.restore
         self.resets, self.has_apps, self.only_keys = options.reset, options.sdk, options.keys
+        self.falls_behind, self.is_trimmed = options.behind, options.trimmed
         self.root, self.binary, self.node_program, self.seed, self.seconds = root, binary, node_program, seed, seconds
         self.storm = {"migrations": 3, "churn": 5, "resolving": 3, "new lives": 2, "heavy": 4, "extra": 2, "delete patient": 2} if storm else {}
         self.is_embedded, self.control, self.pace, self.dice = embedded, control, pace, random.Random(seed)
@@ -528,7 +531,7 @@ class Run:
 
     def go(self):
         retention = self.dice.choice(["10s", "10s", "10s", "20s", "7d"])
-        retention = "7d" if self.control or self.restores else "8s" if self.storm else retention
+        retention = "8s" if self.is_trimmed else "7d" if self.control or self.restores else "8s" if self.storm else retention
         flags = ["--retention", retention, "--least-saving-bytes", self.dice.choice([1, 1, 30000]), "--write-cost-bytes", self.dice.choice([300, 3000])]
         self.loss_window = self.dice.choice([30_000_000] * 3 + [300])
         self.note("settings", dismisses=self.dismisses, custodian=self.has_custodian, loss_window=self.loss_window, seed=self.seed, seconds=self.seconds, embedded=self.is_embedded, flags=flags, wall=time.time() - self.now())
@@ -542,7 +545,7 @@ class Run:
             threads += [self.thread(it.name, self.live, it, mode) for it, mode in self.crowd]
             threads += [self.thread(it.name, self.keep, it) for it in self.keepers]
             threads += [self.thread("admin", self.administer), self.thread("boss", self.manage)]
-            threads += [self.thread("old backup", self.back_up_early)] if self.restores else []
+            threads += [self.thread("old backup", self.back_up_early)] if self.restores and not self.is_trimmed else []
             for thread in threads:
                 thread.join()
             self.finish()
@@ -1012,12 +1015,83 @@ class Run:
         boss.note("written-back", reply=boss.call("voided", "restore", circle))
         take_stock("restored")
 
+    def fall_behind(self, phones):
+        """All write on, and one after another loses touch with the relay. Some are lost with it. Returns those that are left, and the admin's that has read furthest."""
+        observer = [it for it in phones if it.user == "witness"][-1]
+        has_late_backup, has_churn = self.dice.random() < 0.3 or self.is_trimmed, self.dice.random() < 0.5
+        if self.is_trimmed:
+            # Devices keep entries for the retention, and a real restore comes well within that.
+            self.servers.relay.line[self.servers.relay.line.index("--retention") + 1] = "7d"
+            self.servers.restart_relays()
+            self.servers.await_whole()
+        leaders, start = [self.admin, self.deputy, self.boss], observer.call("status")["position"]
+        lost = self.dice.sample([it for it in phones if it.user.startswith("u")], self.dice.choice([0, 3]))
+        revoked, revoked_at = lost and self.dice.random() < 0.7 and lost[0].user, self.dice.randrange(STEPS)
+        lost += [it for it in phones if it.user == revoked and it not in lost]
+        touch = {it: self.dice.choice([self.dice.uniform(0.4 if it in leaders else -0.1, 1)] * 3 + [1]) for it in phones}
+        self.note("falling-behind", position=start, late_backup=has_late_backup, churn=has_churn)
+
+        def work(dice, phone, steps):
+            for step in steps:
+                is_in_touch = step / STEPS < touch[phone]
+                if is_in_touch:
+                    phone.sync(5)
+                elif touch[phone] > -1:
+                    # Its last writes may be saved without its hearing of that.
+                    touch[phone] = -1
+                    if dice.random() < 0.4:
+                        phone.follow("follow")
+                        time.sleep(1)
+                        phone.wire.cut("down")
+                if step % 5 == 0:
+                    phone.look()
+                if phone is self.admin and revoked and step == revoked_at:
+                    phone.order("revoke", "revoke", revoked)
+                elif phone is self.boss and has_churn and dice.random() < 0.4:
+                    circle, user = dice.choice(self.first_circles), dice.choice([it.user for it in phones if it.user.startswith("u") and it.user != revoked])
+                    if (circle, user) not in asked:
+                        word = "remove" if any(it[:2] == (circle, user) for it in phone.view["members"]) else "add"
+                        asked.add((circle, user))
+                        phone.order(word, "circle", word, circle, user)
+                elif phone.user != "witness" and dice.random() < 0.7:
+                    write_something(phone, dice, may_kill=False)
+                time.sleep(dice.uniform(0, 0.5))
+
+        asked, early = set(), STEPS * 3 // 10
+        for steps in (range(early), range(early, STEPS)):
+            for thread in [self.thread(f"{it.name} falling behind from {steps.start}", work, it, steps) for it in phones if it is not observer]:
+                thread.join()
+            if has_late_backup and not steps.start:
+                shutil.rmtree(self.root / "old-backup", ignore_errors=True)
+                assert self.servers.transfer("backup", self.root / "old-backup", *self.servers.logs())
+                self.boss.commit("stock", self.boss.token(), [("update", "stock", "store", {"id": "k0", "label": "after the backup"})])
+                for phone in reversed(leaders):
+                    phone.settle(30)
+        for phone in phones:
+            phone.stop()
+        for wire in self.wires:
+            wire.mend(late=False)
+        # The observer reads the end of the log for the judge, and is then lost too.
+        time.sleep(1)
+        assert observer.settle(60)
+        for aud in observer.call("status")["audiences"]:
+            self.note("lost-log", aud=aud, **observer.insist("log", "--after", start, "--limit", 10**6, *(["--circle", aud] if aud != "store" else [])))
+        for phone in [observer, *lost]:
+            self.retire(phone, "lost with the relay")
+        left = [it for it in phones if it is not observer and it not in lost]
+        for phone in left:
+            phone.look()
+        restarter = max(leaders[:2], key=lambda it: it.call("status")["position"])
+        self.note("loss", restarter=restarter.name)
+        return left, restarter
+
     def restore(self):
-        """The relay is lost when all devices are current. An admin restarts the store, and they come back in any order, with a new write each."""
+        """The relay is lost, when all devices are current unless they are to fall behind. An admin restarts the store, and they come back in any order, with a new write each."""
         phones = [it for it in self.phones.values() if not it.is_revoked]
         everyone = lambda work: [it.join() for it in [self.thread(f"{it.name} after the restore", work, it) for it in phones]]
         old_boss = self.copy_of(self.boss, self.boss.wire)
         self.begin_ending("restored", [*phones, self.sleeper, old_boss])
+        phones, admin = self.fall_behind(phones) if self.falls_behind else (phones, self.admin)
         self.servers.relay.kill()
         shutil.rmtree(self.servers.relay.data)
         assert self.servers.transfer("restore", self.root / "old-backup", "--data", self.servers.relay.data)
@@ -1026,10 +1100,10 @@ class Run:
         write = self.sleeper.call("sql", stdin="INSERT INTO tick (aud, label) VALUES ('store', 'at the gate')")["write"]
         self.sleeper.note("tick", aud="store", label="at the gate")
         self.sleeper.note("gate", error=self.sleeper.sync(30).get("error"), state=self.sleeper.rows(f"SELECT state FROM circlestore_outbox WHERE id = '{write}'"))
-        for phone in [self.boss, self.admin]:
+        for phone in [self.boss, admin]:
             phone.note("rolled-back", error=phone.sync(30).get("error"))
             phone.look()
-        assert "error" not in self.admin.call("restart")
+        assert "error" not in admin.call("restart")
 
         def come_back(dice, phone):
             places = ["store"] + [aud for aud, name, role in phone.view["members"] if name == phone.user and aud != "store" and role in ("member", "manager")][:1]
@@ -1037,22 +1111,30 @@ class Run:
             if "error" not in phone.call("sql", stdin=";".join(f"INSERT INTO tick (aud, label) VALUES ('{aud}', '{it}')" for aud, it in labels.items())):
                 for aud, label in labels.items():
                     phone.note("tick", aud=aud, label=label)
-            time.sleep(0 if phone is self.admin else dice.uniform(0, 8))
+            time.sleep(0 if phone is admin else dice.uniform(0, 8))
             for _ in range(dice.choice([0, 1, 4])):
                 phone.sync(kill_after=dice.uniform(0.05, 1))
             phone.settle(60)
+        # Some devices return only after the restart has ended.
+        late = self.dice.sample([it for it in phones if it.user.startswith("u")], self.dice.choice([0, 3])) if self.falls_behind else []
+        self.note("late", phones=[it.name for it in late])
+        phones = [it for it in phones if it not in late]
         everyone(come_back)
         self.sleeper.settle(60)
         for _ in range(2):
             everyone(lambda _, phone: phone.settle(30))
-        self.admin.call("restart", "--end")
-        self.admin.settle(30)
+        admin.call("restart", "--end")
+        admin.settle(30)
+        for thread in [self.thread(f"{it.name} after the restart", come_back, it) for it in late]:
+            thread.join()
+        phones += late
         everyone(lambda _, phone: phone.settle(30))
 
         def last_look(_, phone):
             phone.note("settled", done=phone.settle(10))
             phone.look(final=True)
             phone.search()
+            phone.note("voided", rows=phone.call("voided").get("voided"))
         everyone(last_look)
         # A manager goes back to a backup from before the restart. That must hold up no write.
         old_boss.settle(30)

@@ -1,0 +1,177 @@
+"""What must be left after a restore at which devices were behind. It is about the *last writes*: those made after the last moment at which all were current.
+
+No one order of those is right, since unsent writes mix with the ones that are given back. So this judges each write by its ticks, and the rows by the writes that applied.
+"""
+import json
+import re
+from collections import defaultdict
+
+from model import STORE_PARENTS, plain, reference
+
+TICK = re.compile(r'zt\w+-([^;"]+);')
+
+
+def tokens_in(text):
+    return TICK.findall(text or "")
+
+
+def applied_in(view, aud):
+    return {token for row in view.rows[aud]["tick"].values() for token in tokens_in(row["label"])}
+
+
+def conflicts_in(view, aud):
+    return {token: it[5] for it in view.conflicts if it[0] == aud and it[6] == "tick" for token in tokens_in(it[8])}
+
+
+def parent_of(aud, table, row):
+    column = reference(table)[0]
+    return row.get(column) and ("store" if column in STORE_PARENTS else aud, column, row[column])
+
+
+class Loss:
+    def __init__(self, judge, current):
+        """`current` has each device's look from when all were current."""
+        self.judge, self.current, later, view = judge, current, judge.record.ending, judge.record.view
+        (loss,) = later["loss"]
+        self.ends = {it["phone"]: view(it) for it in later["look"] if it["final"]}
+        self.looks = {it["phone"]: it for it in later["look"] if it["t"] < loss["t"] and it["phone"] in self.ends}
+        self.base = view(next(it for phone, it in current.items() if phone.startswith("witness~")))
+        self.writes = {it["token"]: it for it in later["write"] if it["id"]}
+        for it in self.writes.values():
+            it["parts"] = judge.intended(it)
+        self.lost_log = {entry["id"]: entry for it in later["lost-log"] for entry in it["entries"]}
+        self.voided = {token for it in later["voided"] for token in tokens_in(json.dumps(it["rows"]))}
+        self.orders = [it for it in later["order"] if it["ids"] and it["shape"] != "revoke"]
+        self.revoked = {judge.user_id[it["words"][1]] for it in later["order"] if it["ids"] and it["shape"] == "revoke"}
+        self.restarter = loss["restarter"]
+        # By audience and token: the devices that are left and had read the write as applied, and those that had read it as lost.
+        self.readers, self.losers = defaultdict(set), defaultdict(set)
+        for phone, look in self.looks.items():
+            held = view(look)
+            for aud in ["store", *held.circles]:
+                for token in applied_in(held, aud) & self.writes.keys():
+                    if self.position(token) <= held.position:
+                        self.readers[aud, token].add(phone)
+                for token, error in conflicts_in(held, aud).items():
+                    if token in self.writes and error != "DeviceCopied":
+                        self.losers[aud, token].add(phone)
+        for token, it in self.writes.items():
+            readers = self.readers["store", token].union(*(self.readers[aud, token] for aud in it["parts"]))
+            judge.counts["last writes " + ("that were unsent" if it["id"] not in self.lost_log else "that the restarting admin had read" if self.restarter in readers
+                                           else "that only others had read" if readers else "that had lost, or that nobody had read")] += 1
+
+    def position(self, token):
+        return self.lost_log.get(self.writes[token]["id"], {}).get("position", float("inf"))
+
+    def state(self, item):
+        """What its author's outbox says in the end, unless that device is lost."""
+        end = self.ends.get(item["phone"])
+        return end and next((it[2:4] for it in end.outbox if it[0] == item["id"]), ("missing", None))
+
+    def is_member(self, phone, aud):
+        return phone in self.ends and aud in ("store", *self.ends[phone].circles)
+
+    def is_rejected(self, tick):
+        """Whether a write from after the restore was made in a circle that its author turned out to have lost, and is kept in her outbox."""
+        end = self.ends.get(tick["phone"])
+        was_removed = any(it["words"][1] == "remove" and it["words"][3] == self.judge.phones[tick["phone"]]["user"] for it in self.orders)
+        return end and was_removed and any(it[2:4] in (("rejected", "AccessLost"), ("unknown", "DeviceCopied")) and tick["label"] in it[4] for it in end.outbox)
+
+    def check(self, phone, view, where):
+        self.check_members(view, where)
+        audiences = ["store", *view.circles]
+        applied, conflicts = ({aud: read(view, aud) for aud in audiences} for read in (applied_in, conflicts_in))
+        for token, item in self.writes.items():
+            self.check_write(token, item, {aud: token in applied[aud] or conflicts[aud].get(token) for aud in item["parts"] if aud in applied}, where)
+        for aud in audiences:
+            self.check_rows(view, aud, [it for token, it in self.writes.items() if token in applied[aud]], where)
+
+    def check_members(self, view, where):
+        """The boss has added or removed each member at most once, and the admin may have revoked someone else."""
+        judge, members = self.judge, {it for it in self.base.members if it[1] not in self.revoked}
+        for it in self.orders:
+            _, word, circle, name = it["words"]
+            state = self.state({"phone": it["phone"], "id": it["ids"][0]})
+            if judge.check(43, state[0] == "applied" or state == ("rejected", "KeysChanged"), lambda: f"{it['words']} ends as {state}") and state[0] == "applied":
+                members = {member for member in members if member[:2] != (circle, judge.user_id[name])}
+                members |= {(circle, judge.user_id[name], "member")} if word == "add" else set()
+        # An admin also knows the members of the circles that she is not in.
+        known = {"store", *view.circles, *(it[0] for it in view.members)}
+        # In a circle without the boss, who succeeds a manager is not modelled.
+        managed = {it[0] for it in members if it[1] == judge.user_id["boss"]}
+        ours, theirs = ({it if it[0] in managed else it[:2] for it in its if it[0] in known} for its in (members, view.members))
+        judge.check(83, ours == theirs, lambda: f"{where()}: the members lack {ours - theirs} and add {theirs - ours}")
+
+    def check_write(self, token, item, fates, where):
+        """A fate is True if the write's tick is in that audience's rows, an error if it is in the conflicts, and otherwise None."""
+        judge, state, is_whole = self.judge, self.state(item), all(self.is_member(item["phone"], aud) for aud in item["parts"])
+        what = lambda: (f"{where()}: {token} ({item['shape']}, {item['id']}) is {fates}. The lost log had it at {self.position(token)} as {self.lost_log.get(item['id'], {}).get('verdict')}, "
+                        f"its author has it as {state}, and its readers were { {aud: sorted(self.readers[aud, token]) for aud in item['parts']} }")
+        is_copy = judge.has_copies(item["phone"])
+        for aud, fate in fates.items():
+            readers, losers = self.readers[aud, token], self.losers[aud, token]
+            if losers:
+                judge.check(82, fate is not True, lambda: f"{what()}. It had lost")
+            elif state and state[0] == "rejected":
+                judge.check((24, 45), fate is None and not is_whole, what)
+            elif fate is None and (readers or state):
+                is_held = is_whole or any(self.is_member(it, aud) for it in readers)
+                if is_held and token not in self.voided:
+                    judge.check(81, False, what)
+                else:
+                    judge.excused[81].append(f"{what()}. " + ("It is listed as voided" if is_held else "Only those who have been removed had it"))
+            elif readers and fate is not True:
+                # Only a write that is new to the restored log can beat it. None is ahead of the restarting admin's, and none can beat an update of these shapes.
+                judge.check(81, item["shape"] not in ("stock", "scan") and not (set(item["parts"]) == {"store"} and self.restarter in readers), lambda: f"{what()}. It had applied")
+                judge.counts["views in which a last write that had applied has lost"] += 1
+            else:
+                judge.check(81, True)
+            if state and is_whole and state[0] in ("applied", "lost") and fate:
+                judge.check(23, (state[0] == "applied") == (fate is True) or is_copy and fate == "DeviceCopied", what)
+        if None not in fates.values() and len(fates) > 1:
+            judge.check(26, len({it is True for it in fates.values()}) == 1, what)
+        if state:
+            is_open = state[0] == "unknown" and (is_copy or not is_whole) or state[1] == "NoVerdict"
+            judge.check(45, state[0] in ("applied", "lost", "rejected") or is_open, what)
+            judge.excused[45] += [what()] if is_open else []
+
+    def check_rows(self, view, aud, applied, where):
+        """A sum counts each write that applied once. Any other column has the value of a write to it that applied and was not followed by another, or its old one."""
+        judge, changes, doomed = self.judge, defaultdict(list), set()
+        for item in applied:
+            for change, table, row in item["parts"].get(aud, []):
+                changes[table, row.get("id")].append((item, change, row))
+        # A delete that applies can take rows with it, or null their references, at a moment that is not known here.
+        for item in self.writes.values():
+            doomed.update((place, table, row["id"]) for place, its in item["parts"].items() for change, table, row in its if change == "delete")
+
+        def is_doomed(place, table, key):
+            rows = [self.base.rows[place][table].get(key, {})] + [row for it in self.writes.values() for _, name, row in it["parts"].get(place, []) if (name, row.get("id")) == (table, key)] if reference(table)[0] else []
+            return (place, table, key) in doomed or any(is_doomed(*parent) for row in rows if (parent := parent_of(place, table, row)))
+
+        def follows(later, item):
+            """Whether the two are of one device, or a device that is left had read both in this order."""
+            if later["phone"] == item["phone"]:
+                return later["t"] > item["t"]
+            return self.position(later["token"]) > self.position(item["token"]) and any(self.is_member(it, aud) for it in self.readers[aud, later["token"]])
+
+        faults, known = [], {*self.base.rows[aud], *view.rows[aud], *(table for table, _ in changes)}
+        for table in known:
+            base, now = self.base.rows[aud][table], view.rows[aud][table]
+            for key in {*base, *now, *(key for name, key in changes if name == table and key)}:
+                was, row, its = base.get(key), now.get(key), changes.get((table, key), [])
+                if not its and was == row or table in ("tick", "note") and not was or is_doomed(aud, table, key):
+                    continue
+                if not row or not was and not any(change == "insert" for _, change, _ in its):
+                    if row or was or any(change == "insert" for _, change, _ in its):
+                        faults.append(f"{table} {key} is {row}, and was {was}, with {[(it['token'], change) for it, change, _ in its]}")
+                    continue
+                for column in {*row, *(was or {}), *(name for _, _, it in its for name in map(plain, it))}:
+                    values = [(item, value) for item, _, it in its for name, value in it.items() if plain(name) == column]
+                    if column == "balance":
+                        right = [(was or {}).get(column, 0) + sum(it["add"] if isinstance(it, dict) else it for _, it in values)]
+                    else:
+                        right = [value for item, value in values if not any(follows(it, item) for it, _ in values)] or [(was or {}).get(column)]
+                    if row.get(column) not in right:
+                        faults.append(f"{table} {key} has the {column} {str(row.get(column))[:40]}, and not one of {[str(it)[:40] for it in right]}")
+        judge.check((81, 82), not faults, lambda: f"{where()} has {len(faults)} wrong rows or values in {aud}: {str(sorted(faults))[:900]}")
