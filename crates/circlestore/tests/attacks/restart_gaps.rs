@@ -978,3 +978,35 @@ fn a_device_that_has_believed_a_false_position_or_receipt_goes_on_with_its_outbo
         assert_eq!(column(&ada, LEFT), [Value::from(8)]);
     }
 }
+
+// Known issue watch-1.
+#[test]
+#[should_panic(expected = "the claim has lost")]
+fn a_claim_that_had_applied_still_does_after_its_row_has_been_restated() {
+    let schema =
+        "CREATE TABLE shift (id TEXT PRIMARY KEY, carer TEXT /* merge: first */, notes TEXT)";
+    let mut stage = Stage::with_schema(schema);
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let backup = stage.engine.backup();
+    run(&ada, "INSERT INTO shift (id) VALUES ('monday')");
+    // Ada has no room to keep these writes, so she will restate the store.
+    for _ in 0..2 {
+        run(&ada, "UPDATE shift SET notes = hex(randomblob(300000))");
+    }
+    stage.sync(&[&ada, &ben]);
+    run(&ben, "UPDATE shift SET carer = 'Ben'");
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(
+        column(&ada, "SELECT id FROM shift"),
+        [Value::from("monday")]
+    );
+    let errors = column(&ada, "SELECT error FROM circlestore_conflicts");
+    assert_eq!(errors, [], "the claim has lost");
+    assert_eq!(
+        column(&ada, "SELECT carer FROM shift"),
+        [Value::from("Ben")]
+    );
+}
