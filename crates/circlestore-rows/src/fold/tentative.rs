@@ -52,6 +52,21 @@ pub(crate) fn apply_tentative(
     })
 }
 
+/// Whether a write would hold if it were the next in the log. It leaves the tables as they were.
+pub(crate) fn try_out(tables: Tables<'_>, write: &FoldInput<'_>) -> Result<Verdicts> {
+    let fold = Fold {
+        tables,
+        position: LATEST,
+        orphan_rule: write.is_spanning(),
+        writer: write.writer(),
+        later: None,
+        footprint: None,
+    };
+    let (verdicts, undo) = fold.show_all(write, &|_| false)?;
+    undo.take_off(tables)?;
+    Ok(verdicts)
+}
+
 /// The tables in which the tentative writes are.
 pub(crate) fn shown(tables: Tables<'_>) -> ShownRows<'_> {
     ShownRows(tables)
@@ -106,11 +121,11 @@ impl Fold<'_> {
         part: &OpenedPart,
         store_deaths: &[Gone],
     ) -> Result<Effect> {
-        let merged = self.apply(audience, part, store_deaths)?;
+        let (part, merged) = self.apply_as_far_as_it_can(audience, part, store_deaths)?;
         let revisions = self
             .tables
             .revise(audience, (self.position, write), &merged.edits)?;
-        let mut effect = Effect::new(self, audience, part, merged, revisions);
+        let mut effect = Effect::new(self, audience, &part, merged, revisions);
         for position in part.terms.purpose.resolved() {
             let rows = self.tables.take_conflicts(audience, position)?;
             effect.resolved.push((position, rows));

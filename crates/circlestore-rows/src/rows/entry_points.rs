@@ -483,6 +483,12 @@ impl Rows {
         tentative::apply_tentative(self.tables(), write, lost_before, later)
     }
 
+    /// Whether a write would hold if it were the next in the log: all its parts, or none. It changes nothing.
+    /// Tentative writes must be undone.
+    pub fn try_out(&self, write: &FoldInput<'_>) -> Result<Verdicts> {
+        tentative::try_out(self.tables(), write)
+    }
+
     /// The tables in which the tentative writes are.
     pub fn shown(&self) -> ShownRows<'_> {
         tentative::shown(self.tables())

@@ -106,6 +106,13 @@ impl<'a> FormerCircle<'a> {
         Ok(self.standing()?.is_some_and(|it| !it.is_outdated))
     }
 
+    /// Whether any row has been reached by a new write, or by a lost one that has had another outcome.
+    pub fn has_news(&self) -> Result<bool> {
+        let select = "SELECT 1 FROM circlestore__former_rows WHERE audience = ? AND table_id = ?";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        Ok(select.exists((self.audience.to_string(), Shelf::RowMarks as i64))?)
+    }
+
     /// How far new writes have kept away from what a lost part writes.
     pub fn undisputed(&self, part: &OpenedPart) -> Result<Option<Undisputed>> {
         let mut found = Undisputed::Tables;

@@ -1010,3 +1010,52 @@ fn a_claim_that_had_applied_still_does_after_its_row_has_been_restated() {
         [Value::from("Ben")]
     );
 }
+
+/// Ben takes a glove and notes that, and the relay loses the write. Cleo, who has not read it, is back first
+/// with a note under the same key. Returns how many gloves are left, and the conflicts that Ben has.
+fn meet_a_lost_spanning_write(has_the_admin_read_it: bool) -> (Vec<Value>, Vec<Value>) {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(
+        &ben,
+        &(note(circle, "first") + "UPDATE stock SET name = 'Blue gloves'"),
+    );
+    run(&ben, &(note(circle, "taken") + TAKE));
+    stage.sync(&[&ben]);
+    if has_the_admin_read_it {
+        stage.sync(&[&ada]);
+    }
+    run(&cleo, &note(circle, "taken"));
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben, &cleo, &ada]);
+    assert_eq!(column(&cleo, NOTES), ["first", "taken"].map(Value::from));
+    assert_eq!(
+        column(&ada, "SELECT name FROM stock"),
+        [Value::from("Blue gloves")]
+    );
+    let conflicts =
+        "SELECT table_name || ' ' || error || ' ' || parts FROM circlestore_conflicts ORDER BY 1";
+    (column(&ada, LEFT), column(&ben, conflicts))
+}
+
+#[test]
+fn a_lost_spanning_write_loses_whole_if_a_new_write_has_taken_its_key_in_the_circle() {
+    let (left, conflicts) = meet_a_lost_spanning_write(false);
+    assert_eq!(left, [Value::from(10)], "half of the write has applied");
+    let whole = ["note DuplicateKey 2", "stock AnotherPartLost 2"];
+    assert_eq!(conflicts, whole.map(Value::from));
+}
+
+// Known issue watch-2.
+#[test]
+#[should_panic(expected = "half of the write has applied")]
+fn a_lost_spanning_write_stays_whole_although_its_store_part_is_back_before_its_key_is_taken() {
+    let (left, conflicts) = meet_a_lost_spanning_write(true);
+    let has_applied = left == [Value::from(9)];
+    assert_eq!(
+        has_applied,
+        conflicts.is_empty(),
+        "half of the write has applied"
+    );
+}

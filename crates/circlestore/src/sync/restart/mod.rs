@@ -19,6 +19,7 @@
 //! | `own_writes` | keeps the user's lost writes to a circle that she can no longer give them back to |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `meanings` | withdraws a write whose migration is not back after that |
+//! | `halves` | withdraws a spanning write whose part for a circle would now lose |
 //! | `lapses` | keeps a change that comes back from rejecting the writes that were made after it |
 //! | `covered` | finishes queued writes that another device has given back |
 
@@ -27,6 +28,7 @@ mod changes;
 mod correcting;
 mod covered;
 pub(super) mod giving;
+mod halves;
 pub(super) mod keeping;
 mod lapses;
 pub(super) mod last_copy;

@@ -14,7 +14,7 @@ use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, Undisput
 use super::{
     correcting,
     giving::{self, GivingStep, UnsealedWrite},
-    meanings,
+    halves, meanings,
     recovery::FORMER_DELETES,
     waiting,
 };
@@ -107,21 +107,23 @@ impl WriteGiver {
             if let Some(&(first, proof)) = lacking.first() {
                 // It needs the verdicts on those before it.
                 let looks_back = lacking.iter().any(|(it, _)| !it.kept.resolves.is_empty());
-                if !writes.is_empty() && (looks_back || bytes >= limits::IN_FLIGHT_BYTES) {
-                    break;
-                }
                 let lacking: Vec<_> = lacking
                     .iter()
                     .filter(|it| it.1 == proof)
                     .map(|it| it.0)
                     .collect();
+                let parts: Vec<_> = lacking.iter().map(|it| (it.audience, &it.kept)).collect();
+                let could_split = halves::could_split(batch, &parts)?;
+                let goes_first = looks_back || could_split;
+                if !writes.is_empty() && (goes_first || bytes >= limits::IN_FLIGHT_BYTES) {
+                    break;
+                }
                 let author = first.kept.signed.entry.author;
                 planned.extend(
                     lacking
                         .iter()
                         .map(|it| ((it.audience, author), proof.write_sequence)),
                 );
-                let parts: Vec<_> = lacking.iter().map(|it| (it.audience, &it.kept)).collect();
                 if replacements.is_none() && parts.iter().any(|it| it.0 != Audience::Store) {
                     replacements = Some(replacements_since_restart(batch)?);
                     if self.undone.is_none() {
@@ -136,7 +138,10 @@ impl WriteGiver {
                         it.insert(correcting::is_possible(batch, audience)?);
                     }
                 }
-                let write = returning(batch, proof, &parts, since, |it| will_correct[&it])?;
+                let mut write = returning(batch, proof, &parts, since, |it| will_correct[&it])?;
+                if could_split {
+                    halves::keep_whole(batch, &mut write)?;
+                }
                 bytes += write.parts.iter().map(|it| it.body.len()).sum::<usize>();
                 writes.push(write);
                 // What the later writes mean depends on its verdict.
