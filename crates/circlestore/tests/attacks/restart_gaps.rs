@@ -1059,3 +1059,44 @@ fn a_lost_spanning_write_stays_whole_although_its_store_part_is_back_before_its_
         "half of the write has applied"
     );
 }
+
+#[test]
+fn a_removed_members_write_is_not_called_rejected_if_another_member_may_give_it_back() {
+    // Her device rewinds only if it had read further than the backup.
+    for has_read_further in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        if has_read_further {
+            run(&ben, TAKE);
+            stage.sync(&[&ben, &cleo]);
+        }
+        let write = |body| {
+            cleo.execute(&note(circle, body), &[])
+                .unwrap()
+                .write
+                .unwrap()
+        };
+        let sent = write("sent");
+        let mut is_sent = false;
+        stage.lie = Box::new(move |message| {
+            is_sent |= matches!(message, ToDevice::Saved(_));
+            if is_sent {
+                *message = ToDevice::Wait;
+            }
+        });
+        let _ = stage.sync_with(&cleo, |_, _| {});
+        stage.lie = Box::new(|_| {});
+        let unsent = write("unsent");
+        ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+        stage.sync(&[&ben, &ada]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben, &cleo]);
+
+        assert_eq!(column(&ben, NOTES), [Value::from("sent")]);
+        let state = |id| cleo.outbox_item(id).unwrap().unwrap().state.name();
+        assert_eq!([sent, unsent].map(state), ["unknown", "rejected"]);
+        let kept = "SELECT count(*) FROM circlestore_outbox WHERE content LIKE '%sent%'";
+        assert_eq!(column(&cleo, kept), [Value::from(2)]);
+    }
+}

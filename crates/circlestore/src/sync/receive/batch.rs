@@ -24,6 +24,7 @@ use crate::{
         connection::{handshake, session::Session},
         copies,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
+        restart::covered,
         revocation,
         send::{hidden_circles, rejections},
         sync_state::SyncState,
@@ -249,18 +250,21 @@ impl<'a> ReceiveBatch<'a> {
     }
 
     /// Ends an item that this device has not had saved, and never will. It is `rejected` only if no
-    /// other copy of the device can have put it in the log, or can yet do so.
+    /// other copy of the device can have put it in the log, or can yet do so, and no device can give it back.
     pub fn finish_unsent(&mut self, id: WriteId, rejection: Rejection) -> Result<()> {
         let item = self.database.outbox().item(id);
-        if !item.is_some_and(|item| {
-            copies::is_in_doubt(
-                self.database,
-                self.sync_state,
-                &self.identity,
-                item,
-                rejection,
-            )
-        }) {
+        let may_come_back = item.map_or(Ok(false), |it| covered::may_be_given_back(self, it))?;
+        if !may_come_back
+            && !item.is_some_and(|item| {
+                copies::is_in_doubt(
+                    self.database,
+                    self.sync_state,
+                    &self.identity,
+                    item,
+                    rejection,
+                )
+            })
+        {
             return self.finish_item(id, ItemState::Rejected, Some(rejection.name()));
         }
         self.finish_in_doubt(id)

@@ -10,12 +10,33 @@ use super::{
 };
 use crate::{
     ItemState, OutboxItem, Result, Syncer,
-    storage::{Database, Item, kept_entries::KeptWrite, outbox},
+    storage::{Database, Item, Sql, kept_entries::KeptWrite, outbox},
     sync::{
         receive::{batch::ReceiveBatch, expected_writes},
         send::{outbound, sender::Basis},
     },
 };
+
+/// The record of the `seq` of the last write that may have been signed for a log which the device has left.
+const SIGNED_BEFORE_REWIND: &str = "signed before rewind";
+
+/// Notes that write. After a rewind, an item's position no longer tells whether it is older than the restart.
+pub(super) fn note_rewind(database: &Database) -> Result<()> {
+    let mut signed = (database.outbox().items().iter()).filter(|it| it.may_be_signed);
+    database.put(
+        SIGNED_BEFORE_REWIND,
+        &signed.next_back().map_or(0, |it| it.seq),
+    )
+}
+
+/// Whether a write may have reached a lost log. Another device can then give it back, now or later, even if this
+/// one may no longer send it, or hear of it.
+pub(in crate::sync) fn may_be_given_back(batch: &ReceiveBatch<'_>, item: &Item) -> Result<bool> {
+    let restart = batch.sync_state.rosters.restarts().latest();
+    let last: i64 = (batch.database.get(SIGNED_BEFORE_REWIND)?).unwrap_or_default();
+    let is_older = item.seq <= last || restart.is_some_and(|it| item.made_at < it.position);
+    Ok(item.write_sequence.is_some() && item.may_be_signed && is_older)
+}
 
 /// Whether a pending write is from before a restart, and may have reached the lost log.
 /// The restarting device's rows may hold it, and the log says so only once all of them are restated.

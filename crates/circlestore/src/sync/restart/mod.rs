@@ -26,7 +26,7 @@
 mod absent;
 mod changes;
 mod correcting;
-mod covered;
+pub(super) mod covered;
 pub(super) mod giving;
 mod halves;
 pub(super) mod keeping;

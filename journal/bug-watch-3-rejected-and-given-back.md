@@ -1,0 +1,16 @@
+# watch-3: a write was called `rejected`, and another member gave it back
+
+Status: fixed.
+
+**How it showed.** A member's write reached the log and applied, and her connection was cut before the receipt came. She was removed from the circle, and then the relay was restored.
+The other members gave her write back, and it applied again. Her device ended it as `rejected`, with `AccessLost`, so she might have had it entered a second time. That breaks P24.
+The promise check found it with seed 7725 and `--behind`.
+
+**Cause.** A device that is current takes the want of a receipt as proof that a write is not in the log. After a restore that is no proof. A write that is given back gets no receipt, a removed member cannot read it, and it may come back later still.
+
+**Fix.** A write that may have been signed before a restart now ends as `unknown` where it would have been rejected, and keeps its content (`may_be_given_back` in `sync/restart/covered.rs`).
+A device notes the last such write when it rewinds. One that need not rewind goes by the write's position. The error is `DeviceCopied`, as for every `unknown`, although the device may have no copy.
+
+**Test.** `a_removed_members_write_is_not_called_rejected_if_another_member_may_give_it_back`, in `attacks/restart_gaps.rs`.
+
+**Cost.** Some writes end as `unknown` that were never sent, since a device records for its whole queue at once that it may be signed. The folder has one more record, which holds a number.
