@@ -4,18 +4,18 @@ Status: partly fixed.
 
 **How it showed.** A write to the store and a circle had applied in the lost part of a log. A member who had not read it came back first, with an unsent insert of the same key in the circle.
 The write was then given back. Its store part applied, and its circle's part lost as `DuplicateKey` and became a conflict. Its author's outbox said `lost`, so she might make the store's half again.
-That breaks P26 and P23. The promise check found it with seeds 7724 and 7730, and `--behind`.
+That breaks P26 and P23. The promise check found it with seeds 7724, 7730 and 7733, and `--behind`.
 
 **Cause.** An author tries a spanning write on her rows before she sends it, and withdraws it if a part would lose. A device that gave one back only guarded it.
 
 **Fix.** If a circle has had a new write, the giver now does what the author did (`sync/restart/halves.rs`). It waits for the verdicts on what it has sent, tries the write on the confirmed rows, and sends it as withdrawn if a circle's part would lose.
 The guard that it already had keeps another write from coming between. No format has changed.
 
-**What remains.** That needs a giver who has all the parts that decide the write. If the restarting admin had read it and is outside the circle, she gives back the store's part first, and that applies. Seed 7730 was this case.
+**What remains.** That needs a giver who has all the parts that decide the write. If the restarting admin had read it and is outside the circle, she gives back the store's part first, and that applies. Seeds 7730 and 7733 were this case.
 The circle's part can then still lose alone, and is kept as a conflict that can be restored. Two circles' parts that come back from different devices can part in the same way.
 
 No fix for that has been built. Once the store's part has applied, the new write would have to lose after it had applied, or wait for a member who may never return.
-The gate could narrow it. It holds up a manager's circles only until her device connects again, and not until that has given back what it has. That needs a new message from the device.
+The gate could narrow it. It holds up a manager's circles until her device has given back its roster changes, and not its writes. It would have to let those writes pass while it holds back the others.
 
 **Tests.** `a_lost_spanning_write_loses_whole_if_a_new_write_has_taken_its_key_in_the_circle`, in `attacks/restart_gaps.rs`.
 `a_lost_spanning_write_stays_whole_although_its_store_part_is_back_before_its_key_is_taken` is expected to fail.

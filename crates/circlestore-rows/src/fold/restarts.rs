@@ -270,13 +270,14 @@ impl Confirmed<'_> {
         let former = FormerCircle::new(tables, audience);
         // A move that is withdrawn does not say which rows it had moved.
         let is_a_move = part.terms.purpose == WritePurpose::Move && part.changes.is_empty();
-        if part.terms.given_back.is_none()
-            || !former.is_known()?
-            || matches!(
-                former.write_mark(write)?,
-                Some(WriteMark::HadLost | WriteMark::WasResolved)
-            )
-        {
+        let had_applied = match former.write_mark(write)? {
+            Some(WriteMark::HadLost | WriteMark::WasResolved) => false,
+            Some(WriteMark::SentAgain) => true,
+            Some(WriteMark::KeepsConflicts | WriteMark::IsNew) | None => {
+                part.terms.given_back.is_some()
+            }
+        };
+        if !had_applied || !former.is_known()? {
             return Ok(());
         } else if is_a_move {
             return former.outdate();

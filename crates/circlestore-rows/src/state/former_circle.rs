@@ -77,6 +77,8 @@ pub(crate) enum WriteMark {
     WasResolved,
     /// The former rows have followed it in the present log, so its conflicts there stay too.
     IsNew,
+    /// It had applied, and its author, who had no receipt for it, has sent it again.
+    SentAgain,
 }
 
 /// A former conflict.
@@ -320,6 +322,14 @@ impl<'a> FormerCircle<'a> {
             .standing()?
             .is_some_and(|it| rank(it.read) < rank(read))
             && self.get(Shelf::Level, &[])? == Some(true))
+    }
+
+    /// Notes that a write which the former rows hold is in the log again, straight from its author.
+    pub fn note_sent_again(&self, write: WriteId) -> Result<()> {
+        match self.write_mark(write)? {
+            None => self.mark_write(write, WriteMark::SentAgain),
+            Some(_) => Ok(()),
+        }
     }
 
     /// Notes that the device can no longer tell what the circle should hold.

@@ -1060,6 +1060,19 @@ fn a_lost_spanning_write_stays_whole_although_its_store_part_is_back_before_its_
     );
 }
 
+/// The relay saves what the device has queued, and the device hears nothing from then on.
+fn send_without_a_receipt(stage: &mut Stage, device: &Device) {
+    let mut is_sent = false;
+    stage.lie = Box::new(move |message| {
+        is_sent |= matches!(message, ToDevice::Saved(_));
+        if is_sent {
+            *message = ToDevice::Wait;
+        }
+    });
+    let _ = stage.sync_with(device, |_, _| {});
+    stage.lie = Box::new(|_| {});
+}
+
 #[test]
 fn a_removed_members_write_is_not_called_rejected_if_another_member_may_give_it_back() {
     // Her device rewinds only if it had read further than the backup.
@@ -1077,15 +1090,7 @@ fn a_removed_members_write_is_not_called_rejected_if_another_member_may_give_it_
                 .unwrap()
         };
         let sent = write("sent");
-        let mut is_sent = false;
-        stage.lie = Box::new(move |message| {
-            is_sent |= matches!(message, ToDevice::Saved(_));
-            if is_sent {
-                *message = ToDevice::Wait;
-            }
-        });
-        let _ = stage.sync_with(&cleo, |_, _| {});
-        stage.lie = Box::new(|_| {});
+        send_without_a_receipt(&mut stage, &cleo);
         let unsent = write("unsent");
         ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
         stage.sync(&[&ben, &ada]);
@@ -1099,4 +1104,29 @@ fn a_removed_members_write_is_not_called_rejected_if_another_member_may_give_it_
         let kept = "SELECT count(*) FROM circlestore_outbox WHERE content LIKE '%sent%'";
         assert_eq!(column(&cleo, kept), [Value::from(2)]);
     }
+}
+
+#[test]
+fn no_correction_brings_in_a_write_that_its_author_has_sent_again_and_that_has_lost() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[dan.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben, &dan, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    let both = note(circle, "dose") + &note(circle, "taken");
+    let write = cleo.execute(&both, &[]).unwrap().write.unwrap();
+    send_without_a_receipt(&mut stage, &cleo);
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    run(&dan, &note(circle, "taken"));
+    stage.sync(&[&dan, &cleo, &ben, &cleo]);
+
+    assert_eq!(
+        cleo.outbox_item(write).unwrap().unwrap().state.name(),
+        "lost"
+    );
+    assert_eq!(column(&cleo, NOTES), [Value::from("taken")]);
 }

@@ -75,12 +75,13 @@ pub(in crate::sync) fn note_write(
             (rows.former_state()).expect_write((audience, position), entry.actor(), numbers)?;
         // An older copy of a device can give a new write the number of a lost one. No correction must undo it.
         let (rewinds, kept) = (sync_state.recovery.rewinds(), database.kept_entries());
-        if has_number
-            && write.returned().is_none()
-            && rows.former_circle(audience).is_known()?
-            && kept.had_not_read(rewinds, (audience, position), proof.id)?
-        {
-            rows.former_circle(audience).outdate()?;
+        let former = rows.former_circle(audience);
+        if has_number && write.returned().is_none() && former.is_known()? {
+            if kept.had_not_read(rewinds, (audience, position), proof.id)? {
+                former.outdate()?;
+            } else if super::own_writes::is_past_the_backup(database, rewinds, position)? {
+                former.note_sent_again(proof.id)?;
+            }
         }
         let header = write.returned().filter(|it| !has_number && !it.withdrawn);
         let first = (returned.as_ref().zip(header)).and_then(|(it, header)| {

@@ -39,6 +39,16 @@ pub(super) fn note_rewind(
     database.put(LOST_FROM, &lost_from)
 }
 
+/// Whether a position of the log that the device has followed in that rewind is certainly not from the backup.
+pub(super) fn is_past_the_backup(
+    database: &Database,
+    rewinds: u32,
+    position: Position,
+) -> Result<bool> {
+    let lost_from: LostFrom = database.get(LOST_FROM)?.unwrap_or_default();
+    Ok(lost_from.get(&rewinds).is_some_and(|it| *it <= position))
+}
+
 /// Lists the changes of those writes. The circle's owed writes and former rows must not be forgotten yet.
 pub(super) fn list(batch: &ReceiveBatch<'_>, circle: Audience) -> Result<()> {
     let database = &*batch.database;
