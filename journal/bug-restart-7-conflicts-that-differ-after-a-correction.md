@@ -16,13 +16,16 @@ A conflict was left that had been restored or dismissed, or a row that had been 
 - A lost insert lost as `UniqueTaken` to a row that should be gone, if any row of its table was in dispute. The giver now looks whether such a row has the value (3095, 6193).
 - The fix for 5131 went too far. A member left even the conflicts of rows that were not back yet, because her own later writes had made them. Nobody else knew of those, so they stayed under another write, without their deleted parents. She now leaves only the rows that the log has (7773, 9194).
 
-**What remains.** Two of 1,000 further seeds differ, with or without that last fix. Both have two restores.
+**What remains.** Three of about 2,000 further seeds differ, with or without that last fix. All have two restores. In the two that were traced, a member takes rows from the second log for right, although nobody had corrected them there.
 
-- In 20866 a member had read only the second log, which nobody had corrected yet. In the third, others correct the circle before her writes are back, so she does not give way to them. Her correction then puts back a reference that a lost delete had nulled.
-- In 20514 a row stays set aside, with its updates as conflicts, in about half of the runs.
+- In 20866 others correct the circle before her writes are back, so she does not give way to them. She then puts back a reference that a lost delete had nulled.
+  It was tried to have her give way at once on the rows that she has just as the log had them. That mended this seed, but two of 960 others then differed, and one had lost a row (30137, 30363). It was taken out.
+- In 20514 she sets aside a row that had come back, in about half of the runs. Its content is kept, with its updates as conflicts.
+  It was tried to mark her rows as uncorrected whenever another member had given writes back, and then to have her set no row aside. That mended this seed. But nothing in a log says that a correction is over, and 89 of 1,217 histories with two restores then differed. It was taken out.
+- In 30189 a write loses that had applied, and the conflicts differ. It was not traced.
 
 **Tests.** In `attacks/restart_order.rs`, `a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way` and `a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_from_its_table` failed without their fixes.
-So did the seeds that three tests of `restart_histories.rs` now name. There `a_member_who_had_read_only_an_uncorrected_log_does_not_undo_a_correction` is expected to fail. `RESTART_SEEDS=FIRST..END` runs other seeds.
+So did the seeds that three tests of `restart_histories.rs` now name. There `a_member_who_had_read_only_an_uncorrected_log_does_not_undo_a_correction` and `a_member_whose_rows_are_from_an_uncorrected_log_sets_aside_no_row_that_is_right` are expected to fail. `RESTART_SEEDS=FIRST..END` runs other seeds.
 
 **Cost.** A few more records in a folder during a restart. A giver reads a circle's whole table for each row that she gives back to it, if it has a unique index and a row in dispute. That was not timed.
 If the member who had yet to correct never returns after a second restore, a row that had been dismissed can stay.

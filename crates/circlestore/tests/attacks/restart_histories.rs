@@ -512,6 +512,14 @@ fn a_member_who_had_read_only_an_uncorrected_log_does_not_undo_a_correction() {
     check_seeds([20866], with_accidents);
 }
 
+// Known issue restart-7.
+#[test]
+#[should_panic(expected = "differ:")]
+fn a_member_whose_rows_are_from_an_uncorrected_log_sets_aside_no_row_that_is_right() {
+    // It shows in about every second run, since ids are random.
+    (0..40).for_each(|_| check_seeds([20514], with_accidents));
+}
+
 fn with_accidents(seed: u64) -> Story {
     let mut dice = Rng::with_seed(seed).fork();
     let read_on: [&[usize]; 6] = [&[0], &[1], &[2], &[0, 1], &[0, 2], &[1, 2]];
