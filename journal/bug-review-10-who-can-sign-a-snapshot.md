@@ -11,15 +11,15 @@ In such a circle a snapshot gives nobody more than she has without one.
 
 A link also says how far its maker had read each of her circles' rosters that has had a removal, and who managed it then. The new device refuses another change in that place, a shorter roster, and a later snapshot that does not go back to one of those managers.
 
-Once a store has had a former admin, a link, an invite and a replacement code say the same of the store's roster, and name its admins by their first keys. A restart that the code does not know must be by one of them, since it ends what the code says.
-So a former admin can neither end the roster before her standing down, nor sign a snapshot, nor pose as a true admin by a replacement code.
+Once an admin has been stood down or has lost a device, a link, an invite and a replacement code say the same of the store's roster, and name its admins' devices. A restart that the code does not know must be by one of those or a later one, since it ends what the code says.
+So a former admin can neither end the roster before her standing down, nor sign a snapshot, nor pose as a true admin by a replacement code. Nor can an admin's revoked device.
 
 **What is left.**
 
 - A removed manager and a relay can still mislead someone who is new to the circle, or who uses a paper key. They need no snapshot: the relay ends the roster before her removal, and she adds the newcomer there.
   The newcomer is then shown exactly what she would be shown if there had been no removal, so no device can tell.
 - A link names at most 24 circles, none with over 8 managers, and nothing once the store has had a later restart.
-- A paper key names nothing, since it must outlast any history. No code names a store with over 32 admins. A code names admins and not their devices, so whoever has the seed of a present admin's revoked device can still sign the store's snapshot.
+- A paper key names nothing, since it must outlast any history. No code names a store whose admins have over 64 devices and codes. A revoked copy of a device that is still in use passes for a later one, since a copy's proof does not say when it was made.
 - A circle whose first entry lacks the rule keeps the older one, since its relay has dropped the appointments.
 
 **The tests.** `a_plain_member_and_a_relay_cannot_sign_a_circles_snapshot`, in the protocol's `snapshot_attacks.rs`, failed without the fix. So did `a_removed_manager_and_a_relay_cannot_give_a_linked_device_a_roster_that_has_her` there,
@@ -29,8 +29,8 @@ Each of those files also has a test that begins with `a_former_admin_and_a_relay
 **The cost.** 17 bytes in a circle's first entry, in format 6. Once a circle has no appointed manager left, its roster forgets nothing more, and grows with each change.
 A link grows by about 20 characters for each circle that it names, and making one reads the rosters. A join is refused, as [`InviteEnded`](bug-trace-1-a-link-accuses-an-honest-relay.md), if a manager whose appointment was in flight when the link was made has signed a snapshot since. Another link then works.
 In a circle with the older rule, so it is if any manager who was appointed after the link was made has signed one.
-A code that names the store grows by about 20 characters, and 5 for each admin, and making it reads the rosters. It is refused as `InviteEnded` in the same case as a link.
-It is refused as `RelayTampered` if a restored log has gone past its place with no restart, or was restarted by someone whom it does not name.
+A code that names the store grows by about 20 characters, and 5 for each device of an admin, and making it reads the rosters. It is refused as `InviteEnded` in the same case as a link.
+It is refused as `RelayTampered` if a restored log has gone past its place with no restart, or was restarted by a device that it does not name.
 
 **Attacked.** A circle's creator could sign its first entry a second time, without the rule. With a relay's help she could then sign a snapshot as a plain member, even for a device that had seen her removal.
 A device that has the roster now takes the older rule only from the entry that it has read. `a_creator_who_has_been_stood_down_cannot_sign_for_a_device_that_knows_it` failed without that.

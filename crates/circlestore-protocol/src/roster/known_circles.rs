@@ -4,8 +4,8 @@
 //! that has read the removal refuses both. So a link says how far its maker had read each roster that has
 //! had one, and who managed that circle then. The new device takes only a roster that leads through that point.
 //!
-//! A former admin can do the same to the store, so its roster is listed like a circle's once it has had one. After a
-//! later restart a code says nothing, so that restart must be by one of the admins whom the code names.
+//! A former admin, or an admin's revoked device, can do the same to the store. So its roster is listed like a circle's
+//! once it has had one. After a later restart a code says nothing, so that restart must be by a device that it names.
 //!
 //! A link must stay short, so it holds short hashes. They are salted with its seed, which leaves a forger one guess.
 
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CircleRoster, Rosters, StoreRoster, snapshot::appointed_by};
 use crate::{
-    Audience, Change, CircleId, Denial, Fingerprint, Hash, Position, Rejection, RestartStep,
+    Audience, Change, CircleId, Denial, DeviceId, Hash, Position, Rejection, RestartStep,
     SignerLink, StoreChange, StoreFormat, UserId, VerifiedEntry,
     codec::{digest, prefix},
     denial::require,
@@ -24,8 +24,8 @@ use crate::{
 /// A link names the circles whose rosters have changed last, up to so many, and leaves out any with more managers.
 const MOST_CIRCLES: usize = 24;
 const MOST_MANAGERS: usize = 8;
-/// A code leaves out a store with more admins than this, those who are invited included.
-const MOST_ADMINS: usize = 32;
+/// A code leaves out a store whose admins have more devices and codes than this.
+const MOST_ADMIN_DEVICES: usize = 64;
 
 type ShortHash = [u8; 4];
 
@@ -43,7 +43,7 @@ struct KnownCircle {
     id: [u8; 6],
     length: u64,
     head: ShortHash,
-    /// For the store, these are of each admin's first keys, since a former admin could have replaced her devices.
+    /// For the store, these are the admins' devices and codes, since its roster is what says whose a device is.
     managers: Vec<ShortHash>,
 }
 
@@ -131,9 +131,9 @@ impl Rosters {
         let head = self.store.record.chain.head();
         let admins = self
             .store
-            .has_a_former_admin()
-            .then(|| self.keys_of_admins())?;
-        (admins.len() <= MOST_ADMINS).then(|| KnownCircle {
+            .has_a_former_admin_device()
+            .then(|| self.devices_of_admins())?;
+        (admins.len() <= MOST_ADMIN_DEVICES).then(|| KnownCircle {
             id: salted.id_of(Audience::Store),
             length: head.length,
             head: salted.hash(&head),
@@ -171,15 +171,8 @@ impl Rosters {
         let is_news =
             !(self.expected.known.restarts).contains(&self.expected.hash(&entry.stamp.id));
         if is_news && entry.roster().is_some_and(|it| it.change == restart) {
-            let user = self.store.acting_user(entry.author, position)?;
-            let keys = self
-                .store
-                .user(user)
-                .and_then(|it| it.first_keys_at(position));
-            return require(
-                keys.is_some_and(|it| self.names_admin(known, it)),
-                Denial::Forked,
-            );
+            let is_admins = self.leads_from_named(known, &self.store, entry.author);
+            return require(is_admins, Denial::Forked);
         }
         let mut chain = self.chain(audience).cloned().unwrap_or_default();
         chain.extend(entry, position);
@@ -232,7 +225,7 @@ impl Rosters {
             return Ok(());
         };
         let is_earlier = store.record.chain.head().length.saturating_add(1) < known.length;
-        let is_named = |keys| self.names_admin(known, keys);
+        let is_named = |id| self.leads_from_named(known, store, id);
         require(
             is_earlier && self.expected.knows_restarts_of(store)
                 || self.line_leads_from(is_named, known.length, store, line),
@@ -240,8 +233,15 @@ impl Rosters {
         )
     }
 
-    fn names_admin(&self, known: &KnownCircle, keys: Fingerprint) -> bool {
-        known.managers.contains(&self.expected.hash(&keys))
+    /// Whether the code names a device or a code, or one from which that has been linked or copied since.
+    fn leads_from_named(&self, known: &KnownCircle, store: &StoreRoster, id: DeviceId) -> bool {
+        let later_sponsor = |id: &DeviceId| {
+            let principal = store.principal(*id).filter(|it| !it.is_for_another())?;
+            let is_later = principal.made_after().is_none_or(|it| it >= known.length);
+            principal.sponsor().filter(|_| is_later)
+        };
+        let mut chain = std::iter::successors(Some(id), later_sponsor).take(MOST_ADMIN_DEVICES);
+        chain.any(|it| known.managers.contains(&self.expected.hash(&it)))
     }
 
     fn still_expected(&self, audience: Audience) -> Option<&KnownCircle> {

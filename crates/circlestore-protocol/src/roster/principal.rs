@@ -148,6 +148,14 @@ impl Principal {
         }
     }
 
+    /// For a code: how many of the store's changes its maker had seen.
+    pub(super) fn made_after(&self) -> Option<u64> {
+        match self.endorsement.as_ref()? {
+            Endorsement::Made(made) => Some(made.seen.length),
+            Endorsement::Joined(..) | Endorsement::Copied(_) | Endorsement::Invited(_) => None,
+        }
+    }
+
     /// For a user's first device: the keys of the invite with which it joined.
     pub(super) fn invite_keys(&self) -> Option<PublicKeys> {
         match self.endorsement.as_ref()? {

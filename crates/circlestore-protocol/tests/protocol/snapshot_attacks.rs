@@ -493,6 +493,38 @@ fn a_former_admin_and_a_relay_cannot_give_a_new_device_a_store_that_has_her() {
     }
 }
 
+/// The stolen device is her first, or was linked from the one that she keeps. The thief may link another.
+#[test]
+fn nor_can_the_revoked_device_of_someone_who_is_still_an_admin() {
+    for choice in 0..1 << 3 {
+        let [is_first, links, restarts] = [0, 1, 2].map(|bit| choice >> bit & 1 == 1);
+        let (mut log, [_, cy, _], _) = Log::with_circle_in_format_6();
+        let code = log.link(ADA);
+        let second = log.join(code).unwrap();
+        let (mut stolen, kept) = if is_first {
+            (ADA, second)
+        } else {
+            (second, ADA)
+        };
+        let mut fork = log.clone();
+        log.change(kept, log.revoke_device(stolen)).unwrap();
+        for _ in 0..4 {
+            fork.change(stolen, open(STORE)).unwrap();
+        }
+        if links {
+            let code = fork.link(stolen);
+            stolen = fork.join(code).unwrap();
+        }
+        if restarts {
+            fork.change(stolen, Intent::Restart(RestartStep::Begin))
+                .unwrap();
+        }
+        fork.snapshot(stolen, STORE).unwrap();
+        let outcome = fork.catch_up(cy, &mut linked_by(&log, cy));
+        assert_eq!(outcome, rejected(Rejection::InviteEnded), "{choice:b}");
+    }
+}
+
 #[test]
 fn a_new_device_takes_whatever_truly_follows_what_its_code_says_of_the_store() {
     let (mut log, [bob, cy, dee], _) = Log::with_circle_in_format_6();
@@ -507,14 +539,15 @@ fn a_new_device_takes_whatever_truly_follows_what_its_code_says_of_the_store() {
         assert!(!rosters.is_store_cut_short());
         assert_eq!(encode(&rosters), encode(&log.rosters));
     };
-    for step in 0..9 {
+    for step in 0..12 {
         linked.push(linked_by(&log, cy));
         match step {
             0 => log.change(bob, log.set_admin(dee, true)).unwrap(),
             1 => admin = dee,
             3 => admin = log.invite(admin, true).unwrap(),
             6 => admin = log.replacement(admin, bob).unwrap(),
-            4 | 7 => admin = log.join(admin).unwrap(),
+            9 => admin = log.link(admin),
+            4 | 7 | 10 => admin = log.join(admin).unwrap(),
             _ => log.snapshot(admin, STORE).unwrap(),
         }
         linked.iter().for_each(|it| check(&log, it.clone()));

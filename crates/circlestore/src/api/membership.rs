@@ -338,7 +338,7 @@ impl Device {
             let user = match new.kind() {
                 CodeKind::Link => Some(database.user()?),
                 CodeKind::Invite | CodeKind::Replacement
-                    if database.keys().may_have_a_former_admin()? =>
+                    if database.keys().may_have_a_former_admin_device()? =>
                 {
                     None
                 }

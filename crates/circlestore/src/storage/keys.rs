@@ -12,7 +12,7 @@ use crate::Result;
 const FIRST_SCHEMA: &str = "first schema";
 const EXPECTED_CIRCLES: &str = "expected circles";
 const CUSTODIAN: &str = "custodian";
-const FORMER_ADMIN: &str = "has a former admin";
+const FORMER_ADMIN: &str = "has a former admin device";
 const MIGRATIONS: &str = "firm migrations";
 
 const PAGES_FOR_A_SCAN: i64 = 100;
@@ -93,15 +93,15 @@ impl<'a> KeyTables<'a> {
         if custodian != self.settled_custodian()? {
             self.0.put(CUSTODIAN, &custodian)?;
         }
-        let has_a_former_admin = rosters.store().has_a_former_admin();
-        if has_a_former_admin != self.may_have_a_former_admin()? {
-            self.0.put(FORMER_ADMIN, &has_a_former_admin)?;
+        let has_a_former_admin_device = rosters.store().has_a_former_admin_device();
+        if has_a_former_admin_device != self.may_have_a_former_admin_device()? {
+            self.0.put(FORMER_ADMIN, &has_a_former_admin_device)?;
         }
         Ok(())
     }
 
     /// If not, an invite has nothing to say of the rosters, and is made without loading them.
-    pub fn may_have_a_former_admin(&self) -> Result<bool> {
+    pub fn may_have_a_former_admin_device(&self) -> Result<bool> {
         Ok(self.0.get(FORMER_ADMIN)?.unwrap_or(true))
     }
 

@@ -32,48 +32,47 @@ pub(super) struct Signers<'a> {
     is_for_any_member: bool,
     tags: BTreeSet<MemberTag>,
     admins: BTreeSet<UserId>,
+    /// Devices whose entries count, whoever their users are.
+    devices: BTreeSet<DeviceId>,
     /// The codes whose holders become admins, with the users that they enrol.
     codes: BTreeMap<DeviceId, (PublicKeys, UserId)>,
 }
 
 impl Rosters {
-    /// The first keys of the store's admins, and the keys of the unused codes that will make one.
-    pub(in crate::roster) fn keys_of_admins(&self) -> Vec<Fingerprint> {
+    /// The devices and unused codes of the store's admins, and the unused codes that will make an admin.
+    pub(in crate::roster) fn devices_of_admins(&self) -> Vec<DeviceId> {
         let signers = Signers::new(self, &self.store, Audience::Store, Position::START, false);
-        let codes = signers.codes.into_values();
         let admins = self
             .store
             .current_admins()
             .filter_map(|it| self.store.user(it));
-        let admins = admins.filter_map(|it| it.first_keys_at(Self::NOW));
-        admins
-            .chain(codes.map(|(keys, _)| keys.fingerprint()))
-            .collect()
+        let is_live =
+            |id: &DeviceId| (self.store.principal(*id)).is_some_and(|it| it.span.until.is_none());
+        let held = admins
+            .flat_map(|it| it.principals.iter().copied())
+            .filter(is_live);
+        held.chain(signers.codes.into_keys()).collect()
     }
 
-    /// Whether the signer of the store's snapshot was among such [keys](Self::keys_of_admins) when the roster had
-    /// `length` changes, or has had her right from them since.
+    /// Whether the store's snapshot is signed by a device that `is_named` as an admin's, or by someone who has had her
+    /// right from such a device after the roster had `length` changes.
     pub(in crate::roster) fn line_leads_from(
         &self,
-        is_named: impl Fn(Fingerprint) -> bool,
+        is_named: impl Fn(DeviceId) -> bool,
         length: u64,
         store: &StoreRoster,
         line: &[SignerLink],
     ) -> bool {
         let empty = Self::new(self.id);
         let mut signers = Signers::new(&empty, store, Audience::Store, Position::START, false);
-        for (id, user) in store
+        let authors = line.iter().map(|it| it.entry.author);
+        signers.devices = authors.filter(|it| is_named(*it)).collect();
+        let admins = store
             .admins
             .iter()
-            .filter_map(|it| Some((*it, store.user(*it)?)))
-        {
-            let first_keys = user
-                .spans()
-                .filter_map(|span| user.first_keys_at(span.from));
-            for keys in first_keys.filter(|it| is_named(*it)) {
-                signers.name(id, Some(keys), Position::START);
-            }
-        }
+            .filter_map(|it| Some((*it, store.user(*it)?)));
+        let named = admins.filter(|(_, user)| user.principals.iter().any(|it| is_named(*it)));
+        signers.admins = named.map(|(id, _)| id).collect();
         let Some((last, earlier)) = line.split_last() else {
             return false;
         };
@@ -82,7 +81,7 @@ impl Rosters {
             .filter_map(|it| Some((it, it.entry.roster()?)))
         {
             if let Change::Store(StoreChange::Invite { keys, invitee, .. }) = &roster.change
-                && is_named(keys.fingerprint())
+                && is_named(keys.id())
             {
                 signers.note_code(*keys, invitee);
             } else if let Change::Store(StoreChange::Found { .. }) = roster.change {
@@ -114,6 +113,7 @@ impl<'a> Signers<'a> {
             is_for_any_member,
             tags: BTreeSet::new(),
             admins: BTreeSet::new(),
+            devices: BTreeSet::new(),
             codes: BTreeMap::new(),
         };
         match (audience.circle(), signers.known) {
@@ -265,6 +265,9 @@ impl<'a> Signers<'a> {
     }
 
     fn check_author(&self, link: &SignerLink) -> Result<(), Denial> {
+        if self.devices.contains(&link.entry.author) {
+            return Ok(());
+        }
         let id = self.store.acting_user(link.entry.author, link.position)?;
         let user = self.store.user(id).ok_or(Rejection::UnknownUser)?;
         let is_named = |first_keys| self.tags.contains(&self.tag(id, first_keys, link.since));

@@ -210,13 +210,13 @@ impl StoreRoster {
                 .is_some_and(|user| user.has(Right::Admin, position))
     }
 
-    /// Whether anyone has been an admin who is none now, or was one with other first keys.
-    pub fn has_a_former_admin(&self) -> bool {
-        let was_replaced = |user| {
-            self.user(user)
-                .is_some_and(|it| it.keys_changed().is_some())
-        };
-        (self.admins.iter()).any(|user| !self.is_admin(*user) || was_replaced(*user))
+    /// Whether some device or paper key has been an admin's, and has since ended or lost that right.
+    pub fn has_a_former_admin_device(&self) -> bool {
+        let has_ended = |it: &Principal| it.is_lasting() && it.span.until.is_some();
+        self.admins.iter().any(|user| {
+            let held = self.user(*user).into_iter().flat_map(|it| &it.principals);
+            !self.is_admin(*user) || held.filter_map(|it| self.principal(*it)).any(has_ended)
+        })
     }
 
     /// Whether a user is, or was, an admin.
