@@ -66,7 +66,14 @@ pub(in crate::sync) fn greet(
         .receive(now_ms, syncer.device.store(), message)?
     {
         GreetingStep::Nothing => {}
-        GreetingStep::PassOn(message) => return Ok(Some(message)),
+        GreetingStep::PassOn(message) => {
+            if let ToDevice::Rosters { entries, .. } = &message
+                && let Some(restart) = rewind::passed_restart(&syncer.sync_state.rosters, entries)
+            {
+                return rewind::look_at_restored_log(syncer, Some(restart)).map(|()| None);
+            }
+            return Ok(Some(message));
+        }
         GreetingStep::SayHello => syncer.say_hello(syncer.cursors()?),
         GreetingStep::Send(message) => syncer.session.outgoing.push(message),
         GreetingStep::Join(invited, head) => prepare_join(syncer, invited, head)?,

@@ -86,6 +86,11 @@ impl Absent {
         self.devices.extend(forgotten.map(|(id, _)| id));
         self.custodian = self.custodian.or(former.store().settled_custodian());
 
+        // Where an earlier rewind's removal has been made again, `former` now tells whether she is out.
+        self.members.retain(|&(circle, user, since)| {
+            !(former.circle(circle)).is_some_and(|it| it.left_since(user, since))
+        });
+
         for (id, circle) in former.circles() {
             let barred = circle
                 .listed(Rosters::NOW)
@@ -95,7 +100,11 @@ impl Absent {
                 let last = circle.periods(user).last();
                 let now = restored.circle(id).map_or(&[][..], |it| it.periods(user));
                 if !last.is_some_and(|last| now.contains(last)) {
-                    self.members.push((id, user, head));
+                    let horizon = former.horizon(id.into());
+                    let again = (restored.circle(id))
+                        .and_then(|it| last_removal_again(circle, it, user, horizon));
+                    let since = again.map_or(head, |at| Position(at.0 - 1));
+                    self.members.push((id, user, since));
                 }
             }
             // The backup may be so old that the removal has been forgotten.
@@ -299,6 +308,24 @@ impl Absent {
             && !removed.any(|it| is_still_in(rosters, it))
             && !self.stems_from_the_ended(rosters, device)
     }
+}
+
+/// Where a restored roster has made up for a user's last removal in the `former` one. An earlier removal will not do,
+/// since the add behind it may come back too.
+fn last_removal_again(
+    former: &CircleRoster,
+    restored: &CircleRoster,
+    user: UserId,
+    horizon: Position,
+) -> Option<Position> {
+    let (had, now) = (former.periods(user), restored.periods(user));
+    let lost = had.iter().filter(|it| !now.contains(it)).count();
+    let ends = now
+        .iter()
+        .filter(|it| !had.contains(it))
+        .filter_map(|it| it.until);
+    // One that ends before the former roster's horizon may only have been forgotten there.
+    ends.filter(|it| *it > horizon).nth(lost.checked_sub(1)?)
 }
 
 /// Whether a user is in a circle, and has not been removed since a position.

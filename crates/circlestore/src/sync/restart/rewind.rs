@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters, UserId,
-    WriteId,
-    message::{Mark, ToRelay},
+    Audience, Change, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters,
+    StoreChange, UserId, WriteId,
+    message::{Mark, PositionedEntry, ToRelay},
 };
 use circlestore_rows::ReadThrough;
 
@@ -50,11 +50,33 @@ pub(in crate::sync) fn look_at_restored_log(
 /// Follows a relay's word that its log has this restart, somewhere before the device's cursor. If the device
 /// has not read it, its cursor is in another log.
 pub(in crate::sync) fn require_read(syncer: &mut Syncer, restart: WriteId) -> Result<()> {
-    let read = syncer.sync_state.rosters.restarts().all();
-    match read.iter().any(|it| it.id == restart) {
+    match has_read(&syncer.sync_state.rosters, restart) {
         true => Ok(()),
         false => look_at_restored_log(syncer, Some(restart)),
     }
+}
+
+/// A restart among these changes that the device would have read before one that it has, had it followed this log.
+/// A connection that is cut short leaves it with changes beyond its cursor, which is all that a relay checks.
+pub(in crate::sync) fn passed_restart(
+    rosters: &Rosters,
+    entries: &[PositionedEntry],
+) -> Option<WriteId> {
+    let begin = Change::Store(StoreChange::Restart(RestartStep::Begin));
+    let is_passed = |position| {
+        let circles = rosters.circles().map(|(it, _)| it.into());
+        let mut chains = (circles.chain([Audience::Store])).filter_map(|it| rosters.chain(it));
+        chains.any(|it| it.last() >= position)
+    };
+    let mut restarts =
+        (entries.iter()).filter(|it| it.entry.roster().is_some_and(|it| it.change == begin));
+    let restart =
+        restarts.find(|it| !has_read(rosters, it.entry.stamp.id) && is_passed(it.position));
+    restart.map(|it| it.entry.stamp.id)
+}
+
+fn has_read(rosters: &Rosters, restart: WriteId) -> bool {
+    rosters.restarts().all().iter().any(|it| it.id == restart)
 }
 
 /// The restart that this device's user has asked for, while it is not in the log.
@@ -156,9 +178,8 @@ pub(in crate::sync) fn follow_if_restarted(
 /// The positions of the restored log's changes that were made after the restart, or after the latest snapshot
 /// in `former`. That log is the shorter, so a low position there does not make a change old.
 fn too_new_to_be_forgotten(former: &Rosters, shown: &Invited) -> BTreeSet<Position> {
-    let is_unread = |id| former.restarts().all().iter().all(|it| it.id != id);
     let mut restarts = shown.rosters.restarts().all().iter();
-    let restart = restarts.find(|it| is_unread(it.id));
+    let restart = restarts.find(|it| !has_read(former, it.id));
     let changes = (shown.after_a_restart.iter()).filter(|(position, audience, first)| {
         restart.is_some_and(|it| it.position < *position)
             && (first.as_ref()).is_none_or(|it| former.can_tell_if_logged(*audience, it))
