@@ -552,8 +552,16 @@ impl Rosters {
                 Denial::BadSignature,
             )?;
         }
+        // A device that gives back its own enrolment cannot read this log yet. Its first form has been held to
+        // the snapshot instead.
+        let enrols_again = roster.returned.is_some()
+            && (roster.change.enrolling_keys()).is_some_and(|it| it.id() == entry.author)
+            && self.store.format_at(position) >= crate::StoreFormat::SIX;
         // This also takes the place of the sequence numbers that a snapshot has forgotten.
-        require(roster.seen.length >= must_have_seen, Denial::Stale)?;
+        require(
+            enrols_again || roster.seen.length >= must_have_seen,
+            Denial::Stale,
+        )?;
         record.chain.check_seen(roster.seen)?;
         self.check_expected_change(roster.audience, entry, position)
     }

@@ -1,5 +1,5 @@
-//! The backup is older than the store's roster remembers. A device must then tell an enrolment that it has
-//! forgotten from one that it had not read.
+//! A restore of a store whose rosters have snapshots. If the backup is older than they remember, a device must
+//! tell an enrolment that it has forgotten from one that it had not read.
 
 use circlestore::{Device, DeviceId, Invitation, SyncStatus, Value};
 use circlestore_protocol::{Audience, Intent, SnapshotTerms};
@@ -90,6 +90,23 @@ fn a_device_waits_for_the_revocation_of_nobody_who_was_given_back_or_has_joined_
     let (mut stage, ben, _) = restart_with_an_unread_invite();
     stage.hire("Fay");
     assert_can_write(&mut stage, &ben);
+}
+
+#[test]
+fn a_device_gives_back_its_own_join_although_the_backup_has_a_roster_snapshot() {
+    let (mut stage, [_, ben, _], circle) = with_team();
+    let mut signer = hire_signer(&mut stage);
+    sign_snapshot(&mut stage, &mut signer, Audience::Store);
+    let backup = stage.engine.backup();
+    let phone = stage.link(&ben);
+    stage.sync(&[&phone]);
+    run(&phone, &note(circle, "dose"));
+    stage.sync(&[&phone]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &phone, &ben, &phone, &ben]);
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
 }
 
 // Known issue ops-3.
