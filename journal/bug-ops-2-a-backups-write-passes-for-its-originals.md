@@ -13,6 +13,9 @@ So it kept its id, saw that the log had reached its write's number, and conclude
 **What remains.** Restated rows carry numbers and no proofs, and so does a checkpoint. If the original's write reaches the copy only in that form, the copy still takes it for its own.
 A device that is no copy, and whose write reached the lost log without a receipt, sees exactly the same numbers, and must not send its write again. To tell the two apart, restated rows would have to name each author's latest write.
 
-**Tests.** Those in `crates/circlestore/tests/attacks/restored_copies.rs`. Two fail without the fix, and the third is expected to fail.
+The two writes can also meet in the other order, if both copies stay in use. The copy logs its write before the original's is given back, and an audience takes each number once. The original's write is then missing, and still shows as `applied`.
+No fix has been tried for either case.
+
+**Tests.** Those in `crates/circlestore/tests/attacks/restored_copies.rs`. Two fail without the fix, and the other two are expected to fail.
 
 **Cost.** None.

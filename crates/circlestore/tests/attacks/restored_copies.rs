@@ -112,3 +112,19 @@ fn a_backups_write_is_not_taken_for_one_of_its_originals_that_has_been_restated(
     disaster.restart();
     disaster.assert_true_verdict(write);
 }
+
+// Known issue ops-2.
+#[test]
+#[should_panic(expected = "the original's write is lost")]
+fn an_originals_lost_write_comes_back_although_its_copy_has_logged_another_under_that_number() {
+    let (mut ward, ben) = Ward::new(false);
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    take(&ben, 1);
+    ward.stage.sync(&[&ben]);
+    restore_by_command(&mut ward.stage, &backup);
+    restart(&mut ward.stage);
+    take(&copy, 10);
+    ward.stage.sync(&[&copy]);
+    let taken = ward.taken(&[&ben, &copy]);
+    assert_eq!(taken, 11, "the original's write is lost");
+}
