@@ -2,14 +2,15 @@
 
 Status: fixed.
 
-**How it showed.** The migrations of two real apps were given to `migrate` as Alembic had run them. From the second revision on, each was queued and then lost as `UnsupportedSchema`. The guide says that a migration may be just as Alembic wrote it.
+**How it showed.** The migrations of two real apps were given to `migrate` as Alembic had run them. From the second revision on, each was queued and then lost as `UnsupportedSchema`. The guide says that a migration may be just as Alembic wrote it. A third app's migration, which respells the keys of a table, lost in the same way.
 
 **Cause.** Alembic ends a revision with `UPDATE alembic_version SET version_num = …`, and that column is the table's primary key. Since [rows-7](bug-rows-7-migration-updates-a-key.md), a migration that updates a key loses.
 The Python dialect was spared, since it makes that update as an ordinary write.
 
-**Fix.** Before it signs, the admin's device writes that statement as an insert and a delete (`schema/migrate/stamps.rs`). It does so only if the table has nothing but a text key, and nothing references it, so that the two mean the same.
-Readers' rules do not change, and older libraries agree on the outcome.
+**Fix.** A migration may update the key of a table that nothing has ever referenced (`Rewriting::compare`). Readers see a delete and an insert. Every late change to that table then loses as `SchemaChanged`, since its key may now be another row's.
+A first fix had the admin's device respell Alembic's one statement. It did not help the third app, and was taken out.
 
-**Tests.** `a_migration_that_ends_by_updating_the_revision_applies`, in `crates/circlestore/tests/attacks/tools.rs`. The test after it shows where the statement is left alone.
+**Tests.** `a_migration_that_ends_by_updating_the_revision_applies`, in `crates/circlestore/tests/attacks/tools.rs`. `a_migration_updates_a_key_that_nothing_references_and_late_changes_then_lose` and the two after it, in `rows/tests/fold/kept_rows.rs`.
+The last of those is the test of rows-7, whose table now has a reference to it.
 
-**Cost.** The outbox and the audit show the insert and the delete. Any other update of a key still loses.
+**Cost.** A rule of the fold, for migrations that are [revised three times](../docs/reference/protocol-rows.md). Late changes lose even if the statement matched no row. An update of a referenced key still loses.

@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** The old value was taken for a deleted parent.
 
 **Fix.** No delete action runs for a value that a surviving row gives up (`Rewriting::follow_change`). The migration loses as `RowStillReferenced` if a row of the store's still has the value, or if circles can reference it and the migration does not convert their
-references too, which needs `--destroy`. A circle's row that is left without its parent is set aside. A migration that assigns to a primary key loses as `UnsupportedSchema` if it changes any row of that table.
+references too, which needs `--destroy`. A circle's row that is left without its parent is set aside. A migration that assigns to a primary key loses as `UnsupportedSchema` if it changes any row of that table. Since [apps-7](bug-apps-7-alembic-scripts-lose.md), that holds only for a table that has been referenced.
 
 **Tests.** `a_migration_changes_a_referenced_value_only_together_with_the_references_to_it`, and the two after it.
 

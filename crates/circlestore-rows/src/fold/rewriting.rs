@@ -47,6 +47,8 @@ pub(crate) struct StoreEffects<'a> {
     pub(crate) ended: Vec<Gone>,
     /// Whether the keys of the rows that have gone are [retired](crate::state::retired_keys).
     pub(crate) retires_keys: bool,
+    /// Whether it may update the primary key of a table that nothing has ever referenced.
+    pub(crate) updates_keys: bool,
 }
 
 impl Folding<'_> {
@@ -119,7 +121,8 @@ impl Folding<'_> {
         let mut confirmed = self.confirmed(Origin::of_migration(position), false, behind);
         confirmed.retires_keys = effects.retires_keys;
         let mut rewriting = Rewriting::new(confirmed, audience)?;
-        (effects.earlier.iter()).try_for_each(|rows| rewriting.compare(rows))?;
+        (effects.earlier.iter())
+            .try_for_each(|rows| rewriting.compare(rows, effects.updates_keys))?;
         let rewrites = latest.schema().rewrites().iter().enumerate();
         let mut cut = Vec::new();
         for (index, rewrite) in rewrites.filter(|(_, it)| it.position == position) {
@@ -247,7 +250,7 @@ impl<'a> Rewriting<'a> {
     }
 
     /// Finds the edits that SQLite has made to a table.
-    fn compare(&mut self, earlier: &EarlierRows) -> Result<()> {
+    fn compare(&mut self, earlier: &EarlierRows, updates_keys: bool) -> Result<()> {
         let (tables, table) = (self.tables, self.table(earlier.table));
         let edit = |old, new| RowEdit {
             table: table.id,
@@ -259,10 +262,13 @@ impl<'a> Rewriting<'a> {
             (it.position, it.table) == (self.position, table.id)
                 && it.kind == SideEffectKind::KeyAssigned
         });
-        let must_stay = self.is_careful && may_change_keys && table.past.dropped.is_none();
+        // Which row has become which cannot be told, since two may have swapped their keys. Late changes lose
+        // for that, but children could not follow.
+        let is_free = updates_keys && tables.catalog().schema().children(table).next().is_none();
+        let must_stay =
+            self.is_careful && may_change_keys && !is_free && table.past.dropped.is_none();
         earlier.scan(tables, |old| {
             let new = tables.row(table, &old)?;
-            // Which row has become which cannot be told, since two may have swapped their keys.
             if must_stay && new.as_ref() != Some(&old) {
                 let detail = format!("it updates the primary key of rows of {}", table.name);
                 return Err(Loss::SchemaChanged.because(detail));

@@ -103,14 +103,12 @@ impl Rows {
 
     /// The schema that a migration would lead to at `position`, behind the `earlier` ones that are
     /// waiting for the log. Those of them that are refused are left out. Nothing is changed.
-    ///
-    /// The text that comes with it is the one to sign. It may say the same in other statements.
     pub fn preview_migration(
         &mut self,
         earlier: &[String],
         ddl: &str,
         position: Position,
-    ) -> Result<(Schema, String), SchemaErrors> {
+    ) -> Result<Schema, SchemaErrors> {
         // The device's own checker has read the history already, and must not get ahead of it.
         let mut spare = SchemaChecker::default();
         let checker = if earlier.is_empty() {
@@ -125,20 +123,16 @@ impl Rows {
                 schema = migrated;
             }
         }
-        let (mut migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
+        let (migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
         migrated.check_continuity(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
-        let respelled = migrated.with_stamps_respelled(&schema, ddl);
-        if respelled != ddl {
-            (migrated, _) = schema.migrate_with(checker, &respelled, position, rules)?;
-        }
         if !self
             .format_at(position)
             .is_ok_and(|it| it >= StoreFormat::SIX)
         {
             migrated.check_keys_of_replays(&schema, ddl)?;
         }
-        Ok((migrated, respelled))
+        Ok(migrated)
     }
 
     /// The schema that these statements lead to, and the steps that get there. Nothing is changed.
@@ -307,6 +301,7 @@ impl Rows {
             earlier: &earlier,
             ended,
             retires_keys: rules.is_revised_thrice,
+            updates_keys: rules.is_revised_thrice,
         };
         self.folding()
             .migrate_store(schema.latest_position(), effects)?;

@@ -380,8 +380,10 @@ impl<'a> Translator<'a> {
                     }
                     false
                 }
+                // The change's key may now be another row's, or one that the statement would have updated.
+                SideEffectKind::KeyAssigned => (Originals::new(self.tables).terms(position)?)
+                    .is_some_and(MigrationTerms::is_revised_thrice),
                 SideEffectKind::Copied { .. }
-                | SideEffectKind::KeyAssigned
                 | SideEffectKind::Sifted
                 | SideEffectKind::Displaced
                 | SideEffectKind::Accompanied => false,
@@ -442,8 +444,6 @@ impl<'a> Translator<'a> {
             match kind {
                 SideEffectKind::Emptied | SideEffectKind::Sifted => has_lost_rows = true,
                 SideEffectKind::Filled => has_gained_rows = true,
-                // Only a row that its migration has inserted can get another key, which may come from a query.
-                SideEffectKind::KeyAssigned if is_revised_thrice => has_gained_rows = true,
                 SideEffectKind::Displaced => (has_lost_rows, has_gained_rows) = (true, true),
                 SideEffectKind::Accompanied if is_revised_thrice => {
                     (has_lost_rows, has_gained_rows) = (true, true)

@@ -155,9 +155,60 @@ fn a_circles_row_that_misses_the_new_value_of_its_parent_is_set_aside_and_not_nu
     member.assert_a_newcomer_agrees();
 }
 
+const LOGINS: &str = "CREATE TABLE login (email TEXT PRIMARY KEY, name TEXT /* merge: first */)";
+
 #[test]
-fn a_migration_loses_if_it_changes_the_primary_key_of_a_row() {
-    let mut member = Member::new("CREATE TABLE login (email TEXT PRIMARY KEY, name TEXT)");
+fn a_migration_updates_a_key_that_nothing_references_and_late_changes_then_lose() {
+    let swap = "UPDATE login SET email = email || '!'; UPDATE login SET email = iif(email = 'a!', 'b', 'a')";
+    for (ddl, expected) in [
+        ("UPDATE login SET email = upper(email)", ["A|Ada", "B|Ben"]),
+        (
+            "UPDATE login SET email = 'c' WHERE email = 'a'",
+            ["b|Ben", "c|Ada"],
+        ),
+        (swap, ["a|Ben", "b|Ada"]),
+    ] {
+        let mut member = Member::new(LOGINS);
+        member.write("INSERT INTO login VALUES ('a', 'Ada'), ('b', 'Ben')");
+        let late = [
+            "DELETE FROM login WHERE email = 'a'",
+            "UPDATE login SET name = 'Ann' WHERE email = 'a'",
+            "INSERT INTO login VALUES ('d', 'Dan')",
+        ]
+        .map(|sql| member.device.make(sql));
+        member.migrate(ddl);
+        for write in &late {
+            let loss = member.fold(write);
+            assert_eq!(loss, Some(circlestore_rows::Loss::SchemaChanged), "{ddl}");
+        }
+        assert_eq!(
+            member.device.read("SELECT * FROM login ORDER BY 1"),
+            expected
+        );
+        member.write("UPDATE login SET name = 'Cleo'");
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
+fn a_migration_that_is_revised_only_twice_still_loses_for_any_update_of_a_key() {
+    let mut device = Member::new(LOGINS).device;
+    device.write("INSERT INTO login VALUES ('a', 'Ada')");
+    let terms = circlestore_protocol::MigrationTerms::Chained {
+        destroy: false,
+        follows: Default::default(),
+        salt: *b"rev1+r2, no more",
+    };
+    let ddl = "UPDATE login SET email = 'b'";
+    let outcome = (device.rows).migrate_under(device.position.next(), ddl, terms);
+    assert!(outcome.unwrap().is_err());
+}
+
+#[test]
+fn a_migration_loses_if_it_changes_the_primary_key_of_a_row_that_can_be_referenced() {
+    let mut member = Member::new(&format!(
+        "{LOGINS}; CREATE TABLE session (id TEXT PRIMARY KEY, login TEXT REFERENCES login ON DELETE SET NULL)"
+    ));
     member.write("INSERT INTO login VALUES ('rosa@example.org', 'Rosa')");
     member.migrate("UPDATE login SET email = lower(email)");
     for ddl in [

@@ -128,11 +128,9 @@ impl Device {
     /// not.
     pub fn migrate_with(&self, ddl: &str, Allow { destroy }: Allow) -> Result<WriteId> {
         let ddl = &*Schema::prepare_migration(ddl, self.0.entropy.unix_ms());
-        let check_size = |ddl: &str| match ddl.len() > limits::WRITE_BYTES {
-            true => Err(Error::WriteTooLarge(ddl.len())),
-            false => Ok(()),
-        };
-        check_size(ddl)?;
+        if ddl.len() > limits::WRITE_BYTES {
+            return Err(Error::WriteTooLarge(ddl.len()));
+        }
         let salt = self.random().bytes();
         self.enqueue(|database, id| {
             membership::require_admin(database)?;
@@ -144,19 +142,18 @@ impl Device {
                     earlier.push(queued.ddl.clone());
                 }
             }
-            let (migrated, ddl) = database
+            let migrated = database
                 .rows_mut()
                 .preview_migration(&earlier, ddl, position)?;
-            check_size(&ddl)?;
             if !destroy {
-                migrated.check_spares_circles(&ddl)?;
+                migrated.check_spares_circles(ddl)?;
             }
             let follows = expected_head(database)?;
             outbox::push(
                 database,
                 id,
                 Task::Migrate(QueuedMigration {
-                    ddl: ddl.clone(),
+                    ddl: ddl.to_owned(),
                     terms: MigrationTerms::chained(destroy, follows, salt),
                 }),
                 &serde_json::json!({ "ddl": ddl, "destroy": destroy }).to_string(),

@@ -42,19 +42,3 @@ fn a_migration_that_ends_by_updating_the_revision_applies() {
         assert_eq!(late, [Value::from("late")]);
     }
 }
-
-#[test]
-fn an_update_of_a_key_that_has_more_to_its_row_is_not_taken_for_a_revision() {
-    for more in [
-        "ALTER TABLE account ADD COLUMN name TEXT",
-        "CREATE TABLE entry (id TEXT PRIMARY KEY, account TEXT REFERENCES account ON DELETE CASCADE)",
-    ] {
-        let mut stage = Stage::with_schema(SCHEMA);
-        let ada = stage.ada.clone();
-        run(&ada, "INSERT INTO account VALUES ('old')");
-        let ddl = format!("{more}; UPDATE account SET id = 'new' WHERE id = 'old'");
-        ada.migrate(&ddl).unwrap();
-        stage.sync(&[&ada]);
-        assert_eq!(column(&ada, "SELECT id FROM account"), [Value::from("old")]);
-    }
-}

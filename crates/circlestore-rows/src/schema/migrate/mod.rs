@@ -27,5 +27,4 @@ mod rule_changes;
 pub(super) mod side_effects;
 mod skipped_triggers;
 mod spelling;
-mod stamps;
 mod succession;
