@@ -114,6 +114,9 @@ class Loss:
                 judge.check(82, fate is not True, lambda: f"{what()}. It had lost")
             elif state and state[0] == "rejected":
                 judge.check((24, 45), fate is None and not is_whole, what)
+            elif fate is None and state and state[0] == "unknown" and not (readers or is_whole):
+                # Its author was removed before she could send it, and cannot tell whether the lost log had it.
+                judge.counts["views without a last write that ended as unknown"] += 1
             elif fate is None and (readers or state):
                 is_held = is_whole or any(self.is_member(it, aud) for it in readers)
                 if is_held and token not in self.voided:
