@@ -1130,3 +1130,29 @@ fn no_correction_brings_in_a_write_that_its_author_has_sent_again_and_that_has_l
     );
     assert_eq!(column(&cleo, NOTES), [Value::from("taken")]);
 }
+
+#[test]
+fn a_member_whose_removal_is_behind_a_snapshot_can_be_added_again_after_a_restart() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let (her, mut signer) = ([cleo.user().unwrap()], Mallory::hired(&mut stage));
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[signer.device.user().unwrap()], true)
+        .unwrap();
+    run(&ben, &note(circle, "dose"));
+    ben.remove_members(circle, &her).unwrap();
+    stage.sync(&[&ben, &cleo, &ada, &signer.device]);
+    sign_snapshot(&mut stage, &mut signer, circle.into());
+    let backup = stage.engine.backup();
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo]);
+    ben.add_members(circle, &her, false).unwrap();
+    stage.sync(&[&ben, &cleo, &ben, &cleo]);
+    assert_eq!(
+        column(&cleo, NOTES),
+        [Value::from("dose")],
+        "she has removed herself"
+    );
+}
