@@ -191,6 +191,21 @@ impl<'a> KeptEntries<'a> {
         Ok(found.iter().any(|it| it.signed.entry.stamp.id == id))
     }
 
+    /// Where this write is in the log, if a circle's part of it is kept.
+    pub fn position_in_circle(&self, id: WriteId) -> Result<Option<Position>> {
+        let select = format!(
+            "SELECT position, body FROM {} WHERE instr(body, ?)",
+            KEPT_WRITES[1]
+        );
+        let found: Vec<(i64, Vec<u8>)> = self.0.select(&select, [id.0], |row| row.try_into())?;
+        for (position, body) in found {
+            if decode::<KeptWrite>(&body)?.signed.entry.stamp.id == id {
+                return Ok(Some(Position(position.cast_unsigned())));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether a write that is at `position` now would be among the owed ones if the device had read it before
     /// it rewound for the `rewinds`th time, and is not.
     pub fn had_not_read(
