@@ -314,10 +314,11 @@ impl RunWriter {
             Section::Versions => match self.from {
                 None => versions::write_all(rows, self.audience, &mut self.last_version, room),
                 Some(from) => {
-                    // An empty table can lose its retired key although no row changes.
+                    // An empty table can get or lose a retired key although no row changes.
                     let tables = rows.catalog().schema().tables.iter();
-                    let dropped = tables.filter(|it| it.past.dropped > Some(from));
-                    for table in dropped.filter(|it| it.can_hold(self.audience)) {
+                    let migrated =
+                        tables.filter(|it| it.since > from || it.past.dropped > Some(from));
+                    for table in migrated.filter(|it| it.can_hold(self.audience)) {
                         self.changed.entry(table.id).or_default();
                     }
                     versions::write_changed(

@@ -59,7 +59,13 @@ impl Folding<'_> {
         position: Position,
         effects: StoreEffects<'_>,
     ) -> Result<()> {
+        let retires_keys = effects.retires_keys;
         self.rewrite(Audience::Store, position, effects, false)?;
+        if retires_keys {
+            for revision in self.tables.pass_on_used_keys(position)? {
+                self.digests.of(Audience::Store).follow_version(&revision);
+            }
+        }
         self.erase(Audience::Store, position)
     }
 

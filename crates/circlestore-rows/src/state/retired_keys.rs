@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position};
 
 use super::{
     edit::RowEdit,
@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Result, Value,
     order::SortKey,
-    schema::{ColumnId, Table, quote},
+    schema::{ColumnId, SideEffect, SideEffectKind, Table, quote},
 };
 
 /// A larger key leaves no room for others. If it counted, one row would make every later migration lose that
@@ -61,6 +61,27 @@ impl Tables<'_> {
         for (table, key) in largest {
             if self.retired_key(&schema[table])? < Some(key) {
                 revisions.extend(self.set_retired_key(&schema[table], Some(key))?);
+            }
+        }
+        Ok(revisions)
+    }
+
+    /// Retires a dropped table's keys in the table to which the migration at `position` has given its name, if
+    /// that may have its rows. References follow the name, so a late one would reach a new row there too.
+    pub(crate) fn pass_on_used_keys(&self, position: Position) -> Result<Vec<Revision>> {
+        let (schema, mut revisions) = (self.catalog().schema(), Vec::new());
+        let effects = schema.side_effects().iter();
+        let is_a_read = |it: &&SideEffect| {
+            it.position == position
+                && matches!(
+                    it.kind,
+                    SideEffectKind::Read(_) | SideEffectKind::Copied { .. }
+                )
+        };
+        for old in effects.filter(is_a_read).map(|it| &schema[it.table]) {
+            let mut new_tables = schema.tables.iter().filter(|it| it.since == position);
+            if let Some(heir) = new_tables.find(|it| it.has_taken_the_name_of(old)) {
+                revisions.extend(self.set_retired_key(heir, self.largest_key_used(old)?)?);
             }
         }
         Ok(revisions)

@@ -137,6 +137,9 @@ impl StatementReader {
             is_one_pass,
         };
         self.draft.alter(statement.at(), target, rows);
+        if parts.verb == RowVerb::Insert && statement.find(TK_FROM).is_some() {
+            (self.migration.filled.entry(target)).or_insert(self.draft.storage.len());
+        }
         Ok(())
     }
 
@@ -522,7 +525,10 @@ fn spelled_out(selection: &Selection, table: &Table) -> String {
 }
 
 /// The columns for which an INSERT has values, in the order of those.
-fn columns_given(insertion: &Insertion, table: &Table) -> Result<Vec<ColumnId>, Problem> {
+pub(super) fn columns_given(
+    insertion: &Insertion,
+    table: &Table,
+) -> Result<Vec<ColumnId>, Problem> {
     let unknown = |name| Problem::InvalidSql(format!("{} has no column {name}", table.name));
     match (&insertion.columns, insertion.source) {
         (_, None) => Ok(Vec::new()),

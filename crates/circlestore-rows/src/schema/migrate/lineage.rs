@@ -27,6 +27,8 @@ pub(in crate::schema) struct MigrationSoFar {
     pub(super) lineages: BTreeMap<usize, Lineage>,
     /// The tables that a statement has written to.
     pub(super) written: BTreeSet<usize>,
+    /// For each table that has been given the rows of a query, how many storage steps there were after the first.
+    pub(super) filled: BTreeMap<usize, usize>,
     /// The tables whose rowids have been made the same on every device.
     pub(super) sorted: BTreeSet<usize>,
     pub(super) temporary: BTreeSet<usize>,

@@ -121,13 +121,14 @@ impl StatementReader {
     }
 
     /// Says whose [used keys](new_keys::USED_KEY) each statement follows: those of its own table, or those of
-    /// the older one whose rebuild that table is a part of.
+    /// the older one whose rebuild that table is a part of. A table that takes a dropped one's name without being
+    /// its successor follows that one's too, once it has been filled.
     fn name_used_keys(&mut self, successions: &[Succession], position: Position) {
         if !self.rules.is_some_and(|it| it.is_revised_thrice) {
             return;
         }
         let tables = &self.draft.tables;
-        let older_table = |serial: usize| {
+        let older_table = |serial: usize, step: usize| {
             let index = tables.iter().position(|it| it.serial == serial)?;
             let (table, lineage) = (&tables[index].table, self.migration.lineages.get(&index));
             if table.since < position {
@@ -137,12 +138,20 @@ impl StatementReader {
             let is_its = |it: &&Succession| {
                 it.new == index || passed_on.is_some_and(|lineage| lineage.source == it.old)
             };
-            Some(tables[successions.iter().find(is_its)?.old].table.id)
+            if let Some(succession) = successions.iter().find(is_its) {
+                return Some(tables[succession.old].table.id);
+            }
+            let is_filled = *self.migration.filled.get(&index)? <= step;
+            let mut all = tables.iter().map(|it| &it.table);
+            Some(
+                all.find(|it| is_filled && table.has_taken_the_name_of(it))?
+                    .id,
+            )
         };
-        let steps = self.draft.storage.iter_mut();
-        for step in steps.filter(|it| it.position == position) {
+        let steps = self.draft.storage.iter_mut().enumerate();
+        for (number, step) in steps.filter(|(_, it)| it.position == position) {
             if let Alteration::Rows { sql, .. } = &mut step.alteration
-                && let Some(table) = older_table(step.table)
+                && let Some(table) = older_table(step.table, number)
             {
                 *sql = sql.replace(new_keys::USED_KEY, &new_keys::used_key_of(table));
             }
