@@ -126,6 +126,7 @@ impl Rows {
         let (migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
         migrated.check_continuity(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
+        migrated.check_counts_on_no_deleted_key(&schema, ddl)?;
         if !self
             .format_at(position)
             .is_ok_and(|it| it >= StoreFormat::SIX)

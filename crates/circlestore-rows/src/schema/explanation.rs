@@ -227,6 +227,13 @@ impl Problem {
                 "a migration fires no trigger, so what that writes or checks would be passed over",
                 "make the trigger's changes by statements of their own if they are needed, and add the comment `/* triggers: skip */`",
             ),
+            Self::CountsOnDeletedKeys(name) => unsupported(
+                &format!(
+                    "in SQLite this statement could use the keys of rows that were deleted from `{name}`"
+                ),
+                "a migration numbers its rows after every key that the table has had, so they would not start from 1 again",
+                "give the keys, or add the comment `/* keys: continue */` if nothing counts on them",
+            ),
             Self::MergeRuleLeftBehind => unsupported(
                 &format!(
                     "`{subject}` takes the name of something with a merge rule, and cannot inherit it"

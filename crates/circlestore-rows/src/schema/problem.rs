@@ -59,6 +59,8 @@ pub(super) enum Problem {
     MergeRuleLeftBehind,
     /// The trigger's name.
     SkipsTrigger(String),
+    /// The table's name.
+    CountsOnDeletedKeys(String),
     ChangesKeyOfCircles,
     RepeatedKeyColumn,
     /// What an audience column must be.

@@ -1,10 +1,10 @@
 //! A migration gives no new row the key of a deleted one, which a late write may still name.
 
 use circlestore_protocol::{Audience, MigrationTerms, Position};
-use circlestore_rows::{Export, ImportMode, Loss};
+use circlestore_rows::{Export, ImportMode, Loss, schema::Schema};
 
 use crate::{
-    device::Device,
+    device::{A, Device},
     load_plan::Publishing,
     replays::{Member, rebuilt},
 };
@@ -231,4 +231,223 @@ fn older_writes_and_migrations_retire_no_key_and_follow_none() {
     device.write(NO_GLOVES);
     migrate_as_before(&mut device, MASKS);
     assert_eq!(device.read("SELECT id FROM supply"), ["1"]);
+}
+
+const KINDS: &str = "CREATE TABLE kind (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE item (name TEXT PRIMARY KEY, kind INTEGER)";
+const SEED: &str = "INSERT INTO kind (name) VALUES ('tool'), ('food')";
+
+#[test]
+fn a_table_that_is_seeded_again_gets_the_keys_that_sqlite_gives_or_its_migration_is_not_queued() {
+    let (empty, recreate) = (
+        "DELETE FROM kind",
+        format!("DROP TABLE kind; CREATE TABLE kind ({COLUMNS})"),
+    );
+    let rebuild = rebuilt("kind", COLUMNS, "*");
+    for (earlier, ddl, is_refused) in [
+        ("", format!("{empty}; {SEED}"), true),
+        (
+            "",
+            format!("{empty}; DELETE FROM sqlite_sequence; {SEED}"),
+            true,
+        ),
+        ("", format!("{empty}; {rebuild} {SEED}"), true),
+        (
+            "",
+            format!("{empty}; ALTER TABLE kind RENAME id TO no; {SEED}"),
+            true,
+        ),
+        (
+            "",
+            format!("{empty}; INSERT INTO kind VALUES (1, 'tool'), (NULL, 'food')"),
+            true,
+        ),
+        (
+            "",
+            format!("{empty}; INSERT INTO kind (name, id) SELECT 'food', NULL"),
+            true,
+        ),
+        (
+            "",
+            format!("{empty}; INSERT INTO kind DEFAULT VALUES"),
+            true,
+        ),
+        ("", format!("{empty} WHERE id = 2; {SEED}"), true),
+        (empty, SEED.into(), true),
+        ("", SEED.into(), false),
+        ("", format!("{SEED}; {empty} WHERE id = 1"), false),
+        (
+            "",
+            format!("{empty}; INSERT INTO kind VALUES (1, NULL), (2, 'food')"),
+            false,
+        ),
+        (
+            "",
+            format!("{empty}; INSERT INTO kind (name, id) SELECT NULL, 2"),
+            false,
+        ),
+        ("", format!("{recreate}; {SEED}; {empty}; {SEED}"), false),
+        ("", rebuilt("kind", COLUMNS, "NULL, name"), false),
+        (&recreate, SEED.into(), false),
+        ("DELETE FROM kind WHERE id = 1", SEED.into(), false),
+        (
+            "DELETE FROM kind; INSERT INTO kind VALUES (2, 'food')",
+            SEED.into(),
+            false,
+        ),
+    ] {
+        let (mut device, sqlite) = (
+            Device::new(KINDS, &[]),
+            rusqlite::Connection::open_in_memory().unwrap(),
+        );
+        sqlite.execute_batch(KINDS).unwrap();
+        for ddl in [SEED, earlier].into_iter().filter(|it| !it.is_empty()) {
+            device.migrate(ddl);
+            sqlite.execute_batch(ddl).unwrap();
+        }
+        let ddl = format!("{ddl}; INSERT INTO item VALUES ('bread', 2)");
+        let position = device.position.next();
+        let mut refusal = |ddl: &str| {
+            let ddl = Schema::prepare_migration(ddl, 0);
+            let error = device.rows.preview_migration(&[], &ddl, position).err();
+            error.map(|it| it.to_string().contains("keys: continue"))
+        };
+        assert_eq!(refusal(&ddl), is_refused.then_some(true), "{ddl}");
+        assert_eq!(refusal(&format!("{ddl} /* keys: continue */")), None);
+        if !is_refused {
+            let keys = "SELECT group_concat(id) FROM kind";
+            sqlite.execute_batch(&ddl).unwrap();
+            device.migrate(&ddl);
+            let expected: String = sqlite.query_one(keys, [], |it| it.get(0)).unwrap();
+            assert_eq!(device.read(keys), [expected], "{ddl}");
+        }
+    }
+}
+
+#[test]
+fn an_author_an_insider_an_outsider_and_a_loader_retire_the_same_keys() {
+    let schema = "CREATE TABLE supply (id INTEGER PRIMARY KEY, name TEXT UNIQUE, part_of INTEGER REFERENCES supply ON DELETE CASCADE);
+        CREATE TABLE tool (id INTEGER PRIMARY KEY, supply INTEGER REFERENCES supply);
+        CREATE TABLE loan (circle TEXT NOT NULL REFERENCES circlestore_circles, id INTEGER,
+          supply INTEGER REFERENCES supply ON DELETE CASCADE, PRIMARY KEY (circle, id))";
+    let rows = "INSERT INTO supply VALUES (1, 'soap', NULL), (2, 'kit', NULL), (5, 'gloves', 2);
+        INSERT INTO loan VALUES ($A, 70, 5)";
+    for (rival, sql, next_key) in [
+        ("", "DELETE FROM supply WHERE id = 2", "6"),
+        ("", "DELETE FROM loan; DELETE FROM supply WHERE id = 5", "6"),
+        ("", "REPLACE INTO supply VALUES (3, 'gloves', NULL)", "6"),
+        ("", "REPLACE INTO supply VALUES (5, 'gloves', NULL)", "6"),
+        (
+            "",
+            "INSERT INTO supply VALUES (9, 'x', NULL); DELETE FROM supply WHERE id != 1",
+            "6",
+        ),
+        (
+            "INSERT INTO supply VALUES (9, 'x', 2)",
+            "DELETE FROM supply WHERE id = 2",
+            "10",
+        ),
+        // The write loses in the store, or only in the circle.
+        (
+            "INSERT INTO tool VALUES (1, 5)",
+            "DELETE FROM supply WHERE id = 2",
+            "6",
+        ),
+        (
+            "INSERT INTO loan VALUES ($A, 80, NULL)",
+            "DELETE FROM supply WHERE id = 5; INSERT INTO loan VALUES ($A, 80, 1)",
+            "6",
+        ),
+    ] {
+        let mut devices = [&[A][..], &[A], &[]].map(|it| Device::new(schema, it));
+        let first = devices[0].make(rows);
+        devices.iter_mut().for_each(|it| drop(it.fold(&first)));
+        let [author, insider, outsider] = &mut devices;
+        let (mut loader, from) = (Device::blank(&[]), outsider.position);
+        let full = outsider.publish(Audience::Store, None);
+        loader.load(&full, ImportMode::Install).unwrap();
+
+        let entry = author.make(sql);
+        if rival.is_empty() {
+            let (_, undo) = author.show(&entry);
+            author.position = author.position.next();
+            let write = entry.seen_by(&[A]);
+            let verdicts = author.rows.confirm_in_place(author.position, &write, undo);
+            assert!(verdicts.unwrap().unwrap().applied());
+        } else {
+            let rival = insider.write(rival);
+            outsider.fold(&rival);
+            author.fold(&rival);
+            author.fold(&entry);
+        }
+        insider.fold(&entry);
+        outsider.fold(&entry);
+        let delta = outsider.publish(Audience::Store, Some(from));
+        loader.load(&delta, ImportMode::Advance(from)).unwrap();
+        for device in devices.iter_mut().chain([&mut loader]) {
+            device.migrate(MASKS);
+            let key = device.read("SELECT id FROM supply WHERE name = 'masks'");
+            assert_eq!(key, [next_key], "{sql}");
+        }
+        (devices.iter()).for_each(|it| it.assert_agrees(&loader, Audience::Store));
+    }
+}
+
+#[test]
+fn a_migration_that_loses_retires_no_key() {
+    let [mut device, mut other] = [(); 2].map(|()| Device::new(SUPPLIES, &[]));
+    let rows = device
+        .write("INSERT INTO supply VALUES (4, 'gloves'); INSERT INTO purchase VALUES ('a', 4)");
+    other.fold(&rows);
+    device.try_migrate(NO_GLOVES).unwrap_err();
+    device.assert_agrees(&other, Audience::Store);
+}
+
+#[test]
+fn a_late_reference_reaches_no_new_row_of_a_table_that_has_taken_its_parents_name_and_rows() {
+    let copy = |rows| rebuilt("supply", COLUMNS, "supply.*").replace("FROM supply;", rows);
+    let joined = copy("FROM supply LEFT JOIN purchase ON 0;");
+    let sifted = copy("FROM supply JOIN purchase ON 0;");
+    let renamed_away = format!(
+        "PRAGMA legacy_alter_table = ON; ALTER TABLE supply RENAME TO old; CREATE TABLE supply ({COLUMNS});
+         INSERT INTO supply SELECT * FROM old UNION SELECT * FROM old; {MASKS}; DROP TABLE old"
+    );
+    for migrations in [
+        vec![NO_GLOVES, &joined, MASKS],
+        vec![NO_GLOVES, &joined, &joined, MASKS],
+        vec![NO_GLOVES, &format!("{joined} {MASKS}")],
+        vec![NO_GLOVES, &renamed_away],
+        vec![&sifted, MASKS],
+    ] {
+        let (mut member, mut loader) = (Member::new(SUPPLIES), Device::blank(&[]));
+        member.migrate(GLOVES);
+        let late = member.device.make("INSERT INTO purchase VALUES ('a', 1)");
+        let full = member.device.publish(Audience::Store, None);
+        loader.load(&full, ImportMode::Install).unwrap();
+        for ddl in &migrations {
+            let from = member.device.position;
+            member.migrate(ddl);
+            let delta = member.device.publish(Audience::Store, Some(from));
+            loader.load(&delta, ImportMode::Advance(from)).unwrap();
+            loader.assert_agrees(&member.device, Audience::Store);
+        }
+        assert_eq!(
+            member.fold(&late),
+            Some(Loss::ParentMissing),
+            "{migrations:?}"
+        );
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
+fn a_late_delete_reaches_no_new_row_after_its_text_key_has_become_a_number() {
+    let mut member = Member::new("CREATE TABLE supply (id TEXT PRIMARY KEY, name TEXT)");
+    member.write("INSERT INTO supply VALUES ('1', 'gloves')");
+    let late = member.device.make(NO_GLOVES);
+    member.write(NO_GLOVES);
+    member.migrate(&rebuilt("supply", COLUMNS, "*"));
+    member.migrate(MASKS);
+    member.fold(&late);
+    assert_eq!(names(&member.device), ["masks"]);
 }

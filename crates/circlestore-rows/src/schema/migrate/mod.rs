@@ -6,8 +6,8 @@
 //! `lineage` follows where each table's values come from. At the end, `succession` finds the new
 //! tables that are copies of dropped ones, and gives each the identity of the table that it replaces.
 //! What is left for the fold to do is a list of `rewrite`s, and of the `side_effects` that a late write
-//! must not ignore. `continuity` refuses what the fold could not follow, and `skipped_triggers` what would
-//! pass over a trigger.
+//! must not ignore. `continuity` refuses what the fold could not follow, `skipped_triggers` what would
+//! pass over a trigger, and `reseeding` what may count on a deleted row's key.
 
 pub(super) mod added_column;
 pub(crate) mod clock;
@@ -21,6 +21,7 @@ pub(super) mod meanings;
 pub(super) mod places;
 pub(super) mod price;
 pub(super) mod renames;
+mod reseeding;
 pub(super) mod rewrite;
 mod row_statement;
 mod rule_changes;
@@ -28,3 +29,10 @@ pub(super) mod side_effects;
 mod skipped_triggers;
 mod spelling;
 mod succession;
+
+/// Whether a migration has these words in a comment. `source` is that of its text.
+fn has_comment(ddl: &str, source: &super::parse::source::SchemaSource, words: &str) -> bool {
+    // The source has its comments blanked.
+    let is_blank = |at| source.whole().source.as_bytes().get(at) == Some(&b' ');
+    ddl.match_indices(words).any(|(at, _)| is_blank(at))
+}

@@ -6,7 +6,10 @@
 
 use sqlite3_parser::lexer::sql::{TokenType, TokenType::*};
 
-use super::row_statement::{RowStatement, RowVerb};
+use super::{
+    has_comment,
+    row_statement::{RowStatement, RowVerb},
+};
 use crate::schema::{
     OnDelete, Schema, SchemaErrors,
     parse::{source::SchemaSource, statement::Statement},
@@ -35,9 +38,7 @@ impl Schema {
         ddl: &str,
     ) -> Result<(), SchemaErrors> {
         let (source, mut report) = (SchemaSource::new(ddl), ProblemReport::default());
-        // The source has its comments blanked.
-        let is_in_a_comment = |at| source.whole().source.as_bytes().get(at) == Some(&b' ');
-        if (ddl.match_indices(CONSENT)).any(|(at, _)| is_in_a_comment(at)) {
+        if has_comment(ddl, &source, CONSENT) {
             return Ok(());
         }
         let read = |statement: Statement| Skipped::read(statement, [before, self]);
