@@ -21,3 +21,5 @@ A late write then also loses if the view only joins the table with an unrelated 
 **Attacked.** Three more routes got past the first fix, and are fixed under the same mark. A view was made before its copy was filled. A copy took the name of a view that the first view read. And a copy was inserted with a constant key, which an update then replaced.
 Their tests are `a_late_delete_loses_if_the_view_with_its_tables_name_is_older_than_the_copy_that_it_shows` and `a_late_delete_loses_if_a_copy_of_its_row_has_got_its_key_by_an_update`.
 Seventeen other routes were staged with a late delete, by generated columns, renames, and parents that were replaced, renamed or rebuilt. In fourteen it lost, and in three a migration was refused.
+
+The second fix was read by someone else, who staged one case: a late delete past such a view, in a log from the build before it. This build replayed that to the same digest.

@@ -38,3 +38,11 @@ The fix gets all six right.
 A write that deletes reads one record for each such table, and may write it. One deleted key for each table outlasts the retention. A migration that empties a table no longer numbers it from 1, unlike SQLite without `AUTOINCREMENT`.
 
 **What it does not cover.** A key is not retired if its row was deleted before the fix, or by a write of format 5. No checkpoint has those keys, so devices could not agree on them. Nor is one within 2³² of the largest integer, which would leave no room for others.
+
+**Attacked.** It made a table that is [seeded again](bug-largest-1-a-table-that-is-seeded-again.md) miss its rows, and did not hold for a table that [another had replaced](bug-largest-2-retired-keys-of-a-replaced-table.md). Both are fixed.
+No two devices of one build disagreed. An author, an insider, an outsider and a loader were compared after cascades, `REPLACE`, spanning writes and writes that lost. So were devices after a lost migration, an undo, and a raise with a delete in the outbox.
+After a relay's restore, the delete was given back, signed again, restated, or never came back. That found [an older bug](bug-largest-3-own-spanning-write-passed-by-a-load.md). Hostile checkpoints, moves and trimming were only read.
+
+The build from before the fix made folders, a log, a checkpoint and unsent outboxes, in formats 5 and 6. This one opened, loaded and replayed them to the same digests. A migration that the earlier build had queued keeps its mark, and so can still use a key again.
+In format 5 the two builds went on agreeing. In format 6 the earlier one listed a new delete as `Malformed`, kept its row, and called itself current. It reported `Diverged` only at the next checkpoint, and an update did not mend it without `circlestore reload`.
+Only a raise to a format 7, or a new version of the wire, would stop it by name. Neither was made, since format 6 is unreleased. [Upgrading](../docs/operating/upgrading.md) says what to do.

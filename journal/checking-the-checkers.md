@@ -148,3 +148,14 @@ The simulation's check of an undo no longer expects a circle's deleted rows back
 It takes the device's word for which records are left, but only once the write is that old. The test of a backlog now forbids a delta checkpoint that it used to expect, and seeds-3's former expected failure also asks that the write applies.
 Two tests in `regressions/returns.rs` look at the device in each of 500 steps before they settle. That shows more, and also gives the device those steps beyond the usual limit.
 The promise check's recorder now leaves members whose names it cannot yet read out of the list from which it picks its next command. No judgement uses that list.
+
+## Retired keys
+
+Someone who had not written them read the changes to tests and checkers in 09c6bd52, 0ac983a9 and c9e61cda.
+
+- The Python reader took the tag `RetiringChanges` for `Changes` in any audience and format, and no data of its own had that tag. That was looser than the protocol. It now refuses the tag in a circle and in format 5.
+  It reads the bodies in `compatibility/reader/deletes.txt`, which a test of the library pins. It still computes no digest of the store, so nothing independent checks how a retired key is hashed.
+- The simulation's checker takes the tag only for the store from format 6 on, as a device does. It does not ask that an honest delete has it, and no liar sends it elsewhere. `only_the_stores_part_of_a_write_in_format_6_retires_keys` now checks both.
+- The lab's parser takes the tag in any audience. It counts deletes and asks that a part parses, so it would miss the tag in a circle. That same test would not.
+- `Entry::new` in the fold's tests marks a store's part that may delete, by the writer's own rule. It does so in format 5 too, where no writer does. That changes only digests, which those tests compare with each other.
+- The expected failures of schema-4 and rekeyed-1 became tests that ask more. c9e61cda only adds cases.

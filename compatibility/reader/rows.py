@@ -10,11 +10,13 @@ from keys import derive, unseal
 LAYOUTS = ["0000-00-00", "0000-00-00 00:00:00", "0000-00-00T00:00:00Z", "0000-00-00T00:00:00.000Z"]
 
 
-def read_body(body):
+def read_body(body, is_of_store, format):
     cursor = Cursor(body)
     kind, content = cursor.read("PartBody")
-    # They differ only in the store's digest, which this reader does not compute.
-    kind = "Changes" if kind == "RetiringChanges" else kind
+    if kind == "RetiringChanges":
+        assert is_of_store and format >= 6
+        # They differ only in the store's digest, which this reader does not compute.
+        kind = "Changes"
     if kind == "Changes":
         content |= cursor.read("Earlier") if cursor.has_more() else {"after": []}
         if content["after"]:

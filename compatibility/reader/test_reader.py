@@ -75,6 +75,20 @@ class GoldenVectors(unittest.TestCase):
         self.assertEqual(unseal(self.log.keys[part["audience"], 0], "Name", name), b"Ward".ljust(32, b"\xff"))
         self.assertEqual(len(part["sealed"]), 32 + 16)
 
+    def test_a_delete_has_a_tag_of_its_own_only_in_the_stores_part_from_format_6_on(self):
+        lines = [line.split() for line in (ROOT / "compatibility/reader/deletes.txt").read_text().splitlines()]
+        bodies = {(of == "store", int(format)): bytes.fromhex(it) for format, of, it in lines}
+        retiring = bodies[True, 6]
+        self.assertEqual(decode("PartBody", retiring)[0], "RetiringChanges")
+        for place, body in bodies.items():
+            holds, part = read_body(body, *place)
+            audience = Audience("any")
+            audience.rows = {(1, ("Integer", key)): [] for key in (6, 7)}
+            audience.fold(1, part["changes"])
+            self.assertEqual((holds, list(audience.rows)), ("Changes", [(1, ("Integer", 6))]))
+            if place != (True, 6):
+                self.assertRaises(AssertionError, read_body, retiring, *place)
+
     def test_the_hello_answers_the_challenge(self):
         check_hello(dict(self.values("ToRelay"))["Hello"], dict(self.values("ToDevice"))["Challenge"]["nonce"])
 
@@ -116,7 +130,7 @@ class RecordedSessions(unittest.TestCase):
             kind, manifest = write_of(entry)["kind"]
             if kind not in ("Changes", "Manifest"):
                 continue
-            holds, body = read_body(log.open_part(entry, part))
+            holds, body = read_body(log.open_part(entry, part), audience == STORE, write_of(entry)["format"])
             if holds == "Changes":
                 audiences[audience].fold(position, body["changes"])
             elif holds == "Migration":

@@ -337,3 +337,52 @@ fn marked(mark: Option<SchemaMark>, body: Vec<u8>) -> Vec<u8> {
         None => body,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use circlestore_protocol::CircleId;
+    use circlestore_rows::{RowChange, schema::TableId};
+
+    use super::*;
+
+    /// `compatibility/reader` reads the same lines: a format, an audience, and a body that deletes one row.
+    #[test]
+    fn only_the_stores_part_of_a_write_in_format_6_retires_keys() {
+        let part = OpenedPart {
+            changes: vec![RowChange::Delete {
+                table: TableId(1),
+                key: vec![7.into()],
+            }],
+            ..OpenedPart::default()
+        };
+        let retiring = PartBody::of_changes((Audience::Store, &part), StoreFormat::SIX);
+        let mut lines = String::new();
+        for format in [StoreFormat::FIRST, StoreFormat::SIX] {
+            for (name, audience) in [
+                ("store", Audience::Store),
+                ("circle", CircleId::default().into()),
+            ] {
+                let body = PartBody::of_changes((audience, &part), format);
+                let hex: String = body.iter().map(|it| format!("{it:02x}")).collect();
+                lines += &format!("{} {name} {hex}\n", format.0);
+                let write = Write {
+                    format,
+                    kind: WriteKind::Changes,
+                    write_sequence: 1,
+                    in_store: audience == Audience::Store,
+                    slots: Vec::new(),
+                };
+                let retires = |body: &[u8]| {
+                    let opened = PartBody::open(body, StoreId::default(), audience, &write);
+                    opened.changes().map(|it| it.retires_keys)
+                };
+                assert_eq!(retires(&body), Some(body == retiring));
+                assert_eq!(retires(&retiring), (body == retiring).then_some(true));
+            }
+        }
+        assert_eq!(
+            lines,
+            include_str!("../../../../compatibility/reader/deletes.txt")
+        );
+    }
+}
