@@ -51,18 +51,6 @@ pub enum StatementRefusal {
          keep the row's key in a column of {0}, or give the other table an INTEGER PRIMARY KEY"
     )]
     LocalRowid(String),
-    /// It takes or gives out a rowid that only this device has, while an FTS table whose rows are synced has
-    /// entries that may have been filed under such numbers.
-    #[error(
-        "the statement uses the rowid of {table}, which other devices number otherwise, while {index} has entries under \
-         numbers that could be such rowids; use the table's key, or give it an INTEGER PRIMARY KEY"
-    )]
-    ExposedRowid {
-        /// The table whose rowid it names.
-        table: String,
-        /// The FTS table.
-        index: String,
-    },
     /// It updates several keys of this table, which references itself with an `ON UPDATE` action, and its
     /// `SET` clause depends on that reference, or a trigger could tell the order, or it replaces a row. The transaction has been rolled back.
     #[error(

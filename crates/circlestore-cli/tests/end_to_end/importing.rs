@@ -52,8 +52,6 @@ const QUESTIONS: [&str; 9] = [
     "SELECT docid || text AS it FROM old_sayings WHERE text MATCH 'know'",
 ];
 
-const OWN_ROWIDS: &str = "SELECT rowid FROM person ORDER BY name";
-
 fn database(site: &Site, sql: &str) -> Connection {
     let connection = Connection::open(site.path("app.db")).unwrap();
     let script = format!("PRAGMA foreign_keys = OFF; {sql}");
@@ -111,8 +109,10 @@ fn everything_in_a_database_reaches_a_second_device_with_no_keeper_and_the_found
     ben.ok(&["join", &ada.field(&["invite", "ben"], "code")]);
     assert_same_answers(&source, &ada);
     assert_same_answers(&source, &ben);
-    // The sayings could have been filed under people's rowids, which are others on Ben's device.
-    assert_eq!(ada.error(&["sql", OWN_ROWIDS]), "SqlNotAllowed");
+    assert_eq!(
+        ada.rows("SELECT rowid FROM person ORDER BY name"),
+        ["40", "2"]
+    );
     assert_agree(&[&ada, &ben]);
 
     // The triggers, indexes and references are in force for later writes.
@@ -127,15 +127,6 @@ fn everything_in_a_database_reaches_a_second_device_with_no_keeper_and_the_found
     let audit = ben.ok(&["log"]);
     assert_eq!(audit["proven_whole"], true);
     assert_eq!(audit["entries"].as_array().unwrap().len(), 2);
-}
-
-#[test]
-fn the_importing_device_keeps_the_rowids_beside_a_tables_own_key() {
-    let site = Site::new();
-    let without_sayings = format!("{APP} DELETE FROM sayings; DELETE FROM old_sayings");
-    let (relay, _source) = (site.relay(), database(&site, &without_sayings));
-    import(&site, &relay).ok();
-    assert_eq!(site.device("ada").rows(OWN_ROWIDS), ["40", "2"]);
 }
 
 #[test]

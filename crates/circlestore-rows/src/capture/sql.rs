@@ -166,21 +166,10 @@ pub(crate) fn check_query(
 /// Refuses statements that would take one of this device's own rowids for a synced search index's.
 pub(crate) fn check_rowids(tables: Tables<'_>, sandbox: &Sandbox, sql: &str) -> Result<()> {
     let is_last_local = || sandbox.state().counters.is_last_rowid_local();
-    let schema = tables.catalog().schema();
-    if let Some(index) = schema.index_beside_a_local_rowid(sql, is_last_local) {
-        return Err(StatementRefusal::LocalRowid(index).into());
+    match (tables.catalog().schema()).index_beside_a_local_rowid(sql, is_last_local) {
+        Some(index) => Err(StatementRefusal::LocalRowid(index).into()),
+        None => Ok(()),
     }
-    if !tables.catalog().installing()
-        && let Some(table) = schema.table_with_an_exposed_rowid(sql)
-    {
-        for (index, select) in schema.queries_for_small_numbers() {
-            if tables.connection().prepare_cached(&select)?.exists([])? {
-                let index = index.to_owned();
-                return Err(StatementRefusal::ExposedRowid { table, index }.into());
-            }
-        }
-    }
-    Ok(())
 }
 
 pub(crate) fn run_app_sql(

@@ -10,8 +10,6 @@ pub(crate) const DEVICE_BITS: u32 = 16;
 /// Neither a wrong clock nor a key that an app chose raises a tick above this. That leaves each
 /// device four billion keys below 2^53, up to which JavaScript reads integers exactly.
 pub(crate) const HIGHEST_FOLLOWED_TICK: i64 = (1 << (53 - DEVICE_BITS)) - (1 << 32);
-/// Every key that a device makes is at least this, if its clock is not years behind.
-pub(crate) const LEAST_MADE_KEY: i64 = 1 << 32;
 
 /// SQL for the next key of a table whose rowid is the column `key`.
 pub(crate) fn expression(table: &Table, key: &str) -> String {

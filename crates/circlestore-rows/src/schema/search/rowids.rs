@@ -3,20 +3,14 @@
 //! Each device numbers the rows of a table that has another key by itself. An entry that is filed or looked up
 //! under such a number would stand for another row on the next device. So no statement may use both kinds.
 //!
-//! An app can also carry a number from one statement to the next, and it is then an ordinary integer. But to get
-//! from an entry to a row, some statement has to name that row's rowid. So where an index has numbers that could be
-//! a device's own, no statement may give out such a rowid, or compare it with a number from outside.
-
-use std::collections::BTreeSet;
+//! This goes by a statement's text, and knows nothing of a number that the app reads and then binds.
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
 use crate::schema::{
-    ROWID, Rowid, Schema,
-    new_keys::LEAST_MADE_KEY,
+    Rowid, Schema,
     parse::{scopes::Scopes, source::SchemaSource, statement::Statement},
-    quote,
-    rewrite::{Insert, Replacements, mentions},
+    rewrite::Insert,
 };
 
 impl Schema {
@@ -45,6 +39,13 @@ impl Schema {
                     is_table,
                 ));
             }
+            let is_local = |(table, name): &(String, String)| {
+                (self.table_named(table)).is_some_and(|it| {
+                    it.rowid == Rowid::Local
+                        && Rowid::is_name(name)
+                        && it.column_named(name).is_none()
+                })
+            };
             let asks_for_the_last = (0..statement.tokens.len()).any(|at| {
                 statement.is(at + 1, TK_LP)
                     && statement.name(at).eq_ignore_ascii_case("last_insert_rowid")
@@ -54,7 +55,7 @@ impl Schema {
                     .filter(|it| !it.columns.iter().any(|it| it.eq_ignore_ascii_case(name)))
             });
             if let Some(index) = index
-                && (is_last_local && asks_for_the_last || uses.iter().any(|it| self.is_local(it)))
+                && (is_last_local && asks_for_the_last || uses.iter().any(is_local))
             {
                 return Some(index.name.clone());
             }
@@ -67,97 +68,6 @@ impl Schema {
         }
         None
     }
-
-    /// The table whose rowid, a device's own, these statements could take from the app or give to it. It is looked
-    /// for only if the schema has an index whose rows are synced.
-    pub(crate) fn table_with_an_exposed_rowid(&self, sql: &str) -> Option<String> {
-        let plans = self.search_plans();
-        plans.iter().find(|it| it.own_rows.is_some())?;
-        let is_table = |name: &str| {
-            self.table_named(name).is_some()
-                || plans.iter().any(|it| it.name.eq_ignore_ascii_case(name))
-        };
-        let texts = self.views_behind(sql).into_iter().chain([sql]);
-        let mut texts = texts.filter(|it| mentions(it, "rowid") || mentions(it, "oid"));
-        texts.find_map(|text| {
-            let text = without_enclosed_rowids(text);
-            let source = SchemaSource::new(&text);
-            let mut uses =
-                (source.statements().into_iter()).flat_map(|it| uses_of_rowids(it, None, is_table));
-            uses.find(|it| self.is_local(it)).map(|(table, _)| table)
-        })
-    }
-
-    /// The name of each index whose rows are synced, and a query for an entry whose number the library has not made.
-    pub(crate) fn queries_for_small_numbers(&self) -> impl Iterator<Item = (&str, String)> {
-        self.search_plans().iter().filter_map(|plan| {
-            let rows = quote(plan.own_rows.as_ref()?);
-            let select = format!("SELECT 1 FROM main.{rows} WHERE {ROWID} < {LEAST_MADE_KEY}");
-            Some((&*plan.name, select))
-        })
-    }
-
-    fn is_local(&self, (table, name): &(String, String)) -> bool {
-        self.table_named(table).is_some_and(|it| {
-            it.rowid == Rowid::Local && Rowid::is_name(name) && it.column_named(name).is_none()
-        })
-    }
-}
-
-/// The text with NULL for each rowid whose number stays within its statement: a term of `ORDER BY`, one that is
-/// counted, and one that is compared with `last_insert_rowid()` or with a subquery of rowids.
-fn without_enclosed_rowids(sql: &str) -> String {
-    let (source, mut enclosed) = (SchemaSource::new(sql), BTreeSet::new());
-    let all = source.whole();
-    // The index after a rowid that starts at `at`, with or without its table's name.
-    let rowid_end = |at: usize| {
-        let name = at + 2 * usize::from(all.is(at + 1, TK_DOT));
-        Rowid::is_name(&all.name(name)).then_some(name + 1)
-    };
-    let calls = |at: usize, function: &str| {
-        all.is(at + 1, TK_LP) && all.name(at).eq_ignore_ascii_case(function)
-    };
-    // At each depth of parentheses, whether the latest clause is ORDER BY.
-    let mut is_sorting = vec![false];
-    for at in 1..all.tokens.len() {
-        let before = all.kind(at - 1);
-        match before {
-            TK_LP => is_sorting.push(false),
-            TK_RP if is_sorting.len() > 1 => drop(is_sorting.pop()),
-            TK_ORDER | TK_LIMIT | TK_SEMI | TK_RETURNING => {
-                is_sorting.pop();
-                is_sorting.push(before == TK_ORDER);
-            }
-            _ => {}
-        }
-        let Some(end) = rowid_end(at).filter(|_| before != TK_DOT) else {
-            continue;
-        };
-        let is_a_term = is_sorting.last() == Some(&true)
-            && matches!(before, TK_BY | TK_COMMA)
-            && matches!(
-                all.kind(end),
-                TK_ASC | TK_DESC | TK_COMMA | TK_LIMIT | TK_RP | TK_SEMI | TK_EOF
-            );
-        let is_counted = at > 1 && calls(at - 2, "count") && all.is(end, TK_RP);
-        let operator = end + usize::from(all.is(end, TK_NOT));
-        let is_compared = matches!(all.kind(operator), TK_EQ | TK_IN);
-        if is_a_term || is_counted || is_compared && calls(operator + 1, "last_insert_rowid") {
-            enclosed.insert((at, end));
-        } else if is_compared && all.is(operator + 1, TK_LP) && all.is(operator + 2, TK_SELECT) {
-            let is_extreme = calls(operator + 3, "min") || calls(operator + 3, "max");
-            let inner = operator + 3 + 2 * usize::from(is_extreme);
-            let is_the_result = |end: &usize| all.is(end + usize::from(is_extreme), TK_FROM);
-            if let Some(inner_end) = rowid_end(inner).filter(is_the_result) {
-                enclosed.extend([(at, end), (inner, inner_end)]);
-            }
-        }
-    }
-    let mut replacements = Replacements::default();
-    for (start, end) in enclosed {
-        replacements.replace(all.slice(start..end).span(), " NULL ");
-    }
-    replacements.apply(sql).into_owned()
 }
 
 /// Each name for a rowid in the statement, after that of a table to which it may belong.
