@@ -24,3 +24,5 @@ A hash of the parent in the conflicts would change the digest for deletes that l
 
 **Attacked.** [Random histories across an upgrade](random-histories-across-an-upgrade.md) had `SET DEFAULT` with undos, also of deletes that e911abe3 had folded, and all devices agreed. They had no very large parents.
 A large parent was also restored with a small parent of its own, after a migration, and after it had been typed in again. Nothing was found, and that is now the last test of `undeleting.rs`.
+Made-up `parent` records were staged, and did harm in two ways: see [records-4](bug-records-4-made-up-parents.md). A device that has the true parent from both checkpoints passes it on.
+By reading, the record has only a store row, goes with its circle in a purge, and loses dropped columns like the others.

@@ -49,3 +49,6 @@ And a trigger's `INSERT OR REPLACE` succeeded under an action, where SQLite fail
 **Test.** `a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite_or_that_is_refused` compares 2,000 random renumberings with SQLite, under triggers that count and one that has `INSERT OR REPLACE`. It fails without the fix.
 
 **Cost.** The statement is also refused where the trigger would have ended the same, as one that sets a time does. It takes two statements, or one that leaves the reference to the action.
+
+**Attacked.** Five triggers were staged among views and indexes, with quoted names, and after renames of the table and the column. Only the two that the reference fires refused the renumbering.
+None refused an update of one row's key, or one that leaves the keys as they are. That is the last test of `key_updates.rs`.

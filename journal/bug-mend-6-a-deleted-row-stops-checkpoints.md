@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_deleted_row_that_is_too_long_for_a_checkpoint_does_not_stop_checkpoints`, in `crates/circlestore-rows/tests/fold/large_rows.rs`, failed without the fix.
 
 **Cost.** Checkpoints have records of the new kind `too long`. Only the devices that have folded the delete list that row's content.
+
+**Attacked.** Only by reading. A made-up `too long` record inserts nothing, and raises the count of rows that an undo has left.

@@ -159,3 +159,16 @@ Someone who had not written them read the changes to tests and checkers in 09c6b
 - The lab's parser takes the tag in any audience. It counts deletes and asks that a part parses, so it would miss the tag in a circle. That same test would not.
 - `Entry::new` in the fold's tests marks a store's part that may delete, by the writer's own rule. It does so in format 5 too, where no writer does. That changes only digests, which those tests compare with each other.
 - The expected failures of schema-4 and rekeyed-1 became tests that ask more. c9e61cda only adds cases.
+
+## Tests that came to accept a refusal
+
+Someone who had not written them read the changes to tests in 6d9754c1, 5b5444ce and 75e99a37.
+
+- mend-2's test accepts a refusal, and is as strict about answers. Each statement that runs must give SQLite's rows and counts, over 800 of 2,000 must run, and a harmless one may not be refused.
+  Its former statement is of a kind that it draws, and is now refused. It would not notice if every statement with `next > 2` that assigns to the reference were refused, which is the stated cost.
+- The case of a loaded checkpoint in `undeleting.rs` expects no row back, where it expected four. Four was the bug. But no row would also have passed if all four had been discarded,
+  which only `a_checkpoints_claim_of_a_delete_under_a_write_rule_neither_discards_the_row_nor_brings_it_back` rules out. Together they are stricter. Neither asked whether every user can get the rows back, and [not all could](bug-records-2-a-claim-blocks-a-restore-for-good.md).
+- rows-15's test asked for a refusal in the place of the right row. That forbids the wrong answer as before, but nothing tried an app that is right beside such an entry.
+- The test of imports was looser. It had shown that an ordinary imported app can read its rowids, and it came to assert that this fails. The test had been right, and [the system was wrong](bug-records-1-an-entry-stops-other-tables-reads.md).
+
+The last two are again as they were before. The stand-in for an undecided write in `undeleting.rs` now finds overlaps by the library's rule, and no longer only equal accesses. No assertion changed with that.

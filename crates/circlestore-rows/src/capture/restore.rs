@@ -22,7 +22,6 @@ use crate::{
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
-        deleted_parents::parent_keys,
         deletions,
         edit::RowEdit,
         kept::{Content, Kept, Redo, Redoing, Unreadable},
@@ -466,29 +465,31 @@ impl<'a> Restoration<'a> {
             "SELECT parents FROM circlestore_conflicts WHERE audience = ? AND position = ? AND parents NOT NULL",
         )?;
         for &audience in audiences {
-            let mut wanted = BTreeSet::new();
+            let mut listed = Vec::new();
             for list in select.query_map((audience.to_string(), sql(position)), |row| {
                 row.get::<_, String>(0)
             })? {
                 for parent in serde_json::from_str::<Vec<Parent>>(&list?).map_err(|_| UNREADABLE)? {
                     if let Some((table, row)) = self.row_of_parent(&parent, position)?? {
-                        wanted.extend(parent_keys(table, &row, LATEST));
+                        listed.push((table, row.clone()));
                         self.bring_back(table, row, audience, position)?;
                     }
                 }
             }
-            self.bring_back_large_parents(audience, position, wanted)?;
+            self.bring_back_large_parents(audience, position, &listed)?;
         }
         Ok(())
     }
 
     /// A parent that was too large for the conflicts is taken from this device's record of deleted rows, if that
-    /// has it. `wanted` is what the other parents reference.
+    /// has it. The conflicts have `listed` the other parents.
+    ///
+    /// The record may be made up, if it has come from a checkpoint. So it adds a row only where one is missing.
     fn bring_back_large_parents(
         &mut self,
         audience: Audience,
         position: Position,
-        mut wanted: BTreeSet<Key>,
+        listed: &[(&Table, Row)],
     ) -> Result<()> {
         let (tables, mut large) = (self.tables, Vec::new());
         for parent in deletions::large_store_rows(tables, audience, position)? {
@@ -499,19 +500,40 @@ impl<'a> Restoration<'a> {
         }
         let format = tables.format_at(LATEST)?;
         large.retain(|(table, row)| !is_too_large(table, row, format));
+        let mut wanted = BTreeMap::new();
+        for (table, row) in listed {
+            wanted.extend(parents_in_view(tables, table, row)?);
+        }
         let mut kept = tables.kept(audience, position, &ALL)?;
         kept.retain(Kept::is_set_aside);
         for conflict in kept {
             if let Ok(Some(Redo { change, .. })) = conflict.redo(tables, Redoing::Drafting)? {
                 let (table, row) = row_of(tables, audience, &change);
-                wanted.extend(parent_keys(table, &row, LATEST));
+                wanted.extend(parents_in_view(tables, table, &row)?);
             }
         }
-        while let Some(index) = large.iter().position(|(table, row)| {
-            (tables.catalog().referenced_values(table.id, row)).any(|it| wanted.contains(&it))
+        let values_of = |table: &Table, row: &Row| {
+            Vec::from_iter(tables.catalog().referenced_values(table.id, row))
+        };
+        let mut supplied =
+            BTreeSet::from_iter(listed.iter().flat_map(|(table, row)| values_of(table, row)));
+        while let Some(index) = (large.iter()).position(|(table, row)| {
+            values_of(table, row)
+                .iter()
+                .any(|it| wanted.contains_key(it))
         }) {
             let (table, row) = large.remove(index);
-            wanted.extend(parent_keys(table, &row, LATEST));
+            let (values, shown) = (values_of(table, &row), tables.row(table, &row)?);
+            let is_anothers = |it| shown.is_none() && wanted.get(it) == Some(&true);
+            if (values.iter()).any(|it| supplied.contains(it) || is_anothers(it)) {
+                continue;
+            }
+            supplied.extend(values);
+            wanted.extend(parents_in_view(
+                tables,
+                table,
+                shown.as_ref().unwrap_or(&row),
+            )?);
             self.bring_back(table, row, audience, position)?;
         }
         Ok(())
@@ -577,6 +599,18 @@ impl<'a> Restoration<'a> {
         edits.retain(|edit| edit.old != edit.new);
         Ok((edits, self.assumptions))
     }
+}
+
+/// Each value that the row references, and whether a row has it now.
+fn parents_in_view(tables: Tables<'_>, table: &Table, row: &Row) -> Result<Vec<(Key, bool)>> {
+    let mut parents = Vec::new();
+    for (id, reference) in table.references_with_ids() {
+        if let Some(values) = reference.values(row).filter(|_| reference.holds_at(LATEST)) {
+            let is_there = tables.has_parent(id, &values)?;
+            parents.push((Key::referenced(reference, &values), is_there));
+        }
+    }
+    Ok(parents)
 }
 
 /// Nulls the SET NULL references whose parents have gone since, as the fold would have.

@@ -5,7 +5,7 @@
 //! writes as they need. It brings back only what is still missing, and only what its author may write.
 //! It can therefore be repeated, and each person can do her share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
 
@@ -34,6 +34,7 @@ pub struct Undeleting {
     write: WriteId,
     position: Position,
     audiences: Vec<Audience>,
+    waived: BTreeMap<Audience, usize>,
     user: Value,
     is_admin: bool,
 }
@@ -42,6 +43,12 @@ impl Undeleting {
     /// The audiences to go through, in this order. The store is first, since circles reference it.
     pub fn audiences(&self) -> &[Audience] {
         &self.audiences
+    }
+
+    /// How many of the audience's deleted rows only a checkpoint had told of. They come back when the conflicts that
+    /// keep them are restored.
+    pub fn waived_in(&self, audience: Audience) -> usize {
+        self.waived.get(&audience).copied().unwrap_or(0)
     }
 
     /// Whether the table's write rules let the user make this edit.
@@ -96,13 +103,16 @@ impl<'a> UndoPlanner<'a> {
             deletions::find_deletions(self.tables.connection(), self.entropy, write)?
                 .ok_or(unknown)?;
         audiences.retain(|it| only.is_none_or(|only| only == *it));
+        let mut waived = BTreeMap::new();
         for &audience in &audiences {
             self.tables.complete_searches(audience)?;
+            waived.insert(audience, self.tables.waive_claims(audience, write)?);
         }
         Ok(Undeleting {
             write,
             position,
             audiences: audiences.into_iter().collect(),
+            waived,
             user: user.to_string().into(),
             is_admin,
         })
@@ -203,8 +213,8 @@ impl<'a> UndoPlanner<'a> {
     /// How many of the audience's rows are still gone, or still have a nulled reference.
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience)?;
-        let (set_aside, _) = self.count_conflicts(undo, audience)?;
-        Ok(missing.rows.len() + missing.references.len() + missing.unconvertible + set_aside)
+        let in_conflicts = self.count_conflicts(undo, audience)?.0 + undo.waived_in(audience);
+        Ok(missing.rows.len() + missing.references.len() + missing.unconvertible + in_conflicts)
     }
 
     /// How many rows the delete has set aside in the audience, and how many conflicts it has left.

@@ -431,8 +431,13 @@ impl RunWriter {
             .unwrap_or_else(|| vec![sql(after).into(), i64::MAX.into()]);
         let mut select = rows.connection().prepare_cached(select)?;
         let params = (self.audience.to_string(), &last[0], &last[1], sql(bound));
+        let mut place = Vec::new();
         for record in select.query_and_then(params, read_row)? {
             let record = record?;
+            // A loaded record of a deleted row can have the place of one that this checkpoint makes.
+            if std::mem::replace(&mut place, record[..2].to_vec()) == place {
+                continue;
+            }
             room.block.push(false, &record);
             if room.is_full() {
                 self.last = Some(record);

@@ -49,6 +49,8 @@ enum Subject<'a> {
     Conflicts(Audience, Position),
     /// Whether an earlier write of this device holds.
     Outcome(WriteId),
+    /// The list of all conflicts. A write that takes some away only reads it, so that two such writes commute.
+    AllConflicts,
 }
 
 /// One use of one thing, as a short hash of the thing and the mode.
@@ -87,6 +89,11 @@ impl Access {
     /// What a write has if it may have inserted or deleted the row with this referenced value.
     pub(crate) fn changing_parent(value: &Key) -> Self {
         Self::new(&Subject::Parent(value), Mode::Change)
+    }
+
+    /// What overlaps the writes that restore or dismiss conflicts.
+    pub(crate) fn to_all_conflicts() -> Self {
+        Self::new(&Subject::AllConflicts, Mode::Change)
     }
 
     /// A number that stands for it, for an index.
@@ -198,6 +205,7 @@ impl Fold<'_> {
 
     pub(super) fn note_conflicts(&self, audience: Audience, position: Position) {
         self.note(Subject::Conflicts(audience, position), Mode::Change);
+        self.note(Subject::AllConflicts, Mode::Read);
     }
 
     pub(super) fn note_dependency(&self, earlier: WriteId) {

@@ -548,13 +548,10 @@ impl Rows {
     }
 
     /// The same, while the `later` tentative writes are in the tables. Those are taken off that change a row
-    /// for whose sake a record may have to stay, since they may yet lose.
+    /// or a conflict for whose sake a record may have to stay, since they may yet lose.
     pub fn forget_old_deletions_beneath(&self, later: Option<&dyn LaterWrites>) -> Result<()> {
-        let uncover = |key: &crate::key::Key| {
-            let (rows, access) = (
-                tentative::shown(self.tables()),
-                crate::Access::changing_row(key),
-            );
+        let uncover = |access| {
+            let rows = tentative::shown(self.tables());
             later.map_or(Ok(()), |it| it.make_way(rows, &[access]).map(drop))
         };
         deletions::forget_old_deletions(self.tables(), &*self.entropy, &uncover)

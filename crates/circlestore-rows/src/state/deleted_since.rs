@@ -10,11 +10,11 @@
 //! A delete that finds no row is not judged by all the write rules. So a row under one is noted only if the
 //! writer could have deleted it, and is left out only by a device that has judged that itself. A checkpoint can
 //! only [claim](CLAIMED) it. A false claim must not discard the row, and a true one must not bring it back, so a
-//! device that has only the claim refuses the restore.
+//! device that has only the claim refuses the restore, until its user undoes the claimed delete.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use circlestore_protocol::{Audience, Position, UserId};
+use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use serde_json::{Value as Json, json};
 
 use super::{
@@ -47,7 +47,8 @@ const ROLES: &str = "roles";
 
 const IN_DOUBT: Error = Error::CannotRestore(
     "a checkpoint says that one of its rows, which is under a write rule, has been deleted since, and this device \
-     cannot check that; restore on a device that has read that delete, or insert the row again first",
+     cannot check that; restore on a device that has read that delete, or first undo that delete, which \
+     circlestore_deletions lists as claimed or missed",
 );
 
 /// Who made a delete that found no row.
@@ -296,6 +297,21 @@ impl<'a> Tables<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Forgets what checkpoints claim that this write has deleted in a circle, so that a restore brings those rows
+    /// back with the others. Returns how many they are.
+    pub(crate) fn waive_claims(&self, circle: Audience, write: WriteId) -> Result<usize> {
+        let (connection, place) = (self.connection(), [circle.to_string(), write.to_string()]);
+        let claims = format!(
+            "FROM {OF_CIRCLES} WHERE audience = ?1 AND write = ?2 AND change = '{CLAIMED}'"
+        );
+        // The next search would make the same claims of the bare keys.
+        let keys = format!(
+            "DELETE FROM {OF_CIRCLES} WHERE audience = ?1 AND change = '{MISSED}' AND position IN (SELECT position {claims})"
+        );
+        connection.execute(&keys, place.clone())?;
+        Ok(connection.execute(&format!("DELETE {claims}"), place)?)
     }
 
     /// In the order of the log. A record from a checkpoint may hold anything, and is then passed over.

@@ -236,7 +236,7 @@ pub(crate) fn load_deletion(
 ) -> Result<()> {
     use Value::{Integer, Text};
     let [
-        write @ Text(_),
+        Text(write),
         author @ Text(_),
         noted_at @ Integer(_),
         Text(name),
@@ -248,6 +248,10 @@ pub(crate) fn load_deletion(
             "a record of a deleted row is misshapen",
         ));
     };
+    // A claim that no undo could name would hold up a restore for good.
+    if !(write.parse()).is_ok_and(|it: WriteId| it.to_string() == write.as_str()) {
+        return Ok(());
+    }
     let table = tables.catalog().schema().table_named_at(name, position);
     let is_believed = |it: &&Table| {
         audience == Audience::Store
@@ -274,7 +278,7 @@ pub(crate) fn load_deletion(
     let values = (
         audience.to_string(),
         sql(position),
-        write,
+        write.as_str(),
         author,
         noted_at,
         name.as_str(),
@@ -325,7 +329,7 @@ fn without_dropped_columns(table: &Table, position: Position, content: &str) -> 
 }
 
 /// Where the first write with this id deleted something within the retention, and in which audiences.
-/// Those in which it set rows aside are among them.
+/// Those in which it set rows aside are among them, and those with a claim under its id at any position.
 ///
 /// Conflicts outlast the retention. While they keep the write in reach, so are its expired records that
 /// are still listed, or an undo would pass those over and say that nothing is left.
@@ -352,9 +356,14 @@ pub(crate) fn find_deletions(
         read,
     )?;
     let found: Vec<(Position, Audience)> = found.collect::<Result<_>>()?;
+    let mut select = connection.prepare_cached(&format!(
+        "SELECT DISTINCT position, audience FROM {OF_CIRCLES} WHERE write = ? AND change IN ('{CLAIMED}', '{MISSED}')"
+    ))?;
+    let claimed: Vec<_> =
+        (select.query_and_then([write.to_string()], read)?).collect::<Result<_>>()?;
     Ok(found.first().map(|&(first, _)| {
         let at_first = found.iter().filter(|(position, _)| *position == first);
-        (first, at_first.map(|(_, audience)| *audience).collect())
+        (first, at_first.chain(&claimed).map(|it| it.1).collect())
     }))
 }
 

@@ -24,7 +24,7 @@ use super::{
     tables::Tables,
 };
 use crate::{
-    Error, Result, RowChange, Value,
+    Access, Error, Result, RowChange, Value,
     key::Key,
     schema::{LATEST, TableId},
 };
@@ -33,8 +33,8 @@ use crate::{
 const DUE: &str = "rowid < ?1 AND noted_at NOT BETWEEN ?2 AND ?3";
 type Due = (i64, i64, i64);
 
-/// Takes off the undecided writes that have changed the row with this primary key.
-pub(crate) type Uncover<'a> = &'a dyn Fn(&Key) -> Result<()>;
+/// Takes off the undecided writes that overlap this access.
+pub(crate) type Uncover<'a> = &'a dyn Fn(Access) -> Result<()>;
 
 /// Of a table's records from the rowid `first` that are about to be forgotten for a time outside `kept`, notes
 /// those that are still needed again, at its end.
@@ -46,6 +46,8 @@ pub(super) fn renew(
     now: i64,
     uncover: Uncover<'_>,
 ) -> Result<()> {
+    // An undecided restore or dismissal hides conflicts, and may yet lose.
+    uncover(Access::to_all_conflicts())?;
     let due = (first + FORGOTTEN_AT_ONCE, *kept.start(), *kept.end());
     // The store's get negative ordinals, which checkpoints leave out. Outsiders would learn of a circle's conflict.
     let (needed, ordinal) = match name {
@@ -154,7 +156,7 @@ fn is_still_nulled(
     let table = &tables.catalog().schema()[table];
     let mut like = tables.catalog().blank_row(table, audience);
     (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value);
-    uncover(&Key::primary(table, &like))?;
+    uncover(Access::changing_row(&Key::primary(table, &like)))?;
     let Some(row) = tables.row(table, &like)? else {
         return Ok(false);
     };

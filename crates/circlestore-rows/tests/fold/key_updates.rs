@@ -333,3 +333,33 @@ fn a_trigger_counts_as_many_updates_in_a_renumbering_as_in_sqlite_or_that_is_ref
     }
     assert!(compared > 800, "{compared}");
 }
+
+#[test]
+fn only_a_trigger_on_the_reference_refuses_a_renumbering_and_it_does_so_after_renames() {
+    for (event, is_refused) in [
+        ("UPDATE ON node", true),
+        ("UPDATE OF n, \"NEXT\" ON [Node]", true),
+        ("UPDATE OF n ON node", false),
+        ("INSERT ON node", false),
+        ("UPDATE ON other", false),
+    ] {
+        let mut device = Device::new(
+            &format!(
+                "CREATE TABLE node (id INTEGER PRIMARY KEY, n, next INTEGER REFERENCES node ON UPDATE CASCADE);
+                 CREATE TABLE other (id INTEGER PRIMARY KEY, next);
+                 CREATE VIEW first AS SELECT id FROM node;
+                 CREATE TRIGGER watches AFTER {event} BEGIN DELETE FROM other WHERE id < 0; END;
+                 CREATE INDEX by_n ON node (n); CREATE VIEW last AS SELECT n FROM node"
+            ),
+            &[],
+        );
+        device.write("INSERT INTO node VALUES (1, 0, NULL), (2, 0, 1), (7, 0, NULL)");
+        device
+            .migrate("ALTER TABLE node RENAME COLUMN next TO up; ALTER TABLE node RENAME TO tree");
+        device.write("UPDATE tree SET id = id, up = iif(id = 2, 1, NULL)");
+        device.write("UPDATE tree SET id = 8, up = 1 WHERE id = 7");
+        let outcome = device.draft("UPDATE tree SET id = id + 10, up = 8 WHERE id < 7");
+        let refusal = outcome.err().map(|it| it.name());
+        assert_eq!(refusal, is_refused.then_some("SqlNotAllowed"), "{event}");
+    }
+}

@@ -617,7 +617,8 @@ struct Undecided(std::cell::Cell<Option<Undo>>, Vec<Access>);
 
 impl LaterWrites for Undecided {
     fn make_way(&self, rows: ShownRows<'_>, accesses: &[Access]) -> circlestore_rows::Result<bool> {
-        let overlaps = accesses.iter().any(|it| self.1.contains(it));
+        let overlaps =
+            (accesses.iter().flat_map(|it| it.overlapping())).any(|it| self.1.contains(&it));
         let undo = overlaps.then(|| self.0.take()).flatten();
         undo.map_or(Ok(false), |it| rows.undo(&it).map(|()| true))
     }
@@ -827,4 +828,174 @@ fn a_restore_brings_back_the_small_parent_of_a_large_parent_and_spares_one_that_
         assert_eq!(beds, [if is_back { "2|0" } else { "3000000|1" }]);
         assert_eq!(device.read("SELECT bed FROM chart"), ["b"]);
     }
+}
+
+#[test]
+fn a_device_that_has_a_large_parent_from_both_checkpoints_publishes_one_that_loads() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, delete) = with_a_large_parent_deleted(clock.clone());
+    let mut early = going_by_with(CARE, clock.clone());
+    for audience in [Audience::Store, A.into()] {
+        let checkpoint = device.publish(audience, None);
+        early.load(&checkpoint, ImportMode::Install).unwrap();
+    }
+    let mut newcomer = joining_from(&mut early, &clock);
+    assert_eq!(restore(&mut newcomer, &delete), Ok(()));
+    let patient = newcomer.read("SELECT length(a || b) FROM patient");
+    assert_eq!(patient, ["3000000"]);
+}
+
+#[test]
+fn a_made_up_parent_in_a_checkpoint_does_not_spoil_those_that_its_loader_publishes() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut forger, _) = with_a_large_parent_deleted(clock.clone());
+    let mut member = going_by_with(CARE, clock.clone());
+    let store = forger.publish(Audience::Store, None);
+    member.load(&store, ImportMode::Install).unwrap();
+    // It takes the place that the member's own checkpoint gives the true parent.
+    let forge = r#"INSERT INTO circlestore__circle_deletions
+        SELECT (SELECT audience FROM circlestore_conflicts), position, write, author, noted_at, table_name, 'parent',
+          '{"id":"q"}', ordinal + (1 << 61) FROM circlestore__store_deletions;
+        DELETE FROM circlestore__store_deletions"#;
+    forger.rows.connection().execute_batch(forge).unwrap();
+    let circle = forger.publish(A, None);
+    member.load(&circle, ImportMode::Install).unwrap();
+    let newcomer = joining_from(&mut member, &clock);
+    member.assert_agrees(&newcomer, A);
+}
+
+#[test]
+fn a_made_up_parent_in_a_checkpoint_adds_nothing_to_a_restore_that_has_its_parents() {
+    let schema = "CREATE TABLE ward (id TEXT PRIMARY KEY);
+        CREATE TABLE bed (id TEXT PRIMARY KEY, code TEXT UNIQUE, ward TEXT REFERENCES ward);
+        CREATE TABLE chart (circle TEXT REFERENCES circlestore_circles, id TEXT, bed TEXT REFERENCES bed ON DELETE CASCADE,
+          spare TEXT REFERENCES bed (code) ON DELETE CASCADE, PRIMARY KEY (circle, id))";
+    for bed in [
+        r#"{"id":"gone","code":null,"ward":"false"}"#,
+        r#"{"id":"stays","code":"s","ward":"false"}"#,
+        r#"{"id":"false","code":"s","ward":null}"#,
+    ] {
+        let clock = Arc::new(Days(20_000.into()));
+        let mut forger = going_by_with(schema, clock.clone());
+        forger.write(
+            "INSERT INTO bed VALUES ('gone', NULL, NULL), ('stays', 's', NULL);
+             INSERT INTO chart VALUES ($A, 'c', 'gone', 's')",
+        );
+        let delete = forger.write("DELETE FROM bed WHERE id = 'gone'");
+        let forge = "INSERT INTO circlestore__circle_deletions
+            SELECT audience, position, write, author, 0, ?, 'parent', ?, ? FROM circlestore_conflicts";
+        for record in [("bed", bed, 1), ("ward", r#"{"id":"false"}"#, 2)] {
+            forger.rows.connection().execute(forge, record).unwrap();
+        }
+        let mut newcomer = joining_from(&mut forger, &clock);
+        assert_eq!(restore(&mut newcomer, &delete), Ok(()), "{bed}");
+        let rows = "SELECT id FROM ward UNION SELECT id FROM bed UNION SELECT id FROM chart";
+        assert_eq!(newcomer.read(rows), ["c", "gone", "stays"], "{bed}");
+    }
+}
+
+#[test]
+fn a_device_that_has_only_a_claim_restores_another_authors_row_once_that_delete_is_undone() {
+    let schema = CARE.replace(
+        "dose (",
+        "dose ( /* write: author(nurse) */ nurse TEXT REFERENCES circlestore_users, ",
+    );
+    for is_behind_a_mebibyte in [false, true] {
+        let clock = Arc::new(Days(20_000.into()));
+        let mut member = going_by_with(&schema, clock.clone());
+        member.write(&MEDICATIONS.replace("SELECT", &format!("SELECT '{BEN}',")));
+        if is_behind_a_mebibyte {
+            member.write("INSERT INTO medication VALUES ($A, 'z' || hex(zeroblob(600000)), 'p')");
+        }
+        let stops = ["warfarin", "aspirin"]
+            .map(|it| member.make(&format!("DELETE FROM dose WHERE medication = '{it}'")));
+        let delete = member.write("DELETE FROM patient");
+        for stop in &stops {
+            assert_eq!(member.loss(stop), None);
+        }
+        // Its user cannot insert Ben's doses, and no device that has read his deletes need be left.
+        let mut joiner = joining_from(&mut member, &clock);
+        for stop in &stops {
+            let refusal = restore_as_a_manager(&mut joiner, &delete);
+            assert_eq!(refusal, Err("CannotRestore"));
+            assert_eq!(joiner.undo(stop, MAY).1, 1);
+        }
+        assert_eq!(restore_as_a_manager(&mut joiner, &delete), Ok(()));
+        assert_eq!(short_rows_in_care(&joiner).len(), 4);
+    }
+}
+
+#[test]
+fn a_false_claim_cannot_escape_an_undo_by_the_id_that_it_gives() {
+    for (id, refusal) in [
+        ("'none'", Ok(())),
+        ("?1", Err("CannotRestore")),
+        ("?1 || ' '", Ok(())),
+    ] {
+        let clock = Arc::new(Days(20_000.into()));
+        let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
+        let mut forger = going_by_with(&schema, clock.clone());
+        forger.write(&format!("{MEDICATIONS}; INSERT INTO patient VALUES ('q')"));
+        let other = forger.write("DELETE FROM patient WHERE id = 'q'");
+        let delete = forger.write("DELETE FROM patient");
+        forger.write("INSERT INTO patient VALUES ('r')");
+        let forge = format!(
+            "INSERT INTO circlestore__circle_deletions SELECT audience, position + 1, {id}, author,
+               20000 * 86400000, table_name, 'claimed', content, ordinal FROM circlestore_conflicts
+             WHERE table_name = 'dose' AND ?1 NOT NULL"
+        );
+        (forger
+            .rows
+            .connection()
+            .execute(&forge, [other.id.to_string()]))
+        .unwrap();
+        let mut joiner = going_by_with(&schema, clock);
+        for audience in [Audience::Store, A.into()] {
+            let checkpoint = forger.publish(audience, None);
+            joiner.load(&checkpoint, ImportMode::Install).unwrap();
+        }
+        assert_eq!(restore_as_a_manager(&mut joiner, &delete), refusal);
+        if refusal.is_err() {
+            joiner.undo(&other, MAY);
+            assert_eq!(restore_as_a_manager(&mut joiner, &delete), Ok(()));
+        }
+        assert_eq!(joiner.read(IN_CARE).len(), 4);
+    }
+}
+
+/// The retention passes while a dismissal of the delete's conflicts is undecided, and that then loses.
+fn expire_beneath_a_dismissal(device: &mut Device, delete: &Entry, clock: &Days) {
+    let dismissal = device.rows.resolver().draft_dismissal(delete.id, None);
+    let dismissal = Entry::new(dismissal.unwrap().parts);
+    let shown = (device.rows)
+        .apply_tentative(&dismissal.seen_by(&[A]), &|_| false, None)
+        .unwrap();
+    assert_eq!(device.conflicts(), [""; 0]);
+    let later = Undecided(Some(shown.undo).into(), shown.footprint);
+    clock.0.fetch_add(8, Relaxed);
+    (device.rows.forget_old_deletions_beneath(Some(&later))).unwrap();
+    if let Some(undo) = later.0.take() {
+        device.rows.shown().undo(&undo).unwrap();
+    }
+}
+
+#[test]
+fn a_row_stays_deleted_if_its_record_expires_beneath_a_dismissal_that_loses() {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by_with(CARE, clock.clone());
+    device.write(MEDICATIONS);
+    let stop = device.make("DELETE FROM medication WHERE id = 'warfarin'");
+    let delete = device.write("DELETE FROM patient");
+    device.fold(&stop);
+    expire_beneath_a_dismissal(&mut device, &delete, &clock);
+    assert_eq!(restore(&mut device, &delete), Ok(()));
+    assert_eq!(device.read(IN_CARE), ["aspirin", "aspirin dose"]);
+}
+
+#[test]
+fn a_large_parent_is_kept_if_its_record_expires_beneath_a_dismissal_that_loses() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, delete) = with_a_large_parent_deleted(clock.clone());
+    expire_beneath_a_dismissal(&mut device, &delete, &clock);
+    assert_eq!(restore(&mut device, &delete), Ok(()));
 }

@@ -179,7 +179,12 @@ impl UndoQueue<'_> {
                 .rows()
                 .undo_planner()
                 .plan_relinking(undo, audience)?,
-        )
+        )?;
+        // An undo that queues nothing fails, and the claims that it has waived would then hold again.
+        if self.writes.is_empty() && undo.waived_in(audience) > 0 {
+            self.push((self.database.rows().undo_planner()).draft_reliance(undo, audience)?)?;
+        }
+        Ok(())
     }
 
     fn return_set_aside(&mut self, undo: &Undeleting, audience: Audience) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use circlestore_protocol::message::ToRelay;
 
-use crate::stage::{Stage, column, run};
+use crate::stage::{Stage, column, eager, run};
 
 #[test]
 fn a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back() {
@@ -69,6 +69,57 @@ fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_by_a_mana
     assert_eq!(ann.undo_delete(delete, None).unwrap().left, 0);
     stage.sync(&[&ann, &ben]);
     assert_eq!(column(&ben, "SELECT id FROM med"), ["kept".into()]);
+}
+
+#[test]
+fn a_newcomer_restores_another_authors_rows_once_she_has_undone_the_delete_that_a_checkpoint_claims()
+ {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+         CREATE TABLE med ( /* write: author(nurse) */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+             nurse TEXT REFERENCES circlestore_users, patient TEXT REFERENCES patient ON DELETE CASCADE,
+             PRIMARY KEY (circle, id));",
+    );
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let (team, nurse) = (stage.circle(&ann, &[&ada]), ann.user().unwrap());
+    run(
+        &ann,
+        &format!(
+            "INSERT INTO patient VALUES ('p');
+             INSERT INTO med VALUES ('{team}', 'kept', '{nurse}', 'p'), ('{team}', 'stopped', '{nurse}', 'p')"
+        ),
+    );
+    stage.sync(&[&ann, &ada]);
+    let [delete, stop] = [
+        (&ada, "DELETE FROM patient"),
+        (&ann, "DELETE FROM med WHERE id = 'stopped'"),
+    ]
+    .map(|(device, sql)| device.execute(sql, &[]).unwrap().write.unwrap());
+    stage.sync(&[&ada, &ann]);
+    // With so many writes, a newcomer prefers the checkpoint to the log.
+    for sql in [
+        "INSERT INTO med VALUES ('$', 'x', '#', NULL)",
+        "DELETE FROM med",
+    ]
+    .repeat(100)
+    {
+        let sql = sql.replace('$', &team.to_string());
+        run(&ann, &sql.replace('#', &nurse.to_string()));
+    }
+    stage.rules = eager();
+    stage.sync(&[&ann, &ada, &ann, &ada]);
+    let ben = stage.hire("Ben");
+    (ann.add_members(team, &[ben.user().unwrap()], false)).unwrap();
+    stage.sync(&[&ann, &ben]);
+
+    let refusal = ben.restore_conflicts(delete, None).unwrap_err();
+    assert_eq!(refusal.name(), "CannotRestore");
+    assert_eq!(ben.undo_delete(stop, None).unwrap().left, 1);
+    stage.sync(&[&ben]);
+    ben.restore_conflicts(delete, None).unwrap();
+    stage.sync(&[&ben, &ann]);
+    let back = column(&ann, "SELECT id FROM med ORDER BY id");
+    assert_eq!(back, ["kept".into(), "stopped".into()]);
 }
 
 #[test]
