@@ -31,3 +31,4 @@ One that an older program has published has no claims.
 
 True and false claims were then staged on devices that load a checkpoint, which found records-2. The expiry beneath a dismissal was staged too, and was real.
 By reading, a checkpoint cannot pair false keys with a device's own `roles` record, since a loader passes over the positions that it holds. A purge deletes the new kinds with the circle's other records.
+The program of 256507fc loaded a circle's checkpoint with a claim, and this one loaded one of its checkpoints. Undos and restores applied on both. The deleted row came back in both, as the cost implies.

@@ -12,3 +12,5 @@ It also refused the usual join of such a table with its own FTS table of externa
 **Test.** `a_peers_entry_in_a_search_index_does_not_make_reads_of_other_tables_fail`, in `crates/circlestore-rows/tests/fold/plain_answers.rs`, failed with the refusal.
 
 **Cost.** That case of rows-15 is open again, and its test is expected to fail.
+
+Chinook was then imported with two FTS tables, one that the app fills and one with external content and a trigger. Joins, lookups by `rowid` and uses of `last_insert_rowid()` worked.
