@@ -27,3 +27,5 @@ To avoid that, relays would have to keep the whole log of every circle of one, a
 `a_relay_cannot_pass_off_a_checkpoint_from_when_its_publisher_was_alone_as_the_trim_point` is expected to fail.
 
 **The cost.** One small record in a folder. If an add crosses the circle's first trimming, the new member can have replayed a log that is then trimmed on one user's word. Should she have to reload before any checkpoint has a vouch, she waits until a manager removes her and adds her again. That was only read.
+
+**Attacked.** A staged restore left an honest member unable to load her circle: [codes-1](bug-codes-1-a-lost-logs-trim-point.md), now fixed. Removals, copies and the relay's choice of trim points were only read, and showed no other such case.

@@ -16,3 +16,5 @@ The first code still finishes the join, and the second is unused.
 **Attacked.** The second code was not checked if the roster lacked it, so an invite that its maker had yet to send still let the device go on as the first user.
 A device's signatures say which code it has used, even after a snapshot. Any other code that the roster lacks now fails as `InviteEnded`, and `nor_does_it_go_on_as_the_first_user_if_the_log_has_yet_to_get_the_second_invite` fails without that.
 A second link could also accuse an honest relay: see [trust-14](bug-trust-14-a-snapshot-skips-the-check-of-a-code.md).
+
+That check refused a replacement code that a snapshot had forgotten: [codes-3](bug-codes-3-a-forgotten-replacement-code.md), now fixed.

@@ -20,6 +20,7 @@ So a former admin can neither end the roster before her standing down, nor sign 
   The newcomer is then shown exactly what she would be shown if there had been no removal, so no device can tell.
 - A link names at most 24 circles, none with over 8 managers, and nothing once the store has had a later restart.
 - A paper key names nothing, since it must outlast any history. No code names a store whose admins have over 64 devices and codes. A revoked copy of a device that is still in use passes for a later one, since a copy's proof does not say when it was made.
+  The leaked secret of an admin's used code does not make a code name the store.
 - A circle whose first entry lacks the rule keeps the older one, since its relay has dropped the appointments.
 
 **The tests.** `a_plain_member_and_a_relay_cannot_sign_a_circles_snapshot`, in the protocol's `snapshot_attacks.rs`, failed without the fix. So did `a_removed_manager_and_a_relay_cannot_give_a_linked_device_a_roster_that_has_her` there,
@@ -30,8 +31,11 @@ Each of those files also has a test that begins with `a_former_admin_and_a_relay
 A link grows by about 20 characters for each circle that it names, and making one reads the rosters. A join is refused, as [`InviteEnded`](bug-trace-1-a-link-accuses-an-honest-relay.md), if a manager whose appointment was in flight when the link was made has signed a snapshot since. Another link then works.
 In a circle with the older rule, so it is if any manager who was appointed after the link was made has signed one.
 A code that names the store grows by about 20 characters, and 5 for each device of an admin, and making it reads the rosters. It is refused as `InviteEnded` in the same case as a link.
-It is refused as `RelayTampered` if a restored log has gone past its place with no restart, or was restarted by a device that it does not name.
+So it is if a restored log was restarted by a device that it does not name.
 
 **Attacked.** A circle's creator could sign its first entry a second time, without the rule. With a relay's help she could then sign a snapshot as a plain member, even for a device that had seen her removal.
 A device that has the roster now takes the older rule only from the entry that it has read. `a_creator_who_has_been_stood_down_cannot_sign_for_a_device_that_knows_it` failed without that.
 It cannot tell if that entry was given back after a restart, so the attack remains in a circle that was created after a backup and then restored. A device that lacks the roster cannot tell either, unless its link names the circle.
+
+What a code says of the store was attacked by restores, cancelled codes and a replayed restart, which gave [codes-2](bug-codes-2-a-code-accuses-a-restored-relay.md) and [codes-4](bug-codes-4-two-ways-past-what-a-code-names.md).
+With 50 devices of admins, an invite has under 400 characters beside its relays' addresses.

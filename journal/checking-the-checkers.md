@@ -172,3 +172,9 @@ Someone who had not written them read the changes to tests in 6d9754c1, 5b5444ce
 - The test of imports was looser. It had shown that an ordinary imported app can read its rowids, and it came to assert that this fails. The test had been right, and [the system was wrong](bug-records-1-an-entry-stops-other-tables-reads.md).
 
 The last two are again as they were before. The stand-in for an undecided write in `undeleting.rs` now finds overlaps by the library's rule, and no longer only equal accesses. No assertion changed with that.
+
+Someone else again read the tests that changed with the fixes of admitted-u and admitted-v. None asks less.
+
+- `nor_does_it_beside_a_write_that_lost` has the same history for one loss, and a second with six. It now asks for `saved NoVerdict`, where anything but `applied` would have done. The case with no loss gained only an idle sync.
+- admitted-v's expected failure has the same steps, offer and assertion. They have moved into `forge_while_alone` and `sync_with_offer`.
+- `Mallory::rosters` picks records by their positions, and no longer by their index. That is the same in a log that is not trimmed. It used to panic if the log was shorter than she had read, and now keeps her rosters. No test relied on that panic.

@@ -4,8 +4,8 @@
 //! that has read the removal refuses both. So a link says how far its maker had read each roster that has
 //! had one, and who managed that circle then. The new device takes only a roster that leads through that point.
 //!
-//! A former admin, or an admin's revoked device, can do the same to the store. So its roster is listed like a circle's
-//! once it has had one. After a later restart a code says nothing, so that restart must be by a device that it names.
+//! A former admin, or the holder of an admin's revoked device or cancelled code, can do the same to the store. So its roster is
+//! listed like a circle's once it has had one. After a later restart a code says nothing, so that restart must be by a device that it names.
 //!
 //! A link must stay short, so it holds short hashes. They are salted with its seed, which leaves a forger one guess.
 
@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{CircleRoster, Rosters, StoreRoster, snapshot::appointed_by};
+use super::{CircleRoster, Rosters, RowKey, StoreRoster, snapshot::appointed_by};
 use crate::{
     Audience, Change, CircleId, Denial, DeviceId, Hash, Position, Rejection, RestartStep,
     SignerLink, StoreChange, StoreFormat, UserId, VerifiedEntry,
@@ -127,12 +127,18 @@ impl Rosters {
         }
     }
 
+    /// Whether someone may hold keys that were an admin's, or would have become that, and are so no longer.
+    /// Finding every cancelled code takes long in a large store, so only those in `rows` count.
+    pub fn shows_a_former_admin(&self, rows: impl IntoIterator<Item = RowKey>) -> bool {
+        let mut ids = rows.into_iter().filter_map(RowKey::principal);
+        self.store.has_a_former_admin_device()
+            || ids.any(|it| self.store.is_cancelled_admin_code(it))
+    }
+
     fn known_store(&self, salted: &ExpectedCircles) -> Option<KnownCircle> {
         let head = self.store.record.chain.head();
-        let admins = self
-            .store
-            .has_a_former_admin_device()
-            .then(|| self.devices_of_admins())?;
+        let admins =
+            (self.shows_a_former_admin(self.row_keys())).then(|| self.devices_of_admins())?;
         (admins.len() <= MOST_ADMIN_DEVICES).then(|| KnownCircle {
             id: salted.id_of(Audience::Store),
             length: head.length,
@@ -156,6 +162,26 @@ impl Rosters {
         self.still_expected(Audience::Store).is_some()
     }
 
+    /// Whether the code with which this device joins rules a change out. A restored log can have such a change.
+    pub fn contradicts_code(&self, entry: &VerifiedEntry, position: Position) -> bool {
+        let check = |audience| self.check_expected_change(audience, entry, position);
+        entry.roster().is_some_and(|it| check(it.audience).is_err())
+    }
+
+    /// Lets these rosters leave the history that the code's maker had seen, as a restored log can before its restart.
+    /// The store then counts as [cut short](Self::is_store_cut_short) until that restart. This is not in their rows.
+    pub fn expect_a_restart(&mut self) {
+        let id = self.expected.id_of(Audience::Store);
+        let circles = &mut self.expected.known.circles;
+        let store = circles.drain(..).find(|it| it.id == id);
+        circles.push(KnownCircle {
+            id,
+            length: u64::MAX,
+            head: ShortHash::default(),
+            managers: store.map_or(Vec::new(), |it| it.managers),
+        });
+    }
+
     /// Passes unless a change takes the place of the last that the link's maker had seen, or is a restart
     /// before that by someone who was no longer an admin.
     pub(super) fn check_expected_change(
@@ -170,9 +196,13 @@ impl Rosters {
         let restart = Change::Store(StoreChange::Restart(RestartStep::Begin));
         let is_news =
             !(self.expected.known.restarts).contains(&self.expected.hash(&entry.stamp.id));
-        if is_news && entry.roster().is_some_and(|it| it.change == restart) {
-            let is_admins = self.leads_from_named(known, &self.store, entry.author);
-            return require(is_admins, Denial::Forked);
+        if let Some(roster) = entry.roster().filter(|it| is_news && it.change == restart) {
+            // A code that names no admin knows of no former one.
+            let is_admins = known.managers.is_empty()
+                || self.leads_from_named(known, &self.store, entry.author);
+            // A chain checks only its recent heads, so a true restart could follow a long false history.
+            let has_seen_all = roster.seen == self.store.record.chain.head();
+            return require(is_admins && has_seen_all, Denial::Forked);
         }
         let mut chain = self.chain(audience).cloned().unwrap_or_default();
         chain.extend(entry, position);

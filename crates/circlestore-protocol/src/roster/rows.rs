@@ -30,6 +30,14 @@ impl RowKey {
     pub fn to_bytes(self) -> Vec<u8> {
         encode(&self.0)
     }
+
+    /// The device or code whose row this is.
+    pub(super) fn principal(self) -> Option<DeviceId> {
+        let Key::Principal(id) = self.0 else {
+            return None;
+        };
+        Some(id)
+    }
 }
 
 /// A circle's own row comes before those that belong to it.

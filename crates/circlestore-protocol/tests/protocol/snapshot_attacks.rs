@@ -525,6 +525,68 @@ fn nor_can_the_revoked_device_of_someone_who_is_still_an_admin() {
     }
 }
 
+/// The relay ends the roster before the code was cancelled, and lets its holder join.
+#[test]
+fn nor_can_the_holder_of_a_cancelled_code_that_would_have_made_an_admins_device() {
+    for kind in [CodeKind::Invite, CodeKind::Link, CodeKind::Replacement] {
+        let (mut log, [bob, cy, _], _) = Log::with_circle_in_format_6();
+        log.change(ADA, log.set_admin(bob, true)).unwrap();
+        let code = match kind {
+            CodeKind::Invite => log.invite(ADA, true).unwrap(),
+            CodeKind::Link | CodeKind::PaperKey => log.link(ADA),
+            CodeKind::Replacement => log.replacement(ADA, bob).unwrap(),
+        };
+        let mut fork = log.clone();
+        log.change(ADA, log.revoke_device(code)).unwrap();
+        let holder = fork.join(code).unwrap();
+        fork.snapshot(holder, STORE).unwrap();
+        let outcome = fork.catch_up(cy, &mut linked_by(&log, cy));
+        assert_eq!(outcome, rejected(Rejection::InviteEnded), "{kind}");
+    }
+}
+
+/// The backup has her revocation. The relay puts the true restart behind her history instead.
+#[test]
+fn nor_can_a_former_admin_by_the_true_restart_of_a_log_that_no_longer_has_her() {
+    let (mut log, [bob, cy, _], _) = Log::with_circle_in_format_6();
+    log.change(ADA, log.set_admin(bob, true)).unwrap();
+    let mut fork = log.clone();
+    log.change(ADA, log.revoke(bob)).unwrap();
+    let restart = (log
+        .clone()
+        .compose(ADA, Intent::Restart(RestartStep::Begin)))
+    .unwrap();
+    for _ in 0..140 {
+        log.change(ADA, open(STORE)).unwrap();
+    }
+    for _ in 0..135 {
+        fork.change(bob, open(STORE)).unwrap();
+    }
+    fork.admit(restart).unwrap();
+    let outcome = fork.catch_up(cy, &mut linked_by(&log, cy));
+    assert_eq!(outcome, Err(Denial::Forked));
+}
+
+#[test]
+fn a_code_that_names_fifty_devices_of_admins_has_under_400_characters_beside_its_relays() {
+    let (mut log, [_, cy, _], _) = Log::with_circle_in_format_6();
+    let phone = change_phones(&mut log, ADA);
+    for _ in 1..50 {
+        let code = log.link(phone);
+        log.join(code).unwrap();
+    }
+    let code = Code {
+        kind: CodeKind::Invite,
+        store: log.rosters.id(),
+        seed: [7; 32],
+        relays: Vec::new(),
+        known: log.rosters.known_circles(None, &[7; 32]),
+    };
+    let length = code.to_string().len();
+    assert!((350..400).contains(&length), "{length}");
+    log.catch_up(cy, &mut linked_by(&log, cy)).unwrap();
+}
+
 #[test]
 fn a_new_device_takes_whatever_truly_follows_what_its_code_says_of_the_store() {
     let (mut log, [bob, cy, dee], _) = Log::with_circle_in_format_6();

@@ -33,14 +33,20 @@ impl Enrolment {
     /// Also, a join keeps the keys of an unfinished one, since that may have used up its code. If it has, the
     /// device acts for that code's `user`, who need not be this code's.
     pub fn check_welcome(&self, rosters: &Rosters, device: DeviceId, user: UserId) -> Result<()> {
-        let Self::Join { code_seed, .. } = *self else {
+        let Self::Join { code_seed, kind } = *self else {
             return Ok(());
         };
         let (code, store) = (Identity::from_seed(code_seed).id(), rosters.store());
+        // A snapshot forgets used codes. A device's signatures still say which it has used, unless that was a replacement code.
+        let may_have_used_it = || match kind {
+            CodeKind::Replacement => store.has_forgotten_replacement_of(device),
+            CodeKind::Invite | CodeKind::Link | CodeKind::PaperKey => {
+                store.has_joined_with(device, code)
+            }
+        };
         match store.principal(code) {
             Some(code) if code.user != user => Err(Error::JoinedAsAnother),
-            // A snapshot forgets used codes, but not which of them a device has used.
-            None if !store.has_joined_with(device, code) => Err(Rejection::InviteEnded.into()),
+            None if !may_have_used_it() => Err(Rejection::InviteEnded.into()),
             Some(_) | None => self.check_code(rosters, code),
         }
     }

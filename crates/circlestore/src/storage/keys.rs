@@ -72,7 +72,8 @@ impl<'a> KeyTables<'a> {
         rosters: &Rosters,
         keys: impl IntoIterator<Item = RowKey>,
     ) -> Result<()> {
-        for key in keys {
+        let keys = Vec::from_iter(keys);
+        for &key in &keys {
             match rosters.row(key) {
                 Some(value) => self.0.run(
                     "INSERT OR REPLACE INTO circlestore__rosters VALUES (?, ?)",
@@ -93,11 +94,14 @@ impl<'a> KeyTables<'a> {
         if custodian != self.settled_custodian()? {
             self.0.put(CUSTODIAN, &custodian)?;
         }
-        let has_a_former_admin_device = rosters.store().has_a_former_admin_device();
-        if has_a_former_admin_device != self.may_have_a_former_admin_device()? {
-            self.0.put(FORMER_ADMIN, &has_a_former_admin_device)?;
+        match self.0.get(FORMER_ADMIN)? {
+            None => (self.0).put(
+                FORMER_ADMIN,
+                &rosters.shows_a_former_admin(rosters.row_keys()),
+            ),
+            Some(false) if rosters.shows_a_former_admin(keys) => self.0.put(FORMER_ADMIN, &true),
+            Some(_) => Ok(()),
         }
-        Ok(())
     }
 
     /// If not, an invite has nothing to say of the rosters, and is made without loading them.

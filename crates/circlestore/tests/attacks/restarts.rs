@@ -136,7 +136,7 @@ fn a_device_takes_no_write_on_rows_that_are_older_than_the_backup() {
 }
 
 /// Ends the device's process as soon as it has left its history for a restored log.
-fn stop_after_the_rewind(stage: &mut Stage, device: &Device) {
+pub fn stop_after_the_rewind(stage: &mut Stage, device: &Device) {
     let has_rewound = (1..100).any(|steps| {
         stage.crash_after(device, steps, |_, _| {});
         device.query(LEFT, &[]).is_err()

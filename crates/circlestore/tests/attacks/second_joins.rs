@@ -1,16 +1,19 @@
 //! A join is cut short once it has used its code, and the folder is then given another code.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
-use circlestore::{Code, Device, ExpectedCode, Invitation, Options, WriteId};
-use circlestore_protocol::{Change, Composer, Identity, Intent, Keyring, Stamp};
+use circlestore::{CheckpointRules, Code, Device, ExpectedCode, Invitation, Options, WriteId};
+use circlestore_protocol::{
+    Audience, Change, Composer, Identity, Intent, Keyring, SnapshotTerms, Stamp,
+};
+use circlestore_relay::{Limits, testing::Stepped};
 use rusqlite::Connection;
 
 use crate::{
     mallory::Mallory,
     restarts::{failure, restore},
     script::force,
-    stage::{SCHEMA, Stage, new_store},
+    stage::{SCHEMA, Stage, eager, new_store, run},
 };
 
 fn join(folder: &Path, code: &Code) -> Device {
@@ -112,6 +115,49 @@ fn a_join_is_finished_by_its_own_code_although_a_snapshot_has_taken_its_place() 
     enrol_only(&mut stage, folder.path(), &code);
     admin.sign_a_snapshot(&mut stage);
     stage.sync(&[&join(folder.path(), &code)]);
+}
+
+#[test]
+fn so_is_a_join_with_a_replacement_code_that_a_snapshot_has_forgotten() {
+    let (mut stage, folder) = (Stage::new(), tempfile::tempdir().unwrap());
+    let (ada, mut admin) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    ada.set_admin(admin.device.user().unwrap(), true).unwrap();
+    let [ben, cleo] = ["Ben", "Cleo"].map(|name| stage.hire(name).user().unwrap());
+    let replace = |user| ada.invite_replacement(user, Invitation::WEEK).unwrap().code;
+    let code = replace(ben);
+    stage.sync(&[&ada]);
+    enrol_only(&mut stage, folder.path(), &code);
+    let unsent = replace(cleo);
+    assert_eq!(
+        failure(&mut stage, &join(folder.path(), &unsent)),
+        "InviteEnded"
+    );
+
+    let used = admin.rosters(&stage).store().principal(code.id()).unwrap();
+    let horizon = used.span.until.unwrap();
+    // A snapshot forgets only what is older than the log's trim point.
+    let limits = Limits {
+        retention: Duration::from_secs(600),
+        ..Limits::default()
+    };
+    stage.relay = Stepped::new(stage.engine.clone(), limits, 1);
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    run(&ada, "INSERT INTO notice VALUES ('later', NULL)");
+    stage.sync(&[&ada]);
+    (0..60).for_each(|_| stage.relay.advance(Duration::from_secs(30)));
+    let terms = SnapshotTerms {
+        horizon,
+        forgets: vec![code.id()],
+    };
+    let audience = Audience::Store;
+    let snapshot = admin.change(&stage, &Intent::Snapshot { audience, terms });
+    force(&mut stage, snapshot.entry);
+    let phone = join(folder.path(), &code);
+    stage.sync(&[&phone]);
+    assert_eq!(phone.user().unwrap(), ben);
 }
 
 /// The relay shows the code the true roster, and keeps the join. It then shows the device a snapshot of

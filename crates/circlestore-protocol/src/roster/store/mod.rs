@@ -18,8 +18,8 @@ use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
 use crate::{
-    CodeKind, DeviceId, MovedWrites, Position, PublicKeys, Rejection, Right, Sealed, StoreFormat,
-    UserId, limits,
+    CodeKind, DeviceId, Invitee, MovedWrites, Position, PublicKeys, Rejection, Right, Sealed,
+    StoreFormat, UserId, limits,
 };
 
 /// Everyone who is or was in the store.
@@ -156,6 +156,17 @@ impl StoreRoster {
         })
     }
 
+    /// Whether a device came by a replacement code that the roster has forgotten. No signature says which that was.
+    pub fn has_forgotten_replacement_of(&self, device: DeviceId) -> bool {
+        let is_its_code = |code: &Principal, device: &Principal| {
+            (code.user, code.span.until) == (device.user, Some(device.span.from))
+                && code.code_kind() == Some(CodeKind::Replacement)
+        };
+        self.principal(device).is_some_and(|it| {
+            it.endorsement.is_none() && !self.principals().any(|(_, code)| is_its_code(code, it))
+        })
+    }
+
     /// The device that made the link with which a device joined, or that it is a copy of. A user's
     /// first device has none.
     pub fn linked_by(&self, device: DeviceId) -> Option<DeviceId> {
@@ -211,12 +222,31 @@ impl StoreRoster {
     }
 
     /// Whether some device or paper key has been an admin's, and has since ended or lost that right.
-    pub fn has_a_former_admin_device(&self) -> bool {
+    pub(super) fn has_a_former_admin_device(&self) -> bool {
         let has_ended = |it: &Principal| it.is_lasting() && it.span.until.is_some();
         self.admins.iter().any(|user| {
             let held = self.user(*user).into_iter().flat_map(|it| &it.principals);
             !self.is_admin(*user) || held.filter_map(|it| self.principal(*it)).any(has_ended)
         })
+    }
+
+    /// Whether a code has ended unused, and would have enrolled a device of an admin.
+    pub(super) fn is_cancelled_admin_code(&self, id: DeviceId) -> bool {
+        let Some(code) = self.principal(id).filter(|it| it.span.until.is_some()) else {
+            return false;
+        };
+        let PrincipalKind::Invite { invitee, .. } = &code.kind else {
+            return false;
+        };
+        match self.user(code.user) {
+            None => matches!(**invitee, Invitee::NewUser { admin: true, .. }),
+            Some(user) => {
+                let has_used_it = |device: &DeviceId| self.has_joined_with(*device, id);
+                self.was_ever_admin(code.user)
+                    && code.code_kind() != Some(CodeKind::Invite)
+                    && !user.principals.iter().any(has_used_it)
+            }
+        }
     }
 
     /// Whether a user is, or was, an admin.

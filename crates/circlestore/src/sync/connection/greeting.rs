@@ -17,7 +17,7 @@ use crate::{
     sync::{
         receive::{
             inbound::{InboundAction, InboundMessage, verify},
-            rosters::{RosterOrder, is_known, require_readable},
+            rosters::{RosterOrder, is_known, refusal_of, require_readable},
             snapshots::{first_schema_in, refusal},
         },
         relay_clock::RelayClock,
@@ -382,9 +382,12 @@ impl Invited {
                 continue;
             }
             order.check(&self.rosters, position, &entry)?;
-            self.rosters
-                .apply(&entry, position)
-                .map_err(|denial| Tampering::Entry(position, denial))?;
+            // Nothing that a code is shown is kept before `check_code` has passed.
+            if self.rosters.contradicts_code(&entry, position) {
+                self.rosters.expect_a_restart();
+            }
+            let applied = self.rosters.apply(&entry, position);
+            applied.map_err(|denial| refusal_of(&self.rosters, &entry, position, denial))?;
             require_readable(&self.rosters)?;
             if let Some(roster) = entry.roster().filter(|_| self.last_restart.is_some()) {
                 let change = (position, roster.audience, roster.returned.clone());

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange, Position,
-    PublicKeys, Right, RosterChange, Rosters, StoreChange, StoreFormat, UserId, VerifiedEntry,
-    Wrap, WriteId,
+    Audience, Change, CircleChange, Denial, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange,
+    Position, PublicKeys, Rejection, Right, RosterChange, Rosters, StoreChange, StoreFormat,
+    UserId, VerifiedEntry, Wrap, WriteId,
     message::{EntryReceipt, Mark, ToDevice},
 };
 
@@ -156,10 +156,8 @@ fn read_change(
     };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
-    batch
-        .unsaved
-        .rosters
-        .extend(rows.map_err(|denial| Tampering::Entry(position, denial))?);
+    let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
+    batch.unsaved.rosters.extend(rows);
     batch.sync_state.unsettled = batch.sync_state.unsettled.max(Some(position));
     // Each opening of the store looks at every device, so a run of those would decode them all each time.
     if *audience != Audience::Store {
@@ -379,6 +377,19 @@ fn note_keys_owed_to_codes(
         return Ok(());
     }
     batch.database.put(OWED_TO_CODES, &state.owed_to_codes)
+}
+
+/// The error for a change that could not be applied. One that only the device's code rules out is no proof of a lie.
+pub(in crate::sync) fn refusal_of(
+    rosters: &Rosters,
+    entry: &VerifiedEntry,
+    position: Position,
+    denial: Denial,
+) -> Error {
+    match denial == Denial::Forked && rosters.contradicts_code(entry, position) {
+        true => Rejection::InviteEnded.into(),
+        false => Tampering::Entry(position, denial).into(),
+    }
 }
 
 fn read_join(batch: &mut ReceiveBatch<'_>, position: Position, device: DeviceId) {

@@ -252,8 +252,11 @@ fn rewind(
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     reopened::forget(batch.database)?;
     expected_writes::forget(batch.database)?;
-    first_trim_points::forget(batch.database)?;
     writes::replay_store(batch)?;
+    // Taking the circles out of view has just noted the trim points of the log that is lost.
+    first_trim_points::forget(batch.database)?;
+    // A link says nothing of the restored log, whose changes before the restart may contradict it.
+    (batch.database.keys()).keep_expected_circles(&Default::default())?;
     hidden_circles::forget_tallies(batch)?;
     let shown = batch.database.directory().shown_circles()?;
     batch.database.directory().clear()?;
