@@ -20,6 +20,8 @@ An applied revocation lists the paper keys that it has spared as `spared`, and `
 **What is left.** A paper key that a thief makes on a user's only phone is spared until someone revokes it. No fix is possible. She prints a key and then loses the phone, or she loses the phone and the thief prints a key:
 both leave the same entries in the log, and the same state on the admin's device. The first key must work, and the second must not. Ending both would lose her circles, so the key is kept, and the admin is told.
 
+**What was tried.** A revocation was made to spare no paper key. The thief was then shut out. But the key in `a_revocation_lists_a_paper_key_that_it_spares_even_if_its_author_had_not_heard_of_it` was no longer spared either, and an owner's key looks the same. So it was taken out.
+
 **Tests.** The first four in `attacks/shutting_out.rs`, and `a_revocation_lists_a_paper_key_that_it_spares_even_if_its_author_had_not_heard_of_it`. `a_paper_key_that_a_thief_makes_on_a_users_only_phone_ends_with_that_phone` is expected to fail.
 
 **Cost.** An admin who revokes someone's first phone also ends the devices that were linked from it, unless she keeps them. A thief can delay the revocation by one round trip for each device that he enrols.

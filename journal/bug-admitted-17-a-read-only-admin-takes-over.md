@@ -9,9 +9,13 @@ Status: partly fixed.
 **Fix.** From format 6 on, a removal is `NotPermitted` if its author is read-only in the circle and would be the heir.
 Where consent is required, a revocation or a replacement code with that effect is `NeedsConsent`, and the revocation becomes a proposal (`roster/before_logging.rs`).
 
-**What is left.** Without consent she can still revoke the others. No rule can stop that. A manager leaves the firm, the admin revokes her, and the circle must go on with the reader who remains.
+**What is left.** Without consent she can still revoke the others. No refusal can stop that. A manager leaves the firm, the admin revokes her, and the circle must go on with the reader who remains.
 That history is the same as the attack, entry for entry. Refusing it would keep a stolen phone in. It would not help either: she can invite a second admin who is herself, and revoke from there.
 An heir who may only add members can likewise add a new user who is herself. She could read the circle already, and what she writes there bears her name.
+
+**What was tried.** A read-only member was never made the heir. The attack then failed, and `by_revoking_the_others` passed. But a circle with only readers left then has no manager for good, so nobody can write to it or add anyone.
+A custodian who adds a reader brings that about too (`a_read_only_member_whom_the_custodian_adds_can_write_as_the_heir` failed). And a log in which a reader has inherited a circle would no longer replay.
+So it was taken out. It could hold for new circles alone, by a mark in their first entry, if such a circle may end as read-only. That was not built.
 
 **Tests.** `a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_others` and `a_read_only_admin_needs_consent_to_inherit_a_circle_by_a_revocation`, in `attacks/shutting_out.rs`.
 The one that ends in `by_revoking_the_others` is expected to fail.

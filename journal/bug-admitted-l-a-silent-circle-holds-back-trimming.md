@@ -2,7 +2,8 @@
 
 Status: open.
 
-**How it shows.** The reference history on every device, and in time the store's log, are kept back to that circle's last checkpoint. They grow until a member syncs, or an admin removes the members. Nothing is lost.
+**How it shows.** The reference history, on every device and in the store's full checkpoints, is kept back to that circle's last checkpoint. It grows until a member syncs, or an admin removes the members. Nothing is lost.
+The store's log is still trimmed, since those checkpoints carry what the circle needs. `the_stores_log_is_trimmed_although_a_circles_members_have_all_stopped_syncing`, in `attacks/checkpoints.rs`, shows that over twelve trimmings.
 
 **Cause.** The circle's writes since that checkpoint can be folded only with the store's reference history from then on. Only a member can publish a later checkpoint.
 

@@ -250,3 +250,40 @@ fn a_late_delete_spares_a_migrations_new_row_also_on_a_device_that_loaded_past_t
         assert_eq!(rows, ["2masks".into()]);
     }
 }
+
+/// What such a circle holds back is the reference history (admitted-l).
+#[test]
+fn the_stores_log_is_trimmed_although_a_circles_members_have_all_stopped_syncing() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let circle = stage.circle(&ben, &[]);
+    run(
+        &ben,
+        &format!("INSERT INTO note VALUES ('{circle}', 'dose', '5 mg')"),
+    );
+    stage.sync(&[&ben]);
+    let limits = circlestore_relay::Limits {
+        retention: std::time::Duration::from_secs(600),
+        ..Default::default()
+    };
+    stage.relay = circlestore_relay::testing::Stepped::new(stage.engine.clone(), limits, 1);
+    stage.rules = circlestore::CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    for round in 0..12 {
+        run(
+            &ada,
+            &format!("DELETE FROM notice; INSERT INTO notice VALUES ({round}, NULL)"),
+        );
+        stage.sync(&[&ada]);
+        (0..60).for_each(|_| stage.relay.advance(std::time::Duration::from_secs(30)));
+        let log = stage.engine.full_records(ada.store());
+        let writes = log.iter().filter_map(|it| it.record.entry.write());
+        let kept =
+            writes.filter(|it| it.has_changes() && it.part(circlestore::Audience::Store).is_some());
+        assert_eq!(kept.count(), 0);
+    }
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, "SELECT body FROM note"), ["5 mg".into()]);
+}
