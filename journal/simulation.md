@@ -437,3 +437,15 @@ It ran about 525 seeds a minute on a busy machine while all 12 were at work, and
 | 16046 | the checker | In format 5 a custodian who is left alone may remove nobody. The checker knew that when it chose an action, but not when it looked for a rejection's cause. |
 
 The five faults of the system are fixed, with staged tests. The two corrections have none. All seven seeds, and 9035, held when they were replayed with those changes.
+
+The lower seeds then ran again in a debug build, on 12 processes that took runs of 50, at 210 to 300 seeds a minute. Each sweep was stopped, so its last seeds can have holes.
+
+| commit | seeds | ran | failed |
+| --- | --- | --- | --- |
+| fd40d5d2 with those changes | 0 to 4,001 | 3,722, with all up to 3,442 | 1 |
+| 75e99a37 with the change of c97a1fcd | 3,400 to 6,549 | 3,144, with all up to 6,443 | 0 |
+| the same | 6,550 to 10,551 | 3,669, with all up to 10,046 | 0 |
+
+The one was 2175, by the simulation's fault. Its app sorted a rebuilt table's `*` by column numbers, which the library had just begun to refuse. The app now lists the columns when it gets that error, and the seed holds.
+
+**No sweep of 20,000 has held on one commit.** Seeds 10,047 to 19,999 have not run again since the fixes, but for the seven and some up to 10,551. Of 6,444 to 6,549, 6 did not run again.
