@@ -27,4 +27,6 @@ If she manages the circle, she then gives the add back for the devices that its 
 So did `a_lost_add_comes_back_although_its_user_has_revoked_a_device_since_the_restart` and `a_lost_add_comes_back_although_a_link_that_it_names_has_expired` without the second part.
 `a_lost_add_does_not_let_in_whoever_has_used_a_replacement_code_for_its_user` holds the other side. `a_lost_add_comes_back_although_its_user_has_revoked_a_device_before_the_restart` is expected to fail.
 
-**Attacked.** It held on the command line for an add of two users, where one had since printed a paper key, made or cancelled a link, or linked devices and revoked one of those. It found the expired link. Only its author has tried the second part.
+**Attacked.** It held on the command line for an add of two users, where one had since printed a paper key, made or cancelled a link, or linked devices and revoked one of those. It found the expired link.
+The second part let a manager whose removal was lost bring in a stranger, which is [regive-1](bug-regive-1-a-removed-manager-alters-an-add.md).
+Only read: a line of snapshot signers has no change that was given back, and the rule refuses nothing that was admitted before.

@@ -115,7 +115,7 @@ impl FirstSigned {
 
     /// Whether `change` asks for the same. It may differ in what belonged to the lost log: positions,
     /// the epoch that seals a name, and the devices of its own author.
-    pub(crate) fn means(&self, change: &Change) -> bool {
+    pub fn means(&self, change: &Change) -> bool {
         self.change.meaning().is_some() && self.change.meaning() == change.meaning()
     }
 

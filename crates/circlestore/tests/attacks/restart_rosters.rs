@@ -1,9 +1,11 @@
 //! Devices that return to a restored log before its lost changes of members have.
 
 use circlestore::{Device, Invitation, Value};
+use circlestore_protocol::{Body, FirstSigned, Intent, Role};
 
 use crate::{
     backups::{Ward, take},
+    mallory::Mallory,
     restarts::{NOTES, failure, note, restart, with_team},
     restore_gate::restore_by_command,
     stage::{Stage, column, run},
@@ -156,6 +158,47 @@ fn a_lost_add_does_not_let_in_whoever_has_used_a_replacement_code_for_its_user()
         crate::restarts::with_code(&made.unwrap().code)
     });
     assert_eq!(notes, []);
+}
+
+#[test]
+fn a_manager_whose_removal_is_lost_does_not_pass_a_stranger_off_under_anothers_add() {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let (dan, mut mallory) = (stage.hire("Dan"), Mallory::hired(&mut stage));
+    let (dan, manager) = (dan.user().unwrap(), [mallory.device.user().unwrap()]);
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &manager, true).unwrap();
+    stage.sync(&[&ben, &ada]);
+    let backup = stage.engine.backup();
+    ben.add_members(circle, &[dan], false).unwrap();
+    stage.sync(&[&ben]);
+    let log = stage.engine.full_records(ada.store());
+    let add = log.last().unwrap().record.entry.clone();
+    ben.remove_members(circle, &manager).unwrap();
+    stage.sync(&[&ben]);
+
+    // The admin helps her with a code in Dan's name.
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    let code = ada.invite_replacement(dan, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    let stranger = crate::restarts::with_code(&code);
+    stage.sync(&[&stranger]);
+    let her_own = Intent::Add {
+        circle,
+        users: vec![dan],
+        role: Role::Member,
+        decided_at: mallory.rosters(&stage).chain(circle.into()).unwrap().last(),
+        invited: Vec::new(),
+    };
+    let mut submission = mallory.change(&stage, &her_own);
+    if let Body::Roster(roster) = &mut submission.entry.body {
+        roster.returned = Some(FirstSigned::of(&add).unwrap().into());
+    }
+    mallory.submit(&mut stage, submission).unwrap();
+
+    run(&ben, &note(circle, "after her removal"));
+    stage.sync(&[&ben, &stranger]);
+    assert_eq!(column(&stranger, NOTES), [], "the stranger reads it");
 }
 
 // Known issue check-8.

@@ -148,7 +148,11 @@ impl Absent {
         else {
             return false;
         };
-        let is_trusted = self.is_welcome_device(rosters, id, entry.actor());
+        // A manager who gives an add back for other devices than it had named has chosen those herself.
+        let is_altered = (entry.roster())
+            .is_some_and(|it| it.returned.iter().any(|first| !first.means(&it.change)));
+        let is_trusted = self.is_welcome_device(rosters, id, entry.actor())
+            && (!is_altered || self.is_welcome_device(rosters, id, entry.author));
         let Some((welcome, circle)) = self.circles.get_mut(&id).zip(rosters.circle(id)) else {
             return false;
         };
