@@ -16,9 +16,14 @@ The other is the restarting device's cancelling of an expired code that it had s
 
 **Tests.** In `attacks/restore_gate.rs`, `a_circle_waits_for_that_manager_until_she_has_given_her_removal_back` and `no_code_is_cancelled_between_an_awaited_admins_greeting_and_her_lost_join`.
 In `attacks/restored_members.rs`, `a_leave_waits_for_that_admin_until_she_has_given_her_changes_back`. All three failed without the fix.
-`two_awaited_managers_do_not_wait_for_each_other_with_a_lost_name` and `a_restart_that_must_cancel_an_expired_code_again_does_not_wait_for_an_admin_who_waits_for_it` hold the other side. Only its author has tried it.
+`two_awaited_managers_do_not_wait_for_each_other_with_a_lost_name` and `a_restart_that_must_cancel_an_expired_code_again_does_not_wait_for_an_admin_who_waits_for_it` hold the other side.
 
 **Cost.** Wire version 6 has one more message. While a restart is open, each session sends it with a ping. An awaited device must sync after the restarting one is done, and not merely connect.
 
 **Limits.** These were read, and not staged. For a device of version 5 the wait still ends at its greeting.
 A removal that is too old to be given back is made again just after the wait has ended, so a waiting write can still be saved ahead of it.
+
+**Attacked.** Staged in `attacks/awaited_devices.rs`: a word that is lost with its relay, a manager's backup that takes a new id, and a backup in which an earlier restart is open. Those held.
+So did a device that follows and never says the word, as an earlier build of version 6 does. Its revocation, another restart or the end of this one opens its circles.
+A second relay dropped the word, which is [regive-2](bug-regive-2-a-relay-drops-the-word-of-an-awaited-device.md).
+Only read: a relay of such an earlier build ends each session in which it gets the message, so it must be updated before a restart.

@@ -12,3 +12,5 @@ If it did so before the add was back, the add was superseded, and Bea's device e
 **Test.** `a_revoked_phone_does_not_erase_a_circle_by_removing_a_member_whose_add_is_lost`, in `attacks/restored_members.rs`, failed without the fix. Only its author has tried it.
 
 **Cost.** A manager's removal of someone who was added since the restore now waits too. The circle takes no write meanwhile.
+
+**Attacked.** By reading only. A removal that is given back is exempt, so two awaited managers cannot wait for each other with one. Nothing was found.

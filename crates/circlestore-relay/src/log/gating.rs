@@ -24,11 +24,14 @@ impl StoreLog {
             true => RestoreGate::after_agreement,
             false => RestoreGate::after_giving_back,
         };
-        self.change_gate(step, device).await
+        self.note_greeting(step, device).await
     }
 
-    /// Follows a device's word that it has no roster change left to give back.
-    pub async fn note_changes_given_back(&self, device: DeviceId) {
+    /// Follows a device's word that it has no roster change left to give back. It says that once in a session, so
+    /// a failure must end the session.
+    pub async fn note_changes_given_back(&self, device: DeviceId) -> Result<(), Unserved> {
+        // Another relay may have noted that the device is awaited.
+        self.refresh_trim_points().await?;
         self.change_gate(RestoreGate::after_giving_back, device)
             .await
     }
@@ -37,24 +40,27 @@ impl StoreLog {
     pub async fn note_disagreement(&self, device: DeviceId) {
         // A relay of version 5 could not read the trim points any more.
         if self.context.router().versions().store >= StoreFormat::SIX {
-            self.change_gate(RestoreGate::after_disagreement, device)
+            self.note_greeting(RestoreGate::after_disagreement, device)
                 .await
         }
     }
 
     /// A failure is made up for by the device's next greeting.
-    async fn change_gate(&self, step: GateStep, device: DeviceId) {
+    async fn note_greeting(&self, step: GateStep, device: DeviceId) {
+        if let Err(error) = self.change_gate(step, device).await {
+            tracing::warn!(store = %self.id, %device, %error, "a greeting was not noted");
+        }
+    }
+
+    async fn change_gate(&self, step: GateStep, device: DeviceId) -> Result<(), Unserved> {
         if self.next_trim_points(step, device).is_none() {
-            return;
+            return Ok(());
         }
         let _turn = self.gate_changes.lock().await;
         loop {
             match self.try_to_change_gate(step, device).await {
-                Ok(()) => return,
                 Err(Unserved::Engine(EngineError::Conflict)) => {}
-                Err(error) => {
-                    return tracing::warn!(store = %self.id, %device, %error, "a greeting was not noted");
-                }
+                outcome => return outcome,
             }
         }
     }

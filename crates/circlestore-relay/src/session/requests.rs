@@ -254,8 +254,8 @@ impl Requests {
                 // Its probe was forgotten, or never sent.
                 ToRelay::Acknowledge { .. } => return Ok(Handled::Done),
                 ToRelay::ChangesGivenBack => {
-                    log.note_changes_given_back(self.device).await;
-                    return Ok(Handled::Done);
+                    let noted = log.note_changes_given_back(self.device).await;
+                    return (noted.map(|()| Handled::Done)).or(Err(CloseReason::Unavailable));
                 }
                 ToRelay::Ping(token) => {
                     let log = self.store.log.clone();

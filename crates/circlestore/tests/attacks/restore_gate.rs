@@ -36,7 +36,7 @@ fn claim_to_have_read_further(stage: &mut Stage, device: &Device) {
 
 /// The team, and Dan in its circle. After the backup Ben removes Cleo, which Dan does not hear of. He has
 /// queued a note about her.
-fn with_a_lost_removal() -> (Stage, [Device; 4], CircleId, Memory) {
+pub fn with_a_lost_removal() -> (Stage, [Device; 4], CircleId, Memory) {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let dan = stage.hire("Dan");
     stage.sync(&[&ben]);
