@@ -24,3 +24,6 @@ It does come back if a manager lets that member write before then (`a_read_only_
 **What was tried.** A read-only member was allowed to give back the writes of authors who may still write. That passed the test above, and kept a removed member from writing through her. But it let her destroy a saved write.
 A relay cannot see inside an entry, so she sent an empty one under the number of another member's lost write. That member returned after the end of the restart, took her write for logged, and the row was not in the circle.
 A member who may write can [do the same](bug-review-8-abusing-an-open-restart.md), but could also delete the row. So the rule was taken out, and `a_read_only_member_cannot_shut_out_a_lost_write_or_write_for_a_removed_member` holds that.
+
+**Attacked.** Staged: the custodian gives a write back while a member waits for her new keys to be confirmed. That member and a later one both accept the entry, although the custodian is no longer alone
+(`a_later_member_accepts_what_the_custodian_gave_back_while_others_were_waiting_to_get_in`). Only read: the rule goes by membership at the entry's position, no outsider checks it, and it refuses nothing that was admitted before.

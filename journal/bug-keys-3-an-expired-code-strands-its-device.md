@@ -19,3 +19,7 @@ That would let a stranger in, which is worse. `a_lost_join_whose_code_has_expire
 
 **Attacked.** The restarting admin's device cancelled her own expired invite although another admin was awaited: [retry-2](bug-retry-2-the-restarting-admin-does-not-wait.md).
 Also staged: a cancelling that waits for that admin holds up neither writes nor the end of the restart (`an_expired_code_holds_up_no_write_while_an_admin_is_awaited`).
+
+**Why no rule on today's entries can mend the rest.** Take two histories. In one, a device joined in the lost part, and a plain member read that. In the other, somebody finds the expired code after the restore and signs a join with it, and a plain member says that she had read it.
+The restored relay, the code's maker and every admin are sent the same bytes in both, since a join has no time that anyone else has signed. So whatever lets the first device back in (P81) lets the stranger in (P53).
+Two things would tell them apart, and neither was built. A relay could sign each join that it accepts, with a key that backups hold. Or an admin or another device of that user could vouch for a join that she has read, which needs a rule that revives a cancelled code.

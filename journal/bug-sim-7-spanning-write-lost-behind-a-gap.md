@@ -23,3 +23,6 @@ For what remains, `a_spanning_write_comes_back_although_nobody_has_kept_its_auth
 Giving the later write back across the gap would lose the earlier one for good if the phone did return, and no device knows whether it will. So the rows of both are listed as voided when the restart ends, and can be restored.
 
 **Attacked.** By reading only: a manager keeps and gives back only signed writes to the store, which she could read anyway. Any member can crowd out what others keep as context, which leads to the loss above. Nothing else was found.
+
+**Why no order of giving back can mend the rest.** No device that returns has the earlier write, so it cannot come back. To apply the later one without it would show the phone's writes out of their order (P25), and the later one may build on the earlier.
+To apply only its circle's part would split a write. That leaves having kept the earlier one, which for every history means that every device keeps every write to the store, or that no checkpoint takes a device past any. Any smaller bound only moves the case.

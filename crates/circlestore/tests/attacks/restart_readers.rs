@@ -1,6 +1,6 @@
 //! Lost writes that only someone has who may not write to their circle, and what she could make of giving them back.
 
-use circlestore::{CircleId, Device, Value, WriteId};
+use circlestore::{CircleId, Device, Invitation, Value, WriteId};
 use circlestore_protocol::{
     Audience, Body, Denial, Entry, Intent, Rejection, ReturnedWrite, WriteKind, message::Refusal,
 };
@@ -64,6 +64,39 @@ fn the_custodian_gives_back_a_revoked_users_spanning_write_and_a_later_member_re
     (vault.add_members(circle, &[cleo.user().unwrap()], true)).unwrap();
     stage.sync(&[&vault, &cleo]);
     assert_eq!(column(&cleo, NOTES), ["first", "second"].map(Value::from));
+}
+
+#[test]
+fn a_later_member_accepts_what_the_custodian_gave_back_while_others_were_waiting_to_get_in() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let paper = ada.name_custodian("Vault").unwrap().code;
+    let [ben, cleo, eve] = ["Ben", "Cleo", "Eve"].map(|name| stage.hire(name));
+    let vault = with_code(&paper);
+    stage.sync(&[&ben]);
+    let circle = stage.circle(&ben, &[&cleo]);
+    let cleo = cleo.user().unwrap();
+    let code = ada.invite_replacement(cleo, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&vault, &ada]);
+    let new_phone = with_code(&code);
+    stage.sync(&[&new_phone, &ben, &ada]);
+    let backup = stage.engine.backup();
+    run(&ben, &note(circle, "saved"));
+    ben.leave_circle(circle).unwrap();
+    stage.sync(&[&ben, &vault, &ada]);
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&vault]);
+    end_restart(&mut stage);
+
+    // Both read that entry under rosters in which the custodian is no longer alone.
+    vault.confirm_user(cleo, None).unwrap();
+    stage.sync(&[&vault, &new_phone]);
+    (new_phone.add_members(circle, &[eve.user().unwrap()], true)).unwrap();
+    stage.sync(&[&new_phone, &eve]);
+    for device in [&vault, &new_phone, &eve] {
+        assert_eq!(column(device, NOTES), [Value::from("saved")]);
+    }
 }
 
 /// What the relay says when `giver` passes a write off as a lost one. Her device would not build that entry.
