@@ -455,9 +455,7 @@ fn a_member_who_has_given_her_lost_write_back_keeps_nothing_when_she_is_removed(
     assert_eq!(column(&cleo, VOIDED), []);
 }
 
-// Known issue keys-7.
 #[test]
-#[should_panic(expected = "no device has the note")]
 fn a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position_before_the_restart()
  {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
@@ -473,6 +471,35 @@ fn a_removed_members_lost_write_is_kept_although_the_log_had_passed_its_position
     stage.sync(&[&cleo, &ben]);
     let copies = [column(&ben, NOTES), column(&cleo, VOIDED)].concat();
     assert_eq!(copies.len(), 1, "no device has the note");
+}
+
+#[test]
+fn a_removed_member_keeps_none_of_her_writes_that_the_backup_has() {
+    for has_been_given_back in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let first_backup = stage.engine.backup();
+        run(&cleo, &note(circle, "in the backup"));
+        stage.sync(&[&cleo, &ben, &ada]);
+        // It is then in an entry of Ben's, later than her own last one.
+        if has_been_given_back {
+            restore(&mut stage, &first_backup);
+            restart(&mut stage);
+            stage.sync(&[&ben, &cleo]);
+            end_restart(&mut stage);
+            stage.sync(&[&cleo]);
+        }
+        let backup = stage.engine.backup();
+        run(&cleo, &note(circle, "lost"));
+        stage.sync(&[&cleo]);
+        ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+        stage.sync(&[&ada]);
+        restore(&mut stage, &backup);
+        run(&ben, TAKE);
+        stage.sync(&[&ben]);
+        restart(&mut stage);
+        stage.sync(&[&cleo]);
+        assert_eq!(column(&cleo, VOIDED_NOTES), [Value::from("lost")]);
+    }
 }
 
 // Known issue keys-7.

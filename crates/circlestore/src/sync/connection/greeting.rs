@@ -82,6 +82,8 @@ pub(in crate::sync) struct Invited {
     pub signer: Option<circlestore_protocol::DeviceId>,
     /// The latest restart whose own entry has been read.
     pub last_restart: Option<circlestore_protocol::WriteId>,
+    /// Where a restored log has the device's latest entry, by the relay's word.
+    pub last_own: Option<Position>,
     /// The changes that have been read behind a restart, each with its first form if it was given back.
     pub after_a_restart: Vec<(Position, Audience, Option<Box<FirstSigned>>)>,
     pub snapshot_pieces: SnapshotPieces,
@@ -245,8 +247,13 @@ impl Greeting {
                 shown.read(entries)?;
                 GreetingStep::Nothing
             }
+            (ToDevice::Own(receipts), ConnectionPurpose::RestoredLog(shown), true) => {
+                let last = receipts.iter().map(|it| it.position).max();
+                shown.last_own = shown.last_own.max(last);
+                GreetingStep::Nothing
+            }
             (
-                ToDevice::Own(_) | ToDevice::OwnProofs(_) | ToDevice::Offer(_) | ToDevice::Probe(_),
+                ToDevice::OwnProofs(_) | ToDevice::Offer(_) | ToDevice::Probe(_),
                 ConnectionPurpose::RestoredLog(_),
                 true,
             ) => GreetingStep::Nothing,
@@ -347,6 +354,7 @@ impl Invited {
             last_actor: None,
             signer: None,
             last_restart: None,
+            last_own: None,
             after_a_restart: Vec::new(),
             snapshot_pieces: SnapshotPieces::default(),
         })

@@ -21,6 +21,8 @@ use crate::{
 
 /// The record of a position, for each rewind, from which on the log that the device left was certainly lost.
 pub(super) const LOST_FROM: &str = "lost from";
+/// The same for this device's own writes, of which it can tell more.
+pub(super) const OWN_LOST_FROM: &str = "own writes lost from";
 type LostFrom = BTreeMap<u32, Position>;
 
 /// Notes that position, as the device leaves `former` for `restored`, which ends at `head`.
@@ -39,6 +41,22 @@ pub(super) fn note_rewind(
     database.put(LOST_FROM, &lost_from)
 }
 
+/// Notes where the restored log has this device's last entry, just before the device leaves its own log. A write of
+/// its own that it has read at a later position is lost, unless another device had given that back.
+pub(super) fn note_last_entry(batch: &ReceiveBatch<'_>, last: Option<Position>) -> Result<()> {
+    let restart = batch.sync_state.rosters.restarts().latest();
+    let given_back_until = restart.map_or(Some(Position::START), |it| it.until);
+    let Some((last, until)) = last.zip(given_back_until) else {
+        return Ok(());
+    };
+    let mut lost_from: LostFrom = batch.database.get(OWN_LOST_FROM)?.unwrap_or_default();
+    lost_from.insert(
+        batch.sync_state.recovery.rewinds() + 1,
+        last.max(until).next(),
+    );
+    batch.database.put(OWN_LOST_FROM, &lost_from)
+}
+
 /// Whether a position of the log that the device has followed in that rewind is certainly not from the backup.
 pub(super) fn is_past_the_backup(
     database: &Database,
@@ -55,6 +73,7 @@ pub(super) fn list(batch: &ReceiveBatch<'_>, circle: Audience) -> Result<()> {
     let Some(lost_from) = database.get::<LostFrom>(LOST_FROM)? else {
         return Ok(());
     };
+    let own_lost_from: LostFrom = database.get(OWN_LOST_FROM)?.unwrap_or_default();
     let mut after = OwedPlace::START;
     loop {
         let page = database.kept_entries().owed_writes(after, AT_ONCE)?;
@@ -64,7 +83,9 @@ pub(super) fn list(batch: &ReceiveBatch<'_>, circle: Audience) -> Result<()> {
         after = last.place;
         for owed in page.iter().filter(|it| it.audience == circle) {
             let (log, position) = owed.place.in_lost_log();
-            if lost_from.get(&log).is_some_and(|from| *from <= position)
+            let is_past = |of: &LostFrom| of.get(&log).is_some_and(|from| *from <= position);
+            let is_this_devices = owed.kept.signed.entry.author == batch.identity.id();
+            if (is_past(&lost_from) || (is_this_devices && is_past(&own_lost_from)))
                 && let Some(part) = own_changes(batch, owed)?
             {
                 for change in

@@ -205,6 +205,7 @@ impl Recovery {
         database.forget(FORMER_DELETES)?;
         database.forget(super::last_copy::OUTLIVED)?;
         database.forget(super::own_writes::LOST_FROM)?;
+        database.forget(super::own_writes::OWN_LOST_FROM)?;
         database.rows().lost_deletes().forget()?;
         self.latest = None;
         database.put(RECORD, self)

@@ -171,6 +171,7 @@ pub(in crate::sync) fn follow_if_restarted(
     // What it has kept is all that may be left of some writes.
     let too_new = too_new_to_be_forgotten(former, shown);
     syncer.transact_with(Durability::Durable, |batch| {
+        super::own_writes::note_last_entry(batch, shown.last_own)?;
         rewind(batch, restored, head.position, &too_new)
     })
 }
