@@ -15,17 +15,21 @@ A conflict was left that had been restored or dismissed, or a row that had been 
 - A member could keep rows that another had yet to correct, and then delete one that only that correction would have brought. She now deletes none there that no conflict keeps (4218).
 - A lost insert lost as `UniqueTaken` to a row that should be gone, if any row of its table was in dispute. The giver now looks whether such a row has the value (3095, 6193).
 - The fix for 5131 went too far. A member left even the conflicts of rows that were not back yet, because her own later writes had made them. Nobody else knew of those, so they stayed under another write, without their deleted parents. She now leaves only the rows that the log has (7773, 9194).
+- Others corrected a row before a member's writes from the second log were back. She did not give way, and put back a reference that a lost delete had nulled.
+  She now leaves a row that they update if she has it just as it was, unless a write comes back to it afterwards (20866).
+- Seed 30189 had [another cause](bug-regive-3-a-withdrawn-move-stops-the-correction.md).
 
-**What remains.** Three of about 2,000 further seeds differ, with or without that last fix. All have two restores. In the two that were traced, a member takes rows from the second log for right, although nobody had corrected them there.
+A wider form of the fix for 20866 was taken out. She gave way for good on each row that she had just as the log had it. Two of 960 other seeds then differed, and one had lost a row (30137, 30363).
 
-- In 20866 others correct the circle before her writes are back, so she does not give way to them. She then puts back a reference that a lost delete had nulled.
-  It was tried to have her give way at once on the rows that she has just as the log had them. That mended this seed, but two of 960 others then differed, and one had lost a row (30137, 30363). It was taken out.
-- In 20514 she sets aside a row that had come back, in about half of the runs. Its content is kept, with its updates as conflicts.
-  It was tried to mark her rows as uncorrected whenever another member had given writes back, and then to have her set no row aside. That mended this seed. But nothing in a log says that a correction is over, and 89 of 1,217 histories with two restores then differed. It was taken out.
-- In 30189 a write loses that had applied, and the conflicts differ. It was not traced.
+**What remains.** Seed 20514, in about half of its runs. A member leaves a row to another who had read further, and the second restore comes before he has corrected it.
+She then takes its conflict for right, and sets the row aside again. Its content is kept, with its updates as conflicts. Nothing in a log says that a correction is over, and two fixes were taken out for that reason.
+
+- She set no row aside whenever another member had given writes back. That mended this seed, but 89 of 1,217 histories with two restores then differed.
+- She remembered just the rows that she had left to others, and after a second restore left those that were set aside to them again. That mended this seed too.
+  But of 2,400 others, 20752 then differed in half of its runs. There the other member had corrected the circle in time, and a row was now left with its updates as conflicts.
 
 **Tests.** In `attacks/restart_order.rs`, `a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way` and `a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_from_its_table` failed without their fixes.
-So did the seeds that three tests of `restart_histories.rs` now name. There `a_member_who_had_read_only_an_uncorrected_log_does_not_undo_a_correction` and `a_member_whose_rows_are_from_an_uncorrected_log_sets_aside_no_row_that_is_right` are expected to fail. `RESTART_SEEDS=FIRST..END` runs other seeds.
+So did the seeds that tests of `restart_histories.rs` now name. `a_member_whose_rows_are_from_an_uncorrected_log_sets_aside_no_row_that_is_right` is expected to fail. With the fix for 20866, one run of seeds 20000 to 21799 had no difference. `RESTART_SEEDS=FIRST..END` runs other seeds.
 
 **Cost.** A few more records in a folder during a restart. A giver reads a circle's whole table for each row that she gives back to it, if it has a unique index and a row in dispute. That was not timed.
 If the member who had yet to correct never returns after a second restore, a row that had been dismissed can stay.

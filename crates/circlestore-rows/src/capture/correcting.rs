@@ -94,6 +94,9 @@ impl<'a> Corrector<'a> {
             unfiled: Vec::new(),
             unwanted: Vec::new(),
         };
+        for key in circle.yielded_rows()? {
+            it.contest(key);
+        }
         it.contest_children_of_lost_deletes()?;
         if circle.is_unfinished()? {
             it.contest_last_copies(circle)?;

@@ -16,7 +16,7 @@ use super::{
     verdict,
 };
 use crate::{
-    Loss, OpenedPart, Read, Result, RowChange, Undisputed, WritePurpose,
+    Loss, OpenedPart, Read, ReadThrough, Result, RowChange, Undisputed, WritePurpose,
     key::Key,
     part::Refiled,
     schema::Table,
@@ -216,8 +216,15 @@ impl Confirmed<'_> {
         if let Some(correction) = &part.terms.correction {
             return match FormerCircle::new(tables, audience).defers_to(correction.read)? {
                 true => self.defer_to(audience, part, edits),
-                false => Ok(()),
+                false => self.yield_to(audience, correction.read, edits),
             };
+        }
+        if part.terms.given_back.is_some() {
+            let former = FormerCircle::new(tables, audience);
+            if !former.yielded_rows()?.is_empty() {
+                keys_of(self.rows_reached(audience, part, edits)?)
+                    .try_for_each(|key| former.take_row_back(&key))?;
+            }
         }
         let Some(former) = self.former_lacking_it(audience)? else {
             return Ok(());
@@ -300,6 +307,25 @@ impl Confirmed<'_> {
             let was = FormerState::new(tables).row(audience, table, &like)?;
             if was.is_none() || was != tables.row(table, &like)? || filed.contains(&key) {
                 former.contest([key])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows a correction from an earlier log, while the log still lacks some of the former rows' writes. A former
+    /// row that is just what it has updated had not been corrected in the log that this device has left.
+    fn yield_to(&self, audience: Audience, read: ReadThrough, edits: &[RowEdit]) -> Result<()> {
+        let tables = self.fold.tables;
+        let former = FormerCircle::new(tables, audience);
+        if !former.is_later_than(read)? {
+            return Ok(());
+        }
+        for edit in edits {
+            let table = &tables.catalog().schema()[edit.table];
+            if let (Some(old), Some(_)) = (&edit.old, &edit.new)
+                && FormerState::new(tables).row(audience, table, old)?.as_ref() == Some(old)
+            {
+                former.yield_row(&Key::primary(table, old))?;
             }
         }
         Ok(())

@@ -22,9 +22,9 @@ use super::{
     tables::Tables,
 };
 use crate::{
-    OpenedPart, ReadThrough, Result, RowChange, Undisputed, Value,
+    OpenedPart, ReadThrough, Result, RowChange, Undisputed, Value, WritePurpose,
     key::Key,
-    schema::{LATEST, OnDelete, Table, Unique},
+    schema::{LATEST, OnDelete, Table, TableId, Unique},
     value::{Row, pack},
 };
 
@@ -44,6 +44,8 @@ pub(super) enum Shelf {
     Level = -9,
     /// It has a record if another member may not have finished correcting the rows that were kept.
     Unfinished = -10,
+    /// The rows that a member with former rows from an earlier log has corrected before this device's writes were back.
+    Yielded = -11,
 }
 
 pub(super) const ALL_CIRCLES: &str = "circles";
@@ -145,9 +147,9 @@ impl<'a> FormerCircle<'a> {
                         .map(|it| &schema[it]),
                 );
             }
-            for child in below {
+            for &child in &below {
                 if self.highest_mark(&schema[child])?.is_some() {
-                    return Ok(true);
+                    return self.has_a_marked_descendant(table, &row, &below);
                 }
             }
             return Ok(false);
@@ -180,6 +182,36 @@ impl<'a> FormerCircle<'a> {
             }
         }
         Ok(mark == RowMark::Contested && self.clashes_with_a_marked_row(table, &row)?)
+    }
+
+    /// Whether a row that a new write has reached descends from the row with this key. `below` are the tables
+    /// in which its descendants can be.
+    fn has_a_marked_descendant(
+        &self,
+        table: &Table,
+        key: &Row,
+        below: &BTreeSet<TableId>,
+    ) -> Result<bool> {
+        // A write that goes back just ahead of this one may bring it.
+        let Some(row) = self.tables.row(table, key)? else {
+            return Ok(true);
+        };
+        let catalog = self.tables.catalog();
+        let mut parents = BTreeSet::from_iter(catalog.referenced_values(table.id, &row));
+        let (mut count, mut is_found) = (0, false);
+        while !is_found && std::mem::replace(&mut count, parents.len()) < parents.len() {
+            for child in below.iter().map(|&id| &catalog.schema()[id]) {
+                self.tables
+                    .scan_in_order(child, self.audience, None, |row| {
+                        if parent_keys(child, row, LATEST).any(|it| parents.contains(&it)) {
+                            is_found |= self.row_mark(&Key::primary(child, row))?.is_some();
+                            parents.extend(catalog.referenced_values(child.id, row));
+                        }
+                        Ok(!is_found)
+                    })?;
+            }
+        }
+        Ok(is_found)
     }
 
     /// Whether another row has one of this row's unique values, and no correction may take it away.
@@ -324,6 +356,26 @@ impl<'a> FormerCircle<'a> {
             && self.get(Shelf::Level, &[])? == Some(true))
     }
 
+    /// Whether the author of a correction, who had read so far, has former rows from an earlier log than this device.
+    pub(crate) fn is_later_than(&self, read: ReadThrough) -> Result<bool> {
+        Ok((self.standing()?).is_some_and(|it| read.restarts < it.read.restarts))
+    }
+
+    /// Leaves a row as such a correction has made it, unless a lost write comes back to it afterwards.
+    pub(crate) fn yield_row(&self, key: &Key) -> Result<()> {
+        self.put(Shelf::Yielded, key.as_bytes(), key)
+    }
+
+    pub(crate) fn take_row_back(&self, key: &Key) -> Result<()> {
+        self.remove(Shelf::Yielded, key.as_bytes())
+    }
+
+    pub(crate) fn yielded_rows(&self) -> Result<Vec<Key>> {
+        Ok(Vec::from_iter(
+            self.all(Shelf::Yielded)?.into_iter().map(|it| it.1),
+        ))
+    }
+
     /// Notes that a write which the former rows hold is in the log again, straight from its author.
     pub fn note_sent_again(&self, write: WriteId) -> Result<()> {
         match self.write_mark(write)? {
@@ -410,6 +462,22 @@ impl<'a> FormerCircle<'a> {
             if filed.contains(&key) || self.tables.row(table, &row)?.is_some() {
                 self.contest([key])?;
             }
+        }
+        Ok(())
+    }
+
+    /// Follows a write that the former rows hold, and that is given back as withdrawn. If it is a move, the fold will
+    /// not see which rows it had moved. No correction must move those, but all others can still be corrected.
+    pub fn leave_moved(&self, write: WriteId, as_written: &OpenedPart) -> Result<()> {
+        let named = |it| self.tables.key_named_by(self.audience, it);
+        let keys: Option<Vec<_>> = as_written.changes.iter().map(named).collect();
+        if let Some(keys) = keys.filter(|it| !it.is_empty())
+            && as_written.terms.purpose == WritePurpose::Move
+            && self.is_known()?
+            && self.write_mark(write)?.is_none()
+        {
+            self.contest(keys)?;
+            self.mark_write(write, WriteMark::HadLost)?;
         }
         Ok(())
     }

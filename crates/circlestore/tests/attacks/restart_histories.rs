@@ -505,11 +505,14 @@ fn the_conflicts_of_a_row_that_was_written_between_two_restores_are_as_they_were
     check_seeds([7773, 9194], with_accidents);
 }
 
-// Known issue restart-7.
 #[test]
-#[should_panic(expected = "differ:")]
+fn a_lost_move_applies_although_a_new_write_has_reached_a_child_of_another_row() {
+    check_seeds([30189], with_accidents);
+}
+
+#[test]
 fn a_member_who_had_read_only_an_uncorrected_log_does_not_undo_a_correction() {
-    check_seeds([20866], with_accidents);
+    check_seeds([20866, 30137, 30363], with_accidents);
 }
 
 // Known issue restart-7.

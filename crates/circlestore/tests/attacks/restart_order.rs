@@ -442,6 +442,31 @@ fn a_lost_move_keeps_its_row_as_a_conflict_if_a_new_row_has_taken_its_place() {
 }
 
 #[test]
+fn a_lost_move_that_is_withdrawn_keeps_no_other_row_from_being_corrected() {
+    let (mut stage, [ada, ben, cleo], first) = with_team();
+    let second = stage.circle(&ben, &[&cleo]);
+    run(
+        &ben,
+        &(note_on_gloves(first, "order") + &note(first, "moved")),
+    );
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    run(&ben, "UPDATE note SET stock = NULL");
+    (ben.move_row("note", &["moved".into()], first.into(), second.into())).unwrap();
+    stage.sync(&[&ben]);
+    replace_gloves(&mut stage);
+    stage.sync(&[&ben, &ada]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    run(&cleo, &note(second, "moved"));
+    stage.sync(&[&cleo, &ben, &cleo]);
+    for device in [&ben, &cleo] {
+        assert_has(device, &["moved", "moved", "order"], &[]);
+    }
+}
+
+#[test]
 fn a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let lost = cleo.execute(&note(circle, "order"), &[]).unwrap().write;

@@ -83,13 +83,15 @@ pub(in crate::sync) fn note_write(
                 former.note_sent_again(proof.id)?;
             }
         }
-        let header = write.returned().filter(|it| !has_number && !it.withdrawn);
+        let header = write.returned().filter(|it| has_number == it.withdrawn);
         let first = (returned.as_ref().zip(header)).and_then(|(it, header)| {
             it.open_as_written(sync_state.rosters.id(), audience, header, write.format)
         });
         if let Some(PartBody::Changes(first)) = first {
-            (rows.former_circle(audience))
-                .leave_resolved(&first.terms.purpose.resolved(), position)?;
+            match has_number {
+                true => former.leave_moved(proof.id, &first)?,
+                false => former.leave_resolved(&first.terms.purpose.resolved(), position)?,
+            }
         }
     } else if returned.as_ref().is_some_and(|it| it.undisputed.is_some()) {
         super::correcting::note_left_to_another(database, &sync_state.rosters, audience)?;
