@@ -18,7 +18,7 @@ use super::{
     tables::Tables,
 };
 use crate::{
-    Error, ReadThrough, Result, Value,
+    Error, LatestWrite, ReadThrough, Result, Value,
     order::SortKey,
     schema::{LATEST, Schema, Table},
     value::{Row, pack},
@@ -32,6 +32,8 @@ const TABLES: [&str; 3] = [
 
 /// An audience's former rows are filed by table. Under this id, which no table has, is their schema.
 const SCHEMA: i64 = -1;
+/// Under this one is the time of each author's latest write.
+const LATEST_WRITES: i64 = -100;
 
 /// The former rows of each audience that has any, and the writes that they hold.
 pub struct FormerState<'a> {
@@ -48,7 +50,7 @@ impl<'a> FormerState<'a> {
     pub fn keep(
         &self,
         audience: Audience,
-        authors: &[CoveredWrites],
+        authors: &[(CoveredWrites, LatestWrite)],
         read: ReadThrough,
     ) -> Result<()> {
         self.delete_from("circlestore__former_news", audience)?;
@@ -58,9 +60,7 @@ impl<'a> FormerState<'a> {
         if audience != Audience::Store {
             FormerCircle::new(self.tables, audience).keep(read)?;
         }
-        authors
-            .iter()
-            .try_for_each(|it| self.put_author(audience, *it))?;
+        (authors.iter()).try_for_each(|(it, latest)| self.put_author(audience, *it, *latest))?;
         let schema = self.tables.catalog().schema();
         self.tables.connection().execute(
             "REPLACE INTO circlestore__former_rows VALUES (?, ?, x'', ?)",
@@ -117,14 +117,28 @@ impl<'a> FormerState<'a> {
             .collect()
     }
 
+    /// When the latest of an author's writes in the former rows was made.
+    pub fn latest_write(&self, audience: Audience, author: DeviceId) -> Result<LatestWrite> {
+        let select = "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        let place = (audience.to_string(), LATEST_WRITES, author.0);
+        let Some(bytes): Option<Vec<u8>> = select.query_row(place, |row| row.get(0)).optional()?
+        else {
+            return Ok(LatestWrite::default());
+        };
+        let (time, is_certain) = postcard::from_bytes(&bytes).or(Err(DAMAGED))?;
+        Ok(LatestWrite { time, is_certain })
+    }
+
     /// Says that the write at `position` is about to be folded, and has the former rows follow it if
     /// they lack it. `previous` is the sequence number of its author's write before it in the audience.
-    /// True if they have that sequence number already.
+    /// `time` is when it was made. True if they seem to have it already.
     pub fn expect_write(
         &self,
         (audience, position): (Audience, Position),
         author: DeviceId,
         (previous, write_sequence): (u64, u64),
+        time: u64,
     ) -> Result<bool> {
         let select = "SELECT device, write_sequence, writes FROM circlestore__former_authors \
                       WHERE audience = ? AND device = ?";
@@ -133,18 +147,20 @@ impl<'a> FormerState<'a> {
             .query_row((audience.to_string(), author.0), read_author)
             .optional()?;
         let (reached, count) = held.map_or((0, 0), |it| (it.write_sequence, it.count));
+        // An older copy of a device gives its new writes the numbers of lost ones. Only their times differ.
+        let mut latest = self.latest_write(audience, author)?;
+        let is_held = write_sequence <= reached && !latest.is_before(time);
         // If a load has passed over a write that they lack, they stay behind, which shows later.
-        if write_sequence <= reached || previous > reached {
-            return Ok(write_sequence <= reached);
+        if is_held || previous > reached {
+            return Ok(is_held);
         }
-        self.put_author(
-            audience,
-            CoveredWrites {
-                author,
-                write_sequence,
-                count: count + 1,
-            },
-        )?;
+        latest.time = latest.time.max(time);
+        let covered = CoveredWrites {
+            author,
+            write_sequence: write_sequence.max(reached),
+            count: count + 1,
+        };
+        self.put_author(audience, covered, latest)?;
         let insert = "INSERT OR IGNORE INTO circlestore__former_news VALUES (?, ?)";
         self.tables
             .connection()
@@ -248,7 +264,11 @@ impl<'a> FormerState<'a> {
         Ok(())
     }
 
-    fn put_author(&self, audience: Audience, it: CoveredWrites) -> Result<()> {
+    fn put_author(&self, audience: Audience, it: CoveredWrites, latest: LatestWrite) -> Result<()> {
+        let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, ?)";
+        let latest = pack(Vec::new(), &(latest.time, latest.is_certain));
+        let values = (audience.to_string(), LATEST_WRITES, it.author.0, latest);
+        (self.tables.connection().prepare_cached(insert)?).execute(values)?;
         let insert = "REPLACE INTO circlestore__former_authors VALUES (?, ?, ?, ?)";
         let numbers = [it.write_sequence, it.count].map(u64::cast_signed);
         let values = (audience.to_string(), it.author.0, numbers[0], numbers[1]);

@@ -30,6 +30,22 @@ impl MadeAt {
     }
 }
 
+/// When an author's latest write to an audience was made, in the ticks of its device's clock.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct LatestWrite {
+    /// The time in its id.
+    pub time: u64,
+    /// Whether this device has read that id. Otherwise the time may be the word of a checkpoint's publisher.
+    pub is_certain: bool,
+}
+
+impl LatestWrite {
+    /// Whether a write that was made at `time` is certainly none of those up to this one.
+    pub fn is_before(self, time: u64) -> bool {
+        self.is_certain && self.time < time
+    }
+}
+
 /// Each author's latest sequence numbers and count of writes, in each audience.
 pub struct Sequences<'a> {
     connection: &'a Connection,
@@ -92,6 +108,21 @@ impl<'a> Sequences<'a> {
         )?;
         let (sequence, time) = (write_sequence.cast_signed(), time.cast_signed());
         Ok(select.exists((audience.to_string(), sql(author), sequence, time))?)
+    }
+
+    /// When the latest of the author's writes in the audience was made.
+    pub fn latest_write(&self, audience: Audience, author: Position) -> Result<LatestWrite> {
+        let mut select = self.connection.prepare_cached(
+            "SELECT made, made > made_unchecked FROM circlestore__numbers WHERE audience = ? AND author = ?",
+        )?;
+        let read = |row: &Row<'_>| {
+            Ok(LatestWrite {
+                time: row.get::<_, i64>(0)?.cast_unsigned(),
+                is_certain: row.get(1)?,
+            })
+        };
+        let found = select.query_row((audience.to_string(), sql(author)), read);
+        Ok(found.optional()?.unwrap_or_default())
     }
 
     /// What the audience has had from the author.

@@ -206,6 +206,20 @@ impl<'a> KeptEntries<'a> {
         Ok(None)
     }
 
+    /// Whether another write with this one's author and sequence number is kept, for any audience.
+    pub fn has_twin_of(&self, entry: &Entry) -> Result<bool> {
+        let number = |it: &Entry| (it.author, it.write().map(|it| it.write_sequence));
+        for table in KEPT_WRITES {
+            let select = format!("SELECT body FROM {table} WHERE instr(body, ?)");
+            let found = self.0.decode_all::<KeptWrite>(&select, [entry.author.0])?;
+            let mut found = found.iter().map(|it| &it.signed.entry);
+            if found.any(|it| number(it) == number(entry) && it.stamp.id != entry.stamp.id) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether a write that is at `position` now would be among the owed ones if the device had read it before
     /// it rewound for the `rewinds`th time, and is not.
     pub fn had_not_read(

@@ -26,6 +26,8 @@ const CORRECTION: u8 = 7;
 const LOST_DELETES: u8 = 8;
 /// Changes that [retire keys](OpenedPart::retires_keys).
 const RETIRING_CHANGES: u8 = 9;
+/// The body that ends a restating, behind the time of the latest write of each author whom it covers.
+const COVERING: u8 = 10;
 /// It leaves room for further kinds of body.
 const MARKED: u8 = 16;
 
@@ -199,6 +201,23 @@ impl PartBody {
         [&[LOST_DELETES], telling].concat()
     }
 
+    /// For the write that ends a restating, in format 6. `times` has one for each author whom that covers.
+    pub fn covering(times: &[u64], body: &[u8]) -> Vec<u8> {
+        encode(&(COVERING, times, body))
+    }
+
+    /// The reverse of [`Self::covering`], if the part is of that kind.
+    pub fn uncover(bytes: &[u8], write: &Write) -> Option<(Vec<u64>, Vec<u8>)> {
+        let ([COVERING, rest @ ..], WriteKind::Restated(covered)) = (bytes, &write.kind) else {
+            return None;
+        };
+        let (times, body): (Vec<u64>, Vec<u8>) = decode_canonical(rest).ok()?;
+        let is_one = write.format >= StoreFormat::SIX
+            && times.len() == covered.len()
+            && matches!(body[..], [CHANGES | LOST_DELETES, ..]);
+        is_one.then_some((times, body))
+    }
+
     pub fn of_contents(contents: &SealedManifest) -> Vec<u8> {
         encode(&(CONTENTS, contents))
     }
@@ -235,6 +254,9 @@ impl PartBody {
     /// Reads an audience's part of a write.
     pub fn open(bytes: &[u8], store: StoreId, audience: Audience, write: &Write) -> Self {
         let kind = &write.kind;
+        if let Some((_, body)) = Self::uncover(bytes, write) {
+            return Self::open(&body, store, audience, write);
+        }
         if let [MARKED, rest @ ..] = bytes
             && let Some((mark, body @ [CHANGES | CONTENTS | CORRECTION, ..])) =
                 rest.split_at_checked(size_of::<SchemaMark>())

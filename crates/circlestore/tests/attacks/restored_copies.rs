@@ -1,15 +1,15 @@
 //! A device and its relay are both restored from backups. The device's new write has the sequence number of a
 //! write that its original had made in the lost log.
 
-use circlestore::{CircleId, Device, Value, WriteId};
+use circlestore::{CheckpointRules, CircleId, Device, ItemState, Value, WriteId};
 use circlestore_protocol::message::ToDevice;
 use circlestore_relay::testing::Memory;
 
 use crate::{
     backups::{Ward, outcome, take},
-    restarts::{failure, restart},
+    restarts::{failure, restart, restore},
     restore_gate::restore_by_command,
-    stage::{column, run},
+    stage::{Stage, column, eager, run},
 };
 
 const TAKEN: &str = "SELECT taken FROM stock WHERE id IN ('gloves', 'masks') ORDER BY id";
@@ -90,27 +90,138 @@ fn a_backups_write_that_waited_at_the_gate_is_not_taken_for_its_originals() {
     disaster.assert_true_verdict(write);
 }
 
-// Known issue ops-2.
 #[test]
-#[should_panic(expected = "it has applied in part")]
 fn a_backups_write_is_not_taken_for_one_of_its_originals_that_has_been_restated() {
     let mut disaster = Disaster::new();
     let ada = disaster.ward.stage.ada.clone();
-    // Ada's device no longer keeps the original's write.
+    forget_kept_writes(&mut disaster.ward.stage, &ada);
+    let write = disaster.restore_and_write();
+    failure(&mut disaster.ward.stage, &disaster.copy);
+    disaster.restart();
+    assert_eq!(column(&disaster.copy, TAKEN), [0, 1].map(Value::from));
+    let item = disaster.copy.outbox_item(write).unwrap().unwrap();
+    assert!(item.state != ItemState::Applied && item.state != ItemState::Saved);
+    let content =
+        format!("SELECT json_array_length(content) FROM circlestore_outbox WHERE id = '{write}'");
+    assert_eq!(column(&disaster.copy, &content), [Value::from(2)]);
+}
+
+/// The device no longer keeps the writes that it has read.
+fn forget_kept_writes(stage: &mut Stage, device: &Device) {
     std::thread::sleep(std::time::Duration::from_millis(2));
-    let stage = &mut disaster.ward.stage;
     stage.lie = Box::new(|message| {
         if let ToDevice::Welcome { retention_s, .. } = message {
             *retention_s = 0;
         }
     });
-    run(&ada, "INSERT INTO stock (id) VALUES ('soap')");
-    stage.sync(&[&ada]);
+    run(device, "INSERT INTO stock (id) VALUES ('soap')");
+    stage.sync(&[device]);
     stage.lie = Box::new(|_| {});
-    let write = disaster.restore_and_write();
-    failure(&mut disaster.ward.stage, &disaster.copy);
-    disaster.restart();
-    disaster.assert_true_verdict(write);
+}
+
+const LISTED: &str = "SELECT error FROM circlestore_voided_rows WHERE error NOT NULL";
+
+/// The original's write is lost, and the copy's has its number in the restored log.
+fn displace(take_from_both: bool) -> (Ward, [Device; 2], WriteId) {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let circle = ward.stage.circle(&ada, &[&ben]);
+    run(
+        &ada,
+        &format!("INSERT INTO stock VALUES ('{circle}', 'gloves', 0)"),
+    );
+    ward.stage.sync(&[&ada, &ben]);
+    let earlier = take(&ben, 100);
+    ward.stage.sync(&[&ben, &ada]);
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    let both =
+        format!("UPDATE stock SET taken = taken + 1 WHERE audience IN ('store', '{circle}')");
+    let write = match take_from_both {
+        true => ben.execute(&both, &[]).unwrap().write.unwrap(),
+        false => take(&ben, 1),
+    };
+    ward.stage.sync(&[&ben]);
+    restore_by_command(&mut ward.stage, &backup);
+    restart(&mut ward.stage);
+    take(&copy, 10);
+    ward.stage.sync(&[&copy]);
+    assert_eq!(outcome(&ben, earlier), "applied");
+    (ward, [ben, copy], write)
+}
+
+#[test]
+fn an_original_keeps_a_write_whose_number_its_copy_has_used_and_does_not_call_it_applied() {
+    for is_spanning in [false, true] {
+        let (mut ward, [ben, copy], write) = displace(is_spanning);
+        assert_eq!(ward.taken(&[&ben, &copy]), 110);
+        assert_eq!(column(&ben, TAKEN), [0, 110].map(Value::from));
+        assert_eq!(outcome(&ben, write), "unknown DeviceCopied");
+        assert_eq!(column(&ben, LISTED).len(), 1 + usize::from(is_spanning));
+    }
+}
+
+#[test]
+fn it_does_so_too_if_a_checkpoint_holds_the_copys_writes() {
+    let (mut ward, [ben, copy], write) = displace(false);
+    let ada = ward.stage.ada.clone();
+    ward.stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    for _ in 0..6 {
+        take(&copy, 10);
+        ward.stage.sync(&[&copy, &ada]);
+    }
+    ward.stage
+        .relay
+        .advance(std::time::Duration::from_secs(9 * 24 * 60 * 60));
+    ward.stage.restart_relay();
+    assert_eq!(ward.taken(&[&ben]), 170);
+    assert_eq!(outcome(&ben, write), "unknown DeviceCopied");
+    assert_eq!(column(&ben, LISTED), [Value::from("DeviceCopied")]);
+}
+
+#[test]
+fn an_admin_who_has_read_the_displaced_write_restates_it_and_leaves_the_copys() {
+    for (is_kept, lost_writes) in [(true, 1), (false, 1), (false, 2), (true, 2)] {
+        let (mut ward, ben) = Ward::new(false);
+        let ada = ward.stage.ada.clone();
+        let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+        let lost = Vec::from_iter((0..lost_writes).map(|_| take(&ben, 1)));
+        ward.stage.sync(&[&ben, &ada]);
+        if !is_kept {
+            forget_kept_writes(&mut ward.stage, &ada);
+        }
+        restore(&mut ward.stage, &backup);
+        take(&copy, 10);
+        ward.stage.sync(&[&copy]);
+        restart(&mut ward.stage);
+        assert_eq!(ward.taken(&[&ben, &copy]), 10 + lost_writes);
+        assert!(lost.iter().all(|it| outcome(&ben, *it) == "applied"));
+        assert_eq!(column(&ben, LISTED), []);
+    }
+}
+
+#[test]
+fn a_manager_restates_the_displaced_write_of_an_original_that_never_returns() {
+    let (mut ward, ben) = Ward::new(false);
+    let cleo = ward.stage.hire("Cleo");
+    let circle = ward.stage.circle(&cleo, &[&ben]);
+    run(
+        &cleo,
+        &format!("INSERT INTO stock VALUES ('{circle}', 'gloves', 0)"),
+    );
+    ward.stage.sync(&[&cleo, &ben]);
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    let take =
+        |count| format!("UPDATE stock SET taken = taken + {count} WHERE audience = '{circle}'");
+    run(&ben, &take(1));
+    ward.stage.sync(&[&ben, &cleo]);
+    restore(&mut ward.stage, &backup);
+    restart(&mut ward.stage);
+    run(&copy, &take(10));
+    ward.stage.sync(&[&copy, &cleo, &copy]);
+    assert_eq!(column(&copy, TAKEN), [11, 0].map(Value::from));
 }
 
 // Known issue ops-2.

@@ -9,7 +9,7 @@ pub(super) mod own_writes;
 pub(super) mod receipt_gap;
 pub(super) mod reopened;
 pub(super) mod rosters;
-mod sequences;
+pub(super) mod sequences;
 pub(super) mod snapshots;
 pub(super) mod verdicts;
 pub(super) mod writes;

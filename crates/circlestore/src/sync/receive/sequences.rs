@@ -6,13 +6,14 @@
 
 use circlestore_protocol::{
     Audience, Denial, Epoch, OtherCopies, Part, Position, SequenceNumbers, VerifiedEntry, Write,
+    WriteKind,
 };
 use circlestore_rows::MadeAt;
 
 use crate::{
     Result, Tampering,
     storage::{Database, IdCipher, Sql, identity},
-    sync::sync_state::SyncState,
+    sync::{body::PartBody, sync_state::SyncState},
 };
 
 /// Takes a write into an audience, unless that has had it, or a later one of its author's, or may
@@ -43,10 +44,15 @@ pub(in crate::sync) fn count_write(
         position,
     )?;
     let kind = entry.write().map(|write| &write.kind);
+    let mut times = restated_times(sync_state, entry, part).into_iter();
     for (author, given) in kind
         .into_iter()
         .flat_map(SequenceNumbers::authors_given_back)
     {
+        let made = times.next().map_or(made, |time| MadeAt {
+            time,
+            is_not_queued: false,
+        });
         let author = sync_state.rosters.enrolment(author);
         is_later &= database
             .rows()
@@ -60,7 +66,26 @@ pub(in crate::sync) fn count_write(
     }
 }
 
-fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -> MadeAt {
+/// When the latest write of each author was made, if this part ends a restating and tells that.
+pub(in crate::sync) fn restated_times(
+    sync_state: &SyncState,
+    entry: &VerifiedEntry,
+    part: &Part,
+) -> Vec<u64> {
+    let covers =
+        |it: &&Write| matches!(&it.kind, WriteKind::Restated(covered) if !covered.is_empty());
+    let times = entry.write().filter(covers).and_then(|write| {
+        let key = sync_state.keyring.get(part.audience, part.epoch)?;
+        Some(PartBody::uncover(&entry.open(part, key)?, write)?.0)
+    });
+    times.unwrap_or_default()
+}
+
+pub(in crate::sync) fn made_at(
+    database: &Database,
+    sync_state: &SyncState,
+    entry: &VerifiedEntry,
+) -> MadeAt {
     let counts =
         |it: &Write| it.excludes_other_copies() || it.returned().is_some_and(|it| !it.withdrawn);
     if !entry.write().is_some_and(counts) {

@@ -5,6 +5,7 @@ use circlestore_protocol::{Audience, CoveredWrites, Position, Rejection, WriteId
 use circlestore_rows::Loss;
 
 use super::{
+    displaced,
     giving::{self, GivingStep, UnsealedWrite},
     keeping, writes,
 };
@@ -134,7 +135,11 @@ fn finish_or_plan(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<Option<Un
         }
     }
     // Nobody can have given back what this device never signed. Its number has been claimed falsely.
-    if (!logged.is_empty() && !item.may_be_signed) || (logged.is_empty() && lacking.is_empty()) {
+    let mut is_anothers_number = !logged.is_empty() && !item.may_be_signed;
+    for &audience in &logged {
+        is_anothers_number |= displaced::is_later_than_the_log(batch, audience, &item)?;
+    }
+    if is_anothers_number || (logged.is_empty() && lacking.is_empty()) {
         let rejection = if logged.is_empty() {
             Rejection::AccessLost
         } else {

@@ -7,7 +7,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::{giving, own_writes, unreturned, waiting};
+use super::{displaced, giving, own_writes, unreturned, waiting};
 use crate::{
     Result,
     storage::{
@@ -18,7 +18,7 @@ use crate::{
     sync::{
         body::{PartBody, ReturnedPart},
         load::loader,
-        receive::batch::ReceiveBatch,
+        receive::{batch::ReceiveBatch, sequences},
     },
 };
 
@@ -48,6 +48,7 @@ pub(in crate::sync) fn note_write(
             }
         }
     }
+    displaced::note_restated(batch, entry, part)?;
     let Some(proof) = write
         .returned()
         .map(|it| it.proof)
@@ -71,8 +72,13 @@ pub(in crate::sync) fn note_write(
     let returned = returned.and_then(|key| ReturnedPart::decode(&entry.open(part, key)?));
     if sync_state.recovery.has_former_rows(audience) {
         let numbers = (previous, proof.write_sequence);
-        let has_number =
-            (rows.former_state()).expect_write((audience, position), entry.actor(), numbers)?;
+        let time = sequences::made_at(database, sync_state, entry).time;
+        let has_number = (rows.former_state()).expect_write(
+            (audience, position),
+            entry.actor(),
+            numbers,
+            time,
+        )?;
         // An older copy of a device can give a new write the number of a lost one. No correction must undo it.
         let (rewinds, kept) = (sync_state.recovery.rewinds(), database.kept_entries());
         let former = rows.former_circle(audience);
@@ -389,6 +395,7 @@ pub(in crate::sync) fn forget_circle(
         own_writes::list(batch, circle.into())?;
     }
     batch.database.kept_entries().forget_circle(circle.into())?;
+    displaced::forget(batch.database, |it| it == circle.into())?;
     waiting::forget(batch.database, |it| it == circle.into())?;
     batch
         .sync_state

@@ -21,12 +21,14 @@
 //! | `meanings` | withdraws a write whose migration is not back after that |
 //! | `halves` | withdraws a spanning write whose part for a circle would now lose |
 //! | `lapses` | keeps a change that comes back from rejecting the writes that were made after it |
+//! | `displaced` | sets aside a write whose sequence number a copy of the device has given to another |
 //! | `covered` | finishes queued writes that another device has given back |
 
 mod absent;
 mod changes;
 mod correcting;
 pub(super) mod covered;
+mod displaced;
 pub(super) mod giving;
 mod halves;
 pub(super) mod keeping;

@@ -169,6 +169,7 @@ impl Recovery {
         database.put(NO_ADMIN, &self.was_no_admin)?;
         // Those restatings were in the log that it leaves. It may never read that they have ended.
         waiting::forget(database, |_| true)?;
+        super::displaced::forget(database, |_| true)?;
         self.rewinds += 1;
         self.lapses.note_rewind(database, self.rewinds)?;
         self.latest = Some(rewind);
@@ -202,6 +203,7 @@ impl Recovery {
         }
         database.kept_entries().forget_owed()?;
         waiting::forget(database, |_| true)?;
+        super::displaced::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
         database.forget(super::last_copy::OUTLIVED)?;
         database.forget(super::own_writes::LOST_FROM)?;

@@ -130,13 +130,20 @@ impl Restating {
             if missing.is_empty() {
                 return forget(batch, audience);
             }
-            let body = match takes_tellings(batch, audience) {
+            let mut body = match takes_tellings(batch, audience) {
                 true => PartBody::of_lost_deletes(&LostDeletes::ending()),
                 false => PartBody::of_changes(
                     (audience, &OpenedPart::default()),
                     batch.sync_state.rosters.store().format(),
                 ),
             };
+            // A copy of a device may have given one of those numbers to another write.
+            if batch.sync_state.rosters.store().format() >= StoreFormat::SIX {
+                let former = batch.database.rows().former_state();
+                let times =
+                    (missing.iter()).map(|it| Ok(former.latest_write(audience, it.author)?.time));
+                body = PartBody::covering(&times.collect::<Result<Vec<_>>>()?, &body);
+            }
             let mut write = restated(batch, audience, missing, body);
             write.parts[0].guard = guard;
             return Ok(vec![write]);

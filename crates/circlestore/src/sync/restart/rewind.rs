@@ -338,6 +338,7 @@ fn set_aside(
         position: reached,
     };
     rows.former_state().keep_again(read)?;
+    let own_times = outbox::times_of_items(database)?;
     let ready = sync_state
         .held
         .iter()
@@ -348,15 +349,21 @@ fn set_aside(
     {
         let numbers = rows.sequences().author_sequences(audience)?;
         let writers = numbers.iter().filter(|(_, it)| it.write_count > 0);
-        let authors = writers.filter_map(|(enrolled, it)| {
-            Some(CoveredWrites {
-                author: *devices.get(&enrolled)?,
+        let mut authors = Vec::new();
+        for (enrolled, it) in writers {
+            let Some(&author) = devices.get(&enrolled) else {
+                continue;
+            };
+            let covered = CoveredWrites {
+                author,
                 write_sequence: it.write,
                 count: it.write_count,
-            })
-        });
-        rows.former_state()
-            .keep(audience, &authors.collect::<Vec<_>>(), read)?;
+            };
+            let mut latest = rows.sequences().latest_write(audience, enrolled)?;
+            latest.is_certain |= author == batch.identity.id() && own_times.contains(&latest.time);
+            authors.push((covered, latest));
+        }
+        rows.former_state().keep(audience, &authors, read)?;
     }
     rows.former_state().keep_deaths(head)?;
     super::correcting::note_rewind(database, former)?;

@@ -5,7 +5,7 @@
 //! are dropped only once the log has as many writes of each author as they held. Otherwise those that
 //! differ from the tables are listed in `circlestore_voided_rows`.
 
-use circlestore_protocol::{Audience, CoveredWrites, Position};
+use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position};
 
 use crate::{Result, storage::held_over, sync::receive::batch::ReceiveBatch};
 
@@ -16,8 +16,9 @@ pub(super) struct Missing {
     pub authors: Vec<CoveredWrites>,
     /// How many more those are in all.
     pub count: u64,
-    /// Whether there is also an author whose enrolment has not come back. The log can count nothing for her.
-    pub has_stranger: bool,
+    /// Whether there is also an author whose writes cannot be counted. Her enrolment has not come back, or a load
+    /// has passed over a write to which a copy of her device has given the number of a lost one.
+    pub has_uncounted: bool,
 }
 
 impl Missing {
@@ -26,9 +27,10 @@ impl Missing {
         for former in rows.former_state().authors(audience)?.into_values() {
             let enrolled = batch.sync_state.rosters.enrolment(former.author);
             let logged = rows.sequences().sequence_numbers(audience, enrolled)?;
-            if enrolled == Position::START {
-                missing.has_stranger = true;
-            } else if former.count > logged.write_count {
+            let has_passed_a_copy = logged.write <= former.write_sequence
+                && has_later_write(batch, audience, former.author)?;
+            missing.has_uncounted |= enrolled == Position::START || has_passed_a_copy;
+            if enrolled != Position::START && former.count > logged.write_count {
                 missing.count += former.count - logged.write_count;
                 missing.authors.push(former);
             }
@@ -37,7 +39,7 @@ impl Missing {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.count == 0 && !self.has_stranger
+        self.count == 0 && !self.has_uncounted
     }
 }
 
@@ -45,12 +47,27 @@ impl Missing {
 pub(super) fn have_fallen_behind(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
     let (rows, rosters) = (batch.database.rows(), &batch.sync_state.rosters);
     let former = rows.former_state().authors(audience)?;
+    for author in former.keys() {
+        if has_later_write(batch, audience, *author)? {
+            return Ok(true);
+        }
+    }
     let followed: std::collections::BTreeMap<_, _> = (former.values())
         .map(|it| (rosters.enrolment(it.author), it.write_sequence))
         .collect();
     let logged = rows.sequences().author_sequences(audience)?;
     let mut logged = logged.iter();
     Ok(logged.any(|(author, it)| it.write > followed.get(&author).copied().unwrap_or(0)))
+}
+
+/// Whether the log has a write that an author has made after all of hers in the former rows.
+fn has_later_write(batch: &ReceiveBatch<'_>, audience: Audience, author: DeviceId) -> Result<bool> {
+    let (rows, enrolled) = (
+        batch.database.rows(),
+        batch.sync_state.rosters.enrolment(author),
+    );
+    let logged = rows.sequences().latest_write(audience, enrolled)?;
+    Ok((rows.former_state().latest_write(audience, author)?).is_before(logged.time))
 }
 
 /// Erases an audience's former rows, having listed those that may have no other copy.

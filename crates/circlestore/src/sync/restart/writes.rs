@@ -13,6 +13,7 @@ use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, Undisput
 
 use super::{
     correcting,
+    displaced::Displaced,
     giving::{self, GivingStep, UnsealedWrite},
     halves, meanings,
     recovery::FORMER_DELETES,
@@ -43,6 +44,7 @@ pub(super) struct WriteGiver {
     undone: Option<Undone>,
     /// Whether the latest plan ends with a migration.
     migrates: bool,
+    displaced: Displaced,
 }
 
 /// The writes whose conflicts in a circle an owed write has restored.
@@ -66,6 +68,7 @@ impl WriteGiver {
             restated,
             undone: None,
             migrates: false,
+            displaced: Displaced::default(),
         }
     }
 
@@ -103,6 +106,9 @@ impl WriteGiver {
         let (mut writes, mut planned, mut bytes) = (Vec::new(), Planned::new(), 0);
         let (mut replacements, mut will_correct) = (None, BTreeMap::new());
         for parts in owed.chunk_by(|a, b| a.place == b.place) {
+            if self.displaced.set_aside(batch, parts)? {
+                continue;
+            }
             let lacking = self.lacking(batch, parts, &planned)?;
             if let Some(&(first, proof)) = lacking.first() {
                 // It needs the verdicts on those before it.
