@@ -435,7 +435,10 @@ fn conclude(
     }
     if copies::is_own_in_block(batch, author, id) {
         // Another copy's entry for the write may have applied just before this copy withdrew it.
-        let is_withdrawn = entry.write().is_some_and(|it| it.is_withdrawn());
+        // One that is withdrawn as it is given back had applied only in the lost log.
+        let is_withdrawn = entry
+            .write()
+            .is_some_and(|it| it.kind == WriteKind::Withdrawn);
         if is_withdrawn && outbox::has_applied(batch.database, id)? {
             return Ok(());
         }

@@ -7,16 +7,17 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position, Rejection, ReturnedWrite, Rosters};
-use circlestore_rows::{OpenedPart, WritePurpose};
+use circlestore_rows::{Loss, OpenedPart, WritePurpose};
 
 use super::writes::{AT_ONCE, first_changes};
 use crate::{
-    Result,
+    ItemState, Result,
     storage::{
         Database, Sql, held_over,
         kept_entries::{KeptWrite, Owed, OwedPlace},
+        outbox,
     },
-    sync::receive::batch::ReceiveBatch,
+    sync::{copies, receive::batch::ReceiveBatch},
 };
 
 /// The record of a position, for each rewind, from which on the log that the device left was certainly lost.
@@ -65,6 +66,31 @@ pub(super) fn is_past_the_backup(
 ) -> Result<bool> {
     let lost_from: LostFrom = database.get(LOST_FROM)?.unwrap_or_default();
     Ok(lost_from.get(&rewinds).is_some_and(|it| *it <= position))
+}
+
+/// Ends an owed write of this device as lost if it has come back and lost, since a load may have passed over that.
+pub(super) fn revise_verdict(
+    batch: &mut ReceiveBatch<'_>,
+    parts: &[Owed<KeptWrite>],
+) -> Result<()> {
+    let (database, entry) = (&*batch.database, &parts[0].kept.signed.entry);
+    let (author, id) = (entry.author, entry.stamp.id);
+    if !copies::is_own(database, &batch.identity, author, id) || !outbox::has_applied(database, id)?
+    {
+        return Ok(());
+    }
+    let mut losses = Vec::new();
+    for part in parts.iter().filter(|it| it.kept.loss.is_none()) {
+        let folded = Position::START..=database.progress().data.position;
+        losses.extend((database.rows().losses()).loss_of(part.audience, author, id, folded)?);
+    }
+    match losses
+        .into_iter()
+        .min_by_key(|it| *it == Loss::AnotherPartLost)
+    {
+        Some(loss) => batch.finish_item(id, ItemState::Lost, Some(loss.name())),
+        None => Ok(()),
+    }
 }
 
 /// Lists the changes of those writes. The circle's owed writes and former rows must not be forgotten yet.

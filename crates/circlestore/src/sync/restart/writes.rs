@@ -15,7 +15,7 @@ use super::{
     correcting,
     displaced::Displaced,
     giving::{self, GivingStep, UnsealedWrite},
-    halves, meanings,
+    halves, meanings, own_writes,
     recovery::FORMER_DELETES,
     waiting,
 };
@@ -109,6 +109,7 @@ impl WriteGiver {
             if self.displaced.set_aside(batch, parts)? {
                 continue;
             }
+            own_writes::revise_verdict(batch, parts)?;
             let lacking = self.lacking(batch, parts, &planned)?;
             if let Some(&(first, proof)) = lacking.first() {
                 // It needs the verdicts on those before it.
