@@ -10,12 +10,20 @@ So it kept its id, saw that the log had reached its write's number, and conclude
 
 **Fix.** A device also reads the proof in each write of its id that is given back (`copies::read_returned_proof`). It then becomes a new device as any copy does. Its write applies, or is in the conflicts as `DeviceCopied` if it had been signed.
 
-**What remains.** Restated rows carry numbers and no proofs, and so does a checkpoint. If the original's write reaches the copy only in that form, the copy still takes it for its own.
-A device that is no copy, and whose write reached the lost log without a receipt, sees exactly the same numbers, and must not send its write again. To tell the two apart, restated rows would have to name each author's latest write.
+**A second fix.** Restated rows and checkpoints carry numbers and no proofs. And the copy can log its write first, so that the original's is shut out. Both are mended by the time in a write's id, which each audience already kept for each author's latest write.
 
-The two writes can also meet in the other order, if both copies stay in use. The copy logs its write before the original's is given back, and an audience takes each number once. The original's write is then missing, and still shows as `applied`.
-No fix has been tried for either case.
+- The write that ends a restating now carries those times (`Covering`). A copy whose queued write is later than the time in the log knows that the number is another's. The write ends as `unknown` or `rejected`, and no part of it is sent.
+- Former rows follow a write that is later than all of its author's in them, whatever its number. They then hold one more write than the log, so the restarting admin or a manager restates the original's, and any other reader lists its rows.
+  Restating used to undo the copy's write. A time that is only a checkpoint's word is not used for this, since a false one would have old writes followed twice.
+- The original finds that the log's latest time under its id is that of none of its writes (`displaced.rs`). It takes its verdict back, sends no part, and lists the changes as voided.
 
-**Tests.** Those in `crates/circlestore/tests/attacks/restored_copies.rs`. Two fail without the fix, and the other two are expected to fail.
+**What remains.** The original's write does not come back by itself if nobody who may restate it had read it. Sending it again under a new number was weighed and not built: a manager who returns later would restate it as well, and so would each further copy of the original.
+The rest is from reading the code. Format 5 has no times in restated rows. A member who is not its author can still give back the circle's part of a spanning write whose store part is shut out.
+If both copies were in use before the disaster, the copy's write can be the earlier. The copy can then still take the original's restated write for its own, and restating can still undo the copy's.
 
-**Cost.** None.
+**Tests.** Those in `crates/circlestore/tests/attacks/restored_copies.rs`. The last is expected to fail.
+
+**Attacked.** Only read: a proof in a write that is given back is checked against the device's own key, so no member or relay can make one up.
+
+**Cost.** Format 6 has one more kind of body, which was `Malformed` and changes no row, so existing logs replay as before. It takes about 7 bytes for each author whom a restating covers.
+A write whose receipt was lost, and that an earlier program has restated in format 6, ends as `unknown` where it ended with `NoVerdict`. An original can call a write `unknown` that is restated later, or behind a checkpoint.

@@ -11,8 +11,13 @@ The restored log is shorter, so all that is given back or new in it can lie befo
 **Fix.** A change after the restart cannot have been forgotten if it is new, or if its first form had seen the device's latest roster snapshot. Those no longer count (`too_new_to_be_forgotten`).
 Counting nothing after the restart was tried first. That let a device stay in whose revocation had been forgotten, once an admin who had not read the revocation gave back its enrolment.
 
-**What remains.** The device needs the change's entry for this. If it returns so late that a snapshot of the restored log has taken that entry's place, the old rule holds.
+That needs the change's entry, and a snapshot of the restored log can have taken its place. So a device also keeps the ids that the snapshots which it has read have forgotten (`forgotten.rs`).
+If those cover the lost part, it takes no other device or code that has come in since the restart for a forgotten one.
 
-**Tests.** Those in `crates/circlestore/tests/attacks/old_backups.rs`. Two fail without the fix, and one is expected to fail. The first failed with the first attempt.
+**What remains.** A circle's snapshot does not say whom it forgets, so there the old rule holds once a snapshot has taken the add's place. It also holds for a device that had passed over a snapshot of the store's roster in the lost part.
 
-**Cost.** None.
+**Tests.** Those in `crates/circlestore/tests/attacks/old_backups.rs`. The last is expected to fail. The first failed with the first attempt.
+
+**Attacked.** A revoked and forgotten device whose enrolment is given back is revoked again, also behind a snapshot. Only read: a device that claims a newer first form for its own join is still put out by way of its forgotten code.
+
+**Cost.** A device keeps up to 4,096 ids, and those of one more snapshot.

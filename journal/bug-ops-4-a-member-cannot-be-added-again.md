@@ -11,4 +11,6 @@ The add was `applied`, and the manager's device then removed her by itself, and 
 
 **Tests.** The first three in `crates/circlestore/tests/attacks/restart_late_rewinds.rs`. The first two fail without the fix, and the second also without the dropping. The third shows that an earlier removal does not stand for a later one.
 
+**Attacked.** A manager who was removed in the lost part adds a friend to the restored log, leaves, and has him add her again. Her leave counts as the removal, but both are put out, since neither is welcome (the last test in `restart_lies.rs`).
+
 **Cost.** None. If the backup is older than the rosters remember, a removal that comes back before the device's horizon is still not counted. She is then removed once more, and stays after the next add.

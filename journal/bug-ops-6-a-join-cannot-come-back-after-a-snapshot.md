@@ -11,4 +11,7 @@ It takes any snapshot of the store's roster before the backup, which every store
 
 **Test.** `a_device_gives_back_its_own_join_although_the_backup_has_a_roster_snapshot`, in `crates/circlestore/tests/attacks/old_backups.rs`, fails without the fix.
 
+**Attacked.** A revoked device signs a new first form of its join that claims to have seen everything, before and after a snapshot has forgotten it, and a stranger does the same (`restart_lies.rs`). The rosters refuse all three.
+Only read: a copy's enrolment could be replayed so, but is not forgotten while its original is live. Every reader takes the format at the entry's position, and the rule only admits more.
+
 **Cost.** Format 6 admits an entry that it refused, so existing logs replay as before. A store in format 5 lacks the fix, since a program of that version would reject the entry.

@@ -484,6 +484,6 @@ pub enum ToDevice {
     /// Asks a device to sign snapshots of rosters whose admin or manager its user is. It need not.
     SnapshotsDue(Vec<(Audience, SnapshotTerms)>),
     /// Begins a greeting if the relay has trimmed the record of [`Hello::roster`], and so cannot check that
-    /// mark. It names the latest restart up to there. A device that has not read that one has followed a lost log.
+    /// mark. It names the latest restart. A device that has not read that one may have followed a lost log.
     EarlierRestart(WriteId),
 }

@@ -87,7 +87,8 @@ pub(super) async fn greet(
         if hello.data != hello.roster {
             check_mark(log, &hello, hello.data, outlet).await?;
         }
-        if !is_checked && let Some(restart) = earlier_restart(log, &hello) {
+        let is_live = identified.as_ref().is_ok_and(|it| !it.is_revoked);
+        if !is_checked && let Some(restart) = earlier_restart(log, &hello, is_live) {
             outlet.send(&ToDevice::EarlierRestart(restart)).await?;
         }
     }
@@ -278,11 +279,14 @@ async fn mark_or_position(
     }
 }
 
-/// The latest restart that a device must have read, if its roster cursor is in this log.
-fn earlier_restart(log: &StoreLog, hello: &Hello) -> Option<WriteId> {
+/// The latest restart for which a device may have to leave the log that its roster cursor is in. A revoked one
+/// has nothing to give back, so it is told only of one that it must have read.
+fn earlier_restart(log: &StoreLog, hello: &Hello, is_live: bool) -> Option<WriteId> {
     let view = log.view();
     let mut restarts = view.state.rosters().restarts().all().iter();
-    let restart = restarts.rfind(|it| it.position <= hello.roster.position);
+    let cursor = hello.roster.position;
+    let restart =
+        restarts.rfind(|it| it.position <= cursor || (is_live && cursor > Position::START));
     restart.filter(|_| hello.versions.wire >= 6).map(|it| it.id)
 }
 

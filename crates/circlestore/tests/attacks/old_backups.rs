@@ -43,10 +43,10 @@ fn standing(stage: &mut Stage, device: &Device) -> Option<SyncStatus> {
     stage.sync_with(device, |_, _| {}).ok()
 }
 
-#[test]
-fn a_forgotten_revocation_is_made_again_although_the_restart_has_given_the_enrolment_back() {
+fn revoke_forget_and_restore(is_behind_a_snapshot: bool) {
     let (mut stage, [ada, ben, _], _) = with_team();
     ada.set_admin(ben.user().unwrap(), true).unwrap();
+    let mut later_signer = hire_signer(&mut stage);
     let (mut signer, backup) = back_up_and_go_on(&mut stage);
     let dan = stage.hire("Dan");
     stage.sync(&[&ben]);
@@ -59,8 +59,22 @@ fn a_forgotten_revocation_is_made_again_although_the_restart_has_given_the_enrol
 
     restore(&mut stage, &backup);
     restart(&mut stage);
+    if is_behind_a_snapshot {
+        end_restart(&mut stage);
+        sign_snapshot(&mut stage, &mut later_signer, Audience::Store);
+    }
     stage.sync(&[&ben]);
     assert_eq!(standing(&mut stage, &dan), Some(SyncStatus::Revoked));
+}
+
+#[test]
+fn a_forgotten_revocation_is_made_again_although_the_restart_has_given_the_enrolment_back() {
+    revoke_forget_and_restore(false);
+}
+
+#[test]
+fn it_is_also_if_a_snapshot_has_since_taken_the_place_of_the_enrolment() {
+    revoke_forget_and_restore(true);
 }
 
 /// Ben has read a snapshot, and not the invite that Ada has made since and has now given back.
@@ -109,9 +123,7 @@ fn a_device_gives_back_its_own_join_although_the_backup_has_a_roster_snapshot() 
     assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
 }
 
-// Known issue ops-3.
 #[test]
-#[should_panic(expected = "it waits for a revocation")]
 fn a_device_waits_for_no_revocation_although_a_snapshot_has_taken_the_place_of_the_invite() {
     let (mut stage, ben, mut signer) = restart_with_an_unread_invite();
     end_restart(&mut stage);
@@ -119,12 +131,12 @@ fn a_device_waits_for_no_revocation_although_a_snapshot_has_taken_the_place_of_t
     assert_can_write(&mut stage, &ben);
 }
 
-#[test]
-fn a_manager_who_returns_does_not_remove_a_member_who_was_added_after_the_restart() {
+fn add_after_the_restart(is_behind_a_snapshot: bool) {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let (mut signer, dan) = (Mallory::hired(&mut stage), stage.hire("Dan"));
+    let mut later_signer = hire_signer(&mut stage);
     stage.sync(&[&ben]);
-    let managers = [&signer.device, &cleo].map(|it| it.user().unwrap());
+    let managers = [&signer.device, &later_signer.device, &cleo].map(|it| it.user().unwrap());
     ben.add_members(circle, &managers, true).unwrap();
     run(&ben, &note(circle, "dose"));
     stage.sync(&[&ben, &cleo]);
@@ -145,6 +157,25 @@ fn a_manager_who_returns_does_not_remove_a_member_who_was_added_after_the_restar
     restart(&mut stage);
     cleo.add_members(circle, &[dan.user().unwrap()], false)
         .unwrap();
-    stage.sync(&[&cleo, &ben, &dan, &ada]);
-    assert_eq!(column(&dan, NOTES), [Value::from("dose")]);
+    stage.sync(&[&cleo]);
+    if is_behind_a_snapshot {
+        end_restart(&mut stage);
+        // A relay sends a circle's snapshot with the store's.
+        sign_snapshot(&mut stage, &mut later_signer, Audience::Store);
+        sign_snapshot(&mut stage, &mut later_signer, audience);
+    }
+    stage.sync(&[&ben, &dan, &ada]);
+    assert_eq!(column(&dan, NOTES), [Value::from("dose")], "he is out");
+}
+
+#[test]
+fn a_manager_who_returns_does_not_remove_a_member_who_was_added_after_the_restart() {
+    add_after_the_restart(false);
+}
+
+// Known issue ops-3.
+#[test]
+#[should_panic(expected = "he is out")]
+fn nor_does_she_if_a_snapshot_has_taken_the_place_of_the_add() {
+    add_after_the_restart(true);
 }

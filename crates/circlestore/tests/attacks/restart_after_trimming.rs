@@ -13,7 +13,7 @@ use crate::{
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const RENAME: &str = "UPDATE stock SET name = name || '!'";
 
-fn position(device: &Device) -> Position {
+pub fn position(device: &Device) -> Position {
     device.status().unwrap().position
 }
 
@@ -25,7 +25,7 @@ fn write_past(stage: &mut Stage, cursor: Position) {
     }
 }
 
-fn trim_past(stage: &mut Stage, cursor: Position) {
+pub fn trim_past(stage: &mut Stage, cursor: Position) {
     write_past(stage, cursor);
     let (ada, rules) = (stage.ada.clone(), stage.rules);
     stage.rules = CheckpointRules {
@@ -92,9 +92,7 @@ fn a_device_that_has_followed_the_restart_does_not_rewind_after_a_trim() {
     assert_writes_come_back(&mut stage, &ben, &cleo);
 }
 
-// Known issue ops-1.
 #[test]
-#[should_panic(expected = "RelayTampered(Dropped(Store))")]
 fn a_device_follows_a_restart_that_a_copied_back_relay_logged_beyond_its_trimmed_cursor() {
     let (mut stage, [_, ben, cleo], _) = with_lost_writes();
     write_past(&mut stage, position(&cleo));

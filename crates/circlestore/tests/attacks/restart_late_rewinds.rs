@@ -97,9 +97,7 @@ fn a_device_that_has_a_lost_change_beyond_its_cursor_follows_the_restart() {
     stage.sync(&[&cleo, &ben]);
 }
 
-// Known issue ops-5.
 #[test]
-#[should_panic(expected = "RelayTampered")]
 fn it_also_follows_a_restart_that_the_restored_log_has_beyond_that_change() {
     let (mut stage, [ben, cleo, dan]) = cut_short_and_restore();
     // A folder that was only copied back takes writes.
@@ -108,4 +106,17 @@ fn it_also_follows_a_restart_that_the_restored_log_has_beyond_that_change() {
     restart(&mut stage);
     run(&cleo, TAKE);
     stage.sync(&[&cleo, &ben]);
+}
+
+#[test]
+fn it_also_does_if_it_has_synced_with_that_log_before_the_restart() {
+    let (mut stage, [ben, cleo, dan]) = cut_short_and_restore();
+    run(&dan, TAKE);
+    stage.sync(&[&dan]);
+    drop(stage.sync_with(&cleo, |_, _| {}));
+    restart(&mut stage);
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo, &ben]);
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &cleo]);
 }

@@ -21,6 +21,7 @@ use crate::{
             snapshots::{first_schema_in, refusal},
         },
         relay_clock::RelayClock,
+        restart::rewind::Unchecked,
     },
 };
 
@@ -41,6 +42,7 @@ pub(in crate::sync) struct Greeting {
     code_has_ended: bool,
     /// A relay has asked for the device's circles, when its roster cursor was here.
     circles_asked_at: Option<Position>,
+    pub unchecked: Unchecked,
 }
 
 /// What a `Hello` says of how far its sender has read.

@@ -68,13 +68,17 @@ pub(in crate::sync) fn greet(
         GreetingStep::Nothing => {}
         GreetingStep::PassOn(message) => {
             if let ToDevice::Rosters { entries, .. } = &message
-                && let Some(restart) = rewind::passed_restart(&syncer.sync_state.rosters, entries)
+                && rewind::looks_at_restart_among(syncer, entries)?
             {
-                return rewind::look_at_restored_log(syncer, Some(restart)).map(|()| None);
+                return Ok(None);
             }
             return Ok(Some(message));
         }
-        GreetingStep::SayHello => syncer.say_hello(syncer.cursors()?),
+        GreetingStep::SayHello => {
+            let cursors = syncer.cursors()?;
+            rewind::note_hello(syncer, cursors.roster.position)?;
+            syncer.say_hello(cursors);
+        }
         GreetingStep::Send(message) => syncer.session.outgoing.push(message),
         GreetingStep::Join(invited, head) => prepare_join(syncer, invited, head)?,
         GreetingStep::Enrolled(invited) => {

@@ -155,6 +155,7 @@ fn read_change(
         Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => BTreeSet::new(),
     };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
+    let horizon = batch.sync_state.rosters.horizon(Audience::Store);
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
     batch.unsaved.rosters.extend(rows);
@@ -182,6 +183,9 @@ fn read_change(
     }
     note_keys_owed_to_codes(batch, entry, *audience, change)?;
     restart::keeping::note_change(batch, position, entry)?;
+    if let (Audience::Store, Change::Snapshot(snapshot)) = (audience, change) {
+        restart::forgotten::note_snapshot(batch.database, horizon, &snapshot.terms)?;
+    }
     let sync_state = &mut *batch.sync_state;
     (sync_state.recovery).follow_change(batch.database, &sync_state.rosters, (position, entry))?;
 

@@ -86,6 +86,9 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     }
     copies::give_up_changes_behind(batch, audience, position)?;
     crate::sync::restart::keeping::note_snapshot(batch, audience)?;
+    if audience == Audience::Store {
+        crate::sync::restart::forgotten::clear(batch.database)?;
+    }
     let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);
     recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;
     batch.unsaved.rosters.extend(rows);

@@ -406,6 +406,7 @@ pub(in crate::sync) fn forget_circle(
 /// Part of a revoked device's end.
 pub(in crate::sync) fn forget_everything(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.sync_state.recovery.forget_rewind(batch.database)?;
+    super::forgotten::clear(batch.database)?;
     spare_wraps::forget_all(batch.database)?;
     let tables = batch.database.kept_entries().forget_all()?;
     traces::owe_scrubbing(batch.database, tables)

@@ -11,6 +11,7 @@
 //! | `rewind` | the first two steps |
 //! | `recovery` | what the device remembers of restarts |
 //! | `absent` | makes sure that nobody who had been removed or revoked is back in |
+//! | `forgotten` | tells a newcomer from a revoked device that the roster has forgotten |
 //! | `giving` | the order of the third step |
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
 //! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
@@ -29,6 +30,7 @@ mod changes;
 mod correcting;
 pub(super) mod covered;
 mod displaced;
+pub(super) mod forgotten;
 pub(super) mod giving;
 mod halves;
 pub(super) mod keeping;

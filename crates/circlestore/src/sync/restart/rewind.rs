@@ -1,16 +1,16 @@
 //! Deciding whether to leave the history that the device has followed for a restored log, and leaving it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Change, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters,
-    StoreChange, UserId, WriteId,
+    Audience, Change, CoveredWrites, DeviceId, FirstSigned, Intent, Keyring, Position, RestartStep,
+    Rosters, StoreChange, UserId, WriteId,
     message::{Mark, PositionedEntry, ToRelay},
 };
 use circlestore_rows::ReadThrough;
 
 use super::{
-    meanings,
+    forgotten, meanings,
     recovery::{FormerSchema, Rewind},
     unreturned,
 };
@@ -47,32 +47,98 @@ pub(in crate::sync) fn look_at_restored_log(
     Ok(())
 }
 
-/// Follows a relay's word that its log has this restart, somewhere before the device's cursor. If the device
-/// has not read it, its cursor is in another log.
+/// What a device knows of having read something that its relay cannot check. If it then meets a restart, it may have
+/// followed the lost log, or may only be behind. It rewinds if it may, and otherwise goes on.
+#[derive(Default)]
+pub(in crate::sync) struct Unchecked {
+    /// Its roster cursor when it last said hello.
+    cursor: Position,
+    /// As in [`UNCONFIRMED`].
+    changes: BTreeMap<Audience, Position>,
+    /// The restart for which it is reading the log's rosters.
+    looks_at: Option<WriteId>,
+    /// One for which it may not rewind.
+    passes: Option<WriteId>,
+}
+
+/// The record of each roster's last change that a connection which was cut short has left beyond the device's cursor,
+/// until a relay sends it again. A relay checks only the cursor.
+const UNCONFIRMED: &str = "unconfirmed changes";
+
+pub(in crate::sync) fn note_hello(syncer: &mut Syncer, cursor: Position) -> Result<()> {
+    let stored = syncer.device.lock().read(|it| it.get(UNCONFIRMED))?;
+    let unchecked = &mut syncer.greeting.unchecked;
+    (unchecked.cursor, unchecked.looks_at) = (cursor, None);
+    unchecked.changes = stored.unwrap_or_default();
+    let mut changes = unchecked.changes.clone();
+    for (audience, last) in last_changes(&syncer.sync_state.rosters) {
+        if Position::START < cursor && cursor < last {
+            changes.entry(audience).or_insert(last);
+        }
+    }
+    set_unconfirmed(syncer, changes)
+}
+
+fn set_unconfirmed(syncer: &mut Syncer, changes: BTreeMap<Audience, Position>) -> Result<()> {
+    if changes != syncer.greeting.unchecked.changes {
+        (syncer.device.lock()).write(Durability::Durable, |it| it.put(UNCONFIRMED, &changes))?;
+        syncer.greeting.unchecked.changes = changes;
+    }
+    Ok(())
+}
+
+/// Follows a relay's word that its log has this restart, and that it cannot check the device's cursor.
 pub(in crate::sync) fn require_read(syncer: &mut Syncer, restart: WriteId) -> Result<()> {
-    match has_read(&syncer.sync_state.rosters, restart) {
-        true => Ok(()),
-        false => look_at_restored_log(syncer, Some(restart)),
+    let unchecked = &mut syncer.greeting.unchecked;
+    if has_read(&syncer.sync_state.rosters, restart) || unchecked.passes == Some(restart) {
+        return Ok(());
+    }
+    unchecked.looks_at = Some(restart);
+    look_at_restored_log(syncer, Some(restart))
+}
+
+/// Looks at a restart among these changes, and returns true, if the device may have some of another log.
+pub(in crate::sync) fn looks_at_restart_among(
+    syncer: &mut Syncer,
+    entries: &[PositionedEntry],
+) -> Result<bool> {
+    let (rosters, mut unconfirmed) = (
+        &syncer.sync_state.rosters,
+        syncer.greeting.unchecked.changes.clone(),
+    );
+    let (begin, mut unread) = (
+        Change::Store(StoreChange::Restart(RestartStep::Begin)),
+        None,
+    );
+    for PositionedEntry { position, entry } in entries {
+        let Some(roster) = entry.roster() else {
+            continue;
+        };
+        if roster.change == begin && !has_read(rosters, entry.stamp.id) {
+            // On this log it would have been sent that before any later change.
+            if last_changes(rosters).any(|(_, last)| last >= *position) {
+                return look_at_restored_log(syncer, Some(entry.stamp.id)).map(|()| true);
+            }
+            unread = Some(entry.stamp.id);
+        } else if unconfirmed.get(&roster.audience) == Some(position)
+            && FirstSigned::of(entry).map(|it| it.stamp.number)
+                <= Some(rosters.last_number(roster.audience, entry.actor()))
+        {
+            unconfirmed.remove(&roster.audience);
+        }
+    }
+    let is_in_doubt = !unconfirmed.is_empty() && syncer.greeting.unchecked.passes.is_none();
+    set_unconfirmed(syncer, unconfirmed)?;
+    match unread.filter(|_| is_in_doubt) {
+        Some(restart) => require_read(syncer, restart).map(|()| true),
+        None => Ok(false),
     }
 }
 
-/// A restart among these changes that the device would have read before one that it has, had it followed this log.
-/// A connection that is cut short leaves it with changes beyond its cursor, which is all that a relay checks.
-pub(in crate::sync) fn passed_restart(
-    rosters: &Rosters,
-    entries: &[PositionedEntry],
-) -> Option<WriteId> {
-    let begin = Change::Store(StoreChange::Restart(RestartStep::Begin));
-    let is_passed = |position| {
-        let circles = rosters.circles().map(|(it, _)| it.into());
-        let mut chains = (circles.chain([Audience::Store])).filter_map(|it| rosters.chain(it));
-        chains.any(|it| it.last() >= position)
-    };
-    let mut restarts =
-        (entries.iter()).filter(|it| it.entry.roster().is_some_and(|it| it.change == begin));
-    let restart =
-        restarts.find(|it| !has_read(rosters, it.entry.stamp.id) && is_passed(it.position));
-    restart.map(|it| it.entry.stamp.id)
+/// Where each roster's last change is.
+fn last_changes(rosters: &Rosters) -> impl Iterator<Item = (Audience, Position)> {
+    let circles = rosters.circles().map(|(it, _)| it.into());
+    (circles.chain([Audience::Store])).filter_map(|it| Some((it, rosters.chain(it)?.last())))
 }
 
 fn has_read(rosters: &Rosters, restart: WriteId) -> bool {
@@ -165,11 +231,17 @@ pub(in crate::sync) fn follow_if_restarted(
         || is_revoked
         || (is_asked && user.is_ok_and(|it| restored.store().is_admin(it))))
     {
-        return Err(Error::RelayRolledBack);
+        // A device that is only behind need not know the restarting admin as one.
+        let (unchecked, restarts) = (&mut syncer.greeting.unchecked, restored.restarts().all());
+        let mut unread = restarts.iter().filter(|it| !has_read(former, it.id));
+        let may_be_behind = unread.all(|it| it.position > unchecked.cursor);
+        unchecked.passes = unchecked.looks_at.take().filter(|_| may_be_behind);
+        return unchecked.passes.map(drop).ok_or(Error::RelayRolledBack);
     }
     tracing::warn!(head = %head.position, "the device leaves its history for a restored log");
     // What it has kept is all that may be left of some writes.
-    let too_new = too_new_to_be_forgotten(former, shown);
+    let mut too_new = too_new_to_be_forgotten(former, shown);
+    too_new.extend((syncer.device.lock()).read(|it| forgotten::never_known(it, former, restored))?);
     syncer.transact_with(Durability::Durable, |batch| {
         super::own_writes::note_last_entry(batch, shown.last_own)?;
         rewind(batch, restored, head.position, &too_new)
@@ -253,6 +325,8 @@ fn rewind(
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     reopened::forget(batch.database)?;
     expected_writes::forget(batch.database)?;
+    forgotten::clear(batch.database)?;
+    batch.database.forget(UNCONFIRMED)?;
     writes::replay_store(batch)?;
     // Taking the circles out of view has just noted the trim points of the log that is lost.
     first_trim_points::forget(batch.database)?;
