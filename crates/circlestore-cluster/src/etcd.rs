@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use circlestore_protocol::codec::{decode, encode};
-use circlestore_relay::engine::FORMAT;
+use circlestore_relay::engine::MARK;
 use etcd_client::{
     Client, Compare, CompareOp, ConnectOptions, KeyValue, KvClient, MaintenanceClient, Txn, TxnOp,
     TxnOpResponse, TxnResponse, WatchClient,
@@ -140,7 +140,7 @@ impl Etcd {
             let txn = Txn::new()
                 .when([is_absent(FORMAT_KEY), is_absent(HEADS).with_prefix()])
                 .and_then([
-                    TxnOp::put(FORMAT_KEY, pack(&FORMAT), None),
+                    TxnOp::put(FORMAT_KEY, pack(&MARK), None),
                     TxnOp::get(FORMAT_KEY, None),
                 ])
                 .or_else([TxnOp::get(FORMAT_KEY, None)]);
@@ -156,17 +156,17 @@ impl Etcd {
     pub async fn raise_format(&self) -> Result<(), Fault> {
         self.check_format().await?;
         let in_use = self.format.in_use();
-        if in_use < FORMAT {
+        if in_use < MARK {
             let read = TxnOp::get(FORMAT_KEY, None);
             let txn = Txn::new()
                 .when([Compare::value(FORMAT_KEY, CompareOp::Equal, pack(&in_use))])
-                .and_then([TxnOp::put(FORMAT_KEY, pack(&FORMAT), None), read.clone()])
+                .and_then([TxnOp::put(FORMAT_KEY, pack(&MARK), None), read.clone()])
                 .or_else([read]);
             let mark = |found: TransactionOutcome| {
                 unpack(found.read(0).first().ok_or(Fault::DamagedCopy)?)
             };
             self.format.note(self.run(txn, 0, mark).await?);
-            tracing::info!(format = FORMAT, "the cluster has moved to a new format");
+            tracing::info!(format = MARK, "the cluster has moved to a new format");
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use circlestore_relay::engine::{FORMAT, OLDEST_FORMAT};
+use circlestore_relay::engine::{MARK, OLDEST_FORMAT, is_readable};
 use tokio::time::sleep;
 
 use crate::fault::Fault;
@@ -34,7 +34,7 @@ impl fmt::Display for UnknownFormat {
         let engine = self.engine;
         write!(
             f,
-            "the logs in {engine} have {found}, and this version reads {OLDEST_FORMAT} to {FORMAT}; run the one that wrote them"
+            "the logs in {engine} have {found}, and this version reads {OLDEST_FORMAT} to {MARK}; run the one that wrote them"
         )
     }
 }
@@ -70,12 +70,9 @@ impl FormatCheck {
         &self,
         mark: impl Future<Output = Result<Option<i64>, Fault>>,
     ) -> Result<(), Fault> {
-        let readable = OLDEST_FORMAT..=FORMAT;
-        if !readable.contains(&self.seen.load(Ordering::Relaxed)) {
+        if !is_readable(self.seen.load(Ordering::Relaxed)) {
             match mark.await? {
-                Some(found) if readable.contains(&found) => {
-                    self.seen.store(found, Ordering::Relaxed)
-                }
+                Some(found) if is_readable(found) => self.seen.store(found, Ordering::Relaxed),
                 found => {
                     return Err(UnknownFormat {
                         engine: self.engine,

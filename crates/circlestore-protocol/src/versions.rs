@@ -11,6 +11,13 @@ use serde::{Deserialize, Serialize};
 /// The newest wire version.
 pub const VERSION: u32 = 6;
 
+/// The number that stands for [`VERSION`] in a greeting and in the mark of a relay's log: a hundred times the
+/// version, plus a count of its drafts. The first drafts all said 6.
+///
+/// Two drafts can judge one entry differently, so they must never share a store. Raise this with any change to the
+/// unreleased version's messages, entries or verdicts.
+pub const DRAFT: u32 = 601;
+
 /// The oldest wire version that relays serve and devices speak.
 pub const OLDEST_VERSION: u32 = 5;
 
@@ -52,7 +59,7 @@ pub struct Versions {
 impl Versions {
     /// This library's.
     pub const NEWEST: Self = Self {
-        wire: VERSION,
+        wire: DRAFT,
         store: StoreFormat::NEWEST,
     };
 
@@ -60,14 +67,20 @@ impl Versions {
     /// answer if the two have none in common.
     ///
     /// ```
-    /// use circlestore_protocol::{Versions, message::VERSION};
+    /// use circlestore_protocol::{Versions, message::DRAFT};
     ///
-    /// assert_eq!(Versions::NEWEST.agreed_with(VERSION + 1), Some(Versions::NEWEST));
+    /// assert_eq!(Versions::NEWEST.agreed_with(DRAFT + 1), Some(Versions::NEWEST));
+    /// assert_eq!(Versions::NEWEST.agreed_with(DRAFT - 1), None);
     /// assert_eq!(Versions::NEWEST.agreed_with(4), None);
     /// ```
     pub fn agreed_with(self, theirs: u32) -> Option<Self> {
         let wire = self.wire.min(theirs);
-        (wire >= OLDEST_VERSION).then_some(Self { wire, ..self })
+        Some(Self { wire, ..self }).filter(|it| it.is_spoken())
+    }
+
+    /// Whether this library speaks the wire version. It speaks no draft but its own.
+    pub fn is_spoken(self) -> bool {
+        [OLDEST_VERSION, DRAFT].contains(&self.wire)
     }
 }
 

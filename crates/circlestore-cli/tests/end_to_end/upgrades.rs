@@ -133,7 +133,8 @@ fn a_log_is_wholly_old_or_wholly_new_wherever_its_conversion_is_cut_short() {
         );
     }
     formats.dedup();
-    assert_eq!(formats, ["5 0", "6 1"]);
+    let converted = format!("{} 1", circlestore_relay::engine::MARK);
+    assert_eq!(formats, ["5 0", &converted]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::{
 };
 
 use circlestore_protocol::StoreId;
-use circlestore_relay::engine::FORMAT;
+use circlestore_relay::engine::MARK;
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 use parking_lot::Mutex;
 use tokio::{
@@ -221,7 +221,7 @@ impl LeaseHolder {
             .filter(|store| !stopped.contains(store))
             .collect();
         Lease {
-            log_format: FORMAT,
+            log_format: MARK,
             standing,
             open,
             unreachable: complaints.keys().cloned().collect(),

@@ -14,7 +14,10 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use circlestore_protocol::{StoreFormat, StoreId, Versions};
+use circlestore_protocol::{
+    StoreFormat, StoreId, Versions,
+    message::{DRAFT, VERSION},
+};
 use circlestore_relay::sequencer::{Router, Sequencer};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -61,11 +64,17 @@ impl Router for ByLease {
         route
     }
 
-    /// Each log format came with the store format of the same number.
+    /// Each log format came with the store format of the same number. While the mark is an earlier draft's, relays
+    /// of that draft may be serving its devices. This relay then names that draft too, so its own draft's stop.
     fn versions(&self) -> Versions {
+        let mark = self.holder.log_format() as u32;
         Versions {
-            store: StoreFormat(self.holder.log_format() as u32).min(StoreFormat::NEWEST),
-            ..Versions::NEWEST
+            wire: if (VERSION..DRAFT).contains(&mark) {
+                mark
+            } else {
+                DRAFT
+            },
+            store: StoreFormat(mark).min(StoreFormat::NEWEST),
         }
     }
 

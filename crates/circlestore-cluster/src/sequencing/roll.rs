@@ -88,7 +88,7 @@ mod tests {
 
     fn roll() -> Roll {
         let lease = Lease {
-            log_format: circlestore_relay::engine::FORMAT,
+            log_format: circlestore_relay::engine::MARK,
             standing: SequencerRank::Settled,
             open: stores().collect(),
             unreachable: BTreeSet::new(),

@@ -6,7 +6,7 @@ use circlestore_cluster::{Clustered, ClusteredRelay, Peering};
 use circlestore_protocol::{Position, codec::encode};
 use circlestore_relay::{
     Config,
-    engine::{Embedded, Engine},
+    engine::{self, Embedded, Engine},
     transfer,
 };
 use data_encoding::HEXLOWER;
@@ -62,7 +62,7 @@ async fn relay(nodes: &Nodes, convert_after: Duration) -> ClusteredRelay {
 
 async fn marks(nodes: &Nodes, client: &mut Client) -> (i64, String) {
     let mark = client.get(MARK, None).await.unwrap();
-    let in_etcd = (5..8).find(|format| mark.kvs()[0].value() == packed(format));
+    let in_etcd = (5..=engine::MARK).find(|format| mark.kvs()[0].value() == packed(format));
     (
         in_etcd.unwrap(),
         nodes.sql(&nodes.leader("postgres"), "TABLE format"),
@@ -71,7 +71,7 @@ async fn marks(nodes: &Nodes, client: &mut Client) -> (i64, String) {
 
 async fn await_conversion(nodes: &Nodes, client: &mut Client) {
     let converted = async {
-        while marks(nodes, client).await != (6, "6".into()) {
+        while marks(nodes, client).await != (engine::MARK, "6".into()) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
@@ -148,7 +148,10 @@ async fn a_cluster_keeps_the_old_format_while_an_old_relay_holds_a_lease_and_the
     );
 
     // Newer relays move on without this one.
-    client.put(MARK, packed(&7i64), None).await.unwrap();
+    client
+        .put(MARK, packed(&(engine::MARK + 1)), None)
+        .await
+        .unwrap();
     let refusal = tokio::time::timeout(Duration::from_secs(120), relay.refusal());
     assert_eq!(refusal.await.unwrap().name(), "UnknownFormat");
 }
@@ -158,11 +161,20 @@ async fn a_conversion_that_was_cut_short_between_its_two_steps_is_finished_by_th
     let nodes = Nodes::start();
     let (mut client, mut log) = (load(&nodes).await, Log::default());
     (0..2 * WRITES).for_each(|_| drop(log.write(10)));
-    client.put(MARK, packed(&6i64), None).await.unwrap();
+    client.put(MARK, packed(&engine::MARK), None).await.unwrap();
     assert!(append(&nodes, &mut client, &mut log).await);
     let _relay = relay(&nodes, Duration::MAX).await;
     await_conversion(&nodes, &mut client).await;
     assert!(append(&nodes, &mut client, &mut log).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_an_earlier_draft_is_marked_as_this_ones_without_the_long_wait() {
+    let nodes = Nodes::start();
+    let mut client = load(&nodes).await;
+    client.put(MARK, packed(&6i64), None).await.unwrap();
+    let _relay = relay(&nodes, Duration::MAX).await;
+    await_conversion(&nodes, &mut client).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -29,6 +29,15 @@ pub const FORMAT: i64 = 6;
 /// The oldest that an engine reads, and converts.
 pub const OLDEST_FORMAT: i64 = 5;
 
+/// What stands for [`FORMAT`] in a folder and in etcd. A relay of an earlier draft refuses it, and so cannot pass
+/// this draft's entries on to devices that would misjudge them.
+pub const MARK: i64 = circlestore_protocol::message::DRAFT as i64;
+
+/// Whether this version reads data with such a mark. It reads that of every earlier draft.
+pub fn is_readable(mark: i64) -> bool {
+    (OLDEST_FORMAT..=FORMAT).contains(&mark) || (FORMAT * 100..=MARK).contains(&mark)
+}
+
 /// The most of a snapshot or an anchor that an engine puts in one row. They grow with the rosters,
 /// and neither SQLite nor PostgreSQL takes a value of over a gigabyte.
 pub const PIECE_BYTES: usize = 4 << 20;

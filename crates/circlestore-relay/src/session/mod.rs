@@ -148,11 +148,13 @@ async fn converse(
         }
         _ => return Err(CloseReason::BadMessage.into()),
     };
-    match hello.versions.wire {
-        ..OLDEST_VERSION => return Err(CloseReason::UpdateNeeded.into()),
-        wire if wire <= newest => context.metrics().count_greeting(hello.versions),
-        _ => return Err(CloseReason::BadMessage.into()),
+    if hello.versions.wire > newest {
+        return Err(CloseReason::BadMessage.into());
     }
+    if !hello.versions.is_spoken() {
+        return Err(CloseReason::UpdateNeeded.into());
+    }
+    context.metrics().count_greeting(hello.versions);
     *wire = hello.versions.wire;
     // A later `Hello` must bear the same signature, which covers the URL, so one check is enough.
     if !is_own_url(&hello.relay) {

@@ -72,6 +72,12 @@ pub(super) fn require_readable(log: &StoreLog, reader: Reader, head: Position) -
     if log.view().state.rosters().store().format_at(head) > reader.format {
         return Err(CloseReason::UpdateNeeded.into());
     }
+    // That the cluster is in an earlier draft may have become known only since the challenge.
+    if !log.context().router().versions().is_spoken()
+        && log.view().state.rosters().store().format_at(head) > StoreFormat::FIRST
+    {
+        return Err(CloseReason::Unavailable.into());
+    }
     Ok(())
 }
 

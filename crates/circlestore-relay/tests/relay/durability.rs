@@ -342,7 +342,10 @@ fn the_same_steps_give_the_same_bytes() {
 
 #[test]
 fn only_a_device_of_version_6_is_told_that_the_relay_is_stopping() {
-    for (wire, reason) in [(5, CloseReason::Unavailable), (6, CloseReason::Stopping)] {
+    for (wire, reason) in [
+        (5, CloseReason::Unavailable),
+        (circlestore_protocol::message::DRAFT, CloseReason::Stopping),
+    ] {
         let mut world = World::new();
         let (connection, nonce) = world.challenged();
         let mut hello = world[ADA].hello(&nonce);

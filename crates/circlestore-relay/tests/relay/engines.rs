@@ -179,6 +179,17 @@ async fn a_full_disk_is_named_loses_nothing_and_writes_resume_once_there_is_room
 }
 
 #[tokio::test]
+async fn a_folder_of_an_earlier_draft_opens_and_is_then_marked_as_this_ones() {
+    let folder = tempdir().unwrap();
+    Embedded::open(folder.path()).unwrap().close().await;
+    let log = || rusqlite::Connection::open(folder.path().join("log.sqlite")).unwrap();
+    log().pragma_update(None, "user_version", 6).unwrap();
+    Embedded::open(folder.path()).unwrap().close().await;
+    let mark = log().pragma_query_value(None, "user_version", |it| it.get(0));
+    assert_eq!(mark, Ok(circlestore_relay::engine::MARK));
+}
+
+#[tokio::test]
 async fn a_folder_of_another_format_is_refused_with_advice_that_fits_it() {
     for (format, advice) in [
         (1, "the version that wrote it"),

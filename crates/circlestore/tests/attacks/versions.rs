@@ -5,7 +5,7 @@ use std::sync::Arc;
 use circlestore::{Audience, Device, Position, SyncStatus, WriteId};
 use circlestore_protocol::{
     Body, Denial, Intent, Setting, StoreFormat, StoreId, Versions,
-    message::{OLDEST_VERSION, PositionedEntry, ToDevice, ToRelay, VERSION},
+    message::{DRAFT, OLDEST_VERSION, PositionedEntry, ToDevice, ToRelay},
 };
 use circlestore_relay::{
     Creation, Limits,
@@ -123,7 +123,7 @@ fn a_device_speaks_its_own_version_to_a_newer_relay() {
     let mut stage = Stage::new();
     stage.lie = Box::new(|message| {
         if let ToDevice::Challenge { version, .. } = message {
-            *version = VERSION + 1;
+            *version = DRAFT + 1;
         }
     });
     let ada = stage.ada.clone();
@@ -137,7 +137,7 @@ fn a_relay_tells_a_device_that_is_too_old_so_and_its_writes_stay_pending() {
     let mut stage = Stage::new();
     let ada = stage.ada.clone();
     run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
-    for (wire, store) in [(OLDEST_VERSION - 1, 5), (VERSION, 4)] {
+    for (wire, store) in [(OLDEST_VERSION - 1, 5), (DRAFT, 4), (6, 6), (DRAFT - 1, 6)] {
         let outcome = stage.sync_with(&ada, |_, messages| {
             if let [ToRelay::Hello(hello)] = &mut messages[..] {
                 (hello.versions.wire, hello.versions.store) = (wire, StoreFormat(store));
@@ -148,6 +148,49 @@ fn a_relay_tells_a_device_that_is_too_old_so_and_its_writes_stay_pending() {
     }
     stage.sync(&[&ada]);
     assert_eq!(states(&ada), ["applied".into()]);
+}
+
+/// A new relay in a cluster whose mark is that of the first drafts of version 6.
+struct ClusterOfAnEarlierDraft;
+
+impl Router for ClusterOfAnEarlierDraft {
+    fn route(&self, _: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
+        local
+    }
+
+    fn versions(&self) -> Versions {
+        Versions {
+            wire: 6,
+            ..Versions::NEWEST
+        }
+    }
+}
+
+#[test]
+fn a_device_stops_at_a_relay_of_an_earlier_draft_and_its_writes_stay_pending() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
+    let router = Arc::new(ClusterOfAnEarlierDraft);
+    stage.relay = Stepped::with_router(
+        stage.engine.clone(),
+        Limits::default(),
+        1,
+        Creation::Anyone,
+        router,
+    );
+    let outcome = stage.sync_with(&ada, |_, _| {});
+    assert_eq!(outcome.unwrap_err().name(), "UnsupportedVersion");
+
+    // Nor is a session served that has got past the challenge.
+    stage.lie = Box::new(|message| {
+        if let ToDevice::Challenge { version, .. } = message {
+            *version = OLDEST_VERSION;
+        }
+    });
+    let outcome = stage.sync_with(&ada, |_, _| {});
+    assert_eq!(outcome.unwrap_err().name(), "RelayUnreachable");
+    assert_eq!(states(&ada), ["pending".into()]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, params};
 
 use crate::{
-    engine::{Batch, EngineError, FORMAT, OLDEST_FORMAT},
+    engine::{Batch, EngineError, FORMAT, MARK, OLDEST_FORMAT, is_readable},
     record::{Record, RecordStream, Tip},
 };
 
@@ -81,7 +81,7 @@ pub(super) fn unknown_format(path: &Path) -> Result<Option<i64>, EngineError> {
             let is_early = connection.query_row(first, [POSITION_BITS], is_early);
             is_early.optional()? != Some(true)
         }
-        _ => format == 0 || (OLDEST_FORMAT..=FORMAT).contains(&format),
+        _ => format == 0 || is_readable(format),
     };
     Ok((!is_known).then_some(format))
 }
@@ -103,10 +103,10 @@ pub(super) fn connect_writer(path: &Path) -> Result<Connection, EngineError> {
         ))?;
     }
     // One transaction, so that a crash leaves the file wholly old or wholly new.
-    if let older @ OLDEST_FORMAT..FORMAT = format()? {
-        let steps = CONVERSIONS[(older - OLDEST_FORMAT) as usize..].concat();
+    if let older @ OLDEST_FORMAT..MARK = format()? {
+        let steps = CONVERSIONS[(older.min(FORMAT) - OLDEST_FORMAT) as usize..].concat();
         connection.execute_batch(&format!(
-            "BEGIN; {steps} PRAGMA user_version = {FORMAT}; COMMIT"
+            "BEGIN; {steps} PRAGMA user_version = {MARK}; COMMIT"
         ))?;
     }
     Ok(connection)
