@@ -75,15 +75,17 @@ fn a_delete_that_is_given_back_retires_its_key_again() {
     }
 }
 
-/// Ben's write is saved, he loads the store past it, and then the relay loses it. Only he can give it back.
+/// Ben's writes, one to a line, are saved. He loads the store past them, and then the relay loses them. Only he
+/// can give them back.
 fn lose_after_a_load(sql: &str) -> (Stage, Device) {
     let mut stage = Stage::with_schema(SCHEMA);
     let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
     ada.set_admin(cleo.user().unwrap(), true).unwrap();
     stage.sync(&[&ada, &ben, &cleo]);
-    let circle = stage.circle(&ben, &[]);
+    let [circle, other] = [(); 2].map(|()| stage.circle(&ben, &[]).to_string());
     let backup = stage.engine.backup();
-    run(&ben, &sql.replace("$circle", &circle.to_string()));
+    let sql = sql.replace("$circle", &circle).replace("$other", &other);
+    sql.lines().for_each(|write| run(&ben, write));
     save_unread(&mut stage, &ben);
     publish(&mut stage);
     let mut has_loaded = false;
@@ -119,6 +121,35 @@ fn a_spanning_write_comes_back_whole_although_its_author_has_read_only_its_circl
         let (mut stage, ben) = lose_after_a_load(&sql);
         assert_numbered(&mut stage, &[&ben], rows);
         assert_eq!(column(&ben, "SELECT body FROM note"), ["used".into()]);
+        assert_eq!(column(&ben, "SELECT error FROM circlestore_conflicts"), []);
+    }
+}
+
+#[test]
+fn spanning_writes_that_build_on_each_other_come_back_once_and_in_order() {
+    let add = |it| format!("UPDATE supply SET name = name || '{it}' WHERE id = 1");
+    let (a, b, c) = (add('a'), add('b'), add('c'));
+    for (writes, rows, notes) in [
+        (
+            format!("{a}; INSERT INTO note VALUES ('$circle', 'x'), ('$other', 'y')"),
+            "1soapa 7gloves 8masks",
+            "xy",
+        ),
+        (
+            format!(
+                "{a}; INSERT INTO note VALUES ('$circle', 'x')
+                 {b}
+                 INSERT INTO note VALUES ('$circle', 'y'), ('$other', 'z')
+                 {c}; {NO_GLOVES}; DELETE FROM note WHERE body = 'x'"
+            ),
+            "1soapabc 8masks",
+            "yz",
+        ),
+    ] {
+        let (mut stage, ben) = lose_after_a_load(&writes);
+        assert_numbered(&mut stage, &[&ben], rows);
+        let all = "SELECT group_concat(body, '' ORDER BY body) FROM note";
+        assert_eq!(column(&ben, all), [notes.into()]);
         assert_eq!(column(&ben, "SELECT error FROM circlestore_conflicts"), []);
     }
 }
