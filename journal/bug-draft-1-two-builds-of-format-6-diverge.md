@@ -13,6 +13,6 @@ Status: fixed.
 
 **The tests.** In `circlestore/tests/attacks/versions.rs`: `a_relay_tells_a_device_that_is_too_old_so_and_its_writes_stay_pending` and `a_device_stops_at_a_relay_of_an_earlier_draft_and_its_writes_stay_pending`.
 The marks' are `a_folder_of_an_earlier_draft_opens_and_is_then_marked_as_this_ones` and `a_cluster_of_an_earlier_draft_is_marked_as_this_ones_without_the_long_wait`.
-The program of 256507fc was tried as a device and as a single relay. A cluster with it was not run.
+The program of 256507fc was tried as a device, as a single relay, and in a cluster that was upgraded one relay at a time.
 
 **The cost.** Relays and devices of version 6 must be updated together, also for a store of format 5, and a relay cannot go back to an earlier draft. A relay that lies about its version can still serve two drafts.

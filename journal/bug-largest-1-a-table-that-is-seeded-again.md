@@ -13,6 +13,13 @@ The admin gives the keys, or says by `/* keys: continue */` that nothing counts 
 **The test.** `a_table_that_is_seeded_again_gets_the_keys_that_sqlite_gives_or_its_migration_is_not_queued`, in `rows/tests/fold/retired_keys.rs`, has eighteen cases, and compares those that are queued with SQLite.
 The wrong numbers were seen with the program from before the fix.
 
-**The cost.** Such a migration needs the comment even if it counts on nothing, or if its table has `AUTOINCREMENT`.
+**The cost.** Such a migration needs the comment even if it counts on nothing.
 
 **What it does not cover.** After an app's delete, a cascade, or an earlier migration's delete with a `WHERE`, the numbers go on as under `AUTOINCREMENT`, with no refusal. The guide says so.
+
+**Attacked.** Twenty more migrations were staged beside SQLite, with five forms of tools' ledger tables, and with migrations that wait in one queue. The refusal was too wide, and has been narrowed in two ways.
+
+- A table with `AUTOINCREMENT` is not refused, unless a migration may have set its counter, or it was rebuilt with or after the delete. SQLite gives the same numbers.
+- A delete that picks rows by another column than the key, or whose rows a query puts back, frees keys that depend on the rows, as an app's delete does. It is refused only if a later statement has an integer that could be meant as a key.
+
+It was also too narrow: an insert into a rebuild's copy, before that takes the name, passed. It is now refused like any other.

@@ -12,3 +12,6 @@ The relay was restored from an older backup, and no other device that returned h
 **The test.** `a_spanning_write_comes_back_whole_although_its_author_has_read_only_its_circles_part` is in `circlestore/tests/attacks/retired_keys.rs`. Its first case failed as above without the fix.
 
 **The cost.** The circle's part of such a write is kept twice. The two parts come back as two entries.
+
+**Attacked.** Staged: a write to the store and two circles, and four writes that build on each other, among them one to two circles and a delete. Each came back once and in order, with no conflict.
+A spanning write that had lost before the restore was not staged.

@@ -14,7 +14,7 @@ use super::{
     row_statement::{RowStatement, RowVerb},
 };
 use crate::schema::{
-    Rowid, Schema, SchemaErrors, Table,
+    LATEST, Rowid, Schema, SchemaErrors, Table,
     parse::{source::SchemaSource, statement::Statement},
     problem::Problem,
     report::ProblemReport,
@@ -42,50 +42,169 @@ impl Schema {
                 && it.is_numbered()
         };
         for table in self.tables.iter().filter(is_concerned) {
-            let mut has_lost_rows = false;
-            for (at, parts) in statements_on(table, &source, self.latest_position()) {
-                has_lost_rows |= parts.verb == RowVerb::Delete;
-                if parts.verb == RowVerb::Insert
-                    && leaves_out_a_key(&parts, [table, &before[table.id]])
-                    && (has_lost_rows || before.has_been_left_empty(&before[table.id]))
-                {
-                    report.add(at, Problem::CountsOnDeletedKeys(table.name.clone()));
-                    break;
-                }
+            if let Some(at) = self.reseeding_of(table, before, &source) {
+                report.add(at, Problem::CountsOnDeletedKeys(table.name.clone()));
             }
         }
         report.conclude(ddl)
     }
 
-    /// Whether a migration has deleted all the table's rows, and none has inserted any since.
-    fn has_been_left_empty(&self, table: &Table) -> bool {
+    /// The offset of the latest migration's first insert whose numbers may be counted on, and are not SQLite's.
+    fn reseeding_of(&self, table: &Table, before: &Self, source: &SchemaSource) -> Option<usize> {
+        let position = self.latest_position();
+        let mut names = names_around(table, position);
+        let renames = source.statements().into_iter().filter_map(renaming);
+        names.extend(renames.filter(|it| is(&it.1, &table.name)).map(|it| it.0));
+        let statements = statements_on(&names, source);
+        let is_keyless = |it: &RowStatement| {
+            it.verb == RowVerb::Insert && leaves_out_a_key(it, [table, &before[table.id]])
+        };
+        // Only then is the history read.
+        statements.iter().find(|it| is_keyless(&it.1))?;
+        let counted_since = self.autoincrement_since(table);
+        let frees_keys = |at: Position| counted_since.is_none_or(|since| at <= since);
+        let mut freed = match before.left_empty_at(&before[table.id]) {
+            Some(at) if frees_keys(at) => FreedKeys::Known,
+            _ => FreedKeys::None,
+        };
+        for (at, parts) in statements {
+            if is_keyless(&parts) {
+                if freed == FreedKeys::Known
+                    || freed == FreedKeys::UpToTheRows && may_name_a_key(table, &names, source, at)
+                {
+                    return Some(at);
+                }
+            } else if parts.verb == RowVerb::Delete && frees_keys(position) {
+                freed = freed.max(FreedKeys::by(&parts, &before[table.id]));
+            } else if parts.verb == RowVerb::Insert && copies_from_elsewhere(&parts, &names) {
+                freed = freed.min(FreedKeys::UpToTheRows);
+            }
+        }
+        None
+    }
+
+    /// The migration that has deleted all the table's rows, if none has inserted any since.
+    fn left_empty_at(&self, table: &Table) -> Option<Position> {
         let migrations = self.history().iter().filter(|it| it.0 > table.since);
-        let mut is_empty = false;
+        let mut emptied = None;
         for (position, text) in migrations {
-            for (_, parts) in statements_on(table, &SchemaSource::new(text), *position) {
+            let names = names_around(table, *position);
+            for (_, parts) in statements_on(&names, &SchemaSource::new(text)) {
                 match parts.verb {
-                    RowVerb::Insert => is_empty = false,
-                    RowVerb::Delete => is_empty |= parts.rest.tokens.is_empty(),
-                    RowVerb::Update => {}
+                    RowVerb::Insert => emptied = None,
+                    RowVerb::Delete if parts.rest.tokens.is_empty() => emptied = Some(*position),
+                    RowVerb::Delete | RowVerb::Update => {}
                 }
             }
         }
-        is_empty
+        emptied
+    }
+
+    /// Where the table was created or last rebuilt, if that was with `AUTOINCREMENT` and no migration may have set
+    /// its counter since. SQLite then uses no key again that is deleted later.
+    fn autoincrement_since(&self, table: &Table) -> Option<Position> {
+        let mut name = table.name.clone();
+        for (position, text) in self.history().iter().rev() {
+            let source = SchemaSource::new(text);
+            for statement in source.definitions(*position).into_iter().rev() {
+                if let Some((former, _)) = renaming(statement).filter(|it| is(&it.1, &name)) {
+                    name = former;
+                } else if creates(statement, &name) {
+                    return statement.find(TK_AUTOINCR).map(|_| *position);
+                } else if may_set_counter(statement, &name) {
+                    return None;
+                }
+            }
+        }
+        None
     }
 }
 
-/// Those of the migration at `position` that write to the table, under its name before or after that. Each
-/// comes with its offset.
-fn statements_on<'a>(
-    table: &Table,
-    source: &'a SchemaSource,
-    position: Position,
-) -> Vec<(usize, RowStatement<'a>)> {
-    let names = [Position(position.0 - 1), position].map(|it| table.name_at(it));
+/// Which keys SQLite would use again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FreedKeys {
+    None,
+    /// It depends on what the table holds. An app's own deletes have that effect too, and are not refused.
+    UpToTheRows,
+    /// The migration's text tells which.
+    Known,
+}
+
+impl FreedKeys {
+    fn by(delete: &RowStatement, table: &Table) -> Self {
+        let filter = delete.rest;
+        let columns = table.sent_columns(LATEST).filter(|&id| !table.is_key(id));
+        let mut names = columns.map(|id| &table.columns[id].name);
+        match names.any(|name| has_name(filter, name)) {
+            true => Self::UpToTheRows,
+            false => Self::Known,
+        }
+    }
+}
+
+fn is(name: &str, other: &str) -> bool {
+    name.eq_ignore_ascii_case(other)
+}
+
+fn has_name(text: Statement, name: &str) -> bool {
+    (0..text.tokens.len()).any(|at| is(&text.name(at), name))
+}
+
+/// The table's names before and after the migration at `position`.
+fn names_around(table: &Table, position: Position) -> Vec<String> {
+    let names = [Position(position.0 - 1), position].map(|it| table.name_at(it).to_string());
+    names.into()
+}
+
+/// The former and the new name of a table that the statement renames.
+fn renaming(statement: Statement) -> Option<(String, String)> {
+    let at = statement.skip_schema(2);
+    (statement.is(0, TK_ALTER) && statement.is(at + 1, TK_RENAME) && statement.is(at + 2, TK_TO))
+        .then(|| (statement.name(at), statement.name(at + 3)))
+}
+
+fn creates(statement: Statement, table: &str) -> bool {
+    let at = statement.skip_schema(if statement.is(2, TK_IF) { 5 } else { 2 });
+    statement.is(0, TK_CREATE) && statement.is(1, TK_TABLE) && is(&statement.name(at), table)
+}
+
+/// Whether it writes to `sqlite_sequence`, and does not say that it means another table.
+fn may_set_counter(statement: Statement, table: &str) -> bool {
+    let written = statement.written_table();
+    let filter = (statement.outermost(TK_WHERE).next()).map(|at| statement.after(at));
+    let means_another = |it: Statement| {
+        it.tokens.len() == 3 && it.is(1, TK_EQ) && it.is(2, TK_STRING) && !has_name(it, table)
+    };
+    written.is_some_and(|at| is(&statement.name(at), "sqlite_sequence"))
+        && !filter.is_some_and(means_another)
+}
+
+/// Whether an INSERT has the rows of a query that does not read its own table, as one that puts them back does.
+fn copies_from_elsewhere(insert: &RowStatement, names: &[String]) -> bool {
+    insert.rest.find(TK_FROM).is_some() && !names.iter().any(|it| has_name(insert.rest, it))
+}
+
+/// Whether a statement from this offset on has a number that could be meant as one of the table's keys.
+fn may_name_a_key(table: &Table, names: &[String], source: &SchemaSource, from: usize) -> bool {
+    let references_itself = table.referenced_by.iter().any(|it| it.child == table.id);
+    let only_adds_rows = |it: Statement| {
+        let parts = RowStatement::of(it);
+        parts.is_ok_and(|it| {
+            it.verb == RowVerb::Insert && names.iter().any(|name| is(name, &it.table))
+        })
+    };
+    let mut later = source.statements().into_iter().filter(|it| it.at() >= from);
+    later.any(|it| {
+        it.is_seed() && it.find(TK_INTEGER).is_some() && (references_itself || !only_adds_rows(it))
+    })
+}
+
+/// Those that write to a table with one of these names. Each comes with its offset.
+fn statements_on<'a>(names: &[String], source: &'a SchemaSource) -> Vec<(usize, RowStatement<'a>)> {
     let on_rows = source.statements().into_iter().filter(|it| it.is_seed());
     on_rows
         .filter_map(|it| Some((it.at(), RowStatement::of(it).ok()?)))
-        .filter(|(_, parts)| names.iter().any(|it| it.eq_ignore_ascii_case(&parts.table)))
+        .filter(|(_, parts)| names.iter().any(|it| is(it, &parts.table)))
         .collect()
 }
 
