@@ -12,3 +12,6 @@ A table that is dropped and created again without its rows starts from 1, as in 
 **The test.** `a_late_reference_reaches_no_new_row_of_a_table_that_has_taken_its_parents_name_and_rows` is in `rows/tests/fold/retired_keys.rs`. Its first case applied as above without the fix.
 
 **The cost.** It is part of the rules of the third mark, which no release has had without it.
+
+**Attacked.** Staged: a copy by a union, a common table expression or a join with a table function, a copy out and back through a passing table, and a name in another case. All held.
+A copy in one migration that takes the name in the next did not: see [largest-4](bug-largest-4-a-copy-takes-the-name-later.md).

@@ -316,8 +316,15 @@ impl RunWriter {
                 Some(from) => {
                     // An empty table can get or lose a retired key although no row changes.
                     let tables = rows.catalog().schema().tables.iter();
-                    let migrated =
-                        tables.filter(|it| it.since > from || it.past.dropped > Some(from));
+                    let dropped = tables.clone().filter(|it| it.past.dropped > Some(from));
+                    let migrated = tables.filter(|it| {
+                        it.since > from
+                            || it.past.dropped > Some(from)
+                            || (dropped.clone()).any(|old| {
+                                (old.past.dropped)
+                                    .is_some_and(|at| it.has_taken_the_name_of(old, at))
+                            })
+                    });
                     for table in migrated.filter(|it| it.can_hold(self.audience)) {
                         self.changed.entry(table.id).or_default();
                     }

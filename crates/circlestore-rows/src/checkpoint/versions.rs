@@ -33,7 +33,7 @@ pub(super) fn write_all(
 }
 
 /// The same, for these rows only. A version changes only together with its row, and a table's retired key only
-/// together with one of its rows or when it is created or dropped.
+/// together with one of its rows or when it is created, dropped or given a dropped table's name.
 pub(super) fn write_changed(
     rows: &Rows,
     audience: Audience,

@@ -184,12 +184,14 @@ impl Table {
         self.past.name_at(&self.name, position)
     }
 
-    /// Whether the migration that created it has dropped the other, older table, and left it that one's name.
-    pub(crate) fn has_taken_the_name_of(&self, other: &Self) -> bool {
-        other.since < self.since
-            && other.past.dropped == Some(self.since)
-            && (other.name_at(Position(self.since.0 - 1)))
-                .eq_ignore_ascii_case(&self.name_at(self.since))
+    /// Whether the migration at `position` has dropped the other, older table, and left it that one's name.
+    pub(crate) fn has_taken_the_name_of(&self, other: &Self, position: Position) -> bool {
+        other.past.dropped == Some(position)
+            && other.since < self.since
+            && self.since <= position
+            && self.past.dropped.is_none_or(|it| it > position)
+            && (other.name_at(Position(position.0 - 1)))
+                .eq_ignore_ascii_case(&self.name_at(position))
     }
 
     /// The column that had this name at `position`, as a conflict gives it.

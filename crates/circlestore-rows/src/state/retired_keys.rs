@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Result, Value,
     order::SortKey,
-    schema::{ColumnId, SideEffect, SideEffectKind, Table, quote},
+    schema::{ColumnId, Table, quote},
 };
 
 /// A larger key leaves no room for others. If it counted, one row would make every later migration lose that
@@ -70,18 +70,18 @@ impl Tables<'_> {
     /// that may have its rows. References follow the name, so a late one would reach a new row there too.
     pub(crate) fn pass_on_used_keys(&self, position: Position) -> Result<Vec<Revision>> {
         let (schema, mut revisions) = (self.catalog().schema(), Vec::new());
-        let effects = schema.side_effects().iter();
-        let is_a_read = |it: &&SideEffect| {
-            it.position == position
-                && matches!(
-                    it.kind,
-                    SideEffectKind::Read(_) | SideEffectKind::Copied { .. }
-                )
-        };
-        for old in effects.filter(is_a_read).map(|it| &schema[it.table]) {
-            let mut new_tables = schema.tables.iter().filter(|it| it.since == position);
-            if let Some(heir) = new_tables.find(|it| it.has_taken_the_name_of(old)) {
-                revisions.extend(self.set_retired_key(heir, self.largest_key_used(old)?)?);
+        let dropped = schema
+            .tables
+            .iter()
+            .filter(|it| it.past.dropped == Some(position));
+        for old in dropped {
+            let mut reads = schema.side_effects().iter().filter(|it| it.table == old.id);
+            if let Some(heir) =
+                (schema.tables.iter()).find(|it| it.has_taken_the_name_of(old, position))
+                && reads.any(|it| it.position <= position && it.may_have_filled(heir))
+            {
+                let key = self.largest_key_used(old)?.max(self.retired_key(heir)?);
+                revisions.extend(self.set_retired_key(heir, key)?);
             }
         }
         Ok(revisions)

@@ -325,6 +325,185 @@ fn a_table_that_is_seeded_again_gets_the_keys_that_sqlite_gives_or_its_migration
 }
 
 #[test]
+fn a_migration_that_deletes_and_inserts_is_queued_if_sqlite_numbers_alike_or_it_names_no_key() {
+    let counted = "id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT";
+    let [plain, counting] = [COLUMNS, counted].map(|it| rebuilt("kind", it, "*"));
+    let (empty, again) = ("DELETE FROM kind", &*format!("DELETE FROM kind; {SEED}"));
+    let by_name = "DELETE FROM kind WHERE name = 'food'; INSERT INTO kind (name) VALUES (7)";
+    let put_back = "CREATE TABLE spare (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO spare SELECT * FROM kind;
+        DELETE FROM kind; INSERT INTO kind SELECT * FROM spare; DROP TABLE spare";
+    let seeded_copy = plain.replace("DROP", "INSERT INTO fresh (name) VALUES ('toy'); DROP");
+    let reset = "DELETE FROM sqlite_sequence WHERE name =";
+    let renamed = "ALTER TABLE kind RENAME TO sort";
+    // The keys are `None` if it is refused. They are SQLite's unless it says otherwise.
+    #[rustfmt::skip]
+    let cases: [(&str, &str, &str, Option<&str>); 20] = [
+        (counted, "", again, Some("3,4")),
+        (counted, empty, SEED, Some("3,4")),
+        (counted, again, again, Some("5,6")),
+        (counted, "", by_name, Some("1,3")),
+        (counted, "", &format!("{reset} 'other'; {again}"), Some("3,4")),
+        (counted, renamed, &format!("ALTER TABLE sort RENAME TO kind; {again}"), Some("3,4")),
+        (COLUMNS, &counting, again, Some("3,4")),
+        (counted, "", &format!("{reset} 'kind'; {again}"), None),
+        (counted, "", &format!("{empty}; UPDATE sqlite_sequence SET seq = 0; {SEED}"), None),
+        (counted, &format!("{empty}; DELETE FROM sqlite_sequence"), SEED, None),
+        (counted, &plain, again, None),
+        (counted, "", &format!("{empty}; {counting} {SEED}"), None),
+        (counted, empty, &format!("{counting} {SEED}"), None),
+        (COLUMNS, "", &format!("{put_back}; {SEED}"), Some("1,2,3,4")),
+        (COLUMNS, "", &format!("DELETE FROM kind WHERE name = 'tool'; {plain} {SEED}"), Some("2,3,4")),
+        (COLUMNS, "", &seeded_copy, Some("1,2,3")),
+        (COLUMNS, "", &format!("{empty}; {seeded_copy}"), None),
+        (COLUMNS, "", by_name, Some("1,3, unlike SQLite")),
+        (COLUMNS, "", &format!("{by_name}; INSERT INTO item VALUES ('bread', 2)"), None),
+        (COLUMNS, "", &format!("{empty} WHERE id > 0; {SEED}"), None),
+    ];
+    for (columns, earlier, ddl, expected) in cases {
+        let schema = KINDS.replace(COLUMNS, columns);
+        let sqlite = rusqlite::Connection::open_in_memory().unwrap();
+        let mut device = Device::new(&schema, &[]);
+        sqlite.execute_batch(&schema).unwrap();
+        for ddl in [SEED, earlier].into_iter().filter(|it| !it.is_empty()) {
+            device.migrate(ddl);
+            sqlite.execute_batch(ddl).unwrap();
+        }
+        let (prepared, position) = (Schema::prepare_migration(ddl, 0), device.position.next());
+        let keys = match device.rows.preview_migration(&[], &prepared, position) {
+            Err(error) if error.to_string().contains("keys: continue") => None,
+            outcome => {
+                outcome.unwrap();
+                let select = "SELECT group_concat(id) FROM kind";
+                sqlite.execute_batch(ddl).unwrap();
+                device.migrate(ddl);
+                let theirs: String = sqlite.query_one(select, [], |it| it.get(0)).unwrap();
+                let ours = device.read(select).concat();
+                Some(if ours == theirs {
+                    ours
+                } else {
+                    ours + ", unlike SQLite"
+                })
+            }
+        };
+        assert_eq!(
+            keys.as_deref(),
+            expected,
+            "{columns}: {earlier}, then {ddl}"
+        );
+    }
+}
+
+#[test]
+fn seeding_again_is_refused_while_the_earlier_migrations_are_still_queued() {
+    let mut device = Device::new("CREATE TABLE other (id TEXT PRIMARY KEY)", &[]);
+    let (position, first) = (device.position.next(), format!("{KINDS}; {SEED}"));
+    let again = format!("DELETE FROM kind; {SEED}");
+    for queue in [
+        vec![&*first, &again],
+        vec![&first, "DELETE FROM kind", SEED],
+    ] {
+        let mut queue = Vec::from_iter(queue.iter().map(|it| Schema::prepare_migration(it, 0)));
+        let ddl = queue.pop().unwrap();
+        let refusal = device.rows.preview_migration(&queue, &ddl, position).err();
+        assert!(
+            refusal.is_some_and(|it| it.to_string().contains("keys: continue")),
+            "{ddl}"
+        );
+    }
+}
+
+#[test]
+fn a_late_reference_reaches_no_new_row_by_whatever_route_its_parents_rows_were_copied() {
+    let union = "SELECT * FROM supply UNION SELECT * FROM supply";
+    let copy = |query: &str| format!("CREATE TABLE fresh ({COLUMNS}); INSERT INTO fresh {query};");
+    let (swap, anew) = (
+        "DROP TABLE supply; ALTER TABLE fresh RENAME TO supply;",
+        format!(
+            "DROP TABLE supply; CREATE TABLE SUPPLY ({COLUMNS}); INSERT INTO supply SELECT * FROM fresh; DROP TABLE fresh;"
+        ),
+    );
+    let mut reached = Vec::new();
+    for ddl in [
+        format!("{} {anew}", copy(union)),
+        format!("{} {anew} {MASKS}", copy(union)),
+        format!("{}\n{swap}", copy(union)),
+        format!("{}\n{swap}", copy("SELECT * FROM supply")),
+        format!(
+            "{} {swap}",
+            copy(&format!("WITH kept AS ({union}) SELECT * FROM kept"))
+        ),
+        format!(
+            "{} {swap} {MASKS}",
+            copy("SELECT s.* FROM supply s, json_each('[1]')")
+        ),
+    ] {
+        let mut member = Member::new(SUPPLIES);
+        member.migrate(GLOVES);
+        let late = member.device.make("INSERT INTO purchase VALUES ('a', 1)");
+        member.write(NO_GLOVES);
+        ddl.lines().for_each(|it| member.migrate(it));
+        member.migrate(MASKS);
+        reached.extend(member.fold(&late).is_none().then_some(ddl));
+        member.assert_a_newcomer_agrees();
+    }
+    assert_eq!(reached, [""; 0]);
+}
+
+// Known issue largest-4.
+#[test]
+#[should_panic(expected = "the late reference has reached another row")]
+fn a_late_reference_reaches_no_row_that_a_copy_got_before_it_took_its_parents_name() {
+    let mut member = Member::new(SUPPLIES);
+    member.migrate(GLOVES);
+    let late = member.device.make("INSERT INTO purchase VALUES ('a', 1)");
+    member.write(NO_GLOVES);
+    member.migrate(&format!(
+        "CREATE TABLE fresh ({COLUMNS}); INSERT INTO fresh SELECT * FROM supply;
+         INSERT INTO fresh (name) VALUES ('masks')"
+    ));
+    member.migrate("DROP TABLE supply; ALTER TABLE fresh RENAME TO supply");
+    assert!(
+        member.fold(&late).is_some(),
+        "the late reference has reached another row"
+    );
+}
+
+#[test]
+fn the_ledgers_of_migration_tools_can_be_emptied_and_filled_again() {
+    for (columns, row) in [
+        (
+            "id INTEGER PRIMARY KEY AUTOINCREMENT, version_id INTEGER NOT NULL",
+            "(version_id) VALUES (2)",
+        ),
+        (
+            r#""index" integer not null primary key autoincrement, is_locked integer"#,
+            "(is_locked) VALUES (0)",
+        ),
+        (
+            "version uint64, dirty bool",
+            "(version, dirty) VALUES (2, 0)",
+        ),
+        ("version INTEGER PRIMARY KEY", "VALUES (2)"),
+        (
+            "version_num VARCHAR(32) NOT NULL PRIMARY KEY",
+            "VALUES ('b')",
+        ),
+    ] {
+        let schema = format!(r#"CREATE TABLE IF NOT EXISTS "ledger" ({columns})"#);
+        let mut device = Device::new(&schema, &[]);
+        let ddl = format!("DELETE FROM ledger; INSERT INTO ledger {row}");
+        for _ in 0..2 {
+            let (prepared, position) = (Schema::prepare_migration(&ddl, 0), device.position.next());
+            device
+                .rows
+                .preview_migration(&[], &prepared, position)
+                .unwrap();
+            device.migrate(&ddl);
+        }
+    }
+}
+
+#[test]
 fn an_author_an_insider_an_outsider_and_a_loader_retire_the_same_keys() {
     let schema = "CREATE TABLE supply (id INTEGER PRIMARY KEY, name TEXT UNIQUE, part_of INTEGER REFERENCES supply ON DELETE CASCADE);
         CREATE TABLE tool (id INTEGER PRIMARY KEY, supply INTEGER REFERENCES supply);
@@ -412,12 +591,23 @@ fn a_late_reference_reaches_no_new_row_of_a_table_that_has_taken_its_parents_nam
         "PRAGMA legacy_alter_table = ON; ALTER TABLE supply RENAME TO old; CREATE TABLE supply ({COLUMNS});
          INSERT INTO supply SELECT * FROM old UNION SELECT * FROM old; {MASKS}; DROP TABLE old"
     );
+    let copy = &*format!("CREATE TABLE fresh ({COLUMNS}); INSERT INTO fresh SELECT * FROM supply");
+    let swap = "DROP TABLE supply; ALTER TABLE fresh RENAME TO supply";
     for migrations in [
         vec![NO_GLOVES, &joined, MASKS],
         vec![NO_GLOVES, &joined, &joined, MASKS],
         vec![NO_GLOVES, &format!("{joined} {MASKS}")],
         vec![NO_GLOVES, &renamed_away],
         vec![&sifted, MASKS],
+        vec![NO_GLOVES, copy, swap, MASKS],
+        vec![NO_GLOVES, copy, &format!("{swap}; {MASKS}")],
+        vec![
+            NO_GLOVES,
+            copy,
+            "INSERT INTO fresh VALUES (9, 'x'); DELETE FROM fresh",
+            swap,
+            MASKS,
+        ],
     ] {
         let (mut member, mut loader) = (Member::new(SUPPLIES), Device::blank(&[]));
         member.migrate(GLOVES);

@@ -29,6 +29,17 @@ pub(crate) struct SideEffect {
     pub kind: SideEffectKind,
 }
 
+impl SideEffect {
+    /// Whether it may have put rows of its table into this one.
+    pub(crate) fn may_have_filled(&self, table: &crate::schema::Table) -> bool {
+        self.position >= table.since
+            && matches!(
+                self.kind,
+                SideEffectKind::Read(_) | SideEffectKind::Copied { .. }
+            )
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum SideEffectKind {
     /// A statement that cannot be repeated for one row may have taken these columns' values elsewhere.

@@ -144,16 +144,30 @@ impl StatementReader {
             let is_filled = *self.migration.filled.get(&index)? <= step;
             let mut all = tables.iter().map(|it| &it.table);
             Some(
-                all.find(|it| is_filled && table.has_taken_the_name_of(it))?
+                all.find(|it| is_filled && table.has_taken_the_name_of(it, position))?
                     .id,
             )
+        };
+        // The table whose name an earlier migration's copy takes now.
+        let replaced_by = |id: TableId| {
+            let mut all = tables.iter().map(|it| &it.table);
+            let copy = all.clone().find(|it| it.id == id)?;
+            let old = all.find(|it| copy.has_taken_the_name_of(it, position))?;
+            let mut effects = self.draft.side_effects.iter();
+            effects
+                .any(|it| it.table == old.id && it.may_have_filled(copy))
+                .then_some(old.id)
         };
         let steps = self.draft.storage.iter_mut().enumerate();
         for (number, step) in steps.filter(|(_, it)| it.position == position) {
             if let Alteration::Rows { sql, .. } = &mut step.alteration
                 && let Some(table) = older_table(step.table, number)
             {
-                *sql = sql.replace(new_keys::USED_KEY, &new_keys::used_key_of(table));
+                let mut used = new_keys::used_key_of(table);
+                if let Some(old) = replaced_by(table) {
+                    used = format!("max({used}, {})", new_keys::used_key_of(old));
+                }
+                *sql = sql.replace(new_keys::USED_KEY, &used);
             }
         }
     }
