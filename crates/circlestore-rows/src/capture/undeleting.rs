@@ -3,7 +3,8 @@
 //!
 //! Other readers may lack that record, so an undo is made of ordinary inserts and updates, in as many
 //! writes as they need. It brings back only what is still missing, and only what its author may write.
-//! It can therefore be repeated, and each person can do her share.
+//! It can therefore be repeated, and each person can do her share. What [has come back](crate::state::returns)
+//! once is left to the writes that have changed it since.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -73,6 +74,8 @@ struct Missing {
     references: Vec<RowEdit>,
     /// How many records no longer fit the schema.
     unconvertible: usize,
+    /// How many rows or references had come back, and have been taken away again.
+    gone_again: usize,
     /// That the other rows are back, and that the references are as they are shown.
     assumptions: Assumptions,
 }
@@ -214,7 +217,11 @@ impl<'a> UndoPlanner<'a> {
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience)?;
         let in_conflicts = self.count_conflicts(undo, audience)?.0 + undo.waived_in(audience);
-        Ok(missing.rows.len() + missing.references.len() + missing.unconvertible + in_conflicts)
+        Ok(missing.rows.len()
+            + missing.references.len()
+            + missing.unconvertible
+            + missing.gone_again
+            + in_conflicts)
     }
 
     /// How many rows the delete has set aside in the audience, and how many conflicts it has left.
@@ -230,6 +237,7 @@ impl<'a> UndoPlanner<'a> {
 
     fn missing(&self, undo: &Undeleting, audience: Audience) -> Result<Missing> {
         let (tables, mut missing) = (self.tables, Missing::default());
+        let returns = tables.returns_after(audience, undo.position)?;
         for change in deletions::reversals(self.tables, audience, undo.position)? {
             let Some(change) = change else {
                 missing.unconvertible += 1;
@@ -248,6 +256,9 @@ impl<'a> UndoPlanner<'a> {
                     .add_row(audience, &Key::primary(table, &row));
             }
             match (change, shown) {
+                (RowChange::Insert { .. }, None) if returns.has_row(table, &row) => {
+                    missing.gone_again += 1
+                }
                 (RowChange::Insert { .. }, None) => missing.rows.push(edit(None, row)),
                 (RowChange::Update { values, .. }, Some(old)) => {
                     let mut new = old.clone();
@@ -256,9 +267,16 @@ impl<'a> UndoPlanner<'a> {
                             new[id] = value;
                         }
                     }
-                    missing
-                        .references
-                        .extend((new != old).then(|| edit(Some(old), new)));
+                    let key = Key::primary(table, &old);
+                    let mut changed = (0..new.len()).filter(|&id| new[id] != old[id]);
+                    if new == old {
+                        continue;
+                    } else if changed.all(|id| returns.has_reference(&key, &(id, new[id].clone())))
+                    {
+                        missing.gone_again += 1;
+                    } else {
+                        missing.references.push(edit(Some(old), new));
+                    }
                 }
                 (RowChange::Insert { .. }, Some(_))
                 | (RowChange::Update { .. }, None)

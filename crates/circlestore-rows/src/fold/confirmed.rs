@@ -430,6 +430,11 @@ impl Confirmed<'_> {
             (self.fold.tables)
                 .note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())?;
         }
+        if merged.brings_back {
+            (self.fold.tables).note_returns(audience, self.origin, &merged.edits, || {
+                self.clock.unix_ms()
+            })?;
+        }
         let conflicts = (std::mem::take(&mut merged.conflicts), parents);
         conflicts::record(
             connection,

@@ -6,7 +6,7 @@
 //! Rows that were set aside are not here. Conflicts keep those, until somebody dismisses them. The
 //! exception is one that a write has [deleted since](super::deleted_since).
 //!
-//! Some records are [renewed](super::renewals) instead of being forgotten.
+//! Some records are [renewed](super::renewals) instead of being forgotten. Others say what [has come back](super::returns).
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -38,7 +38,7 @@ const CLOCK_ERROR_MS: i64 = 24 * 60 * 60 * 1000;
 pub(super) const FORGOTTEN_AT_ONCE: i64 = 10_000;
 /// A larger row is not noted, since its JSON can be six times as long, and SQLite holds 10^9 bytes.
 /// No write leaves such a row from format 6 on.
-const LARGEST_ROW_BYTES: u64 = 128 << 20;
+pub(super) const LARGEST_ROW_BYTES: u64 = 128 << 20;
 /// A checkpoint has no room for a longer record, and carries it with no columns, as this kind. An undo counts
 /// that row as left, as it does on the devices that have it whole.
 const CARRIED_BYTES: usize = 56 << 20;
@@ -62,6 +62,9 @@ pub(super) const DELETE: &str = "delete";
 pub(super) const UPDATE: &str = "update";
 /// The kind of record that has only the key of a delete which found no row. See [`super::deleted_since`].
 pub(super) const MISSED: &str = "missed";
+/// The kinds of record that have a row, or a reference's values, which an undo [has brought back](super::returns).
+pub(super) const RETURNED: &str = "returned";
+pub(super) const RELINKED: &str = "relinked";
 /// What a checkpoint makes of a [judged](JUDGED) record. No undo inserts its row.
 pub(super) const CLAIMED: &str = "claimed";
 /// A checkpoint gives such records ordinals just below this, clear of the write's others.
@@ -302,7 +305,7 @@ pub(super) fn reinsertion(table: &Table, old: &Row, position: Position) -> RowCh
 }
 
 /// The update that gives the row's references their values again, if a delete's action may have changed any.
-fn relinking(table: &Table, old: &Row, new: &Row) -> Option<RowChange> {
+pub(super) fn relinking(table: &Table, old: &Row, new: &Row) -> Option<RowChange> {
     let nulled = table.references.iter().filter(|it| {
         let is_nulled = it.on_delete == OnDelete::SetNull
             && it.columns.iter().all(|&id| new[id] == Value::Null);
@@ -440,7 +443,7 @@ pub(super) fn reversals_within(
             reversals.push(None);
             continue;
         }
-        let is_a_whole_row = kind == DELETE || kind == CLAIMED;
+        let is_a_whole_row = [DELETE, CLAIMED, RETURNED].contains(&&*kind);
         let content = Content {
             audience,
             position,

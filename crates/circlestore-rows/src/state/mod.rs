@@ -28,6 +28,7 @@ mod renewals;
 pub(crate) mod replaced_parents;
 mod resolved;
 pub(crate) mod retired_keys;
+pub(crate) mod returns;
 pub(crate) mod sequences;
 pub(crate) mod statements;
 pub(crate) mod step_limit;

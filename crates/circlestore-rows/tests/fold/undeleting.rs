@@ -115,6 +115,69 @@ fn an_undo_leaves_alone_what_has_been_set_since() {
 }
 
 #[test]
+fn a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first() {
+    let mut device = with_rows();
+    device.write("INSERT INTO chart VALUES ('store', 'moved', NULL, 'w')");
+    let delete = device.write(&format!("DELETE FROM chart WHERE id = 'moved'; {DELETE}"));
+    assert_eq!(device.undo(&delete, BEN).1, 0);
+    let key = ["moved".into()];
+    let moving = (device.rows).draft_move("chart", &key, Audience::Store, A.into());
+    assert_eq!(device.loss(&Entry::new(moving.unwrap().parts)), None);
+    device.write("UPDATE bed SET text = 'broken'; UPDATE trolley SET ward = NULL WHERE id = 't'");
+    let later = device.write("DELETE FROM bed");
+    device.migrate("ALTER TABLE bed ADD COLUMN size INTEGER DEFAULT 1; ALTER TABLE bed RENAME TO cot; ALTER TABLE cot RENAME TO bed");
+    let rows = device.all_rows();
+
+    let mut newcomer = Device::blank(&[A]);
+    for audience in [Audience::Store, A.into()] {
+        let checkpoint = device.publish(audience, None);
+        newcomer.load(&checkpoint, ImportMode::Install).unwrap();
+    }
+    newcomer.position = device.position;
+    for device in [&mut device, &mut newcomer] {
+        let outcome = device.undo(&delete, BEN);
+        assert_eq!(device.all_rows(), rows);
+        assert_eq!(outcome, (0, 3));
+        assert_eq!(device.undo(&later, BEN).1, 0);
+        assert_eq!(device.read("SELECT text FROM bed"), ["broken"]);
+    }
+}
+
+#[test]
+fn a_row_still_comes_back_after_another_with_its_key_has() {
+    let mut device = with_rows();
+    let delete = "DELETE FROM ward WHERE id = 'x'";
+    let first = device.write(delete);
+    device.write("INSERT INTO ward VALUES ('x', 'Another', NULL)");
+    let second = device.write(delete);
+    assert_eq!(device.undo(&second, BEN), (1, 0));
+    device.write(delete);
+    assert_eq!(device.undo(&first, BEN), (1, 0));
+    assert_eq!(
+        device.read("SELECT name FROM ward WHERE id = 'x'"),
+        ["West"]
+    );
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "two audiences")]
+fn an_undo_that_was_made_before_another_was_read_does_not_copy_a_row_that_has_moved() {
+    let mut device = with_rows();
+    let delete = device.write("DELETE FROM chart WHERE id = 'out'");
+    let planner = device.rows.undo_planner();
+    let undo = planner.start_undeleting(delete.id, None, (CLEO, false));
+    let mut steps = planner.plan_reinsertion(&undo.unwrap(), A.into()).unwrap();
+    let late = device.rows.restore_planner().draft_step(steps.remove(0));
+    device.undo(&delete, BEN);
+    let moving = (device.rows).draft_move("chart", &["out".into()], A.into(), Audience::Store);
+    assert_eq!(device.loss(&Entry::new(moving.unwrap().parts)), None);
+    device.fold(&Entry::new(late.unwrap().parts));
+    let copies = device.read("SELECT audience FROM chart WHERE id = 'out'");
+    assert_eq!(copies, ["store"], "it is in two audiences");
+}
+
+#[test]
 fn an_undo_neither_returns_nor_counts_a_row_whose_conflict_was_dismissed() {
     let mut device = with_rows();
     let delete = device.write(DELETE);

@@ -62,7 +62,7 @@ impl Device {
     /// Brings back the rows that `write` deleted or set aside, and sets the references that it nulled
     /// again, in one audience or in all that this device may write. That takes one write or several.
     ///
-    /// It leaves alone what is back already, and leaves out what the write rules keep from this user.
+    /// It leaves alone what is back already, or has been back. It leaves out what the write rules keep from this user.
     /// The write must be no older than the store's retention, or the call fails with `NothingToUndo`.
     pub fn undo_delete(&self, write: WriteId, audience: Option<Audience>) -> Result<Undone> {
         self.enqueue(|database, id| {
@@ -81,8 +81,9 @@ impl Device {
             let why = match (&queue.writes[..], left) {
                 ([], 0) => "all that this device knows of is back already",
                 ([], _) => {
-                    "what is still gone needs rows that are not back, or is not this user's to write; \
-                     undo it in the store first, or on a device of the rows' author or of an admin"
+                    "what is still gone needs rows that are not back, is not this user's to write, or came back and \
+                     was taken away again; undo it in the store first, or on a device of the rows' author or of an \
+                     admin, or undo the later write"
                 }
                 (writes, _) => {
                     let ids = || Vec::from_iter(writes.iter().map(ToString::to_string));

@@ -1,0 +1,101 @@
+//! What undos have brought back, so that a repeated undo does not reverse what has been done to it since.
+//!
+//! A row that is missing may never have come back, or may have been deleted again or moved to another audience.
+//! So each reader notes what an undo inserts and relinks, among the [deletions](super::deletions). Those records
+//! are newer than the delete's own, and so last at least as long. No verdict depends on them.
+//!
+//! A key alone would not do: an app may have used it for another row meanwhile, and that row may be the one
+//! that has come back.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Audience, Position};
+
+use super::{
+    conflicts::Origin,
+    deletions::{
+        LARGEST_ROW_BYTES, RELINKED, RETURNED, UNJUDGED, reinsertion, relinking, reversals_within,
+        table_for,
+    },
+    edit::RowEdit,
+    position_at, sql,
+    tables::Tables,
+};
+use crate::{
+    Result, RowChange, Value,
+    key::Key,
+    schema::{ColumnId, LATEST, OnDelete, Table},
+    value::{Row, bytes_in},
+};
+
+/// What has come back to an audience since one position, under today's schema and by primary key.
+#[derive(Default)]
+pub(crate) struct Returns {
+    rows: BTreeMap<Key, Vec<Row>>,
+    references: BTreeMap<Key, Vec<(ColumnId, Value)>>,
+}
+
+impl Returns {
+    /// An undo may have left out the references that can be nulled, so those are not compared.
+    pub(crate) fn has_row(&self, table: &Table, row: &Row) -> bool {
+        let may_be_nulled = |id: ColumnId| {
+            let mut references = table.references.iter();
+            references.any(|it| it.on_delete == OnDelete::SetNull && it.columns.contains(&id))
+        };
+        let is_same = |other: &Row| {
+            (table.sent_columns(LATEST)).all(|id| row[id] == other[id] || may_be_nulled(id))
+        };
+        (self.rows.get(&Key::primary(table, row))).is_some_and(|it| it.iter().any(is_same))
+    }
+
+    pub(crate) fn has_reference(&self, key: &Key, value: &(ColumnId, Value)) -> bool {
+        (self.references.get(key)).is_some_and(|it| it.contains(value))
+    }
+}
+
+impl Tables<'_> {
+    /// Notes the edits of a write that brings rows back.
+    pub(crate) fn note_returns(
+        &self,
+        audience: Audience,
+        origin: Origin,
+        edits: &[RowEdit],
+        unix_ms: impl Fn() -> u64,
+    ) -> Result<()> {
+        let records = edits.iter().filter_map(|edit| {
+            let (table, new) = (&self.catalog().schema()[edit.table], edit.new.as_ref()?);
+            match &edit.old {
+                None if bytes_in(new) > LARGEST_ROW_BYTES => None,
+                None => Some((reinsertion(table, new, origin.position), RETURNED)),
+                Some(old) => Some((relinking(table, new, old)?, RELINKED)),
+            }
+        });
+        self.note_records(audience, origin, records, None, unix_ms)
+    }
+
+    pub(crate) fn returns_after(&self, audience: Audience, position: Position) -> Result<Returns> {
+        let mut select = self.connection().prepare_cached(&format!(
+            "SELECT DISTINCT position FROM {} WHERE audience = ? AND position > ? AND change IN ('{RETURNED}', '{RELINKED}')",
+            table_for(audience)
+        ))?;
+        let mut returns = Returns::default();
+        for at in select.query_map((audience.to_string(), sql(position)), |row| {
+            position_at(row, 0)
+        })? {
+            let changes = reversals_within(*self, audience, at?, UNJUDGED, &[RETURNED, RELINKED])?;
+            for change in changes.into_iter().flatten() {
+                if let RowChange::Update { table, key, values } = change {
+                    let table = &self.catalog().schema()[table];
+                    let mut like = self.catalog().blank_row(table, audience);
+                    (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value);
+                    let key = Key::primary(table, &like);
+                    returns.references.entry(key).or_default().extend(values);
+                } else if let Some((table, row)) = self.inserted(audience, LATEST, change) {
+                    let key = Key::primary(table, &row);
+                    returns.rows.entry(key).or_default().push(row);
+                }
+            }
+        }
+        Ok(returns)
+    }
+}
