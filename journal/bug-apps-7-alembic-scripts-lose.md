@@ -14,3 +14,10 @@ A first fix had the admin's device respell Alembic's one statement. It did not h
 The last of those is the test of rows-7, whose table now has a reference to it.
 
 **Cost.** A rule of the fold, for migrations that are [revised three times](../docs/reference/protocol-rows.md). Late changes lose even if the statement matched no row. An update of a referenced key still loses.
+
+**Attacked.** Staged with real processes, each ending with a device that joins: swapped keys before and after a rebuild or a change of key, with late deletes and inserts; a reference from a circle that is added afterwards, and one in the same migration;
+a referenced table whose keys are swapped in its copy; `first` and `sum` columns, `NOCASE` and integer keys, a key that is a reference, an audience column, and a search index. All held, and devices agreed. No checkpoint was staged.
+One more cost showed: the table's older deletes cannot be undone, nor its older conflicts restored. Both fail by name, and the guide now says so.
+
+Steps of the kinds in three more apps' histories were written out on smaller tables and applied: rebuilds by renaming away, a wider key, a key that is removed, references that are added, backfills by a subquery or JSON, and an FTS table that is filled before its triggers.
+Two steps that call `randomblob()` were refused as `NonDeterministicRule`, as the guide says. Those histories were not run whole.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `references_are_listed_with_the_new_name_of_a_table_that_was_renamed_and_then_rebuilt`, in `rows/tests/fold/rebuilds.rs`, failed without the fix.
 
 **Cost.** None. No verdict reads those definitions. A device that has already run such a migration lists the old name until the referencing table is rebuilt.
+
+**Attacked.** Staged with six orders of renames and rebuilds in one migration, among them a rename and back, and two rebuilds. Each listed the right name, also on a device that joined later, and a late delete cascaded in the store and in a circle.

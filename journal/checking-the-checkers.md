@@ -178,3 +178,10 @@ Someone else again read the tests that changed with the fixes of admitted-u and 
 - `nor_does_it_beside_a_write_that_lost` has the same history for one loss, and a second with six. It now asks for `saved NoVerdict`, where anything but `applied` would have done. The case with no loss gained only an idle sync.
 - admitted-v's expected failure has the same steps, offer and assertion. They have moved into `forge_while_alone` and `sync_with_offer`.
 - `Mallory::rosters` picks records by their positions, and no longer by their index. That is the same in a log that is not trimmed. It used to panic if the log was shorter than she had read, and now keeps her rosters. No test relied on that panic.
+
+## The test of rows-7, after apps-7
+
+Someone who had not written 7442a493 read its change to `a_migration_loses_if_it_changes_the_primary_key_of_a_row`. Its three statements and its assertion are the same, and its table now has a reference to it.
+So it asks less of a table that nothing references, which is the rule that was changed on purpose. What rows-7 had to prevent there was a late delete that is `applied` and does nothing.
+A new test asks that a late delete, update and insert each lose, and another that an older migration still loses. Together they are as strict as before. The new test has only `UPDATE`s of one column, so a key that an upsert assigns is tried only on the referenced table.
+The test of respelling that was removed went with the code that it tested.
