@@ -58,10 +58,12 @@ impl Rows {
     ) -> Result<Result<(), SchemaErrors>> {
         edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
         let format = self.format_at(position)?;
+        let is_revised_thrice = terms.is_revised_thrice() && format >= StoreFormat::SIX;
         let rules = Rules {
             format,
             is_revised_twice: terms.is_revised_twice(),
-            is_revised_thrice: terms.is_revised_thrice() && format >= StoreFormat::SIX,
+            is_revised_thrice,
+            writes_searches: is_revised_thrice,
         };
         let (schema, mut steps) = match self.migrated_schema(ddl, position, rules) {
             Ok(migrated) => migrated,

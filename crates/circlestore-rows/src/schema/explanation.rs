@@ -158,6 +158,13 @@ impl Problem {
                 "a change names its row by key, and each device would fill the table from what it alone can read",
                 "declare the columns and a primary key, then fill the table with INSERT … SELECT",
             ),
+            Self::WritesUnfedSearch(name) => unsupported(
+                &format!(
+                    "this statement writes to the FTS table `{name}`, whose rows cannot be changed here"
+                ),
+                "nothing feeds it, so its rows are synced; writing those needs store format 6, and no later trigger or drop that names it",
+                "move the statement to the end of the migration, or raise the store's format",
+            ),
             Self::UnfedSearch(name) => unsupported(
                 &format!("nothing feeds the FTS table `{name}`, in a schema that has circles"),
                 "its rows would have to be synced as the store's, and an app could put a circle's text in them",

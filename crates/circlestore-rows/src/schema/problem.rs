@@ -42,6 +42,7 @@ pub(super) enum Problem {
     Reserved(String),
     TableFromQuery,
     UnfedSearch(String),
+    WritesUnfedSearch(String),
     /// The words of the comment.
     UnknownRule(String),
     MisplacedRule,

@@ -287,3 +287,56 @@ fn a_commit_that_updates_a_search_index_leaves_the_hash_of_records_as_it_was() {
     assert_eq!(found(&mut ben, "red").len(), 1);
     assert_eq!(ben.rows.hash_of_records(&[]).unwrap(), before);
 }
+
+#[test]
+fn a_migration_fills_and_changes_an_index_that_nothing_feeds() {
+    let mut device = Device::new(NOTE, &[]);
+    device.write("INSERT INTO note VALUES (1, 'red fox'), (2, 'red hen'), (3, 'old dog')");
+    device.migrate(
+        "CREATE VIRTUAL TABLE fts USING fts4(body); INSERT INTO fts (docid, body) SELECT id, body FROM note;
+         INSERT INTO fts (fts) VALUES ('optimize')",
+    );
+    assert_eq!(found(&mut device, "red"), ["1", "2"]);
+    device.migrate(
+        "UPDATE fts SET body = 'red dog' WHERE docid = 3; DELETE FROM fts WHERE rowid = 1",
+    );
+    assert_eq!(found(&mut device, "red"), ["2", "3"]);
+
+    let mut fresh = Device::blank(&[]);
+    let checkpoint = device.publish(Audience::Store, None);
+    fresh.load(&checkpoint, ImportMode::Install).unwrap();
+    fresh.position = device.position;
+    for device in [&mut device, &mut fresh] {
+        assert_eq!(found(device, "red"), ["2", "3"]);
+        device.migrate(
+            "CREATE VIRTUAL TABLE new USING fts5(body); INSERT INTO new (rowid, body) SELECT rowid, body FROM fts__rows;
+             DROP TABLE fts",
+        );
+        device.commit();
+        assert_eq!(device.read("SELECT rowid FROM new('red')"), ["2", "3"]);
+    }
+}
+
+#[test]
+fn a_migration_that_fills_an_index_before_it_creates_its_triggers_syncs_no_text() {
+    let mut device = Device::new(NOTE, &[]);
+    device.write("INSERT INTO note VALUES (1, 'red fox')");
+    device.migrate(&format!(
+        "CREATE VIRTUAL TABLE fts USING fts5(body); INSERT INTO fts (rowid, body) SELECT id, body FROM note; {FTS5_TRIGGERS}"
+    ));
+    assert_eq!(found(&mut device, "red"), ["1"]);
+    let own = device.read("SELECT 1 FROM sqlite_schema WHERE name = 'fts__rows'");
+    assert!(own.is_empty());
+}
+
+#[test]
+fn a_migration_that_is_revised_only_twice_still_loses_for_a_write_to_an_index_that_nothing_feeds() {
+    let mut device = Device::new("CREATE VIRTUAL TABLE fts USING fts5(body)", &[]);
+    let terms = circlestore_protocol::MigrationTerms::Chained {
+        destroy: false,
+        follows: Default::default(),
+        salt: *b"rev1+r2, no more",
+    };
+    let outcome = (device.rows).migrate_under(device.position.next(), "DELETE FROM fts", terms);
+    assert!(outcome.unwrap().is_err());
+}

@@ -33,6 +33,8 @@ pub(crate) struct Rules {
     pub is_revised_twice: bool,
     /// The same, for [the third revision](circlestore_protocol::MigrationTerms::is_revised_thrice).
     pub is_revised_thrice: bool,
+    /// Whether it may write to a search index that nothing feeds. That came with the third revision.
+    pub writes_searches: bool,
 }
 
 impl Rules {
@@ -41,6 +43,7 @@ impl Rules {
         format: StoreFormat::NEWEST,
         is_revised_twice: true,
         is_revised_thrice: true,
+        writes_searches: true,
     };
 
     /// Those of a text whose statements on rows are not to be run.
@@ -49,6 +52,7 @@ impl Rules {
             format,
             is_revised_twice: false,
             is_revised_thrice: false,
+            writes_searches: format >= StoreFormat::SIX,
         }
     }
 }

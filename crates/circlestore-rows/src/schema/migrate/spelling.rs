@@ -80,7 +80,7 @@ impl StatementReader {
     }
 
     /// Reads other statements in the place of the one at `at`, where their problems are reported.
-    pub(super) fn read_instead(&mut self, at: usize, sql: &str, position: Position) {
+    pub(in crate::schema) fn read_instead(&mut self, at: usize, sql: &str, position: Position) {
         let (tables, storage) = (self.draft.tables.len(), self.draft.storage.len());
         let earlier = std::mem::take(&mut self.report);
         self.read_statements(&SchemaSource::new(sql), position);

@@ -3,7 +3,10 @@
 //! SQLite runs each definition first, so the parser, which can panic on malformed text, sees only
 //! what SQLite accepts. Views and triggers are never parsed: they decide no verdict.
 
-use std::collections::BTreeSet;
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use bumpalo::Bump;
 use circlestore_protocol::Position;
@@ -31,7 +34,7 @@ use crate::schema::{
     quote,
     report::ProblemReport,
     scratch::{Scratch, SqliteRefusal},
-    search::{declaration::DeclaredSearch, feeds},
+    search::{declaration::DeclaredSearch, feeds, writes},
     trigger,
 };
 
@@ -43,7 +46,7 @@ pub(in crate::schema) struct StatementReader {
     /// Those of the text that is being tried. The history is read under none.
     pub rules: Option<Rules>,
     usage: Usage,
-    /// Where that text writes to a search index, and to which. Only a fed one can ignore that.
+    /// Where that text writes to a search index, and to which, with no effect. Only a fed one allows that.
     search_writes: Vec<(usize, String)>,
 }
 
@@ -92,6 +95,7 @@ impl StatementReader {
         for (at, problem) in &source.problems {
             self.report.add(*at, problem.clone());
         }
+        let last_mentions = LazyCell::new(|| last_mentions_in_triggers_and_drops(source));
         for statement in source.statements() {
             annotation::check_place(
                 statement,
@@ -112,8 +116,13 @@ impl StatementReader {
                 continue;
             }
             let written = statement.written_table().map(|it| statement.name(it));
-            if let Some(name) = written.filter(|it| self.draft.search_named(it).is_some()) {
-                self.search_writes.push((statement.at(), name));
+            if let Some(index) = written.and_then(|it| self.draft.search_named(&it)) {
+                let name = self.draft.searches[index].name.to_ascii_lowercase();
+                // Apps often fill an index before they create the triggers that feed it.
+                let may_change = last_mentions.get(&name) > Some(&statement.at());
+                if may_change || !self.write_own_rows(index, statement, position) {
+                    self.search_writes.push((statement.at(), name));
+                }
                 continue;
             }
             if position != Position::START {
@@ -185,26 +194,56 @@ impl StatementReader {
                 .iter()
                 .filter(|it| it.1.eq_ignore_ascii_case(&search.name))
             {
-                self.report.add(*at, Problem::NotADefinition);
+                self.report
+                    .add(*at, Problem::WritesUnfedSearch(search.name.clone()));
             }
             if self.draft.tables.iter().any(|it| it.is_in_circles()) {
                 self.report
                     .add(search.at, Problem::UnfedSearch(search.name));
-                continue;
-            } else if search.has_own_rows {
-                continue;
-            }
-            let columns: Vec<_> = search.column_names().iter().map(|it| quote(it)).collect();
-            let (name, columns) = (quote(&search.own_rows()), columns.join(", "));
-            self.read_made_up(
-                &format!("CREATE TABLE {name} ({columns})"),
-                search.at,
-                position,
-            );
-            if let Some(index) = self.draft.search_named(&search.name) {
-                self.draft.searches[index].has_own_rows = true;
+            } else {
+                self.create_own_rows(&search, position);
             }
         }
+    }
+
+    fn create_own_rows(&mut self, search: &DeclaredSearch, position: Position) {
+        if search.has_own_rows {
+            return;
+        }
+        let columns: Vec<_> = search.column_names().iter().map(|it| quote(it)).collect();
+        let (name, columns) = (quote(&search.own_rows()), columns.join(", "));
+        self.read_made_up(
+            &format!("CREATE TABLE {name} ({columns})"),
+            search.at,
+            position,
+        );
+        if let Some(index) = self.draft.search_named(&search.name) {
+            self.draft.searches[index].has_own_rows = true;
+        }
+    }
+
+    /// Reads a migration's write to an index as one to the table that has its rows. False if it needs none.
+    fn write_own_rows(&mut self, index: usize, statement: Statement, position: Position) -> bool {
+        let search = self.draft.searches[index].clone();
+        if position == Position::START
+            || self.rules.is_some_and(|it| !it.writes_searches)
+            || feeds::is_fed(&self.draft, &search)
+        {
+            return false;
+        }
+        self.create_own_rows(&search, position);
+        let sql = writes::in_migration(statement.text(), feeds::plan(&self.draft, &search));
+        // A statement that still named the index would be read for ever.
+        let source = SchemaSource::new(&sql);
+        let written = source
+            .whole()
+            .written_table()
+            .map(|it| source.whole().name(it));
+        if written.is_some_and(|it| self.draft.search_named(&it).is_some()) {
+            return false;
+        }
+        self.read_instead(statement.at(), &sql, position);
+        true
     }
 
     fn drop_search(
@@ -475,6 +514,18 @@ impl StatementReader {
         }
         Ok(())
     }
+}
+
+/// For each lowercase word of a text's triggers and drops, where the last of them that has it begins.
+fn last_mentions_in_triggers_and_drops(source: &SchemaSource) -> BTreeMap<String, usize> {
+    let mut mentions = BTreeMap::new();
+    for it in source.statements() {
+        if it.is(0, TK_DROP) || it.is(0, TK_CREATE) && it.find(TK_TRIGGER).is_some() {
+            let words = (0..it.tokens.len()).map(|at| it.name(at).to_ascii_lowercase());
+            mentions.extend(words.map(|word| (word, it.at())));
+        }
+    }
+    mentions
 }
 
 /// The functions that a table or an index seems to call and that no rule may. SQLite is kept from

@@ -18,30 +18,31 @@ use crate::schema::{
 };
 
 pub(in crate::schema) fn plans(draft: &DeclaredSchema) -> Vec<SearchPlan> {
-    let plan = |search: &DeclaredSearch| {
-        let from_triggers = from_triggers(draft, search).into_iter();
-        let mut feeds: Vec<_> = from_triggers.map(|(_, feed)| feed).collect();
-        let own_rows = (feeds.is_empty() && search.content().is_none()).then(|| search.own_rows());
-        if feeds.is_empty() {
-            feeds.push(match search.content() {
-                Some(content) => from_content(draft, search, content, search.content_rowid()),
-                None => from_content(draft, search, &search.own_rows(), ROWID),
-            });
-        }
-        let content = content_columns(draft, search, &feeds);
-        SearchPlan {
-            name: search.name.clone(),
-            modules: search.modules(content.as_ref().map(|(table, _)| &*table.name)),
-            feeds,
-            content: content.map(|(table, columns)| ContentColumns {
-                table: table.id,
-                columns,
-            }),
-            columns: search.column_names(),
-            own_rows,
-        }
-    };
-    draft.searches.iter().map(plan).collect()
+    draft.searches.iter().map(|it| plan(draft, it)).collect()
+}
+
+pub(in crate::schema) fn plan(draft: &DeclaredSchema, search: &DeclaredSearch) -> SearchPlan {
+    let from_triggers = from_triggers(draft, search).into_iter();
+    let mut feeds: Vec<_> = from_triggers.map(|(_, feed)| feed).collect();
+    let own_rows = (feeds.is_empty() && search.content().is_none()).then(|| search.own_rows());
+    if feeds.is_empty() {
+        feeds.push(match search.content() {
+            Some(content) => from_content(draft, search, content, search.content_rowid()),
+            None => from_content(draft, search, &search.own_rows(), ROWID),
+        });
+    }
+    let content = content_columns(draft, search, &feeds);
+    SearchPlan {
+        name: search.name.clone(),
+        modules: search.modules(content.as_ref().map(|(table, _)| &*table.name)),
+        feeds,
+        content: content.map(|(table, columns)| ContentColumns {
+            table: table.id,
+            columns,
+        }),
+        columns: search.column_names(),
+        own_rows,
+    }
 }
 
 /// The table and the columns from which an FTS5 index can read its text, if its only feed gives it each

@@ -43,6 +43,13 @@ pub(in crate::schema) fn in_statements<'s>(
     replacements.apply(sql)
 }
 
+/// A migration's write to an index that nothing feeds, as one to the table that has its rows.
+pub(in crate::schema) fn in_migration(sql: &str, plan: SearchPlan) -> String {
+    let (source, mut replacements) = (SchemaSource::new(sql), Replacements::default());
+    redirect(source.whole(), &[plan], &mut replacements);
+    replacements.apply(sql).into_owned()
+}
+
 /// A trigger without writes to these indexes. `None` if nothing is left of it.
 pub(in crate::schema) fn in_trigger(sql: &str, plans: &[SearchPlan]) -> Option<String> {
     if !plans.iter().any(|plan| plan.is_mentioned_in(sql)) {
