@@ -94,7 +94,7 @@ impl Device {
     }
 
     /// This device's id. It changes if the device turns out to be a copy: see [`Event::Copied`]. If
-    /// another process does the syncing, this one has the new id from its next call of
+    /// another process does the syncing, this one has the new id from its next write, change or call of
     /// [`Self::status`].
     pub fn id(&self) -> DeviceId {
         self.identity().id()
@@ -125,6 +125,14 @@ impl Device {
             *identity = on_disk.into();
         }
         Ok(())
+    }
+
+    /// The same, at no cost unless this handle's id has become a former one. Another process may have seen to that.
+    pub(crate) fn leave_former_id(&self, database: &Database) -> Result<()> {
+        match database.progress().identity.former().contains(&self.id()) {
+            true => self.refresh_identity(database),
+            false => Ok(()),
+        }
     }
 
     /// The id for the item that the open transaction is about to queue.
@@ -233,6 +241,7 @@ impl Device {
     ) -> Result<T> {
         let mut locked = self.lock_for_commit()?;
         let (id, result) = locked.finish_request(|database| {
+            self.leave_former_id(database)?;
             let id = self.next_id(database);
             let before = database.outbox().items().len();
             let result = work(database, id)?;

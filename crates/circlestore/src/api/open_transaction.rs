@@ -121,6 +121,7 @@ impl OpenTransaction {
         let (id, write) = database.0.finish_request(|database| {
             // One that has only read can be run again, and needs no receipt.
             let has_written = database.connection().total_changes() != changes_before;
+            device.leave_former_id(database)?;
             let id = device.next_id(database);
             let write = transaction::queue_write(database, device.id(), id)?;
             receipt::leave_receipt(database.connection(), ticket.filter(|_| has_written), write)

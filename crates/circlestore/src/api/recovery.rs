@@ -52,6 +52,7 @@ impl Device {
             devices: Vec::new(),
         };
         let emptied = self.lock().read(|database| {
+            self.leave_former_id(database)?;
             let rosters = database.keys().load_rosters(self.store())?;
             let mut emptied =
                 destruction::would_empty(database, self.id(), &effect, Some(&rosters))?;

@@ -543,3 +543,23 @@ fn a_restored_backups_new_write_applies_although_the_original_has_queued_several
     take(&restored, 1);
     assert_eq!(ward.taken(&[&restored]), 1);
 }
+
+#[test]
+fn another_process_revokes_the_former_id_with_its_descendants_after_the_copy_has_become_a_new_device()
+ {
+    let (mut ward, ben) = Ward::new(false);
+    let (copy, former) = (ward.copy("ben", "copy"), ben.id());
+    let other = ward.open("copy", |_| {});
+    run(&ben, "UPDATE stock SET taken = taken + 1");
+    let linked = ward.stage.link(&ben);
+    ward.stage.sync(&[&linked, &ben, &copy]);
+    assert_ne!(copy.id(), former);
+
+    let revocation = other.revoke(&[], &[former]).unwrap();
+    assert_eq!(
+        other.descendants_revoked_by(revocation).unwrap(),
+        [linked.id()]
+    );
+    assert_eq!(other.id(), copy.id());
+    assert_eq!(ward.taken(&[&copy]), 1);
+}
