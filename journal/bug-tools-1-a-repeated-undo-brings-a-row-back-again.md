@@ -16,4 +16,4 @@ By reading, a row that was too large for one write also comes back again, since 
 
 **Tests.** `a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first`, in `rows/tests/fold/undeleting.rs`, failed without the fix. The next shows that a reused key hides no row. The one after that is expected to fail.
 
-**Cost.** Devices and checkpoints hold an undone row a second time, for the retention. `circlestore_deletions` has two more kinds of record, from which an older reader inserts nothing. Planning an undo looks through the audience's later records.
+**Cost.** Devices and checkpoints hold an undone row a second time, for the retention. `circlestore_deletions` has two more kinds of record, from which an older reader inserts nothing. An app that lists deletes must leave those out, as the simulation and the promise check now do when they read that view. Planning an undo looks through the audience's later records.

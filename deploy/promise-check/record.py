@@ -201,7 +201,7 @@ class Phone:
         view["keys"]["ward", "store"] = [it for it in view["keys"].get(("ward", "store"), []) if it != FIXED_WARD]
         view["circles"] = [it for it, in ask("SELECT id FROM circlestore_circles")]
         view["conflicts"] = ask("SELECT DISTINCT write, audience, error = 'ParentDeleted' FROM circlestore_conflicts ORDER BY position DESC LIMIT 60")
-        view["deletions"] = ask("SELECT DISTINCT write FROM circlestore_deletions ORDER BY position DESC LIMIT 12")
+        view["deletions"] = ask("SELECT DISTINCT write FROM circlestore_deletions WHERE change NOT IN ('returned', 'relinked') ORDER BY position DESC LIMIT 12")
         # A name is NULL while the device lacks the key that sealed it. This list only chooses whom to add or remove, by name.
         view["members"] = ask("SELECT audience, name, role FROM circlestore_members WHERE name NOT NULL")
         view["waiting"] = [it for it, in ask("SELECT DISTINCT name FROM circlestore_waiting WHERE reason = 'keys-changed'")]
@@ -312,7 +312,8 @@ class Phone:
         if shape in ("restore", "undo"):
             # The log does not show which rows a restore leaves out. Those are the ones that its device knows to have been deleted since.
             row, write = "audience, content ->> 'id', content ->> 'label'", words[2 if shape == "restore" else 1]
-            deleted = self.rows(f"SELECT {row}, position FROM circlestore_deletions WHERE ({row}) IN (SELECT {row} FROM circlestore_conflicts WHERE write = '{write}')")
+            deleted = self.rows(f"SELECT {row}, position FROM circlestore_deletions WHERE change NOT IN ('returned', 'relinked') "
+                                f"AND ({row}) IN (SELECT {row} FROM circlestore_conflicts WHERE write = '{write}')")
         reply = self.call(*words)
         ids = reply.get("writes") or [it["id"] for it in reply.get("circles", [])] or [reply.get("id")] if "error" not in reply else []
         self.note("order", began=began, shape=shape, words=list(map(str, words)), ids=[] if shape == "create" else [it for it in ids if it], error=reply.get("error"), reply=reply, deleted=deleted)

@@ -12,7 +12,7 @@ use crate::{
     world::World,
 };
 
-const KNOWN: &str = "SELECT write, position, audience, 'noted' FROM circlestore_deletions
+const KNOWN: &str = "SELECT write, position, audience, 'noted' FROM circlestore_deletions WHERE change NOT IN ('returned', 'relinked')
     UNION SELECT write, position, audience, 'set aside' FROM circlestore_conflicts WHERE error = 'ParentDeleted'";
 
 const DELETED_AFTER: &str = "SELECT audience, table_name, content FROM circlestore_deletions WHERE position > ? AND change = 'delete'";
