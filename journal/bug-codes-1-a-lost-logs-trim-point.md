@@ -12,3 +12,5 @@ After the restart the second member refused the only checkpoint that there was, 
 **Test.** `a_member_loads_a_restored_circle_from_an_earlier_trim_point_than_she_had_in_the_lost_log`, in `attacks/vouching.rs`, fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** It held when both devices were killed again and again on the way through the restart (`so_she_does_if_her_process_ends_again_and_again_on_the_way`).

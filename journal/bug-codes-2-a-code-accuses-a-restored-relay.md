@@ -13,4 +13,5 @@ A device that leaves its log for a restored one forgets what its link said. In a
 **Tests.** In `attacks/restored_codes.rs`. The three in which the restored log takes another change fail without the fix. `a_former_admin_cannot_pass_her_history_off_as_a_restored_log` is the attack.
 
 **Cost.** A former admin's false restart is refused as `InviteEnded`, and no longer as `RelayTampered`.
-Such a join also fails as `InviteEnded` if it is killed between the relay's saving it and the receipt. A new link, or a replacement code, then finishes it. That was only read.
+
+**Attacked.** Such a join was killed at each of its steps, with an invite and with a link. That gave [third-1](bug-third-1-a-killed-join-on-a-restored-log.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `so_is_a_join_with_a_replacement_code_that_a_snapshot_has_forgotten`, in `attacks/second_joins.rs`, fails without the fix.
 
 **Cost.** In that folder, another user's replacement code that the log lacks also finishes the first join.
+
+**Attacked.** Only by reading, which found nothing beyond that cost.

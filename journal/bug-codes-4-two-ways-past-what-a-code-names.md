@@ -14,3 +14,5 @@ Status: fixed.
 **Tests.** `nor_can_the_holder_of_a_cancelled_code_that_would_have_made_an_admins_device` and `nor_can_a_former_admin_by_the_true_restart_of_a_log_that_no_longer_has_her`, in the protocol's `snapshot_attacks.rs`. Both fail without the fix.
 
 **Cost.** Codes are longer in more stores, since a code that expires is cancelled too. A code from the lost part is refused as `InviteEnded` if another change to the store's roster was logged while the restart was on its way.
+
+**Attacked.** Only by reading. A snapshot cannot make later codes stop naming the store, since it forgets neither a cancelled invite nor an admin's codes.

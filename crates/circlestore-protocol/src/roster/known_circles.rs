@@ -72,6 +72,11 @@ impl ExpectedCircles {
         self
     }
 
+    /// Whether [`Rosters::expect_a_restart`] has taken the place of what the code said.
+    pub fn awaits_a_restart(&self) -> bool {
+        self.known.circles.iter().any(|it| it.length == u64::MAX)
+    }
+
     fn id_of(&self, audience: Audience) -> [u8; 6] {
         match audience {
             Audience::Store => self.hash(&()),
@@ -150,6 +155,11 @@ impl Rosters {
     /// From now on these rosters take no history that contradicts the link. That is not in their rows.
     pub fn expect(&mut self, expected: ExpectedCircles) {
         self.expected = expected;
+    }
+
+    /// What they still hold a history to.
+    pub fn expected(&self) -> &ExpectedCircles {
+        &self.expected
     }
 
     /// How many changes the link's maker had seen of a circle, if these rosters have never had as many.

@@ -238,10 +238,11 @@ impl Device {
             let earlier = database
                 .settings()?
                 .filter(|settings| settings.store == code.store);
+            let is_same_code = earlier.is_some() && database.get(CODE)? == Some(invite);
             // An unfinished join starts again if it can, since its first relay may have misled it.
             if let Some(joined) = &earlier
                 && (joined.enrolment.is_none() || matches!(syncer, OtherSyncer::InFolder(_)))
-                && database.get(CODE)? == Some(invite)
+                && is_same_code
             {
                 let settings = Settings {
                     relays: code.relays.clone(),
@@ -263,8 +264,13 @@ impl Device {
                     kind: code.kind,
                 }),
             };
+            // An earlier try may have verified a restart, which no relay can have made up.
+            let expected =
+                match is_same_code && database.keys().expected_circles()?.awaits_a_restart() {
+                    true => database.keys().expected_circles()?,
+                    false => code.known.clone().expected_by(&code.seed),
+                };
             database.start_afresh(&settings)?;
-            let expected = code.known.clone().expected_by(&code.seed);
             database.keys().keep_expected_circles(&expected)?;
             database.put(CODE, &invite).map(|()| settings)
         })?;

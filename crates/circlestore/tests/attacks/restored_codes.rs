@@ -9,6 +9,7 @@ use crate::{
     restarts::{
         NOTES, failure, note, restart, restore, stop_after_the_rewind, with_code, with_team,
     },
+    second_joins::{enrol_only, join},
     stage::{Stage, column, run},
 };
 
@@ -38,8 +39,7 @@ fn a_code_that_names_the_store_works_once_a_restart_has_brought_it_back() {
     stage.sync(&[&ben, &with_code(&code)]);
 }
 
-#[test]
-fn so_it_does_if_the_restored_log_took_other_changes_before_the_restart() {
+fn with_an_invite_that_a_restored_log_contradicts() -> (Stage, Code) {
     let (mut stage, [ada, ben, cleo], _) = with_team();
     appoint_and_stand_down(&mut stage, &cleo);
     let backup = stage.engine.backup();
@@ -50,13 +50,22 @@ fn so_it_does_if_the_restored_log_took_other_changes_before_the_restart() {
     let laptop = stage.link(&ben);
     stage.sync(&[&laptop]);
     restart(&mut stage);
+    (stage, code)
+}
+
+#[test]
+fn so_it_does_if_the_restored_log_took_other_changes_before_the_restart() {
+    let (mut stage, code) = with_an_invite_that_a_restored_log_contradicts();
     stage.sync(&[&with_code(&code)]);
 }
 
-/// She logs changes of her own up to the code's place, and perhaps a restart.
+/// She logs changes of her own up to the code's place, and perhaps a restart. An earlier try of the join may have been
+/// shown a true restart.
 #[test]
 fn a_former_admin_cannot_pass_her_history_off_as_a_restored_log() {
-    for (restarts, error) in [(false, "RelayTampered"), (true, "InviteEnded")] {
+    let cases = [(false, "RelayTampered"), (true, "InviteEnded")];
+    for ((restarts, error), has_tried) in cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut stage = Stage::new();
         let (ada, mut former) = (stage.ada.clone(), Mallory::hired(&mut stage));
         let user = former.device.user().unwrap();
@@ -65,7 +74,19 @@ fn a_former_admin_cannot_pass_her_history_off_as_a_restored_log() {
         let backup = stage.engine.backup();
         ada.set_admin(user, false).unwrap();
         stage.sync(&[&ada]);
+        let later_backup = stage.engine.backup();
+        if has_tried {
+            ada.trust_keeper(user, true).unwrap();
+            stage.sync(&[&ada]);
+        }
         let code = invite(&mut stage, &ada);
+        let folder = tempfile::tempdir().unwrap();
+        if has_tried {
+            restore(&mut stage, &later_backup);
+            stage.link(&former.device);
+            restart(&mut stage);
+            enrol_only(&mut stage, folder.path(), &code);
+        }
 
         restore(&mut stage, &backup);
         for seed in [[1; 32], [2; 32], [3; 32], code.seed] {
@@ -80,7 +101,7 @@ fn a_former_admin_cannot_pass_her_history_off_as_a_restored_log() {
         if restarts {
             former.make(&mut stage, &Intent::Restart(RestartStep::Begin));
         }
-        assert_eq!(failure(&mut stage, &with_code(&code)), error);
+        assert_eq!(failure(&mut stage, &join(folder.path(), &code)), error);
     }
 }
 
@@ -147,4 +168,29 @@ fn a_linked_device_holds_no_restored_log_to_its_link_if_it_is_stopped_as_it_star
     stop_after_the_rewind(&mut stage, &laptop);
     stage.sync(&[&laptop]);
     assert_eq!(column(&laptop, NOTES), ["dose".into()]);
+}
+
+/// Kills a join at each of its steps, and then runs it again, as the app would.
+fn kill_and_finish(mut stage_of: impl FnMut() -> (Stage, Code)) {
+    for steps in 1..12 {
+        let ((mut stage, code), folder) = (stage_of(), tempfile::tempdir().unwrap());
+        stage.crash_after(&join(folder.path(), &code), steps, |_, _| {});
+        let outcome = stage.sync_with(&join(folder.path(), &code), |_, _| {});
+        assert_eq!(outcome.err().map(|it| it.name()), None, "step {steps}");
+    }
+}
+
+#[test]
+fn a_join_with_an_invite_from_the_lost_log_is_finished_wherever_it_is_killed() {
+    kill_and_finish(with_an_invite_that_a_restored_log_contradicts);
+}
+
+#[test]
+fn so_is_one_with_a_link_that_names_only_a_circle() {
+    kill_and_finish(|| {
+        let (mut stage, code, backup, [ben, dan], circle) = with_a_link_that_names_a_circle();
+        restore_and_add_another(&mut stage, &backup, &dan, circle);
+        stage.sync(&[&ben]);
+        (stage, code)
+    });
 }

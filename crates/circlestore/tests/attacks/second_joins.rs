@@ -16,7 +16,7 @@ use crate::{
     stage::{SCHEMA, Stage, eager, new_store, run},
 };
 
-fn join(folder: &Path, code: &Code) -> Device {
+pub fn join(folder: &Path, code: &Code) -> Device {
     let relays = vec!["ws://127.0.0.1:1".into()];
     let code = Code {
         relays,
@@ -30,7 +30,7 @@ fn join(folder: &Path, code: &Code) -> Device {
 }
 
 /// Kills a join after the relay has saved it, and before it is welcomed.
-fn enrol_only(stage: &mut Stage, folder: &Path, code: &Code) {
+pub fn enrol_only(stage: &mut Stage, folder: &Path, code: &Code) {
     let entries = |stage: &Stage| stage.engine.full_records(code.store).len();
     let before = entries(stage);
     let is_enrolled = (1..100).any(|steps| {

@@ -586,6 +586,15 @@ fn a_circle_that_was_trimmed_on_its_only_members_word_is_loaded_and_reloaded_by_
 
 #[test]
 fn a_member_loads_a_restored_circle_from_an_earlier_trim_point_than_she_had_in_the_lost_log() {
+    load_a_restored_circle(false);
+}
+
+#[test]
+fn so_she_does_if_her_process_ends_again_and_again_on_the_way() {
+    load_a_restored_circle(true);
+}
+
+fn load_a_restored_circle(is_killed: bool) {
     let mut plot = Plot::new(false);
     let (ada, mallory) = (plot.stage.ada.clone(), plot.mallory.device.clone());
     let members = [ada.user().unwrap()];
@@ -612,6 +621,9 @@ fn a_member_loads_a_restored_circle_from_an_earlier_trim_point_than_she_had_in_t
     crate::restarts::restore(&mut plot.stage, &backup);
     ada.restart_store().unwrap();
     for device in [&ada, &mallory, &ada, &mallory] {
+        if is_killed {
+            (1..10).for_each(|steps| plot.stage.crash_after(device, steps, |_, _| {}));
+        }
         let _ = plot.stage.sync_with(device, |_, _| {});
     }
     plot.stage.sync(&[&ada]);

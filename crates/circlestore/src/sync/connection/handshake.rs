@@ -258,7 +258,7 @@ fn prepare_join(syncer: &mut Syncer, mut invited: Box<Invited>, head: Mark) -> R
         proof,
     };
     let submission = first_entry(syncer, &invited.rosters, &invited.keyring, &join)?;
-    inherit(syncer, &invited.keyring, &submission)?;
+    inherit(syncer, &invited, &submission)?;
     invited.head = head;
     enrol(syncer, None, submission, Some(invited));
     Ok(())
@@ -303,10 +303,14 @@ fn adopt(
 
 /// The join hands on only the newest keys, and the relay then deletes the code's wraps. If a
 /// dishonest member has broken the back chain, nobody may be left to give the older ones again.
-fn inherit(syncer: &mut Syncer, keyring: &Keyring, join: &Submission) -> Result<()> {
+fn inherit(syncer: &mut Syncer, invited: &Invited, join: &Submission) -> Result<()> {
     syncer.transact_with(Durability::Durable, |batch| {
         batch.database.put(SENT_JOIN, join)?;
-        for (audience, epoch, key) in keyring.iter() {
+        // If no receipt comes, the device reads the rosters again as itself, and must then pass what the code has passed.
+        let expected = invited.rosters.expected();
+        batch.database.keys().keep_expected_circles(expected)?;
+        batch.sync_state.rosters.expect(expected.clone());
+        for (audience, epoch, key) in invited.keyring.iter() {
             batch.database.keys().keep_key(audience, epoch, key)?;
             (batch.sync_state.keyring).restore(audience, epoch, key.clone());
         }
