@@ -14,3 +14,5 @@ A false claim cannot escape this. A loader passes over a record whose write is n
 `a_false_claim_cannot_escape_an_undo_by_the_id_that_it_gives` is beside it, and `crates/circlestore/tests/attacks/moves.rs` has the case with whole devices.
 
 **Cost.** Such an undo may queue a write with no changes. The device's own checkpoints no longer have those claims, so a restore on their loaders brings the rows back too.
+
+**Attacked.** It held once the retention had passed, and for a claim with a time far ahead. One with an old time gave [third-2](bug-third-2-a-claim-that-no-undo-finds.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** The two tests in `crates/circlestore-rows/tests/fold/undeleting.rs` whose names end in `beneath_a_dismissal_that_loses` failed without the fix.
 
 **Cost.** Those writes are applied again whenever a record expires. One that an older program has queued is found only once it has been applied again.
+
+**Attacked.** Only by reading, which found nothing.

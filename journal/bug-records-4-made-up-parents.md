@@ -13,3 +13,5 @@ And a checkpoint had both the loaded record and the one that it makes, under one
 **Tests.** The two tests in `crates/circlestore-rows/tests/fold/undeleting.rs` whose names begin with `a_made_up_parent` failed without the fix.
 
 **Cost.** None. Where a parent really was too large for the conflicts, a publisher can still give it false values, in a table that any member may write.
+
+**Attacked.** Only by reading, which found nothing.

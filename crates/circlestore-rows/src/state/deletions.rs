@@ -335,21 +335,24 @@ fn without_dropped_columns(table: &Table, position: Position, content: &str) -> 
 /// Those in which it set rows aside are among them, and those with a claim under its id at any position.
 ///
 /// Conflicts outlast the retention. While they keep the write in reach, so are its expired records that
-/// are still listed, or an undo would pass those over and say that nothing is left.
+/// are still listed, or an undo would pass those over and say that nothing is left. A claim that may hold up
+/// their restore keeps its own write in reach, whatever time its checkpoint gave it.
 pub(crate) fn find_deletions(
     connection: &Connection,
     entropy: &dyn Entropy,
     write: WriteId,
 ) -> Result<Option<(Position, BTreeSet<Audience>)>> {
-    let mut select = connection.prepare_cached(
+    let mut select = connection.prepare_cached(&format!(
             "WITH live AS (
                  SELECT position, audience FROM circlestore_deletions WHERE write = ?1 AND noted_at >= ?2
+                 UNION SELECT position, audience FROM {OF_CIRCLES} AS d WHERE write = ?1 AND change IN ('{CLAIMED}', '{MISSED}')
+                     AND EXISTS (SELECT 1 FROM circlestore_conflicts AS c WHERE c.audience = d.audience AND c.position < d.position)
                  UNION SELECT position, audience FROM circlestore_conflicts WHERE write = ?1 AND error = 'ParentDeleted')
              SELECT position, audience FROM live
              UNION SELECT position, audience FROM circlestore_deletions
                  WHERE write = ?1 AND position IN (SELECT position FROM live)
              ORDER BY position",
-        )?;
+        ))?;
     let read = |row: &rusqlite::Row<'_>| {
         let audience = row.get::<_, String>(1)?.parse().map_err(|_| DAMAGED)?;
         Ok((position_at(row, 0)?, audience))

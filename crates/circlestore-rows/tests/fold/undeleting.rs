@@ -1062,3 +1062,36 @@ fn a_large_parent_is_kept_if_its_record_expires_beneath_a_dismissal_that_loses()
     expire_beneath_a_dismissal(&mut device, &delete, &clock);
     assert_eq!(restore(&mut device, &delete), Ok(()));
 }
+
+#[test]
+fn a_claim_can_be_undone_for_as_long_as_it_holds_up_a_restore() {
+    for (days, noted_at) in [(8, "noted_at"), (0, "0"), (0, "1 << 62")] {
+        let clock = Arc::new(Days(20_000.into()));
+        let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
+        let mut forger = going_by_with(&schema, clock.clone());
+        forger.write(&format!(
+            "{MEDICATIONS}; INSERT INTO medication VALUES ($A, 'other', NULL)"
+        ));
+        forger.write("DELETE FROM medication WHERE id = 'other'");
+        let delete = forger.write("DELETE FROM patient");
+        let other = forger.write("INSERT INTO patient VALUES ('r')");
+        let forge = format!(
+            "INSERT INTO circlestore__circle_deletions SELECT audience, position + 1, ?, author,
+               (SELECT {noted_at} FROM circlestore__store_deletions), table_name, 'claimed', content, ordinal
+             FROM circlestore_conflicts WHERE table_name = 'dose'"
+        );
+        let connection = forger.rows.connection();
+        connection.execute(&forge, [other.id.to_string()]).unwrap();
+        let mut joiner = going_by_with(&schema, clock.clone());
+        for audience in [Audience::Store, A.into()] {
+            let checkpoint = forger.publish(audience, None);
+            joiner.load(&checkpoint, ImportMode::Install).unwrap();
+        }
+        clock.0.fetch_add(days, Relaxed);
+        joiner.rows.forget_old_deletions_beneath(None).unwrap();
+        let refusal = restore_as_a_manager(&mut joiner, &delete);
+        assert_eq!(refusal, Err("CannotRestore"), "{noted_at}");
+        joiner.undo(&other, MAY);
+        assert_eq!(restore_as_a_manager(&mut joiner, &delete), Ok(()));
+    }
+}
