@@ -100,6 +100,12 @@ impl User {
         (!self.earlier_spans.is_empty()).then_some(self.span.from)
     }
 
+    /// Whether she has come back after a position from being out of the store, and not merely changed her keys.
+    pub fn was_out_after(&self, position: Position) -> bool {
+        let mut neighbours = self.spans().zip(self.spans().skip(1));
+        neighbours.any(|(span, next)| span.until.is_some_and(|it| position < it && it < next.from))
+    }
+
     pub(super) fn spans(&self) -> impl Iterator<Item = Period> {
         self.earlier_spans.iter().copied().chain([self.span])
     }

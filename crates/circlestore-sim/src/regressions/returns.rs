@@ -1,6 +1,6 @@
 //! Devices that come back after the rosters have forgotten all that they last saw.
 
-use circlestore::{Audience::Store, CircleId, Device, Invitation, SyncStatus};
+use circlestore::{Audience::Store, CircleId, Device, Invitation, SyncStatus, UserId, WriteId};
 use circlestore_protocol::message::ToDevice;
 use circlestore_relay::Limits;
 
@@ -394,8 +394,13 @@ fn forget_a_change_behind_a_write_and_restore(
     });
 }
 
-#[test]
-fn a_backup_does_not_repeat_a_removal_that_went_ahead_of_the_writes_whose_receipts_are_left() {
+/// The original shuts the leaver out ahead of two writes, and the relay keeps only their receipts. Its backup has all
+/// three queued, and is restored after what happens `meanwhile`.
+fn restore_behind_an_early_change(
+    shut_out: fn(&Device, CircleId, UserId) -> circlestore::Result<WriteId>,
+    meanwhile: fn(&mut World, CircleId, UserId) -> Checked,
+    is_in_the_circle: bool,
+) {
     stage_with_checkpoints(4, SOON, |world, circle| {
         world.keep_two_receipts();
         let (nurse, leaver) = (world.user(NURSE), world.user(LEAVER));
@@ -403,7 +408,7 @@ fn a_backup_does_not_repeat_a_removal_that_went_ahead_of_the_writes_whose_receip
         let other = world.team(FOUNDER)?;
         world.take_offline(NURSE);
         (0..2).try_for_each(|_| world.insert(NURSE, &[other.into()]))?;
-        world.change(NURSE, |it| it.remove_members(circle, &[leaver]))?;
+        world.change(NURSE, |it| shut_out(it, circle, leaver))?;
         world.back_up(NURSE);
 
         // A budget holds the writes back, and the removal passes them.
@@ -417,7 +422,7 @@ fn a_backup_does_not_repeat_a_removal_that_went_ahead_of_the_writes_whose_receip
         world.restart_relays(limits);
         world.until(|world| !world.states_of_writes(NURSE).contains(&"pending".into()))?;
         world.take_offline(NURSE);
-        world.change(FOUNDER, |it| it.add_members(circle, &[leaver], false))?;
+        meanwhile(world, circle, leaver)?;
         // The removal is deleted in the first round, and the writes push its receipt out in the second.
         for circle in [circle, other] {
             world.settle()?;
@@ -427,10 +432,78 @@ fn a_backup_does_not_repeat_a_removal_that_went_ahead_of_the_writes_whose_receip
         crate::actions::faults::restore(world)?;
         world.phones[NURSE].offline_until = 0;
         world.settle()?;
-        let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'remove'";
+        let sql = "SELECT state FROM circlestore_outbox WHERE kind IN ('remove', 'revoke')";
         let states = select(world.phones[NURSE].device(), sql, &[])?;
         assert_eq!(states, [["unknown"]]);
-        assert!(world.checker.members.is_member(circle, leaver));
+        let members = &world.checker.members;
+        assert!(members.has_user(leaver));
+        assert_eq!(members.is_member(circle, leaver), is_in_the_circle);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_backup_does_not_repeat_a_removal_that_went_ahead_of_the_writes_whose_receipts_are_left() {
+    restore_behind_an_early_change(
+        |it, circle, leaver| it.remove_members(circle, &[leaver]),
+        |world, circle, leaver| {
+            world.change(FOUNDER, |it| it.add_members(circle, &[leaver], false))
+        },
+        true,
+    );
+}
+
+#[test]
+fn nor_does_it_repeat_the_revocation_of_someone_who_has_come_back() {
+    let bring_back = |world: &mut World, _, leaver| {
+        world.settle()?;
+        let founder = world.phones[FOUNDER].device();
+        let invitation = founder.invite_replacement(leaver, Invitation::WEEK)?;
+        world.checker.knows_code(FOUNDER, &invitation.code);
+        world.change(FOUNDER, |_| Ok(invitation.id))?;
+        world.settle()?;
+        crate::actions::membership::join_with(world, &invitation.code).map(drop)
+    };
+    restore_behind_an_early_change(|it, _, leaver| it.revoke(&[leaver], &[]), bring_back, false);
+}
+
+// Known issue third-4.
+#[test]
+#[should_panic(expected = "is in the log twice")]
+fn nor_the_removal_of_someone_who_is_still_out() {
+    restore_behind_an_early_change(
+        |it, circle, leaver| it.remove_members(circle, &[leaver]),
+        |_, _, _| Ok(()),
+        false,
+    );
+}
+
+#[test]
+fn but_it_sends_a_removal_of_someone_who_has_been_in_all_along() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.keep_two_receipts();
+        let [nurse, colleague, leaver] = [NURSE, COLLEAGUE, LEAVER].map(|it| world.user(it));
+        world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+        let other = world.team(FOUNDER)?;
+        world.take_offline(NURSE);
+        (0..4).try_for_each(|_| world.insert(NURSE, &[other.into()]))?;
+        world.back_up(NURSE);
+        world.phones[NURSE].offline_until = 0;
+        world.until(|world| !world.states_of_writes(NURSE).contains(&"pending".into()))?;
+        world.take_offline(NURSE);
+        crate::actions::faults::restore(world)?;
+        world.take_offline(NURSE);
+
+        world.change(NURSE, |it| it.remove_members(circle, &[colleague, leaver]))?;
+        // These remove the colleague, and add her again.
+        for circle in [circle, other] {
+            world.settle()?;
+            world.pass_both_horizons(circle)?;
+        }
+        world.restart_relays(world.relays.limits.clone());
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        assert!(!world.checker.members.is_member(circle, leaver));
         Ok(())
     });
 }

@@ -256,7 +256,7 @@ pub(in crate::sync) fn reject_passed_writes(
     // A change that can only have gone ahead of its turn is sent all the same, unless that could do harm.
     let may_be_in_the_gap = |item: &Item| {
         let may_repeat_a_removal = || {
-            would_undo_a_later_add(&batch.sync_state.rosters, item)
+            would_undo_a_return(&batch.sync_state.rosters, item)
                 && may_be_behind_a_snapshot(database, batch.sync_state, &batch.identity, item)
         };
         gap.may_hold(database, item) && (gap.may_hold_its_turn(item) || may_repeat_a_removal())
@@ -305,13 +305,28 @@ pub(in crate::sync) fn reject_passed_writes(
     batch.reject_each(|_| writes.next().map(|id| (id, Rejection::Superseded)))
 }
 
-/// Whether an item removes someone from a circle who has been added to it since the item was made.
-fn would_undo_a_later_add(rosters: &Rosters, item: &Item) -> bool {
-    let Task::Change(Intent::Remove { circle, users, .. }) = &item.task else {
+/// Whether an item may have shut out someone who has been let in again since. It cannot have been logged if
+/// anyone else whom it names has been in all along.
+fn would_undo_a_return(rosters: &Rosters, item: &Item) -> bool {
+    let Task::Change(intent) = &item.task else {
         return false;
     };
-    let mut periods = (users.iter()).filter_map(|it| rosters.circle(*circle)?.periods(*it).last());
-    periods.any(|it| it.from > item.made_at && it.until.is_none())
+    // For each who is in now, whether she may have been out since the item was made.
+    let were_out: Vec<bool> = if let Intent::Remove { circle, users, .. } = intent {
+        let periods = (users.iter()).filter_map(|it| rosters.circle(*circle)?.periods(*it).last());
+        let open = periods.filter(|it| it.until.is_none());
+        open.map(|it| it.from > item.made_at).collect()
+    } else {
+        let ((users, devices), store) = (intent.revocation().unwrap_or_default(), rosters.store());
+        let users = users.iter().filter_map(|it| store.user(*it));
+        let users = users.filter(|it| it.span.until.is_none());
+        let devices = devices.iter().filter_map(|it| store.principal(*it));
+        let devices = devices.filter(|it| it.span.until.is_none());
+        (users.map(|it| it.was_out_after(item.made_at)))
+            .chain(devices.map(|_| false))
+            .collect()
+    };
+    !were_out.is_empty() && were_out.iter().all(|it| *it)
 }
 
 /// Follows the first listing of a new id's entries. The device may have been copied again in
