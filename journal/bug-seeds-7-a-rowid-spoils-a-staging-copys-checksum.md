@@ -12,3 +12,5 @@ and so changes the order in which the checksum reads that table. The checksum ha
 **Test.** `a_commit_that_gives_a_dropped_tables_row_its_rowid_back_leaves_the_hash_of_records_as_it_was`, in `crates/circlestore-rows/tests/fold/drops.rs`. It fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** Only by reading, which found nothing.

@@ -12,3 +12,5 @@ A device that is offline or over a budget waited likewise, until it was opened a
 **Test.** `a_scrub_does_not_wait_for_ever_for_a_write_that_is_stuck_in_the_outbox`, in `crates/circlestore-sim/src/regressions/purges.rs`. It fails without the fix.
 
 **Cost.** While a long outbox of such writes drains, it is written again every five seconds, and not only once at the end.
+
+**Attacked.** Only by reading. While the native driver cannot reach a relay, the scrub waits for the end of its pause between two tries, which can be after the five seconds.

@@ -17,3 +17,5 @@ None is named if the queued writes to the store account for every missing entry.
 
 **What is left.** A device cannot tell that it has no copy. If the gap holds anything but its queued writes to the store, a revoked device still calls a queued removal `unknown`.
 With no copy that takes a relay that keeps fewer receipts than the device has entries in flight. The simulation's does, and a real one keeps 4,096 against 512.
+
+**Attacked.** Only by reading, which found nothing.

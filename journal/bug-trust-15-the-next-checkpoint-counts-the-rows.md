@@ -12,3 +12,5 @@ But the next full one came after 29 writes if one of 30 notes was secret, and af
 **Test.** `the_time_of_a_circles_next_full_checkpoint_does_not_count_the_rows_that_a_migration_has_left`, in `attacks/checkpoints.rs`, fails without the fix.
 
 **Cost.** Such a circle's full checkpoints can be up to twice as far apart. The power of two still shows, as that of its size does.
+
+**Attacked.** Only by reading. A delta checkpoint's number of rows is not rounded, but the schedule goes only by a full one's.

@@ -185,3 +185,21 @@ Someone who had not written 7442a493 read its change to `a_migration_loses_if_it
 So it asks less of a table that nothing references, which is the rule that was changed on purpose. What rows-7 had to prevent there was a late delete that is `applied` and does nothing.
 A new test asks that a late delete, update and insert each lose, and another that an older migration still loses. Together they are as strict as before. The new test has only `UPDATE`s of one column, so a key that an upsert assigns is tried only on the referenced table.
 The test of respelling that was removed went with the code that it tested.
+
+## The custodian in the simulation, and the search of a purged folder
+
+Someone who had not written them read these changes.
+
+| change | why it was too loose | now |
+| --- | --- | --- |
+| The test of several purges in an encrypted folder had its second process stay offline (ad538bed). | Nothing asked any longer that `sync` returns only after the merge while another process follows the store. | Both are tests. The second process is stopped during each search, so that it replaces no file. The one that follows passed 24 runs of 24. |
+| The simulation's app lists a table's columns when a live query fails as `RearrangedTable` (c97a1fcd). | It took that refusal for any table. | Only for one that can hold circles' rows. It still takes the library's word that the columns have moved. |
+
+- The simulation no longer counts the custodian's rows when it asks whether a circle is beyond repair (ba6d594b). Such a run used to fail on a change that nobody may make, and now passes if someone has lied.
+  That accepts more, and it is the limit that [the page on admins](../docs/internals/security/admins.md) states. With no lie the run still fails.
+- A lone custodian's removal may be rejected in format 5 (6c52913e). The checker's `may_remove` and the page on upgrading both say so, and nothing more is accepted in format 6.
+- The stand-in `Undecided` calls `Access::overlapping`, as the outbox's index does. It used to miss a read beside a change, which the outbox finds. It no longer takes off a write for two equal reads or claims, and nor does the outbox.
+- The tests that changed in 3f457143, 58db724a, e251a55d, 8efe073e, 8d57b7f8, f3eb8e5d and 9292f5ad ask as much as before or more. The expected failure of final-2 is now a test in `restart_readers.rs`.
+- 7442a493 deleted a test that an update of a key loses. For a key that nothing references, that is the change itself. For a referenced one, `kept_rows.rs` still asks it.
+
+`a_former_admin_cannot_pass_her_history_off_as_a_restored_log` and seeds-9's test of a removal gained cases with third-1 and third-3, and keep their assertions. Nobody else has read those changes, or the two in the table.

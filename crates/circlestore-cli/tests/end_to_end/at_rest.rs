@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use circlestore_pages::recover_pages;
+use rustix::process::Signal;
 
 use crate::{
     NOTES, item, many_items,
@@ -211,6 +212,15 @@ fn a_purge_leaves_no_trace_in_an_encrypted_folder_even_for_whoever_has_its_key()
 
 #[test]
 fn each_of_several_purges_in_one_day_leaves_no_trace_in_an_encrypted_folder() {
+    purge_several_beside(&["watch", "--offline", "SELECT 'open'"]);
+}
+
+#[test]
+fn nor_do_they_once_sync_has_returned_if_another_process_follows() {
+    purge_several_beside(&["watch", "SELECT 'open'"]);
+}
+
+fn purge_several_beside(command: &[&str]) {
     let site = Site::new();
     let relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
@@ -220,8 +230,15 @@ fn each_of_several_purges_in_one_day_leaves_no_trace_in_an_encrypted_folder() {
     for (circle, word) in circles.iter().zip(words) {
         ada.write(&churn(circle, word));
     }
-    let mut open = ada.spawn(&["watch", "--offline", "SELECT 'open'"]);
+    let mut open = ada.spawn(command);
     open.await_text("open");
+    // A process that syncs can replace a file between the listing of the folder and the reading of that file.
+    let traces = |device, word| {
+        open.signal(Signal::STOP);
+        let found = traces(device, word);
+        open.signal(Signal::CONT);
+        found
+    };
     ada.sync();
     for (circle, word) in circles.iter().zip(words) {
         assert!(traces(&ada, word) > 0);

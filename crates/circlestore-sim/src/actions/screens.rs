@@ -76,7 +76,9 @@ impl Screen {
     /// Once a rebuild has moved a circle table's columns, a query that sorts by their numbers must list them.
     fn of_table(device: &Device, table: &ModelTable) -> circlestore::Result<Self> {
         match Self::open(device, "*", &table.name) {
-            Err(Error::Rows(RowsError::SqlNotAllowed(StatementRefusal::RearrangedTable(_)))) => {
+            Err(Error::Rows(RowsError::SqlNotAllowed(StatementRefusal::RearrangedTable(_))))
+                if table.in_circles =>
+            {
                 let names = Vec::from_iter(table.columns.iter().map(|it| it.name.as_str()));
                 Self::open(device, &names.join(", "), &table.name)
             }
