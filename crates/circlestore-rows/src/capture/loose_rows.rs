@@ -44,10 +44,13 @@ pub struct LooseRow {
 pub struct PuttingBack(Vec<Vec<RowEdit>>);
 
 impl PuttingBack {
-    /// The same edits as two writes, in order, unless they are one group.
-    pub fn halves(mut self) -> Option<[Self; 2]> {
+    /// The same edits as two writes, in order. One group is handed back as it is.
+    pub fn halves(mut self) -> Result<[Self; 2], Self> {
+        if self.0.len() < 2 {
+            return Err(self);
+        }
         let later = self.0.split_off(self.0.len() / 2);
-        (!self.0.is_empty()).then_some([self, Self(later)])
+        Ok([self, Self(later)])
     }
 }
 

@@ -56,7 +56,15 @@ impl Device {
             let voided = held_over::voided(database, audience)?;
             let (mut steps, mut writes) = (database.rows().loose_rows().plan(voided)?, Vec::new());
             steps.reverse();
-            while let Some(step) = steps.pop() {
+            // A row may be refused for a unique value that a later step gives up. So those that were refused
+            // are tried again, for as long as others come back.
+            let (mut refused, mut writes_before) = (Vec::new(), 0);
+            loop {
+                if steps.is_empty() && writes.len() > writes_before {
+                    steps.extend(refused.drain(..).rev());
+                    writes_before = writes.len();
+                }
+                let Some(step) = steps.pop() else { break };
                 let draft = database.rows().loose_rows().draft(&step)?;
                 let id = match writes.is_empty() {
                     true => first,
@@ -67,7 +75,10 @@ impl Device {
                     // One row that cannot come back must not keep the others out.
                     Err(
                         Error::Rows(circlestore_rows::Error::Rule(_)) | Error::WriteTooLarge(_),
-                    ) => steps.extend(step.halves().into_iter().flatten().rev()),
+                    ) => match step.halves() {
+                        Ok(halves) => steps.extend(halves.into_iter().rev()),
+                        Err(whole) => refused.push(whole),
+                    },
                     Err(other) => return Err(other),
                 }
             }

@@ -874,3 +874,43 @@ fn a_restart_goes_on_although_a_lost_leave_has_become_the_last_members_and_conse
     stage.sync(&[&ada, &ann, &admin]);
     assert_eq!(column(&admin, "SELECT id FROM notice"), ["back".into()]);
 }
+
+/// A reset of the store takes away these writes, and leaves the notices `gone` and `moved`.
+fn with_voided(writes: &[&str]) -> (Stage, Device) {
+    let mut stage = Stage::new();
+    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
+    run(
+        &ada,
+        "INSERT INTO notice VALUES ('gone', '1'), ('moved', '2')",
+    );
+    stage.sync(&[&ada]);
+    let audience = Audience::Store;
+    let open = |void| Intent::Open { audience, void };
+    mallory.make(&mut stage, &open(Vec::new()));
+    stage.sync(&[&ada]);
+    writes.iter().for_each(|it| run(&ada, it));
+    stage.sync(&[&ada]);
+    mallory.make(&mut stage, &open(vec![Epoch(1)]));
+    stage.sync(&[&ada]);
+    (stage, ada)
+}
+
+#[test]
+fn a_voided_row_comes_back_once_another_has_given_up_its_unique_value() {
+    let (mut stage, ada) = with_voided(&[
+        "UPDATE notice SET body = '3' WHERE id = 'moved'",
+        "INSERT INTO notice VALUES ('a', '2')",
+        // The reset brings the deleted row back, so this one has no place.
+        "DELETE FROM notice WHERE id = 'gone'",
+        "INSERT INTO notice VALUES ('b', '1')",
+    ]);
+    assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 1);
+    assert_eq!(column(&ada, VOIDED), ["1".into()]);
+
+    run(&ada, "DELETE FROM notice WHERE id = 'gone'");
+    assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 0);
+    stage.sync(&[&ada]);
+    let notices = column(&ada, "SELECT id || body FROM notice ORDER BY id");
+    assert_eq!(notices, ["a2".into(), "b1".into(), "moved3".into()]);
+}
