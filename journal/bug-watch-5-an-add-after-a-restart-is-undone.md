@@ -14,4 +14,4 @@ Once a circle's roster has had a snapshot, a device whose user has left it is no
 
 **Cost.** None.
 
-**Not covered.** This is from reading the code, and was not staged. A lost removal that is given back at an earlier position, in a circle that is not shown, is still not counted. She then stays in after a second add.
+**Attacked.** A lost removal that is given back at an earlier position was staged, and showed [halves-2](bug-halves-2-an-add-after-a-returned-removal-is-undone.md). A relay that hides a circle from a member was only reasoned about.

@@ -101,13 +101,13 @@ impl Absent {
                 let now = restored.circle(id).map_or(&[][..], |it| it.periods(user));
                 if !last.is_some_and(|last| now.contains(last)) {
                     let horizon = former.horizon(id.into());
-                    let again = match restored.circle(id) {
-                        Some(now) => last_removal_again(circle, now, user, horizon),
-                        // A relay need not show a circle that the reader has left. If the backup has the
-                        // removal, it is still where it was.
-                        None => last.and_then(|it| it.until).filter(|it| *it <= head),
+                    let since = match restored.circle(id) {
+                        Some(now) => last_removal_again(circle, now, user, horizon)
+                            .map_or(head, |at| Position(at.0.saturating_sub(1))),
+                        // A relay need not show a circle that the reader has left. The backup may have the
+                        // removal, or it may have been given back, at another position than it had.
+                        None => last.map_or(head, |it| it.from.min(head)),
                     };
-                    let since = again.map_or(head, |at| Position(at.0.saturating_sub(1)));
                     self.members.push((id, user, since));
                 }
             }
