@@ -203,3 +203,21 @@ Someone who had not written them read these changes.
 - 7442a493 deleted a test that an update of a key loses. For a key that nothing references, that is the change itself. For a referenced one, `kept_rows.rs` still asks it.
 
 `a_former_admin_cannot_pass_her_history_off_as_a_restored_log` and seeds-9's test of a removal gained cases with third-1 and third-3, and keep their assertions. Nobody else has read those changes, or the two in the table.
+
+## Restores at which devices are behind
+
+Someone who had not written them read `deploy/promise-check/loss.py`, and the changes to `judge.py` and `record.py` in ea4868fe and 5bb78b1e. Without `--behind` or `--trimmed`, the judge asks all that it did.
+With them it leaves the final rows and members to `loss.py`, which shares no code with the product. Its checks of sums, of a write's one fate and of the outbox are sound.
+
+Two excuses were too wide, and are now narrower. Nobody else has read these two changes. Seed 7725 with `--behind`, and 20 s of 7707 with `--reset`, hold with them.
+
+- Any write of a removed member could end as `unknown`, which hid [halves-1](bug-halves-1-unknown-for-a-write-that-was-never-sent.md). Now her device must have been connected between making it and hearing of the restart.
+  The record does not show when that is, so a device that returns before the restarting one is done is still excused.
+- With `--reset`, any row that stayed listed after `voided restore` was excused, even if the command had failed. See [halves-3](bug-halves-3-a-voided-row-is-tried-only-once.md).
+
+These gaps remain, and a run that passes says nothing of them:
+
+- A write that had applied may become a conflict with no cause, unless it is a plain update or the restarting admin had read it. That hid watch-1.
+- A row is not compared if any of the last writes deletes it or an ancestor, even a write that lost or was rejected. So a delete that comes back as nothing would pass.
+- A write that had lost need not keep its conflicts. An add may end as `KeysChanged`, and a write with `NoVerdict`, with no cause.
+- A write counts as listed if any device lists any row with its token.

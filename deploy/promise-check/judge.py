@@ -866,6 +866,8 @@ class Judge:
             self.check((13, 96), it["reply"].get("error") == "WouldDestroy", lambda: f"a reset without --destroy answered {it['reply']} on {it['status']}")
         for it in later["settled"]:
             self.check(68, it["done"], lambda: f"{it['phone']} cannot sync around the reset: {short([(e['error'], e['message']) for e in later['error'] if e['phone'] == it['phone']][-1:])}")
+        for it in later["written-back"]:
+            self.check((2, 96), "error" not in it["reply"], lambda: f"`voided restore` answered {it['reply']}")
         for stock in later["stock"]:
             stock["voided"] = [dict(it, content=json.loads(it["content"]) if isinstance(it["content"], str) else it["content"] or {}) for it in stock["voided"] or []]
         boss = next((it for it in later["stock"] if it["stage"] == "restored" and it["phone"].startswith("boss~")), None)
@@ -893,8 +895,12 @@ class Judge:
             if stage == "restored" and (not old or circle in old.circles):
                 was, now = rows(before[boss["phone"]], circle), rows(view, circle)
                 missing = [it for it in was if was[it] != now.get(it)]
-                self.excused[2] += [f"{where()} lacks {it}, which stays listed as voided on another device" for it in missing if kept(boss, it[0], was[it])]
-                missing = [it for it in missing if not kept(boss, it[0], was[it])]
+                # Only a med can be refused, for a slot that another has again since the reset, and with it its intakes.
+                slots = {row.get("slot") for (table, _), row in now.items() if table == "med"} - {None}
+                refused = {key for table, key in missing if table == "med" and was[table, key].get("slot") in slots}
+                left = [it for it in missing if kept(boss, it[0], was[it]) and (it[1] if it[0] == "med" else was[it].get("med")) in refused]
+                self.excused[2] += [f"{where()} lacks {it}, which stays listed as voided on another device" for it in left]
+                missing = [it for it in missing if it not in left]
                 self.check((2, 96), not missing, lambda: f"{where()} lacks {len(missing)} rows that were written back: {short([(it, was[it], now.get(it)) for it in missing])}")
                 labels = Counter(row["label"] for row in view.rows[circle]["tick"].values())
                 self.check((2, 4), all(labels[it] == 1 for it in late_ticks), lambda: f"{where()} has these writes from after the reset so many times: {[(it, labels[it]) for it in late_ticks if labels[it] != 1]}")

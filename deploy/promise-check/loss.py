@@ -44,6 +44,10 @@ class Loss:
         self.orders = [it for it in later["order"] if it["ids"] and it["shape"] != "revoke"]
         self.revoked = {judge.user_id[it["words"][1]] for it in later["order"] if it["ids"] and it["shape"] == "revoke"}
         self.restarter = loss["restarter"]
+        # When each device that returned only after the restart had last been connected before it.
+        restarted = min((it["t"] for it in later["restarted"]), default=float("inf"))
+        returned_late = {it["phone"] for it in later["returning"] if it["t"] > restarted} - {it["phone"] for it in later["rolled-back"]}
+        self.silent_from = {phone: loss["t"] for phone in returned_late} | {it["phone"]: it["t"] for it in later["out-of-touch"] if it["phone"] in returned_late}
         # By audience and token: the devices that are left and had read the write as applied, and those that had read it as lost.
         self.readers, self.losers = defaultdict(set), defaultdict(set)
         for phone, look in self.looks.items():
@@ -68,6 +72,10 @@ class Loss:
         end = self.ends.get(item["phone"])
         return end and next((it[2:4] for it in end.outbox if it[0] == item["id"]), ("missing", None))
 
+    def may_have_been_sent(self, item):
+        """Whether its device can have signed a write before it heard of the restart. If not, it knows that no lost log had it."""
+        return item["t"] < self.silent_from.get(item["phone"], float("inf"))
+
     def is_member(self, phone, aud):
         return phone in self.ends and aud in ("store", *self.ends[phone].circles)
 
@@ -75,7 +83,9 @@ class Loss:
         """Whether a write from after the restore was made in a circle that its author turned out to have lost, and is kept in her outbox."""
         end = self.ends.get(tick["phone"])
         was_removed = any(it["words"][1] == "remove" and it["words"][3] == self.judge.phones[tick["phone"]]["user"] for it in self.orders)
-        return end and was_removed and any(it[2:4] in (("rejected", "AccessLost"), ("unknown", "DeviceCopied")) and tick["label"] in it[4] for it in end.outbox)
+        may_be_unknown = self.may_have_been_sent(tick) or self.judge.has_copies(tick["phone"])
+        states = [("rejected", "AccessLost"), *[("unknown", "DeviceCopied")] * may_be_unknown]
+        return end and was_removed and any(it[2:4] in states and tick["label"] in it[4] for it in end.outbox)
 
     def check(self, phone, view, where):
         self.check_members(view, where)
@@ -134,7 +144,7 @@ class Loss:
         if None not in fates.values() and len(fates) > 1:
             judge.check(26, len({it is True for it in fates.values()}) == 1, what)
         if state:
-            is_open = state[0] == "unknown" and (is_copy or not is_whole) or state[1] == "NoVerdict"
+            is_open = state[0] == "unknown" and (is_copy or not is_whole and self.may_have_been_sent(item)) or state[1] == "NoVerdict"
             judge.check(45, state[0] in ("applied", "lost", "rejected") or is_open, what)
             judge.excused[45] += [what()] if is_open else []
 

@@ -1044,6 +1044,8 @@ class Run:
                         phone.follow("follow")
                         time.sleep(1)
                         phone.wire.cut("down")
+                    else:
+                        phone.note("out-of-touch")
                 if step % 5 == 0:
                     phone.look()
                 if phone is self.admin and revoked and step == revoked_at:
@@ -1113,9 +1115,12 @@ class Run:
                 for aud, label in labels.items():
                     phone.note("tick", aud=aud, label=label)
             time.sleep(0 if phone is admin else dice.uniform(0, 8))
+            phone.note("returning")
             for _ in range(dice.choice([0, 1, 4])):
                 phone.sync(kill_after=dice.uniform(0.05, 1))
             phone.settle(60)
+            if phone is admin:
+                phone.note("restarted")
         # Some devices return only after the restart has ended.
         late = self.dice.sample([it for it in phones if it.user.startswith("u")], self.dice.choice([0, 3])) if self.falls_behind else []
         self.note("late", phones=[it.name for it in late])
