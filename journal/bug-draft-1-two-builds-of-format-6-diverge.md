@@ -6,7 +6,7 @@ Status: fixed.
 
 **The cause.** Version 6 is unreleased, and had changed again: [the fix of schema-4](bug-schema-4-a-migration-uses-a-key-again.md) gave deletes a new tag. Every build called itself 6, so none could tell another from itself.
 
-**The fix.** Each draft has a number, `DRAFT`, which is now 601. It stands for 6 in two places, where earlier builds already refuse a number that they do not know.
+**The fix.** Each draft has a number, `DRAFT`, which began at 601. It stands for 6 in two places, where earlier builds already refuse a number that they do not know.
 
 - In the greeting. A relay tells a device of an earlier draft `UpdateNeeded`, and a device reports a relay of one as `UnsupportedVersion`. Version 5 is served as before.
 - In the mark of a relay's folder and of etcd. An earlier relay would pass new entries on to its own devices, and now exits with `UnknownFormat`. Until a cluster's mark has been raised, its new relays name the earlier draft, so no new device writes.

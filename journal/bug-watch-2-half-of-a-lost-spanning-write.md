@@ -14,11 +14,15 @@ The guard that it already had keeps another write from coming between. No format
 **What remains.** That needs a giver who has all the parts that decide the write. If the restarting admin had read it and is outside the circle, she gives back the store's part first, and that applies. Seeds 7730 and 7733 were this case.
 The circle's part can then still lose alone, and is kept as a conflict that can be restored. Two circles' parts that come back from different devices can part in the same way.
 
-No fix for that has been built. Once the store's part has applied, the new write would have to lose after it had applied, or wait for a member who may never return.
-The gate could narrow it. It holds up a manager's circles until her device has given back its roster changes, and not its writes. It would have to let those writes pass while it holds back the others.
+The gate now narrows that. A manager's device that it waits for, and that owes her circle a part of a spanning write, gives back its writes before it says `ChangesGivenBack`, and the gate lets those pass. The device says it earlier if it must wait for another, so two managers do not wait for each other.
+New writes can then get between, as they can if no manager who had read the write has connected since the restore. Once the store's part has applied, the new write would have to lose after it had applied, or wait for a member who may never return.
 
 **Tests.** `a_lost_spanning_write_loses_whole_if_a_new_write_has_taken_its_key_in_the_circle`, in `attacks/restart_gaps.rs`.
 `a_lost_spanning_write_stays_whole_although_its_store_part_is_back_before_its_key_is_taken` is expected to fail.
+In `attacks/restart_outcomes.rs`: `a_write_at_the_gate_does_not_get_between_the_parts_of_one_that_a_manager_gives_back` and `two_managers_with_writes_to_give_back_do_not_wait_for_each_other`.
 
 **Cost.** In a circle that has had a new write, each spanning write that is given back with its store part takes a round trip of its own, and the giver's pending writes are taken off and put back for it.
 The restarting device usually goes before any new write, and then pays nothing. None of that was timed.
+A circle that is owed such a part stays shut while its manager's device reads the restored log and gives back its writes. If that device cannot finish, it stays so until the restart ends.
+
+**Attacked.** By reading: a giver that had loaded a checkpoint past the new write had no mark of it, and did not try the write. It now does. Two tries at staging that failed, since the giver read the log and loaded nothing, so no test shows it.

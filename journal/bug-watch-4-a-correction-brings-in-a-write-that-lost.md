@@ -15,3 +15,5 @@ That breaks P23 and P26. The promise check found it with seed 7733 and `--behind
 **Cost.** The folder has one more kind of mark. No verdict changes.
 
 **Not covered.** This is from reading the code, and was not staged. A manager who restates a circle does not go by these marks. Nor is a write marked that a copied-back relay took before its restart.
+
+**Attacked.** The manager who restates was staged, and is [halves-4](bug-halves-4-a-restating-brings-in-a-write-that-lost.md). The rest was only read.

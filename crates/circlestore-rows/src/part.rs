@@ -68,6 +68,10 @@ pub struct PartConditions {
     /// Set like `given_back`, if its giver says that it had applied and that no new write is in its way.
     #[serde(skip)]
     pub undisputed: Option<Undisputed>,
+    /// Set like `given_back`, in any audience. A `first` column that one of these writes has set last counts as unchanged.
+    /// If there is any, a strict part is judged by values alone.
+    #[serde(skip)]
+    pub restated_by: Vec<WriteId>,
     /// For a part that [corrects](crate::Corrector) a circle. It travels ahead of the part.
     #[serde(skip)]
     pub correction: Option<Correction>,

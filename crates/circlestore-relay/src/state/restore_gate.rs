@@ -9,6 +9,7 @@
 //!
 //! The admin may not have read a removal that a manager has. So a manager's device that has shown that it had read
 //! further holds up her circles for longer: until it has given back its roster changes, or the restart has ended.
+//! It may give back its writes too before it says so, so that no new write gets in their way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -189,6 +190,9 @@ impl RestoreGate {
         }
         let is_shut = |audience| self.shuts(rosters, audience);
         if let Some(write) = entry.write() {
+            // A device gives back its roster changes before its writes, so those need not wait for it.
+            let giver = write.returned().map(|_| entry.author);
+            let is_shut = |it| self.shuts_to(rosters, it, giver);
             return write.has_changes() && write.parts().any(|it| is_shut(it.audience));
         }
         // A change that is given back comes behind all that its giver had read before it, and she may be awaited.
@@ -221,6 +225,11 @@ impl RestoreGate {
     /// Whether an audience waits for some device. A right that has been taken away since the gate closed still
     /// counts, or a removed manager could open it by removing the one who knows.
     pub fn shuts(&self, rosters: &Rosters, audience: Audience) -> bool {
+        self.shuts_to(rosters, audience, None)
+    }
+
+    /// The same, without the wait for `giver` to give back.
+    fn shuts_to(&self, rosters: &Rosters, audience: Audience, giver: Option<DeviceId>) -> bool {
         let runs = |device: DeviceId, since: Position| {
             [since, since.next(), Rosters::NOW].into_iter().any(|at| {
                 rosters.runs(device, Audience::Store, at) || rosters.runs(device, audience, at)
@@ -232,7 +241,9 @@ impl RestoreGate {
         (self.awaits_restart(rosters) && awaited.any(|it| runs(*it, self.since)))
             || self.ahead.iter().any(|(&device, claim)| {
                 (claim.awaits_restart(rosters) && runs(device, claim.at))
-                    || (claim.awaits_device(rosters, device) && manages(device))
+                    || (claim.awaits_device(rosters, device)
+                        && manages(device)
+                        && Some(device) != giver)
             })
     }
 }

@@ -1,6 +1,8 @@
 //! The writes that bring an audience's rows to its [former state](crate::FormerState).
 
-use circlestore_protocol::{Audience, Position};
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, Position, WriteId};
 
 use super::{
     draft,
@@ -9,7 +11,7 @@ use super::{
 };
 use crate::{
     LooseRow, LooseRows, OpenedPart, Result, RowChange, WritePurpose,
-    schema::{LATEST, Schema, Table},
+    schema::{ColumnId, LATEST, Schema, Table},
     state::{
         catalog::Catalog, conflicts::row_content, edit::RowEdit, former_circle::FormerCircle,
         former_state::FormerState, tables::Tables,
@@ -120,6 +122,35 @@ impl<'a> Restater<'a> {
             }
         }
         Ok(matches)
+    }
+
+    /// Those of these restating writes that have been the last to set a `first` column which a part updates.
+    /// Any of them may be in the way of a strict part, so for that it is just the first.
+    pub fn in_the_way(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+        restatings: &[WriteId],
+    ) -> Result<Vec<WriteId>> {
+        if part.terms.strict {
+            return Ok(Vec::from_iter(restatings.first().copied()));
+        }
+        let mut setters = BTreeSet::new();
+        for change in &part.changes {
+            if let RowChange::Update { values, .. } = change
+                && let Some((table, row)) = self.tables.row_named_by(audience, change)
+            {
+                let version = self.tables.version(audience, table, &row)?;
+                let is_first = |id: &ColumnId| {
+                    (table.columns.get(*id)).is_some_and(|it| it.merge.insists_on_version())
+                };
+                let firsts = values.iter().map(|it| it.0).filter(is_first);
+                setters.extend(firsts.map(|id| version.set_by(id)));
+            }
+        }
+        Ok(Vec::from_iter(
+            setters.into_iter().filter(|it| restatings.contains(it)),
+        ))
     }
 
     fn differences(&self, audience: Audience) -> Result<Vec<RowEdit>> {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{Fold, permission::Source, reach::Reach, shape::malformed};
@@ -48,6 +48,7 @@ pub(super) struct RowMerge<'a> {
     /// manager's does.
     pub(super) restates: bool,
     pub(super) is_undisputed: bool,
+    pub(super) restated_by: BTreeSet<WriteId>,
     /// For a circle's part that is given back: the store values that it must take as missing.
     pub(super) replaced_parents: Option<BTreeSet<Key>>,
     needs_rows: bool,
@@ -114,6 +115,7 @@ impl<'a> RowMerge<'a> {
             is_undisputed: terms
                 .undisputed
                 .is_some_and(|it| it != crate::Undisputed::Nothing),
+            restated_by: terms.restated_by.iter().copied().collect(),
             replaced_parents: terms.given_back.as_ref().map(|it| it.keys()),
             needs_rows: terms.needs_rows,
             reach,

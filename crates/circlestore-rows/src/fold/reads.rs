@@ -67,12 +67,16 @@ impl RowMerge<'_> {
                 Cow::Owned(version.of_column(id))
             }
         };
-        let changed =
-            |&id: &ColumnId| *held(id) != *self.as_read(table, id, read) && !was_nulled(id);
+        let was_restated = |id| !self.strict && self.restated_by.contains(&version.set_by(id));
+        let changed = |&id: &ColumnId| {
+            *held(id) != *self.as_read(table, id, read) && !was_nulled(id) && !was_restated(id)
+        };
         if let Some(id) = insisted.into_iter().find(changed) {
             return Err(changed_since_read(table, id));
         }
         let is_as_read = version.of_row() == *self.as_read(table, table.version_column(), read);
+        // A row's version is a sum, in which no restating write can be told from the others.
+        let is_as_read = is_as_read || !self.restated_by.is_empty();
         match self.strict && !is_as_read && !self.bears_store_deletes() {
             true => Err(Loss::ChangedSinceRead.because(format!(
                 "the row of {} has changed since it was read",

@@ -96,6 +96,7 @@ impl Fold<'_> {
                 restates: _,
                 given_back: _,
                 undisputed: _,
+                restated_by: _,
                 correction: _,
                 lost_deletes: _,
                 rewrites_seen,

@@ -34,12 +34,13 @@ impl Version {
     }
 
     pub(crate) fn of_column(&self, id: ColumnId) -> Value {
-        as_read(
-            self.columns
-                .iter()
-                .find(|(column, _)| *column == id)
-                .map_or(self.inserted_by, |it| it.1),
-        )
+        as_read(i64::from_le_bytes(self.set_by(id).0))
+    }
+
+    /// The last write to change a `first` column, or else the one that inserted its row.
+    pub(crate) fn set_by(&self, id: ColumnId) -> WriteId {
+        let changed = self.columns.iter().find(|(column, _)| *column == id);
+        WriteId(changed.map_or(self.inserted_by, |it| it.1).to_le_bytes())
     }
 
     /// The form in which a table's largest [retired key](super::retired_keys) is kept.

@@ -4,7 +4,7 @@
 
 use circlestore_protocol::{
     Audience, AudienceKey, Migration, Position, ReturnedWrite, Rosters, StoreFormat, StoreId,
-    Write, WriteKind,
+    Write, WriteId, WriteKind,
     codec::{decode_canonical, encode},
 };
 use circlestore_rows::{
@@ -28,6 +28,7 @@ const LOST_DELETES: u8 = 8;
 const RETIRING_CHANGES: u8 = 9;
 /// The body that ends a restating, behind the time of the latest write of each author whom it covers.
 const COVERING: u8 = 10;
+const RETURNED_TO_RESTATED: u8 = 11;
 /// It leaves room for further kinds of body.
 const MARKED: u8 = 16;
 
@@ -49,10 +50,22 @@ pub(super) struct ReturnedPart {
     /// Its giver's word that it had applied, and that no new write is in its way. It comes last, under a third.
     #[serde(skip)]
     pub undisputed: Option<Undisputed>,
+    /// The restating writes whose versions stand for those that it had read. If there are any, they go
+    /// ahead of all the rest, under a tag of their own.
+    #[serde(skip)]
+    pub restated_by: Vec<WriteId>,
 }
 
 impl ReturnedPart {
     pub fn encode(&self) -> Vec<u8> {
+        let rest = self.encode_rest();
+        match self.restated_by.is_empty() {
+            true => rest,
+            false => encode(&(RETURNED_TO_RESTATED, &self.restated_by, rest)),
+        }
+    }
+
+    fn encode_rest(&self) -> Vec<u8> {
         if let Some((replaced, undisputed)) = self.replaced.as_ref().zip(self.undisputed) {
             return encode(&(
                 RETURNED_UNDISPUTED,
@@ -70,6 +83,18 @@ impl ReturnedPart {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let [RETURNED_TO_RESTATED, rest @ ..] = bytes else {
+            return Self::decode_rest(bytes);
+        };
+        let (restated_by, rest): (Vec<WriteId>, Vec<u8>) = decode_canonical(rest).ok()?;
+        let part = Self::decode_rest(&rest).filter(|_| !restated_by.is_empty())?;
+        Some(Self {
+            restated_by,
+            ..part
+        })
+    }
+
+    fn decode_rest(bytes: &[u8]) -> Option<Self> {
         match bytes {
             [RETURNED, rest @ ..] => decode_canonical(rest).ok(),
             [RETURNED_TO_CIRCLE, rest @ ..] => {
@@ -113,6 +138,9 @@ impl ReturnedPart {
         if self.replaced.is_some() && (format < StoreFormat::SIX || audience == Audience::Store) {
             return None;
         }
+        if !self.restated_by.is_empty() && format < StoreFormat::SIX {
+            return None;
+        }
         let SignedPart { entry, key } = &self.signed;
         let write = entry.write()?;
         // No relay sees the first write's format. If it could be newer than that of the write which
@@ -147,6 +175,7 @@ impl ReturnedPart {
             }
             part.terms.given_back.clone_from(&self.replaced);
             part.terms.undisputed = self.undisputed;
+            part.terms.restated_by.clone_from(&self.restated_by);
         }
         Some(body)
     }

@@ -1006,9 +1006,7 @@ fn a_device_that_has_believed_a_false_position_or_receipt_goes_on_with_its_outbo
     }
 }
 
-// Known issue watch-1.
 #[test]
-#[should_panic(expected = "the claim has lost")]
 fn a_claim_that_had_applied_still_does_after_its_row_has_been_restated() {
     let schema =
         "CREATE TABLE shift (id TEXT PRIMARY KEY, carer TEXT /* merge: first */, notes TEXT)";
@@ -1088,7 +1086,7 @@ fn a_lost_spanning_write_stays_whole_although_its_store_part_is_back_before_its_
 }
 
 /// The relay saves what the device has queued, and the device hears nothing from then on.
-fn send_without_a_receipt(stage: &mut Stage, device: &Device) {
+pub fn send_without_a_receipt(stage: &mut Stage, device: &Device) {
     let mut is_sent = false;
     stage.lie = Box::new(move |message| {
         is_sent |= matches!(message, ToDevice::Saved(_));

@@ -18,14 +18,14 @@ use crate::{
     },
 };
 
-/// The record of the `seq` of the last write that may have been signed for a log which the device has left.
-const SIGNED_BEFORE_REWIND: &str = "signed before rewind";
+/// The record of the `seq` of the last write that may have been signed for a log which was lost.
+const SIGNED_BEFORE_LOSS: &str = "signed before rewind";
 
-/// Notes that write. After a rewind, an item's position no longer tells whether it is older than the restart.
-pub(super) fn note_rewind(database: &Database) -> Result<()> {
+/// Notes that write, as the device rewinds or first hears of a restart. What it signs later is for the restored log.
+pub(super) fn note_lost_log(database: &Database) -> Result<()> {
     let mut signed = (database.outbox().items().iter()).filter(|it| it.may_be_signed);
     database.put(
-        SIGNED_BEFORE_REWIND,
+        SIGNED_BEFORE_LOSS,
         &signed.next_back().map_or(0, |it| it.seq),
     )
 }
@@ -34,8 +34,12 @@ pub(super) fn note_rewind(database: &Database) -> Result<()> {
 /// one may no longer send it, or hear of it.
 pub(in crate::sync) fn may_be_given_back(batch: &ReceiveBatch<'_>, item: &Item) -> Result<bool> {
     let restart = batch.sync_state.rosters.restarts().latest();
-    let last: i64 = (batch.database.get(SIGNED_BEFORE_REWIND)?).unwrap_or_default();
-    let is_older = item.seq <= last || restart.is_some_and(|it| item.made_at < it.position);
+    let is_unnoted = restart.is_some_and(|it| !batch.sync_state.recovery.has_seen(it.id));
+    let is_older = match batch.database.get::<i64>(SIGNED_BEFORE_LOSS)? {
+        Some(last) => is_unnoted || item.seq <= last,
+        // An earlier version may have noted the restart.
+        None => is_unnoted || restart.is_some_and(|it| item.made_at < it.position),
+    };
     Ok(item.write_sequence.is_some() && item.may_be_signed && is_older)
 }
 

@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use super::{
     changes::{self, ChangeGiver},
     correcting::Correcting,
-    covered,
+    covered, halves,
     restating::{self, Restating},
     rewind::queued_step,
     unreturned, waiting,
@@ -138,7 +138,9 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     if std::mem::replace(&mut syncer.session.giving.restart, standing) != standing {
         syncer.session.giving.phase = GivingPhase::default();
     }
-    if rewind.is_none() {
+    // Two managers must not wait at the gate for each other.
+    let has_changes = matches!(syncer.session.giving.phase, GivingPhase::Changes(_));
+    if rewind.is_none() || (is_gated && !has_changes) {
         let (session, versions) = (&mut syncer.session, syncer.greeting.versions());
         tell_changes_given_back(session, sync_state, versions, me);
     }
@@ -204,6 +206,9 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     let is_over_budget = syncer.session.sender.pipeline.over_budget().is_some();
     if syncer.session.giving.is_busy && !is_another_first {
         if is_over_budget {
+            if !has_changes {
+                open_the_gate(syncer);
+            }
             return Ok(waits);
         }
         if let GivingStep::UnderWay = take_steps(syncer, basis)? {
@@ -287,13 +292,15 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
     if let GivingPhase::Changes(giver) = phase {
         let step = giver.give(syncer, basis)?;
         if let GivingStep::Nothing = step {
-            let (versions, me) = (syncer.greeting.versions(), syncer.identity.id());
-            tell_changes_given_back(&mut syncer.session, &syncer.sync_state, versions, me);
+            if !halves::owes_one_as_a_manager(syncer)? {
+                open_the_gate(syncer);
+            }
             *phase = GivingPhase::StoreRows(Restating::new(Audience::Store));
         }
         return Ok(step);
     }
     if let GivingStep::UnderWay = put_out_the_absent(syncer, basis) {
+        open_the_gate(syncer);
         return Ok(GivingStep::UnderWay);
     }
     if !is_level(syncer, basis)? {
@@ -315,6 +322,7 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
     };
     syncer.session.sender.migrations.holds_a_write = needs_a_witness;
     if needs_a_witness {
+        open_the_gate(syncer);
         return Ok(GivingStep::UnderWay);
     }
     // The writes of a circle that has only now come back were passed over, and must go before later ones.
@@ -332,6 +340,7 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
             if let GivingStep::UnderWay = giver.give(syncer, basis)? {
                 return Ok(GivingStep::UnderWay);
             }
+            open_the_gate(syncer);
             let former = syncer.sync_state.recovery.with_former_rows();
             *phase = GivingPhase::CircleRows(former.into_iter().map(Restating::new).collect());
         }
@@ -363,6 +372,14 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
         GivingPhase::Done(_) | GivingPhase::Changes(_) => *phase = GivingPhase::default(),
     }
     Ok(GivingStep::Nothing)
+}
+
+/// Lets new writes into the circles that wait for this device, which has given back its roster changes. If it owes
+/// one of them a spanning write, it does so only once its writes are back too, or must wait for another device. A new
+/// write that got ahead of the circle's part could make that lose alone, after the store's part has applied.
+pub(super) fn open_the_gate(syncer: &mut Syncer) {
+    let (versions, me) = (syncer.greeting.versions(), syncer.identity.id());
+    tell_changes_given_back(&mut syncer.session, &syncer.sync_state, versions, me);
 }
 
 /// A restored relay holds back what a lost roster change would have stopped, until the devices that may have one

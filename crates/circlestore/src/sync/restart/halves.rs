@@ -7,10 +7,10 @@
 use circlestore_protocol::{Audience, Rosters, WriteKind};
 use circlestore_rows::{FoldInput, Loss};
 
-use super::giving::UnsealedWrite;
+use super::{giving::UnsealedWrite, unreturned, writes::AT_ONCE};
 use crate::{
-    Result,
-    storage::kept_entries::KeptWrite,
+    Result, Syncer,
+    storage::kept_entries::{KeptWrite, OwedPlace},
     sync::{body::ReturnedPart, receive::batch::ReceiveBatch},
 };
 
@@ -26,11 +26,43 @@ pub(super) fn could_split(
         return Ok(false);
     }
     for (audience, _) in parts.iter().filter(|it| it.0 != Audience::Store) {
-        if batch.database.rows().former_circle(*audience).has_news()? {
+        // A load passes over new writes, and leaves no marks.
+        if batch.database.rows().former_circle(*audience).has_news()?
+            || unreturned::have_fallen_behind(batch, *audience)?
+        {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Whether the log lacks a part of a spanning write that this device has, in a circle that its user manages.
+pub(super) fn owes_one_as_a_manager(syncer: &Syncer) -> Result<bool> {
+    let (rosters, me) = (&syncer.sync_state.rosters, syncer.identity.id());
+    syncer.device.lock().read(|database| {
+        let mut after = OwedPlace::START;
+        loop {
+            let owed = database.kept_entries().owed_writes(after, AT_ONCE)?;
+            let Some(last) = owed.last() else {
+                return Ok(false);
+            };
+            after = last.place;
+            for part in owed.iter().filter(|it| it.audience != Audience::Store) {
+                let entry = &part.kept.signed.entry;
+                if let Some(write) = entry.write().filter(|it| it.slots.len() > 1)
+                    && rosters.runs(me, part.audience, Rosters::NOW)
+                {
+                    let (author, sequences) =
+                        (rosters.enrolment(entry.author), database.rows().sequences());
+                    if sequences.sequence_numbers(part.audience, author)?.write
+                        < write.write_sequence
+                    {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+    })
 }
 
 /// Withdraws a write that is about to be given back, if a circle's part of it would lose.

@@ -20,6 +20,7 @@
 //! | `own_writes` | keeps the user's lost writes to a circle that she can no longer give them back to |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `meanings` | withdraws a write whose migration is not back after that |
+//! | `claims` | lets a lost write to a `first` column apply on a row that has been restated |
 //! | `halves` | withdraws a spanning write whose part for a circle would now lose |
 //! | `lapses` | keeps a change that comes back from rejecting the writes that were made after it |
 //! | `displaced` | sets aside a write whose sequence number a copy of the device has given to another |
@@ -27,6 +28,7 @@
 
 mod absent;
 mod changes;
+mod claims;
 mod correcting;
 pub(super) mod covered;
 mod displaced;

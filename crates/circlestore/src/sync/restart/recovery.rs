@@ -111,6 +111,7 @@ impl Recovery {
         if restarts.latest().is_none_or(|it| self.has_seen(it.id)) {
             return Ok(());
         }
+        super::covered::note_lost_log(database)?;
         self.seen.extend(restarts.all().iter().map(|it| it.id));
         database.put(RECORD, self)
     }
@@ -205,6 +206,7 @@ impl Recovery {
         waiting::forget(database, |_| true)?;
         super::displaced::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
+        database.forget(super::claims::RESTATING_WRITES)?;
         database.forget(super::last_copy::OUTLIVED)?;
         database.forget(super::own_writes::LOST_FROM)?;
         database.forget(super::own_writes::OWN_LOST_FROM)?;

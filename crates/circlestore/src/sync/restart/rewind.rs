@@ -401,7 +401,7 @@ fn set_aside(
     };
     let has_former_rows = !sync_state.recovery.with_former_rows().is_empty();
     meanings::note_rewind(database, has_former_rows)?;
-    super::covered::note_rewind(database)?;
+    super::covered::note_lost_log(database)?;
 
     let devices = former.store().principals().filter(|(_, it)| it.is_device());
     let devices: std::collections::BTreeMap<_, _> =

@@ -42,6 +42,9 @@ pub(super) fn note_write(
     {
         return Ok(());
     }
+    if batch.sync_state.recovery.has_former_rows(audience) {
+        super::claims::note_restating(database, entry.stamp.id)?;
+    }
     let mut restatings = load(database)?;
     restatings.insert(audience, database.unix_ms());
     database.put(RECORD, &restatings)

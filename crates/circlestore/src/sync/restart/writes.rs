@@ -12,7 +12,7 @@ use circlestore_protocol::{
 use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, Undisputed, WritePurpose};
 
 use super::{
-    correcting,
+    claims, correcting,
     displaced::Displaced,
     giving::{self, GivingStep, UnsealedWrite},
     halves, meanings, own_writes,
@@ -87,6 +87,9 @@ impl WriteGiver {
         let Some(writes) = planned else {
             return Ok(GivingStep::Nothing);
         };
+        if wait_ms > 0 {
+            giving::open_the_gate(syncer);
+        }
         if writes.is_empty() || wait_ms > 0 {
             syncer.session.wake_by(basis.now_ms + wait_ms);
             return Ok(GivingStep::UnderWay);
@@ -146,6 +149,9 @@ impl WriteGiver {
                     }
                 }
                 let mut write = returning(batch, proof, &parts, since, |it| will_correct[&it])?;
+                if position.is_some() {
+                    claims::name_restatings(batch, &mut write)?;
+                }
                 if could_split {
                     halves::keep_whole(batch, &mut write)?;
                 }
@@ -324,6 +330,7 @@ fn first_body(
         replaced: None,
         renumbered: None,
         undisputed: None,
+        restated_by: Vec::new(),
     };
     let store = batch.sync_state.rosters.id();
     part.open(store, audience, header, StoreFormat::NEWEST)
@@ -394,6 +401,7 @@ pub(super) fn returning(
                 .then(ReplacedParents::default),
             renumbered: None,
             undisputed: None,
+            restated_by: Vec::new(),
         };
         if let Some(Since {
             position,

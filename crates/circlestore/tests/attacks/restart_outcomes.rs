@@ -1,0 +1,260 @@
+//! How writes end that meet a restored log: whole, as they had ended before, and under a true name.
+
+use circlestore::{Device, Value, WriteId};
+
+use crate::{
+    mallory::Mallory,
+    restart_gaps::{let_the_retention_pass, send_without_a_receipt, sign_snapshot},
+    restarts::{LEFT, NOTES, TAKE, failure, note, restart, restore, with_team},
+    restore_gate::restore_by_command,
+    stage::{Stage, column, run},
+};
+
+fn write(device: &Device, sql: &str) -> WriteId {
+    device.execute(sql, &[]).unwrap().write.unwrap()
+}
+
+fn state(device: &Device, write: WriteId) -> &'static str {
+    device.outbox_item(write).unwrap().unwrap().state.name()
+}
+
+#[test]
+fn a_removed_members_write_that_the_lost_log_cannot_have_had_is_rejected() {
+    for has_read_further in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        if has_read_further {
+            run(&ben, TAKE);
+            stage.sync(&[&ben, &cleo]);
+        }
+        // Her device sends the first of these to the restored log.
+        let writes = [TAKE, &note(circle, "unsent")].map(|it| write(&cleo, it));
+        ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+        stage.sync(&[&ben, &ada]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben, &cleo]);
+        assert_eq!(writes.map(|it| state(&cleo, it)), ["applied", "rejected"]);
+    }
+}
+
+#[test]
+fn a_revoked_devices_write_is_unknown_only_if_the_lost_log_may_have_had_it() {
+    for has_read_further in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        if has_read_further {
+            (0..9).for_each(|_| run(&ben, TAKE));
+            stage.sync(&[&ben, &cleo]);
+        }
+        let sent = write(&cleo, &note(circle, "sent"));
+        send_without_a_receipt(&mut stage, &cleo);
+        let unsent = write(&cleo, &note(circle, "unsent"));
+        ada.revoke(&[cleo.user().unwrap()], &[]).unwrap();
+        stage.sync(&[&ada, &ben]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben]);
+        let _ = stage.sync_with(&cleo, |_, _| {});
+        assert_eq!(column(&ben, NOTES), [Value::from("sent")]);
+        let states = [sent, unsent].map(|it| state(&cleo, it));
+        assert_eq!(states, ["unknown", "rejected"]);
+    }
+}
+
+#[test]
+fn a_write_at_the_gate_does_not_get_between_the_parts_of_one_that_a_manager_gives_back() {
+    // Ben's device stops at each of these steps, and Cleo's then tries again.
+    for steps in 1..24 {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        run(&ben, &(note(circle, "taken") + TAKE));
+        stage.sync(&[&ben, &ada]);
+        let new = write(&cleo, &note(circle, "taken"));
+        restore_by_command(&mut stage, &backup);
+        assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+        restart(&mut stage);
+        stage.crash_after(&ben, steps, |_, _| {});
+        let _ = stage.sync_with(&cleo, |_, _| {});
+        stage.sync(&[&ben, &cleo, &ada]);
+        assert_eq!(column(&ada, LEFT), [Value::from(9)]);
+        assert_eq!(state(&cleo, new), "lost", "half has applied");
+    }
+}
+
+#[test]
+fn two_managers_with_writes_to_give_back_do_not_wait_for_each_other() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[dan.user().unwrap()], true)).unwrap();
+    stage.sync(&[&ben, &dan, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    run(&ben, &(note(circle, "dose") + TAKE));
+    stage.sync(&[&ben, &dan]);
+    restore_by_command(&mut stage, &backup);
+    for manager in [&ben, &dan] {
+        assert_eq!(failure(&mut stage, manager), "RelayRolledBack");
+    }
+    restart(&mut stage);
+    assert_eq!(failure(&mut stage, &ben), "RelayRestored");
+    stage.sync(&[&dan, &ben, &cleo]);
+    assert_eq!(column(&cleo, NOTES), [Value::from("dose")]);
+}
+
+// Known issue halves-5.
+#[test]
+#[should_panic(expected = "a rejected write has applied")]
+fn a_write_is_not_called_rejected_for_a_removal_that_is_made_before_the_restart() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[dan.user().unwrap()], false)).unwrap();
+    stage.sync(&[&ben, &dan, &ada, &cleo, &ben]);
+    let backup = stage.engine.backup();
+    let sent = write(&cleo, &note(circle, "sent"));
+    send_without_a_receipt(&mut stage, &cleo);
+    stage.sync(&[&dan]);
+    restore(&mut stage, &backup);
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    restart(&mut stage);
+    stage.sync(&[&dan, &ben, &cleo]);
+    assert_eq!(column(&ben, NOTES), [Value::from("sent")]);
+    assert_eq!(
+        state(&cleo, sent),
+        "unknown",
+        "a rejected write has applied"
+    );
+}
+
+// Known issue halves-4.
+#[test]
+#[should_panic(expected = "half of a lost write is in the rows")]
+fn a_manager_does_not_restate_a_write_that_its_author_has_sent_again_and_that_has_lost() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[dan.user().unwrap()], false)).unwrap();
+    stage.sync(&[&ben, &dan, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    let both = write(&cleo, &(note(circle, "dose") + &note(circle, "taken")));
+    send_without_a_receipt(&mut stage, &cleo);
+    // Ben will have to restate the circle, since he no longer has this write.
+    run(&ben, &note(circle, "old"));
+    stage.sync(&[&ben]);
+    let_the_retention_pass(&mut stage, &ben);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    run(&dan, &note(circle, "taken"));
+    stage.sync(&[&dan, &cleo, &ben, &cleo]);
+    assert_eq!(state(&cleo, both), "lost");
+    let notes = ["old", "taken"].map(Value::from);
+    assert_eq!(
+        column(&cleo, NOTES),
+        notes,
+        "half of a lost write is in the rows"
+    );
+}
+
+#[test]
+fn a_member_whose_removal_was_given_back_behind_a_snapshot_can_be_added_again() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let (her, mut signer) = ([cleo.user().unwrap()], Mallory::hired(&mut stage));
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[signer.device.user().unwrap()], true)).unwrap();
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben, &cleo, &ada, &signer.device]);
+    let backup = stage.engine.backup();
+    // The removal comes back ahead of these, at an earlier position than it had.
+    (0..20).for_each(|_| run(&ben, TAKE));
+    ben.remove_members(circle, &her).unwrap();
+    stage.sync(&[&ben, &cleo, &ada]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &signer.device]);
+    sign_snapshot(&mut stage, &mut signer, circle.into());
+    stage.sync(&[&ben, &cleo]);
+    ben.add_members(circle, &her, false).unwrap();
+    stage.sync(&[&ben, &cleo, &ben, &cleo]);
+    let notes = column(&cleo, NOTES);
+    assert_eq!(notes, [Value::from("dose")], "she has removed herself");
+}
+
+const SHIFTS: &str = "
+    CREATE TABLE shift (id TEXT PRIMARY KEY, carer TEXT /* merge: first */, notes TEXT)";
+const CARER: &str = "SELECT carer FROM shift";
+const ERRORS: &str = "SELECT error FROM circlestore_conflicts";
+
+/// The relay has lost a shift, which Ada will restate, and Ben's claim of it, which she has not read.
+fn with_a_lost_claim() -> (Stage, [Device; 3]) {
+    let mut stage = Stage::with_schema(SHIFTS);
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    let backup = stage.engine.backup();
+    run(&ada, "INSERT INTO shift (id) VALUES ('monday')");
+    for _ in 0..2 {
+        run(&ada, "UPDATE shift SET notes = hex(randomblob(300000))");
+    }
+    stage.sync(&[&ada, &ben]);
+    for carer in ["'Ben'", "NULL", "'Ben'"] {
+        run(&ben, &format!("UPDATE shift SET carer = {carer}"));
+    }
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    (stage, [ada, ben, cleo])
+}
+
+#[test]
+fn claims_of_a_restated_row_come_back_in_their_order() {
+    let (mut stage, [ada, ben, cleo]) = with_a_lost_claim();
+    stage.sync(&[&ben, &ada, &cleo]);
+    for device in [&ada, &ben, &cleo] {
+        assert_eq!(column(device, ERRORS), []);
+        assert_eq!(column(device, CARER), [Value::from("Ben")]);
+    }
+}
+
+#[test]
+fn a_lost_claim_of_a_restated_row_does_not_beat_a_new_one() {
+    // The new one is in the log before Ben's device is back, or gets there just ahead of what that sends.
+    for steps_before in 0..12 {
+        let (mut stage, [ada, ben, cleo]) = with_a_lost_claim();
+        stage.sync(&[&cleo]);
+        let new = write(&cleo, "UPDATE shift SET carer = 'Cleo'");
+        let mut steps = 0;
+        let meddle = |stage: &mut Stage, _: &mut Vec<_>| {
+            steps += 1;
+            if steps == 1 + 3 * steps_before {
+                stage.sync(&[&cleo]);
+            }
+        };
+        stage.sync_with(&ben, meddle).unwrap();
+        stage.sync(&[&cleo, &ada]);
+        let has_won = state(&cleo, new) == "applied";
+        let carer = if has_won { "Cleo" } else { "Ben" };
+        assert_eq!(column(&ada, CARER), [Value::from(carer)]);
+    }
+}
+
+#[test]
+fn a_strict_write_that_had_applied_still_does_after_its_row_has_been_restated() {
+    let mut stage = Stage::with_schema(SHIFTS);
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let backup = stage.engine.backup();
+    run(&ada, "INSERT INTO shift (id) VALUES ('monday')");
+    for _ in 0..2 {
+        run(&ada, "UPDATE shift SET notes = hex(randomblob(300000))");
+    }
+    stage.sync(&[&ada, &ben]);
+    for notes in ["first", "second"] {
+        let edit = format!("UPDATE shift SET notes = '{notes}'");
+        ben.transaction(|it| it.strict().and_then(|()| it.execute(&edit, &[])))
+            .unwrap();
+    }
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ada, ERRORS), [], "the strict write has lost");
+}
