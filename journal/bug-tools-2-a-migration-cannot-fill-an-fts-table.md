@@ -14,3 +14,6 @@ If nothing feeds it in the end, that is refused with a message that says so.
 **Cost.** A rule for migrations that are [revised three times](../docs/reference/protocol-rows.md). A migration still cannot read an index, and reads `INDEX__rows` instead.
 
 **Not a bug.** One migration cannot both rename and rebuild a circle table that a trigger indexes. The trigger's text changes, so the rule that [a name goes on showing the same of circles](../docs/guide/migrations.md#a-migration-cannot-reach-into-circles) refuses it by name, and nothing is queued. As two migrations it applies.
+
+**Attacked.** By someone who had not written the fix. A write that did nothing could be missed by a later copy, which is [again-3](bug-again-3-a-copy-misses-a-write-to-an-fts-table.md).
+Staged, and held: a member and an outsider reach the same verdict and digest, and index nothing of the circle, for four migrations that fill an index from a circle's table. A device that has loaded a checkpoint numbers the entries as its publisher does.

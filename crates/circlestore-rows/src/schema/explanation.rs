@@ -163,7 +163,7 @@ impl Problem {
                     "this statement writes to the FTS table `{name}`, whose rows cannot be changed here"
                 ),
                 "nothing feeds it, so its rows are synced; writing those needs store format 6, and no later trigger or drop that names it",
-                "move the statement to the end of the migration, or raise the store's format",
+                "move the statement to the end of the migration, write to the table whose name adds `__rows`, or raise the store's format",
             ),
             Self::UnfedSearch(name) => unsupported(
                 &format!("nothing feeds the FTS table `{name}`, in a schema that has circles"),

@@ -340,3 +340,76 @@ fn a_migration_that_is_revised_only_twice_still_loses_for_a_write_to_an_index_th
     let outcome = (device.rows).migrate_under(device.position.next(), "DELETE FROM fts", terms);
     assert!(outcome.unwrap().is_err());
 }
+
+#[test]
+fn a_migration_does_not_copy_an_indexs_rows_as_they_were_before_its_own_write() {
+    let mut device = Device::new("CREATE VIRTUAL TABLE fts USING fts5(body)", &[]);
+    device.write("INSERT INTO fts (rowid, body) VALUES (1, 'red fox'), (2, 'red hen')");
+    let text = |index: &str| {
+        format!(
+            "DELETE FROM {index} WHERE rowid = 1; CREATE VIRTUAL TABLE new USING fts5(body);
+             INSERT INTO new (rowid, body) SELECT rowid, body FROM fts__rows; DROP TABLE fts"
+        )
+    };
+    let refusal = device.try_migrate(&text("fts")).unwrap_err().to_string();
+    assert!(refusal.contains("FTS table `fts`"), "{refusal}");
+    device.migrate(&text("fts__rows"));
+    device.commit();
+    assert_eq!(device.read("SELECT rowid FROM new('red')"), ["2"]);
+}
+
+#[test]
+fn a_migration_puts_nothing_of_a_circle_in_an_index_with_rows_of_its_own() {
+    let schema = format!(
+        "{NOTE} CREATE TABLE chart (
+           audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, body TEXT, PRIMARY KEY (audience, id))"
+    );
+    let fill =
+        "CREATE VIRTUAL TABLE fts USING fts5(body); INSERT INTO fts (body) SELECT body FROM chart;";
+    let feed = "AFTER INSERT ON note BEGIN INSERT INTO fts (rowid, body) VALUES (new.rowid, new.body); END";
+    for rest in [
+        String::new(),
+        "DROP TABLE chart".to_owned(),
+        format!("CREATE TRIGGER i {feed}"),
+        format!(
+            "CREATE TRIGGER i {feed}; DROP TRIGGER i; INSERT INTO fts (body) SELECT body FROM chart; DROP TABLE chart"
+        ),
+    ] {
+        let mut devices = [Device::new(&schema, &[A]), Device::new(&schema, &[])];
+        let write = devices[0].write("INSERT INTO chart VALUES ($A, 'c', 'secret')");
+        devices[1].fold(&write);
+        let outcomes = devices.each_mut().map(|device| {
+            let has_applied = device.try_migrate(&format!("{fill} {rest}")).is_ok();
+            device.commit();
+            if has_applied {
+                assert_eq!(
+                    device.read("SELECT 1 FROM fts('secret')"),
+                    [""; 0],
+                    "{rest}"
+                );
+            }
+            has_applied
+        });
+        assert_eq!(outcomes[0], outcomes[1], "{rest}");
+        devices[0].assert_agrees(&devices[1], Audience::Store);
+    }
+}
+
+#[test]
+fn a_migration_numbers_an_indexs_entries_alike_on_every_device() {
+    let mut first = Device::new(TEXT_KEY, &[]);
+    for id in ["z", "a", "m"] {
+        first.write(&format!("INSERT INTO note VALUES ('{id}', 'red {id}')"));
+    }
+    let mut second = Device::blank(&[]);
+    let checkpoint = first.publish(Audience::Store, None);
+    second.load(&checkpoint, ImportMode::Install).unwrap();
+    second.position = first.position;
+    let entries = [&mut first, &mut second].map(|device| {
+        device.migrate("CREATE VIRTUAL TABLE fts USING fts5(body); INSERT INTO fts (body) SELECT body FROM note");
+        device.commit();
+        device.read("SELECT rowid, body FROM fts('red') ORDER BY rowid")
+    });
+    assert_eq!((&entries[0], entries[0].len()), (&entries[1], 3));
+    first.assert_agrees(&second, Audience::Store);
+}

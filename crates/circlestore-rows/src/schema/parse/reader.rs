@@ -95,7 +95,8 @@ impl StatementReader {
         for (at, problem) in &source.problems {
             self.report.add(*at, problem.clone());
         }
-        let last_mentions = LazyCell::new(|| last_mentions_in_triggers_and_drops(source));
+        let last_mentions = LazyCell::new(|| last_mentions_in(source, is_a_trigger_or_a_drop));
+        let last_uses = LazyCell::new(|| last_mentions_in(source, |_| true));
         for statement in source.statements() {
             annotation::check_place(
                 statement,
@@ -120,7 +121,10 @@ impl StatementReader {
                 let name = self.draft.searches[index].name.to_ascii_lowercase();
                 // Apps often fill an index before they create the triggers that feed it.
                 let may_change = last_mentions.get(&name) > Some(&statement.at());
-                if may_change || !self.write_own_rows(index, statement, position) {
+                if may_change && self.is_read_after(index, statement.at(), &last_uses) {
+                    self.report
+                        .add(statement.at(), Problem::WritesUnfedSearch(name));
+                } else if may_change || !self.write_own_rows(index, statement, position) {
                     self.search_writes.push((statement.at(), name));
                 }
                 continue;
@@ -220,6 +224,14 @@ impl StatementReader {
         if let Some(index) = self.draft.search_named(&search.name) {
             self.draft.searches[index].has_own_rows = true;
         }
+    }
+
+    /// Whether a statement after `at` may read the index's own rows, and so would miss a write that does nothing.
+    fn is_read_after(&self, index: usize, at: usize, last_uses: &BTreeMap<String, usize>) -> bool {
+        let search = &self.draft.searches[index];
+        self.rules.is_some_and(|it| it.is_revised_thrice)
+            && !feeds::is_fed(&self.draft, search)
+            && last_uses.get(&search.own_rows().to_ascii_lowercase()) > Some(&at)
     }
 
     /// Reads a migration's write to an index as one to the table that has its rows. False if it needs none.
@@ -516,11 +528,18 @@ impl StatementReader {
     }
 }
 
-/// For each lowercase word of a text's triggers and drops, where the last of them that has it begins.
-fn last_mentions_in_triggers_and_drops(source: &SchemaSource) -> BTreeMap<String, usize> {
+fn is_a_trigger_or_a_drop(it: Statement) -> bool {
+    it.is(0, TK_DROP) || it.is(0, TK_CREATE) && it.find(TK_TRIGGER).is_some()
+}
+
+/// For each lowercase word of the statements that count, where the last of them that has it begins.
+fn last_mentions_in(
+    source: &SchemaSource,
+    counts: fn(Statement) -> bool,
+) -> BTreeMap<String, usize> {
     let mut mentions = BTreeMap::new();
     for it in source.statements() {
-        if it.is(0, TK_DROP) || it.is(0, TK_CREATE) && it.find(TK_TRIGGER).is_some() {
+        if counts(it) {
             let words = (0..it.tokens.len()).map(|at| it.name(at).to_ascii_lowercase());
             mentions.extend(words.map(|word| (word, it.at())));
         }
