@@ -221,3 +221,13 @@ These gaps remain, and a run that passes says nothing of them:
 - A row is not compared if any of the last writes deletes it or an ancestor, even a write that lost or was rejected. So a delete that comes back as nothing would pass.
 - A write that had lost need not keep its conflicts. An add may end as `KeysChanged`, and a write with `NoVerdict`, with no cause.
 - A write counts as listed if any device lists any row with its token.
+
+## The records of an undo, after tools-1
+
+Someone who had not written 89856b5e read it. It leaves the kinds `returned` and `relinked` out of three queries. No earlier build made such records, so each query gives just what it gave before tools-1, and the checks are as strict.
+
+- The simulation's `KNOWN` and the promise check's list of deletes choose what to undo. Without the change they would have spent attempts on writes that deleted nothing.
+- The third query tells the model which rows a restore may leave out. Without the change a row that had come back would have counted as deleted later, which is looser.
+
+Neither checker covers the fix itself. The simulation asks that rows are back only of an undo that leaves none, and a row that is passed over counts as `left`. The promise check asks only that what comes back was once there.
+So neither would notice a row that is wrongly passed over, or one that comes back twice. Only the staged tests in `undeleting.rs` do.

@@ -271,8 +271,7 @@ impl<'a> UndoPlanner<'a> {
                     let mut changed = (0..new.len()).filter(|&id| new[id] != old[id]);
                     if new == old {
                         continue;
-                    } else if changed.all(|id| returns.has_reference(&key, &(id, new[id].clone())))
-                    {
+                    } else if changed.all(|id| returns.has_value(&key, &(id, new[id].clone()))) {
                         missing.gone_again += 1;
                     } else {
                         missing.references.push(edit(Some(old), new));

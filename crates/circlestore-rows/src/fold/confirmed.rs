@@ -105,6 +105,7 @@ impl Folding<'_> {
             if let Some(part) = unseen.remove(&effect.audience).flatten() {
                 effect.complete(&confirmed.fold, part)?;
                 confirmed.note_missed_deletes(effect.audience, part, &effect.merged)?;
+                confirmed.note_returns(effect.audience, part, &effect.merged)?;
                 confirmed.note_applied_in_former(effect.audience, part, &effect.merged.edits)?;
             }
             confirmed.adopt(effect)?;
@@ -195,6 +196,7 @@ impl Confirmed<'_> {
         match verdict(applied)? {
             Ok((applied, merged)) => {
                 self.note_missed_deletes(audience, &applied, &merged)?;
+                self.note_returns(audience, &applied, &merged)?;
                 self.note_applied_in_former(audience, part.unwrap_or(&applied), &merged.edits)?;
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
@@ -239,6 +241,12 @@ impl Confirmed<'_> {
                 Ok(Err(failure))
             }
         }
+    }
+
+    fn note_returns(&self, audience: Audience, part: &OpenedPart, merged: &Merged) -> Result<()> {
+        (self.fold.tables).note_returns(audience, self.origin, &part.terms, &merged.edits, || {
+            self.clock.unix_ms()
+        })
     }
 
     /// Notes the rows that a circle's part has applied a delete to, and that were already set aside.
@@ -429,11 +437,6 @@ impl Confirmed<'_> {
             };
             (self.fold.tables)
                 .note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())?;
-        }
-        if merged.brings_back {
-            (self.fold.tables).note_returns(audience, self.origin, &merged.edits, || {
-                self.clock.unix_ms()
-            })?;
         }
         let conflicts = (std::mem::take(&mut merged.conflicts), parents);
         conflicts::record(

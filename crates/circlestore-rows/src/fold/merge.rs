@@ -68,7 +68,6 @@ pub(super) struct RowMerge<'a> {
     pub(super) has_nulled: bool,
     pub(super) set_aside: BTreeSet<Key>,
     is_a_move: bool,
-    brings_back: bool,
     is_an_edit: bool,
     lives: BTreeMap<Key, Life>,
     /// Whether the writer manages the audience, once a rule has asked.
@@ -95,8 +94,6 @@ pub(super) struct Merged {
     pub(super) set_aside: BTreeSet<Key>,
     /// Whether its deleted rows live on in another audience, which this one's readers may not read.
     pub(super) is_a_move: bool,
-    /// Whether it is part of an undo, or brings back the deleted parents that a restore needs.
-    pub(super) brings_back: bool,
 }
 
 impl<'a> RowMerge<'a> {
@@ -128,7 +125,6 @@ impl<'a> RowMerge<'a> {
             has_nulled: false,
             set_aside: BTreeSet::new(),
             is_a_move: terms.purpose == WritePurpose::Move,
-            brings_back: terms.purpose == WritePurpose::Restore(None) && !terms.restates,
             is_an_edit: terms.purpose == WritePurpose::Edit,
             lives: BTreeMap::new(),
             links_cut_by_writer: BTreeSet::new(),
@@ -303,7 +299,6 @@ impl<'a> RowMerge<'a> {
             has_nulled: self.has_nulled,
             set_aside: self.set_aside,
             is_a_move: self.is_a_move,
-            brings_back: self.brings_back,
             ..Merged::default()
         };
         if self.audience == Audience::Store {

@@ -6,6 +6,7 @@
 //!   it would come back with that conflict.
 //! - What a write deleted in the store is kept while it has rows set aside, if one of those deleted rows may have
 //!   been too large for [their conflicts](super::deleted_parents). So is such a row from a circle's checkpoint.
+//! - That one of those [has come back](super::returns) is kept for as long as it is, or it would come back again.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -17,8 +18,8 @@ use circlestore_protocol::{Audience, Position};
 use super::{
     deleted_parents::LARGE_BYTES,
     deletions::{
-        CLAIMED, DELETE, FORGOTTEN_AT_ONCE, MISSED, OF_CIRCLES, OF_THE_STORE, PARENT, UPDATE,
-        reversals_within,
+        CLAIMED, DELETE, FORGOTTEN_AT_ONCE, MISSED, OF_CIRCLES, OF_THE_STORE, PARENT, RELINKED,
+        RETURNED, UPDATE, reversals_within,
     },
     position_at,
     tables::Tables,
@@ -57,10 +58,33 @@ pub(super) fn renew(
     let renew = format!(
         "UPDATE OR REPLACE {name} SET noted_at = ?, ordinal = {ordinal}, rowid = (SELECT max(rowid) + 1 FROM {name}) WHERE rowid = ?"
     );
-    for rowid in needed {
-        (tables.connection().prepare_cached(&renew)?).execute((now, rowid))?;
-    }
-    Ok(())
+    let renew_all = |rowids: Vec<i64>| -> Result<()> {
+        for rowid in rowids {
+            (tables.connection().prepare_cached(&renew)?).execute((now, rowid))?;
+        }
+        Ok(())
+    };
+    renew_all(needed)?;
+    renew_all(needed_returns(tables, name, due)?)
+}
+
+/// The records of what has come back that repeat an earlier record which stays. They keep no content longer.
+fn needed_returns(tables: Tables<'_>, name: &str, due: Due) -> Result<Vec<i64>> {
+    let select = format!(
+        "WITH due AS MATERIALIZED (
+           SELECT rowid AS id, audience, position, table_name, content FROM {name}
+           WHERE {DUE} AND change IN ('{RETURNED}', '{RELINKED}')),
+         staying AS MATERIALIZED (
+           SELECT audience, position, table_name, content FROM {name}
+           WHERE audience IN (SELECT audience FROM due) AND position < (SELECT max(position) FROM due)
+             AND noted_at BETWEEN ?2 AND ?3 AND change IN ('{DELETE}', '{UPDATE}'))
+         SELECT DISTINCT id FROM due JOIN staying USING (audience, table_name, content)
+         WHERE staying.position < due.position"
+    );
+    let mut select = tables.connection().prepare_cached(&select)?;
+    Ok(select
+        .query_map(due, |row| row.get(0))?
+        .collect::<Result<_, _>>()?)
 }
 
 fn needed_in_the_store(tables: Tables<'_>, due: Due) -> Result<Vec<i64>> {

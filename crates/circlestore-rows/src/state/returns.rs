@@ -2,7 +2,7 @@
 //!
 //! A row that is missing may never have come back, or may have been deleted again or moved to another audience.
 //! So each reader notes what an undo inserts and relinks, among the [deletions](super::deletions). Those records
-//! are newer than the delete's own, and so last at least as long. No verdict depends on them.
+//! are newer than the delete's own, and are [renewed](super::renewals) with them. No verdict depends on them.
 //!
 //! A key alone would not do: an app may have used it for another row meanwhile, and that row may be the one
 //! that has come back.
@@ -14,15 +14,14 @@ use circlestore_protocol::{Audience, Position};
 use super::{
     conflicts::Origin,
     deletions::{
-        LARGEST_ROW_BYTES, RELINKED, RETURNED, UNJUDGED, reinsertion, relinking, reversals_within,
-        table_for,
+        LARGEST_ROW_BYTES, RELINKED, RETURNED, reinsertion, relinking, reversals_within, table_for,
     },
     edit::RowEdit,
     position_at, sql,
     tables::Tables,
 };
 use crate::{
-    Result, RowChange, Value,
+    PartConditions, Result, RowChange, Value, WritePurpose,
     key::Key,
     schema::{ColumnId, LATEST, OnDelete, Table},
     value::{Row, bytes_in},
@@ -32,41 +31,53 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Returns {
     rows: BTreeMap<Key, Vec<Row>>,
-    references: BTreeMap<Key, Vec<(ColumnId, Value)>>,
+    /// The references that have been set again, and the values that were filled in after their rows.
+    values: BTreeMap<Key, Vec<(ColumnId, Value)>>,
 }
 
 impl Returns {
-    /// An undo may have left out the references that can be nulled, so those are not compared.
+    /// An undo may have left out the references that can be nulled, and may have filled in other values afterwards.
     pub(crate) fn has_row(&self, table: &Table, row: &Row) -> bool {
+        let key = Key::primary(table, row);
         let may_be_nulled = |id: ColumnId| {
             let mut references = table.references.iter();
             references.any(|it| it.on_delete == OnDelete::SetNull && it.columns.contains(&id))
         };
         let is_same = |other: &Row| {
-            (table.sent_columns(LATEST)).all(|id| row[id] == other[id] || may_be_nulled(id))
+            (table.sent_columns(LATEST)).all(|id| {
+                row[id] == other[id]
+                    || other[id].is_null() && may_be_nulled(id)
+                    || self.has_value(&key, &(id, row[id].clone()))
+            })
         };
-        (self.rows.get(&Key::primary(table, row))).is_some_and(|it| it.iter().any(is_same))
+        (self.rows.get(&key)).is_some_and(|it| it.iter().any(is_same))
     }
 
-    pub(crate) fn has_reference(&self, key: &Key, value: &(ColumnId, Value)) -> bool {
-        (self.references.get(key)).is_some_and(|it| it.contains(value))
+    pub(crate) fn has_value(&self, key: &Key, value: &(ColumnId, Value)) -> bool {
+        (self.values.get(key)).is_some_and(|it| it.contains(value))
     }
 }
 
 impl Tables<'_> {
-    /// Notes the edits of a write that brings rows back.
+    /// Notes the edits of a part, if it belongs to an undo or brings back the parents that a restore needs.
     pub(crate) fn note_returns(
         &self,
         audience: Audience,
         origin: Origin,
+        terms: &PartConditions,
         edits: &[RowEdit],
         unix_ms: impl Fn() -> u64,
     ) -> Result<()> {
+        let fills_in = terms.purpose == WritePurpose::Refill;
+        if terms.restates || !(fills_in || terms.purpose == WritePurpose::Restore(None)) {
+            return Ok(());
+        }
         let records = edits.iter().filter_map(|edit| {
             let (table, new) = (&self.catalog().schema()[edit.table], edit.new.as_ref()?);
             match &edit.old {
                 None if bytes_in(new) > LARGEST_ROW_BYTES => None,
                 None => Some((reinsertion(table, new, origin.position), RETURNED)),
+                Some(old) if fills_in => Some((filling(table, old, new), RELINKED)),
                 Some(old) => Some((relinking(table, new, old)?, RELINKED)),
             }
         });
@@ -82,14 +93,20 @@ impl Tables<'_> {
         for at in select.query_map((audience.to_string(), sql(position)), |row| {
             position_at(row, 0)
         })? {
-            let changes = reversals_within(*self, audience, at?, UNJUDGED, &[RETURNED, RELINKED])?;
+            let changes = reversals_within(
+                *self,
+                audience,
+                at?,
+                i64::MIN..=i64::MAX,
+                &[RETURNED, RELINKED],
+            )?;
             for change in changes.into_iter().flatten() {
                 if let RowChange::Update { table, key, values } = change {
                     let table = &self.catalog().schema()[table];
                     let mut like = self.catalog().blank_row(table, audience);
                     (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value);
                     let key = Key::primary(table, &like);
-                    returns.references.entry(key).or_default().extend(values);
+                    returns.values.entry(key).or_default().extend(values);
                 } else if let Some((table, row)) = self.inserted(audience, LATEST, change) {
                     let key = Key::primary(table, &row);
                     returns.rows.entry(key).or_default().push(row);
@@ -97,5 +114,14 @@ impl Tables<'_> {
             }
         }
         Ok(returns)
+    }
+}
+
+fn filling(table: &Table, old: &Row, new: &Row) -> RowChange {
+    let changed = (0..new.len()).filter(|&id| new[id] != old[id] && !table.columns[id].generated);
+    RowChange::Update {
+        table: table.id,
+        key: table.sent_key().map(|id| new[id].clone()).collect(),
+        values: changed.map(|id| (id, new[id].clone())).collect(),
     }
 }

@@ -159,6 +159,103 @@ fn a_row_still_comes_back_after_another_with_its_key_has() {
     );
 }
 
+#[test]
+fn a_row_still_comes_back_after_another_that_differs_only_in_a_reference_has() {
+    let mut device = with_rows();
+    let delete = "DELETE FROM trolley WHERE id = 't'";
+    let first = device.write(delete);
+    device.write("INSERT INTO trolley VALUES ('t', 'x')");
+    let second = device.write(delete);
+    assert_eq!(device.undo(&second, BEN), (1, 0));
+    device.write(delete);
+    assert_eq!(device.undo(&first, BEN), (1, 0));
+    assert_eq!(
+        device.read("SELECT ward FROM trolley WHERE id = 't'"),
+        ["w"]
+    );
+}
+
+#[test]
+fn each_delete_of_a_row_can_be_undone_once_also_after_an_undo_has_lost() {
+    let mut device = with_rows();
+    let before = device.all_rows();
+    for _ in 0..3 {
+        let delete = device.write(DELETE);
+        let planner = device.rows.undo_planner();
+        let undo = planner.start_undeleting(delete.id, None, (CLEO, false));
+        let steps = planner.plan_reinsertion(&undo.unwrap(), Audience::Store);
+        let lost = (device.rows.restore_planner()).draft_step(steps.unwrap().remove(0));
+        device.write("INSERT INTO ward (id) VALUES ('w')");
+        assert!(device.loss(&Entry::new(lost.unwrap().parts)).is_some());
+        device.write(DELETE);
+        assert_eq!(device.undo(&delete, BEN), (4, 0));
+        assert_eq!(device.all_rows(), before);
+    }
+}
+
+#[test]
+fn an_undo_that_is_confirmed_in_place_is_not_repeated() {
+    let mut device = with_rows();
+    let sql = "DELETE FROM chart WHERE id = 'out'";
+    let delete = device.write(sql);
+    let planner = device.rows.undo_planner();
+    let undo = planner.start_undeleting(delete.id, None, (BEN, false));
+    let mut steps = planner.plan_reinsertion(&undo.unwrap(), A.into()).unwrap();
+    let draft = device.rows.restore_planner().draft_step(steps.remove(0));
+    let entry = Entry::new(draft.unwrap().parts);
+    let (_, shown) = device.show(&entry);
+    device.position = device.position.next();
+    let verdicts = (device.rows).confirm_in_place(device.position, &entry.seen_by(&[A]), shown);
+    assert!(verdicts.unwrap().is_some());
+    device.write(sql);
+    assert_eq!(device.undo(&delete, BEN), (0, 1));
+}
+
+#[test]
+fn what_format_5_kept_of_an_undecided_write_can_still_be_read() {
+    // Its request, one effect in the store, and that effect's twelve fields, each empty or false.
+    let kept = ([0u8; 16], vec![(Audience::Store, [0u8; 12])]);
+    let kept = postcard::to_extend(&kept, Vec::new()).unwrap();
+    let (_, rest) = postcard::take_from_bytes::<Undo>(&kept).unwrap();
+    assert!(rest.is_empty());
+}
+
+#[test]
+fn a_reference_that_is_nulled_after_an_undo_stays_null_beyond_the_retention() {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by(clock.clone());
+    device.write(ROWS);
+    let delete = device.write(DELETE);
+    clock.0.store(20_003, Relaxed);
+    device.undo(&delete, BEN);
+    device.write("UPDATE chart SET home = NULL WHERE id = 'out'");
+    for day in [20_008, 20_011, 20_030] {
+        clock.0.store(day, Relaxed);
+        device.rows.forget_old_deletions().unwrap();
+        assert_eq!(device.undo(&delete, BEN), (0, 1), "on day {day}");
+    }
+    device.write("UPDATE chart SET home = 'x'");
+    clock.0.store(20_040, Relaxed);
+    device.rows.forget_old_deletions().unwrap();
+    assert_eq!(device.read("SELECT 1 FROM circlestore_deletions"), [""; 0]);
+}
+
+#[test]
+fn a_row_that_was_too_large_for_one_write_comes_back_only_once() {
+    let mut device = with_rows();
+    for column in ["name", "secret"] {
+        device.write(&format!(
+            "UPDATE ward SET {column} = printf('%.*c', 1500000, 'a') WHERE id = 'x'"
+        ));
+    }
+    let sql = "DELETE FROM ward WHERE id = 'x'";
+    let first = device.write(sql);
+    assert_eq!(device.undo(&first, BEN), (2, 0));
+    let second = device.write(sql);
+    assert_eq!(device.undo(&first, BEN), (0, 1));
+    assert_eq!(device.undo(&second, BEN), (2, 0));
+}
+
 // Known issue tools-1.
 #[test]
 #[should_panic(expected = "two audiences")]
@@ -763,6 +860,28 @@ fn a_parent_too_large_for_the_conflicts_can_be_undeleted_for_as_long_as_they_are
     clock.0.store(20_024, Relaxed);
     device.rows.forget_old_deletions().unwrap();
     assert_eq!(device.read("SELECT 1 FROM circlestore_deletions"), [""; 0]);
+}
+
+#[test]
+fn a_store_row_whose_record_outlasts_the_retention_comes_back_only_once() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, first) = with_a_large_parent_deleted(clock.clone());
+    assert_eq!(device.undo(&first, BEN).1, 0);
+    device.write("INSERT INTO patient (id) VALUES ('small')");
+    let delete = device.write("DELETE FROM patient");
+    let planner = device.rows.undo_planner();
+    let undo = planner.start_undeleting(delete.id, Some(Audience::Store), (BEN, false));
+    for step in (planner.plan_reinsertion(&undo.unwrap(), Audience::Store)).unwrap() {
+        let draft = device.rows.restore_planner().draft_step(step).unwrap();
+        assert_eq!(device.loss(&Entry::new(draft.parts)), None);
+    }
+    device.write("DELETE FROM patient WHERE id = 'small'");
+    for day in [20_008, 20_016] {
+        clock.0.store(day, Relaxed);
+        device.rows.forget_old_deletions().unwrap();
+    }
+    assert_eq!(device.undo(&delete, BEN).1, 1);
+    assert_eq!(device.read("SELECT id FROM patient"), ["p"]);
 }
 
 /// Folds each write of a restore at once, and returns the name of the first failure.
