@@ -13,3 +13,5 @@ But a device that has seen her removed puts out whomever she has added since. It
 **Test.** `a_manager_whose_removal_is_lost_does_not_pass_a_stranger_off_under_anothers_add`, in `attacks/restart_rosters.rs`, failed without the fix. Only its author has tried it.
 
 **Cost.** None. No rule of the rosters changes.
+
+**Attacked.** Only read, by someone who had not written the fix. An altered add is also judged by its giver where it comes in the line of a snapshot. Nothing was found.

@@ -13,3 +13,5 @@ A device says it [once in a session](bug-givers-1-the-gate-opens-at-a-greeting.m
 `a_relay_that_cannot_record_the_word_ends_the_session_so_that_it_is_said_again` holds the second part. Only its author has tried it.
 
 **Cost.** While a restart is open, each session makes its relay read the trim points once. Sessions share those reads.
+
+**Attacked.** Only read, by someone who had not written the fix. The read of the gate is asked for after the word has arrived, and a conflict in storing the word is tried again. Nothing was found.
