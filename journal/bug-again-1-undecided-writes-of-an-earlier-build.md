@@ -11,3 +11,7 @@ Status: fixed.
 **Test.** `what_format_5_kept_of_an_undecided_write_can_still_be_read`, in `rows/tests/fold/undeleting.rs`, failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** The list of formats did have `Merged`, so its test would have failed, but editing the list of an unreleased version satisfies that test. `each_type_of_the_previous_version_can_still_be_read`, in `protocol/tests/protocol/formats.rs`, now compares the source with version 5's lists. It fails with the field put back, even if `folder-6.txt` follows. It does not cover types that are new in version 6.
+
+The program of 256507fc then made stores of formats 5 and 6, with a circle, merge rules, migrations that late writes had missed, conflicts, undos, a checkpoint, pending writes, an encrypted folder and unused codes. Some were left in the middle of a restart, and some were restored from that program's backup. The present program opened and drained each. All devices and newcomers had the same rows and conflicts and passed `doctor`, also after a further migration. The changes to the rosters' rules and to a cluster's mark were only read.

@@ -126,13 +126,20 @@ fn definitions() -> Vec<BTreeSet<String>> {
     formats
 }
 
+impl Format {
+    fn newest(&self) -> u32 {
+        let (file, before) = self.version;
+        let source = fs::read_to_string(crates().join(file)).unwrap();
+        let after = source.split_once(before).expect(file).1;
+        let digits: String = after.chars().take_while(char::is_ascii_digit).collect();
+        digits.parse().unwrap()
+    }
+}
+
 #[test]
 fn each_format_is_as_it_was_when_it_got_its_version() {
     for (format, now) in FORMATS.iter().zip(definitions()) {
-        let (file, before) = format.version;
-        let source = fs::read_to_string(crates().join(file)).unwrap();
-        let after = source.split_once(before).expect(file).1;
-        let version: String = after.chars().take_while(char::is_ascii_digit).collect();
+        let (file, version) = (format.version.0, format.newest());
         let name = format!("compatibility/formats/{}-{version}.txt", format.name);
         let path = crates().join("..").join(&name);
         if !path.exists() && std::env::var_os("UPDATE_GOLDEN").is_some() {
@@ -147,5 +154,47 @@ fn each_format_is_as_it_was_when_it_got_its_version() {
             Vec::from_iter(listed.difference(&now)),
             Vec::from_iter(now.difference(&listed)),
         );
+    }
+}
+
+/// Where the previous version's types have been altered: their text then, and now. Each change keeps the bytes,
+/// or else the older ones are converted.
+#[rustfmt::skip]
+const ALTERED: [(&str, &str); 8] = [
+    ("has_rows: bool", "start: Start"),
+    ("ddl: String, destroy: bool", "ddl: String, terms: MigrationTerms"),
+    ("charged: u64, refilled_at_ms: u64", "ration: (u64, u64)"),
+    ("unpublished_rows: Option<u64> }", "unpublished_rows: Option<u64>, wanted_format: StoreFormat }"),
+    ("id: WriteId, note: String", "id: Option<WriteId>, note: Vec<u8>"),
+    ("threshold: Option<u32>, proposals", "requirement: Requirement, proposals"),
+    ("numbers: SortedMap<DeviceId, u64>", "numbers: SortedMap<DeviceId, LatestChange>"),
+    ("struct StoreRoster", r#"#[serde(remote = "Self")] struct StoreRoster"#),
+];
+
+/// Whether a type is as it was, but for new variants or skipped fields at its end.
+fn only_adds(then: &str, now: &str) -> bool {
+    let added = (then.strip_suffix(" }")).and_then(|it| now.strip_prefix(it)?.strip_prefix(", "));
+    let is_an_enum = words(then).find(|it| ["struct", "enum"].contains(it)) == Some("enum");
+    let are_skipped = |it: &str| it.matches(": ").count() == it.matches("#[serde(skip)]").count();
+    then == now || added.is_some_and(|it| is_an_enum || are_skipped(it))
+}
+
+/// The list of an unreleased version is edited to follow the source, so it cannot show this.
+#[test]
+fn each_type_of_the_previous_version_can_still_be_read() {
+    for (format, now) in FORMATS.iter().zip(definitions()) {
+        let previous = format.newest() - 1;
+        let name = format!("compatibility/formats/{}-{previous}.txt", format.name);
+        let listed = fs::read_to_string(crates().join("..").join(&name)).unwrap();
+        // A table is changed by a conversion, which the fixtures test.
+        for then in listed.lines().filter(|it| !it.starts_with("CREATE ")) {
+            let altered =
+                (ALTERED.iter()).fold(then.to_owned(), |it, (old, new)| it.replace(old, new));
+            assert!(
+                (now.iter()).any(|it| only_adds(then, it) || only_adds(&altered, it)),
+                "{name} has\n{then}\nand no type in the source reads those bytes. An encoding has \
+                 no optional fields. See 'Changing a format' in CONTRIBUTING.md.",
+            );
+        }
     }
 }
