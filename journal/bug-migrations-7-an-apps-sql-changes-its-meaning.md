@@ -23,7 +23,7 @@ Keeping the old order would thus give honest apps wrong values, which SQLite doe
 **The tests.** In `rows/tests/fold/sandbox.rs`, `a_qualified_name_does_not_pass_to_an_outer_table_with_the_same_alias` and `a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_rebuild` failed without their fixes.
 `a_rebuild_does_not_change_what_a_star_shows_in_each_place` is expected to fail.
 
-**The cost.** After such a rebuild, a compound query that has a `*` and names that table must list its columns, even if its arms would still agree. So must a statement with a `*` that sorts or groups by a number, even if that is another query's column.
+**The cost.** After such a rebuild, a compound query that has a `*` and names that table must list its columns, even if its arms would still agree. So must a query with a `*` that sorts or groups by a number, unless [that column is sure not to have moved](bug-sweep-1-a-sort-by-an-unmoved-column-is-refused.md).
 
 **Attacked.** A subquery that starts with `WITH` was still paired with a row by its columns' places. It is now refused too, and the second test has it.
 Three more statements got past the fix: a number after `ORDER BY` or `GROUP BY`, a subquery that is compared with a row and follows a comma, and one that follows `IS DISTINCT FROM`. They are refused too, and are in the same test.

@@ -231,3 +231,10 @@ Someone who had not written 89856b5e read it. It leaves the kinds `returned` and
 
 Neither checker covers the fix itself. The simulation asks that rows are back only of an undo that leaves none, and a row that is passed over counts as `left`. The promise check asks only that what comes back was once there.
 So neither would notice a row that is wrongly passed over, or one that comes back twice. Only the staged tests in `undeleting.rs` do.
+
+## A workload that came to avoid a refusal
+
+Someone who had not written it read c97a1fcd. Since that commit the simulation's app listed its columns when `SELECT * … ORDER BY 1, 2` was refused, as it had been in seed 2175.
+
+That changed the workload to make a seed pass, and the seed had been right. The query is ordinary SQL, and no rebuild in the simulation moves a table's first two columns. So [the refusal was needless](bug-sweep-1-a-sort-by-an-unmoved-column-is-refused.md).
+The fallback would also have hidden any later refusal of that query under the same name. The library now refuses only a number that may mean another column, and c97a1fcd is reverted.

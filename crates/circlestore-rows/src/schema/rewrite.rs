@@ -162,7 +162,7 @@ fn has_visible_hidden_key(table: &Table) -> bool {
 }
 
 /// Whether the text may define a common table expression of this name, which then hides the table.
-fn is_a_common_table(text: Statement, name: &str) -> bool {
+pub(super) fn is_a_common_table(text: Statement, name: &str) -> bool {
     let mut places = (1..text.tokens.len())
         .filter(|&at| matches!(text.kind(at - 1), TK_WITH | TK_RECURSIVE | TK_COMMA));
     places.any(|at| {

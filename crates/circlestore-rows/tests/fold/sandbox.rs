@@ -520,6 +520,38 @@ fn two_tables_may_have_the_same_alias_where_no_name_has_moved() {
 }
 
 #[test]
+fn after_a_rebuild_a_query_may_sort_by_the_number_of_a_column_that_has_not_moved() {
+    let schema = "CREATE TABLE van (id TEXT PRIMARY KEY, plate TEXT);
+        CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, label TEXT, topic TEXT)";
+    let mut device = Device::new(schema, &[A]);
+    device.migrate(SWAP);
+    for query in [
+        "SELECT * FROM note ORDER BY 1",
+        "SELECT DISTINCT n.* FROM main.note AS n JOIN van GROUP BY 1 ORDER BY (1) DESC, topic",
+        "SELECT label, topic, note.* FROM note ORDER BY 2, 3",
+        "SELECT * FROM van, note ORDER BY 2",
+        "SELECT label, count(*) FROM (SELECT * FROM note) GROUP BY 1 ORDER BY 2",
+        "SELECT * FROM note WHERE label IN (SELECT plate FROM van ORDER BY 1 LIMIT 3)",
+        "SELECT *, row_number() OVER (ORDER BY 2) FROM note",
+    ] {
+        assert!(device.draft(query).is_ok(), "{query}");
+    }
+    for query in [
+        "SELECT * FROM note ORDER BY 1, 2",
+        "SELECT * FROM note ORDER BY 0x2",
+        "SELECT label, topic, * FROM note ORDER BY 4",
+        "SELECT * FROM van, note ORDER BY 4",
+        "SELECT n.* FROM van, note n ORDER BY 2",
+        "SELECT * FROM (SELECT * FROM note) ORDER BY 2",
+        "WITH van AS (SELECT * FROM note) SELECT * FROM van ORDER BY 2",
+        "SELECT label IS DISTINCT FROM van, * FROM note, (SELECT 1 AS van) ORDER BY 3",
+        "SELECT * FROM note WHERE label IN (SELECT plate FROM van) ORDER BY 2",
+    ] {
+        assert_eq!(device.refusal(query), "SqlNotAllowed", "{query}");
+    }
+}
+
+#[test]
 fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_rebuild() {
     for query in [
         "WITH n (a, b, c) AS (SELECT * FROM note) SELECT c FROM n",

@@ -4,7 +4,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use circlestore::{Device, Error, ResultSet, Value, Watch};
-use circlestore_rows::{Error as RowsError, StatementRefusal};
 use parking_lot::Mutex;
 
 use super::writes::catalog_of;
@@ -42,11 +41,15 @@ pub fn open(world: &mut World) -> Checked {
     let opened = world.use_app(phone, |device| {
         device.declare_local(COUNTER)?;
         device.execute("INSERT OR IGNORE INTO local__counter VALUES (1, 0)", &[])?;
-        let others = [format!("circlestore_{system}"), "local__counter".into()];
-        let others = others.into_iter().chain(index(device, table)?);
-        let others = others.map(|table| Screen::open(device, "*", &table));
-        let own = Screen::of_table(device, table);
-        [own].into_iter().chain(others).collect()
+        let tables = [
+            table.name.clone(),
+            format!("circlestore_{system}"),
+            "local__counter".into(),
+        ];
+        let tables = tables.into_iter().chain(index(device, table)?);
+        tables
+            .map(|table| Screen::open(device, format!("SELECT * FROM {table} ORDER BY 1, 2")))
+            .collect()
     })?;
     if let Some(screens) = opened {
         let screens: circlestore::Result<Vec<_>> = screens;
@@ -73,21 +76,7 @@ fn index(device: &Device, table: &ModelTable) -> circlestore::Result<Option<Stri
 }
 
 impl Screen {
-    /// Once a rebuild has moved a circle table's columns, a query that sorts by their numbers must list them.
-    fn of_table(device: &Device, table: &ModelTable) -> circlestore::Result<Self> {
-        match Self::open(device, "*", &table.name) {
-            Err(Error::Rows(RowsError::SqlNotAllowed(StatementRefusal::RearrangedTable(_))))
-                if table.in_circles =>
-            {
-                let names = Vec::from_iter(table.columns.iter().map(|it| it.name.as_str()));
-                Self::open(device, &names.join(", "), &table.name)
-            }
-            opened => opened,
-        }
-    }
-
-    fn open(device: &Device, columns: &str, table: &str) -> circlestore::Result<Self> {
-        let sql = format!("SELECT {columns} FROM {table} ORDER BY 1, 2");
+    fn open(device: &Device, sql: String) -> circlestore::Result<Self> {
         let shown = Arc::<Mutex<Vec<QueryAnswer>>>::default();
         let told = shown.clone();
         let _watch = device.watch(&sql, &[], move |rows| {

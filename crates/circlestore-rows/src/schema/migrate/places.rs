@@ -6,8 +6,9 @@
 use sqlite3_parser::lexer::sql::TokenType::*;
 
 use crate::schema::{
-    Schema,
+    Schema, Table,
     parse::{source::SchemaSource, statement::Statement},
+    rewrite::is_a_common_table,
 };
 
 impl Schema {
@@ -34,7 +35,7 @@ impl Schema {
                 .filter(|it| it.is_rearranged)
                 .map(|it| it.name.clone())
         };
-        if pairs_columns_by_place(statement)
+        if (pairs_columns_by_place(statement) || self.numbers_a_moved_column(statement))
             && let Some(table) = (0..statement.tokens.len()).find_map(rearranged)
         {
             return Some(table);
@@ -51,10 +52,68 @@ impl Schema {
         let mut read = (0..statement.tokens.len()).filter(|&index| selects_all && index != target);
         (rearranged(target).filter(|_| !lists_columns)).or_else(|| read.find_map(rearranged))
     }
+
+    /// Whether a number after `ORDER BY` or `GROUP BY` may mean another column than it once did.
+    fn numbers_a_moved_column(&self, statement: Statement) -> bool {
+        let mut clauses = (0..statement.tokens.len()).filter(|&at| statement.is(at, TK_BY));
+        clauses.any(|by| {
+            let number = highest_number(statement.after(by));
+            number > 0
+                && query_before(statement, by)
+                    .is_some_and(|query| number > self.steady_results(statement, query))
+        })
+    }
+
+    /// How many of a query's first result columns are sure to have kept their places. Those are the ones
+    /// before its first `*`, and the unmoved ones of its first table if that `*` starts with them.
+    fn steady_results(&self, statement: Statement, query: Statement) -> usize {
+        let is_the_clause = |at: &usize| !query.is(at.wrapping_sub(1), TK_DISTINCT);
+        let from = query.outermost(TK_FROM).find(is_the_clause).unwrap_or(0);
+        let first = usize::from(matches!(query.kind(0), TK_DISTINCT | TK_ALL)).min(from);
+        let results = query.slice(first..from).items();
+        let is_a_star = |it: &Statement| it.is(it.tokens.len().wrapping_sub(1), TK_STAR);
+        let Some(listed) = results.iter().position(is_a_star) else {
+            return usize::MAX;
+        };
+        let (star, name) = (results[listed], query.skip_schema(from + 1));
+        let alias = name + 1 + usize::from(query.is(name + 1, TK_AS));
+        let starts_with_it = star.tokens.len() == 1
+            || ([name, alias].iter()).any(|at| query.name(*at).eq_ignore_ascii_case(&star.name(0)));
+        let table = (self.table_named(&query.name(name)))
+            .filter(|it| starts_with_it && !is_a_common_table(statement, &it.name));
+        listed + table.map_or(0, unmoved_columns)
+    }
+}
+
+/// How many of a table's first columns are where they were declared.
+fn unmoved_columns(table: &Table) -> usize {
+    // It may have taken the name of another table, with whose columns its own were not compared by place.
+    if table.is_rearranged && table.past.former_names().next().is_some() {
+        return 0;
+    }
+    let shown = table.shown_columns().enumerate();
+    shown
+        .take_while(|&(place, id)| id == place && table.columns[id].place == Some(place))
+        .count()
+}
+
+/// What lies between the `BY` at this index and its query's `SELECT`. That of a window or an aggregate has none.
+fn query_before(statement: Statement, by: usize) -> Option<Statement> {
+    let mut depth = 0;
+    for index in (0..by).rev() {
+        match statement.kind(index) {
+            TK_SELECT if depth == 0 => return Some(statement.slice(index + 1..by)),
+            TK_LP if depth == 0 => break,
+            TK_LP => depth -= 1,
+            TK_RP => depth += 1,
+            _ => {}
+        }
+    }
+    None
 }
 
 /// Whether SQL itself may pair the columns of a `*` with others: in a compound query, under a common table
-/// expression's list of names, in a comparison of rows, or by a number after `BY`. A `*` whose columns keep their names is left to the app.
+/// expression's list of names, or in a comparison of rows. A `*` whose columns keep their names is left to the app.
 fn pairs_columns_by_place(statement: Statement) -> bool {
     let kind_before = |index: usize| statement.kind(index.wrapping_sub(1));
     let pairs = |index: usize| match statement.kind(index) {
@@ -91,19 +150,20 @@ fn pairs_columns_by_place(statement: Statement) -> bool {
             let from = query.outermost(TK_FROM).next().unwrap_or(0);
             !is_a_table && query.slice(0..from).selects_all()
         }
-        TK_BY => has_a_number(statement.after(index)),
         _ => false,
     };
     statement.has_in_table() || statement.selects_all() && (0..statement.tokens.len()).any(pairs)
 }
 
-/// Whether a term of the `ORDER BY` or `GROUP BY` that starts this text may be a column's number. SQLite also takes
-/// `(2)` and `+2` for one.
-fn has_a_number(terms: Statement) -> bool {
-    let (mut depth, mut starts_a_term) = (0, true);
-    for token in terms.tokens {
+/// The highest column number that a term of the `ORDER BY` or `GROUP BY` which starts this text may be, or 0.
+/// SQLite also takes `(2)` and `+2` for one.
+fn highest_number(terms: Statement) -> usize {
+    let (mut depth, mut starts_a_term, mut highest) = (0, true, 0);
+    for (index, token) in terms.tokens.iter().enumerate() {
         match token.kind {
-            TK_INTEGER if starts_a_term => return true,
+            TK_INTEGER if starts_a_term => {
+                highest = highest.max(terms.name(index).parse().unwrap_or(usize::MAX))
+            }
             TK_RP | TK_LIMIT if depth == 0 => break,
             TK_LP => depth += 1,
             TK_RP => depth -= 1,
@@ -114,5 +174,5 @@ fn has_a_number(terms: Statement) -> bool {
             kind => kind == TK_COMMA && depth == 0,
         };
     }
-    false
+    highest
 }
