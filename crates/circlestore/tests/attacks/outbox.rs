@@ -486,3 +486,24 @@ fn so_does_a_device_that_first_finishes_a_load_from_before_those_writes() {
     let outcomes = writes.map(|id| outcome(&ben, id));
     assert_eq!(outcomes, ["unknown DeviceCopied", "applied"]);
 }
+
+#[test]
+fn so_does_a_backup_whose_original_had_rejected_one_of_the_earlier_writes() {
+    let (mut ward, ben) = Ward::new(false);
+    let (ada, user) = (ward.stage.ada.clone(), ben.user().unwrap());
+    let team = ward.stage.circle(&ada, &[&ben]);
+    ward.stage.sync(&[&ben]);
+    let ben = ward.open("ben", |_| {});
+    take(&ben, 1);
+    run(
+        &ben,
+        &format!("INSERT INTO stock VALUES ('{team}', 'a', 1), ('store', 'b', 1)"),
+    );
+    let last = take(&ben, 10);
+    let backup = ward.copy("ben", "backup");
+    ada.remove_members(team, &[user]).unwrap();
+    ward.stage.sync(&[&ada, &ben]);
+    ward.forget_receipts();
+    assert_eq!(ward.taken(&[&backup]), 11);
+    assert_eq!(outcome(&backup, last), "applied");
+}

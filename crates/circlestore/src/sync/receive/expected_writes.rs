@@ -25,6 +25,12 @@ const EXPECTED: &str = "expected writes in ";
 const MOST_LISTED: usize = 256;
 const MOST_LOST: usize = 6;
 
+/// Each write that another copy may have rejected doubles the number of totals that can be right. So many are kept.
+const MOST_OTHER_TOTALS: usize = 255;
+
+/// How many writes an audience has had from this device, and their hash.
+type Total = (u64, WritesHash);
+
 /// An earlier expected hash, and the writes that have been counted since. All that may be in format 5 are among them.
 type Listed = (WritesHash, Vec<WriteId>);
 
@@ -46,6 +52,18 @@ struct Expected {
 }
 
 impl Expected {
+    fn total(&self) -> Total {
+        (self.count, self.hash)
+    }
+
+    /// The totals that are right if another copy has rejected some of the writes that have no receipt. Their
+    /// record holds only beside the total that it was made with.
+    fn other_totals(&self, database: &Database, audience: Audience) -> Result<Vec<Total>> {
+        let stored: Option<(Total, Vec<Total>)> = database.get(&name_of_other_totals(audience))?;
+        let current = stored.filter(|(total, _)| *total == self.total());
+        Ok(current.map(|(_, others)| others).unwrap_or_default())
+    }
+
     /// That of an id which has written nothing. A new id may have, if the device was copied while it took that.
     fn nothing(batch: &ReceiveBatch<'_>) -> Self {
         Self {
@@ -81,9 +99,17 @@ fn name_of_list(audience: Audience) -> String {
     format!("{EXPECTED}{audience}, listed")
 }
 
+fn name_of_other_totals(audience: Audience) -> String {
+    format!("{EXPECTED}{audience}, or")
+}
+
 /// Counts an item that is said to be in the log, after the saved ones before it. A load may finish them
 /// in another order than the log's.
 pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
+    count(batch, id, false)
+}
+
+fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, may_be_rejected: bool) -> Result<()> {
     let Some(item) = batch.database.outbox().item(id) else {
         return Ok(());
     };
@@ -100,6 +126,7 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
                 .unwrap_or_default(),
             None => (expected.hash, Vec::new()),
         };
+        let mut others = expected.other_totals(batch.database, audience)?;
         let items = batch.database.outbox().items();
         let first = items.partition_point(|it| it.seq <= expected.through);
         for item in items.range(first..).take_while(|it| it.seq <= last) {
@@ -112,8 +139,16 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
                     expected.restarts = None;
                 }
                 ids.push(item.id);
-                expected.count += 1;
-                expected.hash = expected.hash.followed_by(WritesHash(item.id.0));
+                let with_it =
+                    |(count, hash): Total| (count + 1, hash.followed_by(WritesHash(item.id.0)));
+                let without_it = match may_be_rejected && item.id == id {
+                    true => [&others[..], &[expected.total()]].concat(),
+                    false => Vec::new(),
+                };
+                // The first lacks all such writes, and is never dropped.
+                let totals = (without_it.into_iter()).chain(others.into_iter().map(with_it));
+                others = totals.take(MOST_OTHER_TOTALS).collect();
+                (expected.count, expected.hash) = with_it(expected.total());
             }
         }
         expected.through = last;
@@ -121,6 +156,10 @@ pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) 
             batch
                 .database
                 .put(&name_of_list(audience), &(before, ids))?;
+        }
+        if !others.is_empty() {
+            let record = (expected.total(), others);
+            (batch.database).put(&name_of_other_totals(audience), &record)?;
         }
         batch.database.put(&name(audience), &expected)?;
     }
@@ -134,16 +173,21 @@ pub(in crate::sync) fn count_without_receipt(
     id: WriteId,
 ) -> Result<()> {
     let mut items = (batch.database.outbox().items().iter()).skip_while(|it| it.id != id);
-    let audiences = items.next().map(|it| it.task.written()).unwrap_or_default();
+    let Some(task) = items.next().map(|it| &it.task) else {
+        return Ok(());
+    };
+    let (audiences, is_write) = (task.written(), task.is_write());
     let before = items
         .filter(|it| !it.task.is_roster_change())
         .find_map(|it| it.saved);
+    // No copy rejects a write to the store alone.
+    let may_be_rejected = !is_write || audiences != [Audience::Store];
     for audience in audiences {
         if let Some((state, _)) = batch.checkpoint_state(audience) {
             state.own.through = state.own.through.max(before.unwrap_or_default());
         }
     }
-    count_through(batch, id)
+    count(batch, id, may_be_rejected)
 }
 
 /// Whether the audience's state leaves it open which of the counted writes are in it.
@@ -158,7 +202,9 @@ pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> 
     let differs = found.write_count != expected.count
         || found.writes_hash != expected.hash
             && !may_lack_withdrawn(batch, audience, &expected, found.writes_hash)?;
-    Ok(differs && expected.restarts == Some(restarts))
+    let others = expected.other_totals(batch.database, audience)?;
+    let lacks_only_rejected = others.contains(&(found.write_count, found.writes_hash));
+    Ok(differs && !lacks_only_rejected && expected.restarts == Some(restarts))
 }
 
 /// In format 5 a write is left out of the hash if it went out as withdrawn. It has then lost. Returns whether
