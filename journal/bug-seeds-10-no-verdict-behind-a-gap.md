@@ -14,6 +14,4 @@ The later write had applied, and stayed `saved` with `NoVerdict`. Every party wa
 
 **Tests.** `a_backup_gets_the_verdict_on_a_write_that_follows_one_whose_receipt_is_forgotten` and `so_does_a_device_that_first_finishes_a_load_from_before_those_writes`, in `crates/circlestore/tests/attacks/outbox.rs`. Each fails without its half of the fix.
 
-**Attacked.** Only by reading, which found nothing.
-
 **Attacked.** If the original had rejected one of the earlier writes, the backup expected too many, and a later write got no verdict. That is [sweep-3](bug-sweep-3-no-verdict-behind-a-rejected-write.md).

@@ -16,7 +16,7 @@ in `crates/circlestore-sim/src/regressions/returns.rs`. Each fails without its h
 
 **Cost.** Such a removal is not sent even if the original never sent it either. The app is shown `unknown`, and can make it again.
 
-**What is left.** Any other change that may have gone ahead is still sent: a removal or a revocation of someone who is out, a reset, the end of the trust in a keeper, or a step of a restart. So it could be logged twice. Only [the removal](bug-third-4-a-removal-is-logged-twice.md) has been seen to be.
+**Other changes** that may have gone ahead were still sent, and could be logged twice. That is [sweep-2](bug-sweep-2-other-changes-that-went-ahead-are-logged-twice.md).
 A first version of the fix gave up every such change that a snapshot could hide. In seed 12486 a device with no copy then dropped a removal that it had never sent, which is worse.
 
 **Attacked.** With a revocation, and with a removal of two members. Both broke it, as [third-3](bug-third-3-a-backup-repeats-a-revocation.md).

@@ -9,7 +9,7 @@ Status: fixed.
 
 **Cause.** The fix of [seeds-9](bug-seeds-9-a-backup-repeats-a-change-in-a-gap.md) knew only removals from circles, and gave one up if any one of its users had been added since.
 
-**Fix.** One rule covers both kinds (`would_undo_a_return` in `sync/copies.rs`). Such a change is given up only if everyone whom it would shut out now has come in again since it was made. Anyone who has been in all along proves that it was never logged.
+**Fix.** One rule covers both kinds (now part of `could_be_logged_again` in `sync/copies.rs`). Such a change is given up only if everyone whom it would shut out now has come in again since it was made. Anyone who has been in all along proves that it was never logged.
 
 **Tests.** `nor_does_it_repeat_the_revocation_of_someone_who_has_come_back` and `but_it_sends_a_removal_of_someone_who_has_been_in_all_along`, in `crates/circlestore-sim/src/regressions/returns.rs`. Both fail without the fix.
 

@@ -1,6 +1,8 @@
 //! Devices that come back after the rosters have forgotten all that they last saw.
 
-use circlestore::{Audience::Store, CircleId, Device, Invitation, SyncStatus, UserId, WriteId};
+use circlestore::{
+    Allow, Audience::Store, CircleId, Device, Invitation, SyncStatus, UserId, WriteId,
+};
 use circlestore_protocol::message::ToDevice;
 use circlestore_relay::Limits;
 
@@ -467,9 +469,7 @@ fn nor_does_it_repeat_the_revocation_of_someone_who_has_come_back() {
     restore_behind_an_early_change(|it, _, leaver| it.revoke(&[leaver], &[]), bring_back, false);
 }
 
-// Known issue third-4.
 #[test]
-#[should_panic(expected = "is in the log twice")]
 fn nor_the_removal_of_someone_who_is_still_out() {
     restore_behind_an_early_change(
         |it, circle, leaver| it.remove_members(circle, &[leaver]),
@@ -504,6 +504,114 @@ fn but_it_sends_a_removal_of_someone_who_has_been_in_all_along() {
         world.phones[NURSE].offline_until = 0;
         world.settle()?;
         assert!(!world.checker.members.is_member(circle, leaver));
+        Ok(())
+    });
+}
+
+#[test]
+fn and_one_that_is_queued_behind_an_add_of_the_same_user() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.keep_two_receipts();
+        let [nurse, leaver] = [NURSE, LEAVER].map(|it| world.user(it));
+        let other = world.team(FOUNDER)?;
+        world.change(FOUNDER, |it| it.add_members(circle, &[nurse], true))?;
+        world.change(FOUNDER, |it| it.remove_members(circle, &[leaver]))?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        (0..4).try_for_each(|_| world.insert(NURSE, &[other.into()]))?;
+        world.back_up(NURSE);
+        world.phones[NURSE].offline_until = 0;
+        world.until(|world| !world.states_of_writes(NURSE).contains(&"pending".into()))?;
+        world.take_offline(NURSE);
+        crate::actions::faults::restore(world)?;
+        world.take_offline(NURSE);
+
+        world.change(NURSE, |it| it.add_members(circle, &[leaver], false))?;
+        world.change(NURSE, |it| it.remove_members(circle, &[leaver]))?;
+        for circle in [circle, other] {
+            world.settle()?;
+            world.pass_both_horizons(circle)?;
+        }
+        world.restart_relays(world.relays.limits.clone());
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'remove'";
+        let states = select(world.phones[NURSE].device(), sql, &[])?;
+        assert_eq!(states, [["applied"]]);
+        assert!(!world.checker.members.is_member(circle, leaver));
+        Ok(())
+    });
+}
+
+impl World {
+    /// The nurse, an admin, queues two writes and a change, and is backed up. The colleague withholds the store's
+    /// key for a while, so the change passes the writes. Returns the circle that they are to.
+    fn send_while_writes_lack_a_key(
+        &mut self,
+        change: impl FnOnce(&Device) -> circlestore::Result<WriteId>,
+    ) -> Checked<CircleId> {
+        let [nurse, leaver] = [NURSE, LEAVER].map(|it| self.user(it));
+        self.keep_two_receipts();
+        self.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+        self.insert(FOUNDER, &[Store, Store])?;
+        let other = self.team(FOUNDER)?;
+        self.change(LEAVER, |it| it.revoke(&[leaver], &[]))?;
+        self.settle()?;
+        super::write_with_a_withheld_key(self, Store)?;
+        self.settle()?;
+        self.take_offline(NURSE);
+        // A spanning write that deletes in the store waits until its device is current.
+        let sql = format!(
+            "DELETE FROM patient WHERE id = (SELECT min(id) FROM patient); INSERT INTO note (audience) VALUES ('{other}')"
+        );
+        (0..2).try_for_each(|_| self.execute(NURSE, &sql))?;
+        self.change(NURSE, change)?;
+        self.back_up(NURSE);
+        self.phones[NURSE].offline_until = 0;
+        self.settle()?;
+        (self.liar, self.phones[COLLEAGUE].has_ended) = (None, false);
+        self.until(|world| !world.states_of_writes(NURSE).contains(&"pending".into()))?;
+        self.take_offline(NURSE);
+        Ok(other)
+    }
+
+    /// Her change is deleted in the first round, and the writes push its receipt out in the second.
+    /// Returns the state in which her restored backup then shows the change of this kind.
+    fn forget_and_restore(&mut self, rounds: [CircleId; 2], kind: &str) -> Checked<String> {
+        for circle in rounds {
+            self.settle()?;
+            self.pass_both_horizons(circle)?;
+        }
+        self.restart_relays(self.relays.limits.clone());
+        crate::actions::faults::restore(self)?;
+        self.phones[NURSE].offline_until = 0;
+        self.settle()?;
+        let sql = format!("SELECT state FROM circlestore_outbox WHERE kind = '{kind}'");
+        let states = select::<1>(self.phones[NURSE].device(), &sql, &[])?;
+        Ok(states.concat().join(", "))
+    }
+}
+
+#[test]
+fn a_backup_does_not_end_the_trust_in_a_keeper_again_who_has_been_named_since() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        let colleague = world.user(COLLEAGUE);
+        world.change(FOUNDER, |it| it.trust_keeper(colleague, true))?;
+        let other = world.send_while_writes_lack_a_key(|it| it.trust_keeper(colleague, false))?;
+        world.change(FOUNDER, |it| it.trust_keeper(colleague, true))?;
+        let state = world.forget_and_restore([circle, other], "keeper")?;
+        assert_eq!(state, "unknown");
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_does_it_repeat_a_reset_that_went_ahead() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        let other =
+            world.send_while_writes_lack_a_key(|it| it.reset_with(Store, Allow::DESTROY))?;
+        let state = world.forget_and_restore([circle, other], "reset")?;
+        assert_eq!(state, "unknown");
         Ok(())
     });
 }

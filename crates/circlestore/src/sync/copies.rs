@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleId, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position,
-    Rejection, Rosters, SequenceProof, Stamp, Unready, Write, WriteId,
+    Rejection, RestartStep, Rosters, SequenceProof, Stamp, Unready, Write, WriteId,
 };
 use circlestore_rows::Loss;
 
@@ -253,13 +253,17 @@ pub(in crate::sync) fn reject_passed_writes(
     let last_logged = items.iter().rfind(|item| {
         item.write_sequence.is_some() && (item.saved.is_some() || outbox::is_passed(database, item))
     });
-    // A change that can only have gone ahead of its turn is sent all the same, unless that could do harm.
+    // A change that can only have gone ahead of its turn is sent all the same, unless it may then be logged twice.
     let may_be_in_the_gap = |item: &Item| {
-        let may_repeat_a_removal = || {
-            would_undo_a_return(&batch.sync_state.rosters, item)
+        let may_be_a_repeat = || {
+            let mut between = items
+                .iter()
+                .filter(|it| it.seq < item.seq && !gap.may_hold_its_turn(it));
+            could_be_logged_again(&batch.sync_state.rosters, item)
+                && !between.any(|it| adds_whom_it_removes(it, item))
                 && may_be_behind_a_snapshot(database, batch.sync_state, &batch.identity, item)
         };
-        gap.may_hold(database, item) && (gap.may_hold_its_turn(item) || may_repeat_a_removal())
+        gap.may_hold(database, item) && (gap.may_hold_its_turn(item) || may_be_a_repeat())
     };
     let may_be_shared = |item: &Item| {
         last_logged.is_some_and(|later| item.seq < later.seq)
@@ -305,28 +309,48 @@ pub(in crate::sync) fn reject_passed_writes(
     batch.reject_each(|_| writes.next().map(|id| (id, Rejection::Superseded)))
 }
 
-/// Whether an item may have shut out someone who has been let in again since. It cannot have been logged if
-/// anyone else whom it names has been in all along.
-fn would_undo_a_return(rosters: &Rosters, item: &Item) -> bool {
+/// No removal goes ahead of such an add.
+fn adds_whom_it_removes(add: &Item, removal: &Item) -> bool {
+    matches!(
+        (&add.task, &removal.task),
+        (Task::Change(Intent::Add { users: added, .. }), Task::Change(Intent::Remove { users, .. }))
+            if users.iter().any(|it| added.contains(it))
+    )
+}
+
+/// Whether the rosters fit a change's having been logged, and would take it a second time. They refuse
+/// to revoke someone who has gone, or to end a trust that has ended. And a change cannot have been logged if
+/// anyone whom it shuts out has been in all along.
+fn could_be_logged_again(rosters: &Rosters, item: &Item) -> bool {
     let Task::Change(intent) = &item.task else {
         return false;
     };
-    // For each who is in now, whether she may have been out since the item was made.
-    let were_out: Vec<bool> = if let Intent::Remove { circle, users, .. } = intent {
-        let periods = (users.iter()).filter_map(|it| rosters.circle(*circle)?.periods(*it).last());
-        let open = periods.filter(|it| it.until.is_none());
-        open.map(|it| it.from > item.made_at).collect()
-    } else {
-        let ((users, devices), store) = (intent.revocation().unwrap_or_default(), rosters.store());
-        let users = users.iter().filter_map(|it| store.user(*it));
-        let users = users.filter(|it| it.span.until.is_none());
-        let devices = devices.iter().filter_map(|it| store.principal(*it));
-        let devices = devices.filter(|it| it.span.until.is_none());
-        (users.map(|it| it.was_out_after(item.made_at)))
-            .chain(devices.map(|_| false))
-            .collect()
-    };
-    !were_out.is_empty() && were_out.iter().all(|it| *it)
+    let (store, restarts) = (rosters.store(), rosters.restarts());
+    match intent {
+        Intent::Remove { circle, users, .. } => {
+            let mut periods =
+                (users.iter()).filter_map(|it| rosters.circle(*circle)?.periods(*it).last());
+            !periods.any(|it| it.from <= item.made_at && it.until.is_none())
+        }
+        Intent::Keeper { user, trusted } => store.user(*user).is_some_and(|it| {
+            !trusted && it.has_stopped_keeping_since(item.made_at) && it.is_keeper(Rosters::NOW)
+        }),
+        Intent::Open { audience, .. } => *audience == Audience::Store,
+        Intent::Restart(RestartStep::End) => {
+            restarts.open_at(Rosters::NOW).is_some()
+                && (restarts.all().iter()).any(|it| it.until > Some(item.made_at))
+        }
+        Intent::Restart(_) => restarts.all().iter().any(|it| it.id == item.id),
+        _ => {
+            let (users, devices) = intent.revocation().unwrap_or_default();
+            let users = users.iter().filter_map(|it| store.user(*it));
+            let present = Vec::from_iter(users.filter(|it| it.span.until.is_none()));
+            let mut devices = devices.iter().filter_map(|it| store.principal(*it));
+            !present.is_empty()
+                && present.iter().all(|it| it.was_out_after(item.made_at))
+                && devices.all(|it| it.span.until.is_some())
+        }
+    }
 }
 
 /// Follows the first listing of a new id's entries. The device may have been copied again in

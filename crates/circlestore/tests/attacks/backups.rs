@@ -116,6 +116,11 @@ impl Ward {
             .count()
     }
 
+    /// It passes on the clock of Ben's copies alone.
+    pub fn let_a_year_pass(&self) {
+        self.clock.0.fetch_add(365 * 86_400_000, Relaxed);
+    }
+
     /// The relay has only the latest receipt and proof of each listing, and the device passes the
     /// rest by checkpoints.
     pub fn forget_receipts(&mut self) {
