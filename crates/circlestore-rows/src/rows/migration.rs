@@ -129,6 +129,7 @@ impl Rows {
         migrated.check_continuity(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
         migrated.check_counts_on_no_deleted_key(&schema, ddl)?;
+        migrated.check_copies_keep_keys_retired(&schema, ddl)?;
         if !self
             .format_at(position)
             .is_ok_and(|it| it >= StoreFormat::SIX)

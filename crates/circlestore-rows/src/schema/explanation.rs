@@ -241,6 +241,15 @@ impl Problem {
                 "a migration numbers its rows after every key that the table has had, so they would not start from 1 again",
                 "give the keys, or add the comment `/* keys: continue */` if nothing counts on them",
             ),
+            Self::ReplacedByEarlierCopy(name) => unsupported(
+                &format!(
+                    "this replaces `{name}` by way of a copy that an earlier migration has made"
+                ),
+                "a new row could have the key of a deleted one, and a late write that references the deleted row would reach it",
+                &format!(
+                    "create the new table in this migration, copy the rows of `{name}` into it, and add the new rows after those"
+                ),
+            ),
             Self::MergeRuleLeftBehind => unsupported(
                 &format!(
                     "`{subject}` takes the name of something with a merge rule, and cannot inherit it"

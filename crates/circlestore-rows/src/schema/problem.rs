@@ -62,6 +62,8 @@ pub(super) enum Problem {
     SkipsTrigger(String),
     /// The table's name.
     CountsOnDeletedKeys(String),
+    /// The name of the table that is replaced.
+    ReplacedByEarlierCopy(String),
     ChangesKeyOfCircles,
     RepeatedKeyColumn,
     /// What an audience column must be.

@@ -449,23 +449,84 @@ fn a_late_reference_reaches_no_new_row_by_whatever_route_its_parents_rows_were_c
     assert_eq!(reached, [""; 0]);
 }
 
-// Known issue largest-4.
 #[test]
-#[should_panic(expected = "the late reference has reached another row")]
 fn a_late_reference_reaches_no_row_that_a_copy_got_before_it_took_its_parents_name() {
-    let mut member = Member::new(SUPPLIES);
-    member.migrate(GLOVES);
-    let late = member.device.make("INSERT INTO purchase VALUES ('a', 1)");
-    member.write(NO_GLOVES);
-    member.migrate(&format!(
-        "CREATE TABLE fresh ({COLUMNS}); INSERT INTO fresh SELECT * FROM supply;
-         INSERT INTO fresh (name) VALUES ('masks')"
-    ));
-    member.migrate("DROP TABLE supply; ALTER TABLE fresh RENAME TO supply");
-    assert!(
-        member.fold(&late).is_some(),
-        "the late reference has reached another row"
+    let create = format!("CREATE TABLE fresh ({COLUMNS});");
+    let fill = "INSERT INTO fresh SELECT * FROM supply;";
+    let (copy, masks) = (format!("{create} {fill}"), MASKS.replace("supply", "fresh"));
+    let swap = "DROP TABLE supply; ALTER TABLE fresh RENAME TO supply";
+    let refill = format!(
+        "DROP TABLE supply; CREATE TABLE supply ({COLUMNS}); INSERT INTO supply SELECT * FROM fresh"
     );
+    let add_column = "ALTER TABLE fresh ADD size TEXT";
+    // Each line is a migration. The last may be refused, and then a single one does its work.
+    for (ddl, is_refused) in [
+        (format!("{copy} {masks}\n{swap}"), true),
+        (format!("{copy}\n{masks}\n{swap}"), true),
+        (format!("{create} {masks}\n{fill} {swap}"), true),
+        (format!("{copy} {masks}\n{add_column}\n{swap}"), true),
+        (
+            format!("{copy} REPLACE INTO fresh VALUES (NULL, 'masks')\n{swap}"),
+            true,
+        ),
+        (format!("{copy} {masks}\n{refill}; DROP TABLE fresh"), true),
+        (format!("{copy} {masks}\n{refill}"), true),
+        (format!("{copy}\n{refill}"), true),
+        (format!("{copy} {masks}; {swap}"), false),
+        (format!("{copy}\n{swap}"), false),
+        (format!("{copy}\n{add_column}\n{swap}"), false),
+        (format!("{copy}\n{masks}; {swap}"), false),
+        (format!("{create}\n{fill}\n{swap}"), false),
+        (format!("{copy}\n{refill}; DROP TABLE fresh"), false),
+        (
+            format!("{copy} INSERT INTO fresh VALUES (9, 'masks')\n{swap}"),
+            false,
+        ),
+    ] {
+        let mut member = Member::new(SUPPLIES);
+        member.migrate(GLOVES);
+        let late = member.device.make("INSERT INTO purchase VALUES ('a', 1)");
+        member.write(NO_GLOVES);
+        let mut was_refused = false;
+        for migration in ddl.lines() {
+            was_refused = is_refused_for_a_copy(&mut member.device, &[], migration);
+            if was_refused {
+                let at_once = format!("DROP TABLE fresh; {copy} {masks}; {swap}");
+                assert!(!is_refused_for_a_copy(&mut member.device, &[], &at_once));
+                member.migrate(&at_once);
+            } else {
+                member.migrate(migration);
+            }
+        }
+        member.migrate(MASKS);
+        assert!(
+            member.fold(&late).is_some(),
+            "the late reference has reached another row: {ddl}"
+        );
+        assert_eq!(was_refused, is_refused, "{ddl}");
+    }
+}
+
+fn is_refused_for_a_copy(device: &mut Device, queue: &[String], ddl: &str) -> bool {
+    let (prepared, position) = (Schema::prepare_migration(ddl, 0), device.position.next());
+    match device.rows.preview_migration(queue, &prepared, position) {
+        Err(error) if error.to_string().contains("by way of a copy") => true,
+        outcome => outcome.map(|_| false).expect(ddl),
+    }
+}
+
+#[test]
+fn a_queued_copy_with_new_rows_may_replace_only_a_table_that_nothing_references() {
+    let copy = format!(
+        "CREATE TABLE fresh ({COLUMNS}); INSERT INTO fresh SELECT * FROM supply; INSERT INTO fresh (name) VALUES ('masks')"
+    );
+    let queue = [Schema::prepare_migration(&copy, 0)];
+    let swap = "DROP TABLE supply; ALTER TABLE fresh RENAME TO supply";
+    let unreferenced = SUPPLIES.replace(" REFERENCES supply", "");
+    for (schema, is_refused) in [(SUPPLIES, true), (&unreferenced, false)] {
+        let mut device = Device::new(schema, &[]);
+        assert_eq!(is_refused_for_a_copy(&mut device, &queue, swap), is_refused);
+    }
 }
 
 #[test]

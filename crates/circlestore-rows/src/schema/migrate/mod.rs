@@ -14,6 +14,7 @@ pub(crate) mod clock;
 mod continuity;
 mod data;
 pub(super) mod drops;
+mod earlier_copies;
 mod implied_rebuilds;
 pub(super) mod lengths;
 pub(super) mod lineage;

@@ -52,9 +52,7 @@ impl Schema {
     /// The offset of the latest migration's first insert whose numbers may be counted on, and are not SQLite's.
     fn reseeding_of(&self, table: &Table, before: &Self, source: &SchemaSource) -> Option<usize> {
         let position = self.latest_position();
-        let mut names = names_around(table, position);
-        let renames = source.statements().into_iter().filter_map(renaming);
-        names.extend(renames.filter(|it| is(&it.1, &table.name)).map(|it| it.0));
+        let names = names_with_copies(table, position, source);
         let statements = statements_on(&names, source);
         let is_keyless = |it: &RowStatement| {
             it.verb == RowVerb::Insert && leaves_out_a_key(it, [table, &before[table.id]])
@@ -146,7 +144,7 @@ fn is(name: &str, other: &str) -> bool {
     name.eq_ignore_ascii_case(other)
 }
 
-fn has_name(text: Statement, name: &str) -> bool {
+pub(super) fn has_name(text: Statement, name: &str) -> bool {
     (0..text.tokens.len()).any(|at| is(&text.name(at), name))
 }
 
@@ -154,6 +152,18 @@ fn has_name(text: Statement, name: &str) -> bool {
 fn names_around(table: &Table, position: Position) -> Vec<String> {
     let names = [Position(position.0 - 1), position].map(|it| table.name_at(it).to_string());
     names.into()
+}
+
+/// The same, and the names of the tables that this migration renames to the table's, as a rebuild does.
+pub(super) fn names_with_copies(
+    table: &Table,
+    position: Position,
+    source: &SchemaSource,
+) -> Vec<String> {
+    let (mut names, name) = (names_around(table, position), table.name_at(position));
+    let renames = source.statements().into_iter().filter_map(renaming);
+    names.extend(renames.filter(|it| is(&it.1, &name)).map(|it| it.0));
+    names
 }
 
 /// The former and the new name of a table that the statement renames.
@@ -200,7 +210,10 @@ fn may_name_a_key(table: &Table, names: &[String], source: &SchemaSource, from: 
 }
 
 /// Those that write to a table with one of these names. Each comes with its offset.
-fn statements_on<'a>(names: &[String], source: &'a SchemaSource) -> Vec<(usize, RowStatement<'a>)> {
+pub(super) fn statements_on<'a>(
+    names: &[String],
+    source: &'a SchemaSource,
+) -> Vec<(usize, RowStatement<'a>)> {
     let on_rows = source.statements().into_iter().filter(|it| it.is_seed());
     on_rows
         .filter_map(|it| Some((it.at(), RowStatement::of(it).ok()?)))
@@ -209,7 +222,7 @@ fn statements_on<'a>(names: &[String], source: &'a SchemaSource) -> Vec<(usize, 
 }
 
 /// Whether an INSERT has no key, or NULL for one. It may be written for either form of its table.
-fn leaves_out_a_key(parts: &RowStatement, forms: [&Table; 2]) -> bool {
+pub(super) fn leaves_out_a_key(parts: &RowStatement, forms: [&Table; 2]) -> bool {
     let insertion = parts.insertion();
     let place = forms.into_iter().find_map(|table| {
         let given = columns_given(&insertion, table).ok()?;
