@@ -16,3 +16,10 @@ The marks' are `a_folder_of_an_earlier_draft_opens_and_is_then_marked_as_this_on
 The program of 256507fc was tried as a device, as a single relay, and in a cluster that was upgraded one relay at a time.
 
 **The cost.** Relays and devices of version 6 must be updated together, also for a store of format 5, and a relay cannot go back to an earlier draft. A relay that lies about its version can still serve two drafts.
+
+**Attacked.** Two ways round the marks were found in a cluster: [its archive](bug-draft-2-the-archive-names-no-draft.md), and [a restore into it](bug-draft-3-a-restore-into-an-earlier-draft.md). Both are fixed.
+These were staged with the program of 256507fc, and held. Its backup was restored, and was brought up to date from its running relay, whose own mark stayed. It then refused that backup by name.
+A relay was killed at forty moments of its start, and each folder had one mark or the other and could be backed up. A device was updated, made a delete that its older relay would not take, and went back. The delete then applied everywhere.
+
+Version 5 was tried only through its fixtures, since its program cannot be built. The rest was only read. A relay that names version 5 gets a device to use fewer messages, as it always could, and chooses neither a store's format nor a verdict.
+No script, alert rule, dashboard, SDK test or fuzz target counts on the number 6 in a greeting or a mark.

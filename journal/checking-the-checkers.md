@@ -238,3 +238,15 @@ Someone who had not written it read c97a1fcd. Since that commit the simulation's
 
 That changed the workload to make a seed pass, and the seed had been right. The query is ordinary SQL, and no rebuild in the simulation moves a table's first two columns. So [the refusal was needless](bug-sweep-1-a-sort-by-an-unmoved-column-is-refused.md).
 The fallback would also have hidden any later refusal of that query under the same name. The library now refuses only a number that may mean another column, and c97a1fcd is reverted.
+
+## The tests of versions, after draft-1
+
+Someone who had not written the fix of draft-1 read the tests that came to use `DRAFT` or `MARK`. None asks less.
+
+- Most only put the draft where they had put 6, in a scripted `Challenge`, a `Hello` or an expected mark. The lab still refuses an older relay, and its saved stores now also depend on the draft.
+- The tests of a newer relay and of a newer mark use the draft plus one, which is the nearest number that must pass or be refused.
+- The test of a device that is too old keeps its two cases, and has two more for earlier drafts.
+- `await_conversion` asked for the draft in etcd and for 6 in PostgreSQL. That was as strict as before, but [6 was wrong](bug-draft-2-the-archive-names-no-draft.md). It now asks for the draft in both.
+
+The same reader then changed two tests, and nobody else has read those changes yet. The test of an archive of another format now sets the draft plus one, where it added one to the mark that it found. That could have been 5, if the relay had not yet converted it.
+largest-4's expected failure is now the first of fifteen cases, and a refusal by `migrate` counts as right. The late reference must still lose in each.

@@ -172,7 +172,7 @@ pub fn restore(arguments: Restore, output: Output) -> Result<()> {
                 copy(
                     &source,
                     logs.store,
-                    &Clustered::connect_checked(&logs.storage).await?,
+                    &Clustered::connect_as_destination(&logs.storage).await?,
                     is_gated,
                 )
                 .await
@@ -194,7 +194,7 @@ pub fn move_to_cluster(
         let moved = copy(
             &source,
             None,
-            &Clustered::connect_checked(&storage).await?,
+            &Clustered::connect_as_destination(&storage).await?,
             false,
         )
         .await?;

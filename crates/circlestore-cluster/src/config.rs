@@ -136,6 +136,9 @@ pub enum JoinClusterError {
     /// Another version wrote the logs.
     #[error(transparent)]
     Format(#[from] UnknownFormat),
+    /// Stores cannot be copied into a cluster that has this mark.
+    #[error("the cluster is in the earlier draft {0}; upgrade and start its relays first")]
+    EarlierDraft(i64),
     /// What would stop any relay.
     #[error(transparent)]
     Relay(#[from] circlestore_relay::StartError),
@@ -150,7 +153,7 @@ impl JoinClusterError {
             }
             Self::Tls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",
-            Self::Format(_) => "UnknownFormat",
+            Self::Format(_) | Self::EarlierDraft(_) => "UnknownFormat",
             Self::Relay(error) => error.name(),
         }
     }

@@ -201,7 +201,10 @@ fn a_relay_and_a_backup_refuse_an_archive_of_another_format_by_name() {
     });
     cluster.nodes.sql(
         &cluster.nodes.leader("postgres"),
-        "UPDATE format SET format = format + 1",
+        &format!(
+            "UPDATE format SET format = {}",
+            circlestore_relay::engine::MARK + 1
+        ),
     );
     let changed = cluster
         .nodes

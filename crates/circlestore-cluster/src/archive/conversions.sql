@@ -10,3 +10,6 @@ DO $$ BEGIN
         UPDATE format SET format = 6;
     END IF;
 END $$;
+
+-- The mark names the draft, as etcd's does. If etcd is lost, this one alone keeps an earlier draft out.
+UPDATE format SET format = {mark} WHERE format < {mark};

@@ -24,7 +24,7 @@ use circlestore_protocol::{
     codec::{decode, encode},
 };
 use circlestore_relay::{
-    engine::OLDEST_FORMAT,
+    engine::{MARK, OLDEST_FORMAT},
     record::{Record, RecordStream, Tip},
 };
 use deadpool_postgres::Pool;
@@ -95,7 +95,8 @@ impl Archive {
     /// row, so it waits for no archiver.
     pub async fn convert(&self) -> Result<(), Fault> {
         let convert = |node: ArchiveConnection| async move {
-            node.script(include_str!("conversions.sql")).await
+            node.script(&format!(include_str!("conversions.sql"), mark = MARK))
+                .await
         };
         self.on_primary(PACE, convert).await
     }

@@ -19,7 +19,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use circlestore_protocol::{DeviceId, Position, StoreId};
 use circlestore_relay::{
-    engine::{Batch, Engine, EngineError, LogRange, Page},
+    engine::{Batch, Engine, EngineError, FORMAT, LogRange, MARK, Page},
     record::{FiledWrap, Record, Tip},
 };
 use futures_util::{
@@ -112,6 +112,18 @@ impl Clustered {
             (Err(Fault::Format(unknown)), _) | (_, Err(Fault::Format(unknown))) => {
                 Err(unknown.into())
             }
+            _ => Ok(engine),
+        }
+    }
+
+    /// As [`Self::connect_checked`], to copy stores into the cluster. It also fails if the cluster is in an
+    /// earlier draft, whose relays would serve this draft's entries to devices that misjudge them.
+    pub async fn connect_as_destination(
+        storage: &ClusterStorage,
+    ) -> Result<Self, JoinClusterError> {
+        let engine = Self::connect_checked(storage).await?;
+        match engine.logs.etcd.format.in_use() {
+            earlier @ FORMAT..MARK => Err(JoinClusterError::EarlierDraft(earlier)),
             _ => Ok(engine),
         }
     }

@@ -71,7 +71,7 @@ async fn marks(nodes: &Nodes, client: &mut Client) -> (i64, String) {
 
 async fn await_conversion(nodes: &Nodes, client: &mut Client) {
     let converted = async {
-        while marks(nodes, client).await != (engine::MARK, "6".into()) {
+        while marks(nodes, client).await != (engine::MARK, engine::MARK.to_string()) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
@@ -173,8 +173,21 @@ async fn a_cluster_of_an_earlier_draft_is_marked_as_this_ones_without_the_long_w
     let nodes = Nodes::start();
     let mut client = load(&nodes).await;
     client.put(MARK, packed(&6i64), None).await.unwrap();
+    nodes.sql(&nodes.leader("postgres"), "UPDATE format SET format = 6");
     let _relay = relay(&nodes, Duration::MAX).await;
     await_conversion(&nodes, &mut client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_are_copied_into_a_cluster_of_version_5_or_of_this_draft_but_not_of_an_earlier_one()
+{
+    let nodes = Nodes::start();
+    let mut client = load(&nodes).await;
+    for (mark, refusal) in [(5, None), (6, Some("UnknownFormat")), (engine::MARK, None)] {
+        client.put(MARK, packed(&mark), None).await.unwrap();
+        let outcome = Clustered::connect_as_destination(&nodes.storage()).await;
+        assert_eq!(outcome.err().map(|it| it.name()), refusal, "{mark}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
