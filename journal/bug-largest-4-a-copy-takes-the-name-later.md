@@ -16,7 +16,7 @@ Two other remedies were weighed, and not built. Numbering every table after the 
 Making every late reference lose once its parent's table has been replaced would lose honest writes.
 
 **The tests.** In `rows/tests/fold/retired_keys.rs`. The two cases of `a_late_reference_reaches_no_new_row_by_whatever_route_its_parents_rows_were_copied` that use two migrations applied as above without the fix.
-`a_late_reference_reaches_no_row_that_a_copy_got_before_it_took_its_parents_name` has eight routes that are refused, and seven that are not. It follows the message's advice after each refusal.
+`a_late_reference_reaches_no_row_that_a_copy_got_before_it_took_its_parents_name` has eight routes that are refused, and seven that are not. Without the refusal, the late insert applied in just those eight. It follows the message's advice after each refusal.
 
 **The cost.** The passing of keys is part of the rules of the third mark, which no release has had without it. The refusal goes by the text, so it also comes where no row has ever been deleted, and no comment lifts it.
 An earlier insert counts as leaving out the key if a column that it names has been renamed or dropped in a migration since.
