@@ -5,6 +5,8 @@
 //! the column gives it yet another, so the lost write still loses to that, whenever it comes.
 //! A strict write is judged by the values of its rows alone.
 
+use std::collections::BTreeMap;
+
 use circlestore_protocol::{Audience, Stamp, StoreFormat, WriteId, WriteKind, limits};
 
 use super::{giving::UnsealedWrite, unreturned, waiting};
@@ -14,18 +16,39 @@ use crate::{
     sync::{body::ReturnedPart, receive::batch::ReceiveBatch},
 };
 
-/// The record of the writes that have restated rows of which this device has former ones.
-pub(super) const RESTATING_WRITES: &str = "restating writes";
-/// It has no more than this. The first ones carry the most rows.
+const RECORD: &str = "restating writes by audience";
+/// It has no more than this for one audience. The first ones carry the most rows.
 const MOST_WRITES: usize = 1024;
 
-pub(super) fn note_restating(database: &Database, write: WriteId) -> Result<()> {
-    let mut writes: Vec<WriteId> = database.get(RESTATING_WRITES)?.unwrap_or_default();
+/// The writes that have restated rows of which this device has former ones. A part may name only those of its
+/// own audience: the others have not changed its rows, and its readers may not know of them.
+type RestatingWrites = BTreeMap<Audience, Vec<WriteId>>;
+
+fn load(database: &Database) -> Result<RestatingWrites> {
+    Ok(database.get(RECORD)?.unwrap_or_default())
+}
+
+pub(super) fn note_restating(
+    database: &Database,
+    audience: Audience,
+    write: WriteId,
+) -> Result<()> {
+    let mut all = load(database)?;
+    let writes = all.entry(audience).or_default();
     if writes.len() == MOST_WRITES {
         return Ok(());
     }
     writes.push(write);
-    database.put(RESTATING_WRITES, &writes)
+    database.put(RECORD, &all)
+}
+
+/// They go with the audience's former rows.
+pub(super) fn forget(database: &Database, audience: Audience) -> Result<()> {
+    let mut all = load(database)?;
+    match all.remove(&audience) {
+        Some(_) => database.put(RECORD, &all),
+        None => Ok(()),
+    }
 }
 
 /// Has each part of a write that had applied in the log which the device left last name the restating writes in its way.
@@ -33,7 +56,7 @@ pub(super) fn name_restatings(
     batch: &mut ReceiveBatch<'_>,
     write: &mut UnsealedWrite,
 ) -> Result<()> {
-    let restatings: Vec<WriteId> = batch.database.get(RESTATING_WRITES)?.unwrap_or_default();
+    let restatings = load(batch.database)?;
     let rosters = &batch.sync_state.rosters;
     let (store, format) = (rosters.id(), rosters.store().format());
     let WriteKind::Returned(header) = &write.kind else {
@@ -45,6 +68,9 @@ pub(super) fn name_restatings(
     let bytes = write.parts.iter().map(|it| it.body.len()).sum();
     let mut room = limits::WRITE_BYTES.saturating_sub(bytes);
     for part in &mut write.parts {
+        let Some(restatings) = restatings.get(&part.audience) else {
+            continue;
+        };
         let Some(mut body) = ReturnedPart::decode(&part.body).filter(had_applied) else {
             continue;
         };
@@ -58,7 +84,7 @@ pub(super) fn name_restatings(
         }
         batch.take_writes_off()?;
         let restater = batch.database.rows().restater();
-        body.restated_by = restater.in_the_way(part.audience, changes, &restatings)?;
+        body.restated_by = restater.in_the_way(part.audience, changes, restatings)?;
         let named = body.encode();
         if let Some(left) = room.checked_sub(named.len() - part.body.len()) {
             (part.body, room) = (named, left);

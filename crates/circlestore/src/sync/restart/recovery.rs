@@ -194,7 +194,7 @@ impl Recovery {
         if self.former.remove(&audience) {
             database.rows().former_state().forget(audience)?;
         }
-        Ok(())
+        super::claims::forget(database, audience)
     }
 
     /// Erases all that is left of the latest rewind.
@@ -206,7 +206,6 @@ impl Recovery {
         waiting::forget(database, |_| true)?;
         super::displaced::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
-        database.forget(super::claims::RESTATING_WRITES)?;
         database.forget(super::last_copy::OUTLIVED)?;
         database.forget(super::own_writes::LOST_FROM)?;
         database.forget(super::own_writes::OWN_LOST_FROM)?;

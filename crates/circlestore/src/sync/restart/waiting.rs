@@ -43,7 +43,7 @@ pub(super) fn note_write(
         return Ok(());
     }
     if batch.sync_state.recovery.has_former_rows(audience) {
-        super::claims::note_restating(database, entry.stamp.id)?;
+        super::claims::note_restating(database, audience, entry.stamp.id)?;
     }
     let mut restatings = load(database)?;
     restatings.insert(audience, database.unix_ms());
