@@ -209,11 +209,17 @@ Someone who had not written them read these changes.
 Someone who had not written them read `deploy/promise-check/loss.py`, and the changes to `judge.py` and `record.py` in ea4868fe and 5bb78b1e. Without `--behind` or `--trimmed`, the judge asks all that it did.
 With them it leaves the final rows and members to `loss.py`, which shares no code with the product. Its checks of sums, of a write's one fate and of the outbox are sound.
 
-Two excuses were too wide, and are now narrower. Nobody else has read these two changes. Seed 7725 with `--behind`, and 20 s of 7707 with `--reset`, hold with them.
+Two excuses were too wide, and are now narrower. Seed 7725 with `--behind`, and 20 s of 7707 with `--reset`, hold with them.
 
 - Any write of a removed member could end as `unknown`, which hid [halves-1](bug-halves-1-unknown-for-a-write-that-was-never-sent.md). Now her device must have been connected between making it and hearing of the restart.
   The record does not show when that is, so a device that returns before the restarting one is done is still excused.
 - With `--reset`, any row that stayed listed after `voided restore` was excused, even if the command had failed. See [halves-3](bug-halves-3-a-voided-row-is-tried-only-once.md).
+
+Someone else then read these two changes (0e6cd7d9). Each only adds conditions to an excuse, so neither accepts anything new.
+
+- The first is sound. A record without the new notes is judged as before. A device that stays connected until the loss, or that shows the rollback, keeps the excuse.
+- The second took a med's slot for taken if any med had it, even that med itself. So a med whose voided update had not come back was still excused, with its intakes. Now another med must have the slot.
+  That change was only read: no record has been judged with it, and nobody else has read it.
 
 These gaps remain, and a run that passes says nothing of them:
 

@@ -896,8 +896,8 @@ class Judge:
                 was, now = rows(before[boss["phone"]], circle), rows(view, circle)
                 missing = [it for it in was if was[it] != now.get(it)]
                 # Only a med can be refused, for a slot that another has again since the reset, and with it its intakes.
-                slots = {row.get("slot") for (table, _), row in now.items() if table == "med"} - {None}
-                refused = {key for table, key in missing if table == "med" and was[table, key].get("slot") in slots}
+                holders = {row["slot"]: key for (table, key), row in now.items() if table == "med" and row.get("slot") is not None}
+                refused = {key for table, key in missing if table == "med" and holders.get(was[table, key].get("slot"), key) != key}
                 left = [it for it in missing if kept(boss, it[0], was[it]) and (it[1] if it[0] == "med" else was[it].get("med")) in refused]
                 self.excused[2] += [f"{where()} lacks {it}, which stays listed as voided on another device" for it in left]
                 missing = [it for it in missing if it not in left]
