@@ -279,7 +279,10 @@ impl Confirmed<'_> {
         let is_a_move = part.terms.purpose == WritePurpose::Move && part.changes.is_empty();
         let had_applied = match former.write_mark(write)? {
             Some(WriteMark::HadLost | WriteMark::WasResolved) => false,
-            Some(WriteMark::SentAgain) => true,
+            Some(WriteMark::SentAgain) => {
+                FormerState::new(tables).take_inserts_back(audience, part)?;
+                true
+            }
             Some(WriteMark::KeepsConflicts | WriteMark::IsNew) | None => {
                 part.terms.given_back.is_some()
             }

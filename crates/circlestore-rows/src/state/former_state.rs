@@ -6,19 +6,21 @@
 //!
 //! None of this is state: it is in no digest and no checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position};
 use rusqlite::OptionalExtension;
 
 use super::{
+    deleted_parents::parent_keys,
     edit::RowEdit,
     former_circle::{ALL_CIRCLES, FormerCircle},
     sql,
     tables::Tables,
 };
 use crate::{
-    Error, LatestWrite, ReadThrough, Result, Value,
+    Error, LatestWrite, OpenedPart, ReadThrough, Result, RowChange, Value, WritePurpose,
+    key::Key,
     order::SortKey,
     schema::{LATEST, Schema, Table},
     value::{Row, pack},
@@ -244,6 +246,53 @@ impl<'a> FormerState<'a> {
         let mut select = self.tables.connection().prepare(select)?;
         let mut rows = select.query_and_then((audience.to_string(), table.id.0), read_row)?;
         rows.try_for_each(|row| visit(row?))
+    }
+
+    /// Takes out the rows of a write that had applied and has now lost, so that no restating brings them in. Its
+    /// conflicts keep them. That can be done only if it had just inserted rows, and nothing has built on those.
+    pub(crate) fn take_inserts_back(&self, audience: Audience, part: &OpenedPart) -> Result<()> {
+        let (tables, catalog) = (self.tables, self.tables.catalog());
+        if part.terms.purpose != WritePurpose::Edit
+            || part.terms.rewrites_seen != catalog.schema().rewrites_through(LATEST)
+        {
+            return Ok(());
+        }
+        let mut inserted = BTreeMap::new();
+        for change in &part.changes {
+            let named = tables.row_named_by(audience, change);
+            let (RowChange::Insert { .. }, Some((table, row))) = (change, named) else {
+                return Ok(());
+            };
+            if table.merges_inserts || table.past.dropped.is_some() {
+                return Ok(());
+            }
+            // Otherwise the log has another row with this key, or a later write had deleted it.
+            if let (None, Some(was)) = (tables.row(table, &row)?, self.row(audience, table, &row)?)
+            {
+                if was != row {
+                    return Ok(());
+                }
+                inserted.insert(Key::primary(table, &row), (table, row));
+            }
+        }
+        let (mut values, mut children) = (BTreeSet::new(), BTreeSet::new());
+        for (table, row) in inserted.values() {
+            values.extend(catalog.referenced_values(table.id, row));
+            children.extend(table.referenced_by.iter().map(|it| it.child));
+        }
+        let mut is_needed = false;
+        for child in children.into_iter().map(|id| &catalog.schema()[id]) {
+            self.scan(audience, child, |mut row| {
+                row.extend(catalog.defaults(child.id).iter().skip(row.len()).cloned());
+                is_needed |= !inserted.contains_key(&Key::primary(child, &row))
+                    && parent_keys(child, &row, LATEST).any(|it| values.contains(&it));
+                Ok(())
+            })?;
+        }
+        if is_needed {
+            return Ok(());
+        }
+        (inserted.values()).try_for_each(|(table, row)| self.remove(audience, table, row))
     }
 
     pub(super) fn remove(&self, audience: Audience, table: &Table, row: &Row) -> Result<()> {

@@ -186,6 +186,13 @@ impl Mallory {
             .unwrap()
     }
 
+    /// The key of a write's first part.
+    pub fn key_of(&self, entry: &Entry) -> [u8; 32] {
+        let part = entry.write().unwrap().parts().next().unwrap();
+        let key = self.keyring.get(part.audience, part.epoch);
+        *key.unwrap().as_bytes()
+    }
+
     /// Signs an entry of hers that has been altered.
     pub fn sign(&self, entry: &mut Entry) {
         *entry = Entry::sign(

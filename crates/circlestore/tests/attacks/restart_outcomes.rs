@@ -1,6 +1,7 @@
 //! How writes end that meet a restored log: whole, as they had ended before, and under a true name.
 
 use circlestore::{Device, Value, WriteId};
+use circlestore_protocol::{Audience, ReturnedWrite, WriteKind, codec::encode, message::ToRelay};
 
 use crate::{
     mallory::Mallory,
@@ -102,6 +103,19 @@ fn two_managers_with_writes_to_give_back_do_not_wait_for_each_other() {
     assert_eq!(column(&cleo, NOTES), [Value::from("dose")]);
 }
 
+/// Her device is told the same here as in the next test, up to its verdict.
+#[test]
+fn a_removed_members_write_that_never_reached_the_relay_is_rejected() {
+    let (mut stage, [_, ben, cleo], circle) = with_team();
+    let sent = write(&cleo, &note(circle, "sent"));
+    let _ = stage.sync_with(&cleo, |_, messages| {
+        messages.retain(|it| !matches!(it, ToRelay::Submit { .. }));
+    });
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(state(&cleo, sent), "rejected");
+}
+
 // Known issue halves-5.
 #[test]
 #[should_panic(expected = "a rejected write has applied")]
@@ -128,9 +142,7 @@ fn a_write_is_not_called_rejected_for_a_removal_that_is_made_before_the_restart(
     );
 }
 
-// Known issue halves-4.
 #[test]
-#[should_panic(expected = "half of a lost write is in the rows")]
 fn a_manager_does_not_restate_a_write_that_its_author_has_sent_again_and_that_has_lost() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let dan = stage.hire("Dan");
@@ -153,6 +165,69 @@ fn a_manager_does_not_restate_a_write_that_its_author_has_sent_again_and_that_ha
     assert_eq!(
         column(&cleo, NOTES),
         notes,
+        "half of a lost write is in the rows"
+    );
+}
+
+/// Cleo's write inserts the notes `dose` and `taken`, and Ben makes a `later` one. After a restore she sends hers again,
+/// it loses to Dan's `taken`, and Ben restates the circle. Returns her device.
+fn restate_after_a_loss(later: &str) -> Device {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    ada.migrate(REPLIES).unwrap();
+    stage.sync(&[&ada, &ben]);
+    (ben.add_members(circle, &[dan.user().unwrap()], false)).unwrap();
+    stage.sync(&[&ben, &dan, &cleo, &ada]);
+    // Whatever else her device has to send must not take the place of that write.
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo, &ben, &dan, &ada, &cleo]);
+    let backup = stage.engine.backup();
+    let both = write(&cleo, &(note(circle, "dose") + &note(circle, "taken")));
+    send_without_a_receipt(&mut stage, &cleo);
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, NOTES), ["dose", "taken"].map(Value::from));
+    // Ben will have to restate the circle, since he no longer has this write.
+    run(&ben, &(note(circle, "old") + later));
+    stage.sync(&[&ben]);
+    let_the_retention_pass(&mut stage, &ben);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    run(&dan, &note(circle, "taken"));
+    stage.sync(&[&dan, &cleo, &ben, &cleo]);
+    assert_eq!(state(&cleo, both), "lost");
+    cleo
+}
+
+const REPLIES: &str = "
+    CREATE TABLE reply (
+        audience TEXT NOT NULL REFERENCES circlestore_audiences,
+        note TEXT NOT NULL,
+        PRIMARY KEY (audience, note),
+        FOREIGN KEY (audience, note) REFERENCES note ON DELETE CASCADE)";
+
+#[test]
+fn a_row_that_a_restating_leaves_out_is_in_the_conflicts() {
+    let cleo = restate_after_a_loss("");
+    assert_eq!(column(&cleo, NOTES), ["old", "taken"].map(Value::from));
+    let kept = "SELECT count(*) FROM circlestore_conflicts WHERE content LIKE '%dose%'";
+    assert_eq!(column(&cleo, kept), [Value::from(1)]);
+}
+
+const REPLY: &str = "INSERT INTO reply SELECT audience, body FROM note WHERE body = 'dose'";
+
+#[test]
+fn a_restating_keeps_what_others_had_built_on_a_write_that_has_now_lost() {
+    let replies = column(&restate_after_a_loss(REPLY), "SELECT note FROM reply");
+    assert_eq!(replies, [Value::from("dose")]);
+}
+
+// Known issue halves-4.
+#[test]
+#[should_panic(expected = "half of a lost write is in the rows")]
+fn a_manager_does_not_restate_half_of_a_lost_write_that_another_had_built_on() {
+    assert_eq!(
+        column(&restate_after_a_loss(REPLY), NOTES),
+        ["old", "taken"].map(Value::from),
         "half of a lost write is in the rows"
     );
 }
@@ -257,4 +332,93 @@ fn a_strict_write_that_had_applied_still_does_after_its_row_has_been_restated() 
     restart(&mut stage);
     stage.sync(&[&ben, &ada]);
     assert_eq!(column(&ada, ERRORS), [], "the strict write has lost");
+}
+
+#[test]
+fn a_circles_restating_does_not_loosen_a_strict_write_to_the_store() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    ada.migrate(SHIFTS).unwrap();
+    stage.sync(&[&ada]);
+    run(&ada, "INSERT INTO shift (id) VALUES ('monday')");
+    stage.sync(&[&ada, &ben, &cleo]);
+    let backup = stage.engine.backup();
+    run(&ben, &note(circle, "old"));
+    stage.sync(&[&ben]);
+    let_the_retention_pass(&mut stage, &ben);
+    stage.sync(&[&cleo]);
+    let edit = "UPDATE shift SET notes = 'strict'";
+    cleo.transaction(|it| it.strict().and_then(|()| it.execute(edit, &[])))
+        .unwrap();
+    stage.sync(&[&cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    for notes in ["'new'", "NULL"] {
+        run(&ada, &format!("UPDATE shift SET notes = {notes}"));
+    }
+    stage.sync(&[&ada, &ben, &cleo, &ada]);
+    assert_eq!(column(&ada, ERRORS), [Value::from("ChangedSinceRead")]);
+}
+
+// Known issue watch-1.
+#[test]
+#[should_panic(expected = "the claim has lost")]
+fn a_claim_that_had_applied_still_does_after_a_lost_claim_and_its_release() {
+    let mut stage = Stage::with_schema(SHIFTS);
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    run(&ada, "INSERT INTO shift (id) VALUES ('monday')");
+    stage.sync(&[&ada, &ben]);
+    let backup = stage.engine.backup();
+    for carer in ["'Ada'", "NULL"] {
+        run(&ada, &format!("UPDATE shift SET carer = {carer}"));
+    }
+    stage.sync(&[&ada]);
+    for _ in 0..2 {
+        run(&ada, "UPDATE shift SET notes = hex(randomblob(300000))");
+    }
+    stage.sync(&[&ada, &ben]);
+    run(&ben, "UPDATE shift SET carer = 'Ben'");
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ada, ERRORS), [], "the claim has lost");
+}
+
+// Known issue eleven-2.
+#[test]
+#[should_panic(expected = "a member has undone an admin's claim")]
+fn a_member_cannot_pass_a_new_claim_off_as_a_restating() {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE shift ( /* write: admins */ id TEXT PRIMARY KEY, carer TEXT /* merge: first */)",
+    );
+    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    let spare = stage.link(&ada);
+    run(&ada, "INSERT INTO shift (id) VALUES ('monday')");
+    stage.sync(&[&spare, &ada, &spare]);
+    let backup = stage.engine.backup();
+    let lost = write(&spare, "UPDATE shift SET carer = 'lost'");
+    stage.sync(&[&spare]);
+    let log = stage.engine.full_records(ada.store());
+    let mut entries = log.iter().map(|it| &it.record.entry);
+    let lost = entries.find(|it| it.stamp.id == lost).unwrap().clone();
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    let new = write(&ada, "UPDATE shift SET carer = 'new'");
+    stage.sync(&[&ada]);
+
+    mallory.rosters(&stage);
+    let header = ReturnedWrite {
+        author: lost.author,
+        proof: lost.prove_sequence(ada.store()).unwrap(),
+        withdrawn: false,
+    };
+    // A `Returned` body with no loss and nothing to resolve, inside a `ReturnedToRestated`.
+    let returned = encode(&(3u8, &lost, mallory.key_of(&lost), 0u8, 0u8));
+    let body = encode(&(11u8, vec![new], returned));
+    let kind = WriteKind::Returned(header.into());
+    let given = mallory.notice(&stage, Audience::Store, kind, body);
+    mallory.submit(&mut stage, given).unwrap();
+    stage.sync(&[&ada]);
+    let has_lost = column(&ada, CARER) == [Value::from("lost")];
+    assert!(!has_lost, "a member has undone an admin's claim");
 }
