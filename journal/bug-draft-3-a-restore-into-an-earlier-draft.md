@@ -6,10 +6,10 @@ Status: fixed.
 
 **The cause.** A draft reads and writes the logs of every earlier one. `restore` and `move` therefore wrote to the cluster, and left its mark as it was.
 
-**The fix.** Both end with `UnknownFormat` if etcd has an earlier draft's mark, and say to upgrade the relays first. Raising the mark would have stopped those relays for every store.
+**The fix.** Both end with `UnknownFormat` if a store has format 6 and etcd has an earlier mark, and say to upgrade the relays first. That includes the mark 5, under which relays of any draft may run. Raising the mark would have stopped those relays for every store.
 
-**The test.** `stores_are_copied_into_a_cluster_of_version_5_or_of_this_draft_but_not_of_an_earlier_one`, in `cluster/tests/engine/upgrades.rs`. The steps above were run with the programs, before the fix and after it.
+**The test.** `a_cluster_takes_a_store_of_format_6_only_once_it_has_this_drafts_mark`, in `cluster/tests/engine/upgrades.rs`. The steps above were run with the programs, before the fix and after it.
 
-**The cost.** Such a cluster's relays must have run in the new draft for five seconds before anything is copied into it.
+**The cost.** A cluster must have been converted before such a store is copied into it. So it must if a store is too damaged to tell its format; `--store` then copies the others.
 
-**What it does not cover.** A cluster that still has the mark 5 takes any store as before, and its relays may be of an earlier draft. The mark is read once, so the copy also goes ahead if etcd only starts to answer after that.
+**What it does not cover.** The mark is read once, so the copy also goes ahead if etcd only starts to answer after that.

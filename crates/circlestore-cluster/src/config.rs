@@ -136,9 +136,11 @@ pub enum JoinClusterError {
     /// Another version wrote the logs.
     #[error(transparent)]
     Format(#[from] UnknownFormat),
-    /// Stores cannot be copied into a cluster that has this mark.
-    #[error("the cluster is in the earlier draft {0}; upgrade and start its relays first")]
-    EarlierDraft(i64),
+    /// A store of the newest format cannot be copied into a cluster that has this mark.
+    #[error(
+        "the cluster has format {0}, which is too old for these stores; upgrade its relays, and wait until they have converted it"
+    )]
+    NotConverted(i64),
     /// What would stop any relay.
     #[error(transparent)]
     Relay(#[from] circlestore_relay::StartError),
@@ -153,7 +155,7 @@ impl JoinClusterError {
             }
             Self::Tls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",
-            Self::Format(_) | Self::EarlierDraft(_) => "UnknownFormat",
+            Self::Format(_) | Self::NotConverted(_) => "UnknownFormat",
             Self::Relay(error) => error.name(),
         }
     }

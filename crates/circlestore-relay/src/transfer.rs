@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, Position, StoreId};
+use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, Position, StoreFormat, StoreId};
 use futures_util::StreamExt;
 
 use crate::{
@@ -80,17 +80,7 @@ pub async fn restore(
 /// Makes a store wait as [`restore`] does, because its engine may have lost the end of its log. No relay
 /// may be running.
 pub async fn mark_as_restored(store: StoreId, engine: &dyn Engine) -> Result<(), TransferError> {
-    let transfer = Transfer {
-        store,
-        source: engine,
-        destination: engine,
-    };
-    let mut trim_points = transfer.source_trim_points().await?;
-    let anchor = engine.anchor(store).await.map_err(Source)?;
-    let snapshot = engine.snapshot(store).await.map_err(Source)?;
-    let state = transfer
-        .open_copy(&trim_points, [&snapshot, &anchor])
-        .await?;
+    let (mut trim_points, state) = read_state(store, engine).await?;
     trim_points.gate = Some(RestoreGate::after_restore(
         &state,
         trim_points.gate.as_ref(),
@@ -99,6 +89,30 @@ pub async fn mark_as_restored(store: StoreId, engine: &dyn Engine) -> Result<(),
         .raise_trim_points(store, trim_points.version, trim_points.encode(), None)
         .await
         .map_err(Destination)
+}
+
+/// The format that a store has at the end of its log.
+pub async fn format_of(store: StoreId, engine: &dyn Engine) -> Result<StoreFormat, TransferError> {
+    let (_, state) = read_state(store, engine).await?;
+    Ok(state.rosters().store().format())
+}
+
+async fn read_state(
+    store: StoreId,
+    engine: &dyn Engine,
+) -> Result<(TrimPoints, LogState), TransferError> {
+    let transfer = Transfer {
+        store,
+        source: engine,
+        destination: engine,
+    };
+    let trim_points = transfer.source_trim_points().await?;
+    let anchor = engine.anchor(store).await.map_err(Source)?;
+    let snapshot = engine.snapshot(store).await.map_err(Source)?;
+    let state = transfer
+        .open_copy(&trim_points, [&snapshot, &anchor])
+        .await?;
+    Ok((trim_points, state))
 }
 
 async fn copy(

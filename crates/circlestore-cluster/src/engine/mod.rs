@@ -17,9 +17,9 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, Position, StoreId};
+use circlestore_protocol::{DeviceId, Position, StoreFormat, StoreId};
 use circlestore_relay::{
-    engine::{Batch, Engine, EngineError, FORMAT, LogRange, MARK, Page},
+    engine::{Batch, Engine, EngineError, LogRange, MARK, Page},
     record::{FiledWrap, Record, Tip},
 };
 use futures_util::{
@@ -116,14 +116,17 @@ impl Clustered {
         }
     }
 
-    /// As [`Self::connect_checked`], to copy stores into the cluster. It also fails if the cluster is in an
-    /// earlier draft, whose relays would serve this draft's entries to devices that misjudge them.
+    /// As [`Self::connect_checked`], to copy stores of up to this format into the cluster. Until the cluster has
+    /// this draft's mark, it takes only the first format: an earlier draft's devices would misjudge later entries.
     pub async fn connect_as_destination(
         storage: &ClusterStorage,
+        format: StoreFormat,
     ) -> Result<Self, JoinClusterError> {
         let engine = Self::connect_checked(storage).await?;
-        match engine.logs.etcd.format.in_use() {
-            earlier @ FORMAT..MARK => Err(JoinClusterError::EarlierDraft(earlier)),
+        match engine.logs.etcd.format.last_seen() {
+            Some(mark) if mark < MARK && format > StoreFormat::FIRST => {
+                Err(JoinClusterError::NotConverted(mark))
+            }
             _ => Ok(engine),
         }
     }

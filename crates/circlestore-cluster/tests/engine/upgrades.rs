@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, process::Command, time::Duration};
 
 use circlestore_cluster::{Clustered, ClusteredRelay, Peering};
-use circlestore_protocol::{Position, codec::encode};
+use circlestore_protocol::{Position, StoreFormat, codec::encode};
 use circlestore_relay::{
     Config,
     engine::{self, Embedded, Engine},
@@ -179,14 +179,19 @@ async fn a_cluster_of_an_earlier_draft_is_marked_as_this_ones_without_the_long_w
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn stores_are_copied_into_a_cluster_of_version_5_or_of_this_draft_but_not_of_an_earlier_one()
-{
+async fn a_cluster_takes_a_store_of_format_6_only_once_it_has_this_drafts_mark() {
     let nodes = Nodes::start();
-    let mut client = load(&nodes).await;
-    for (mark, refusal) in [(5, None), (6, Some("UnknownFormat")), (engine::MARK, None)] {
+    let (mut client, storage) = (load(&nodes).await, nodes.storage());
+    let source = backup(5, nodes.folder());
+    let store = source.stores().await.unwrap()[0];
+    let old = circlestore_relay::format_of(store, &source).await.unwrap();
+    let refused = Some("UnknownFormat");
+    for (mark, refusal) in [(5, refused), (6, refused), (engine::MARK, None)] {
         client.put(MARK, packed(&mark), None).await.unwrap();
-        let outcome = Clustered::connect_as_destination(&nodes.storage()).await;
-        assert_eq!(outcome.err().map(|it| it.name()), refusal, "{mark}");
+        for (format, refusal) in [(old, None), (StoreFormat::SIX, refusal)] {
+            let outcome = Clustered::connect_as_destination(&storage, format).await;
+            assert_eq!(outcome.err().map(|it| it.name()), refusal, "{mark}");
+        }
     }
 }
 
