@@ -19,11 +19,16 @@ So it kept its id, saw that the log had reached its write's number, and conclude
 
 **What remains.** The original's write does not come back by itself if nobody who may restate it had read it. Sending it again under a new number was weighed and not built: a manager who returns later would restate it as well, and so would each further copy of the original.
 The rest is from reading the code. Format 5 has no times in restated rows. A member who is not its author can still give back the circle's part of a spanning write whose store part is shut out.
-If both copies were in use before the disaster, the copy's write can be the earlier. The copy can then still take the original's restated write for its own, and restating can still undo the copy's.
+The copy's write can be the earlier, if its clock is behind or both copies were in use. If a copied-back relay logs it before the restart, and the original had made more writes, restating undoes it, and it stays `applied`. That was staged.
+A restater who no longer keeps the lost entries has only the time of the original's last. An earlier write with a lower number looks to her exactly like one of the backup's.
+Two writes with the same time cannot be told apart at all. That is likely if the device's clock had once been far ahead, since both copies then count on from the same time.
 
-**Tests.** Those in `crates/circlestore/tests/attacks/restored_copies.rs`. The last is expected to fail.
+**Tests.** Those in `crates/circlestore/tests/attacks/restored_copies.rs`. Two are expected to fail.
 
 **Attacked.** Only read: a proof in a write that is given back is checked against the device's own key, so no member or relay can make one up.
+Someone else staged a clock that is behind ([rewind-4](bug-rewind-4-a-copy-whose-clock-is-behind.md)) and a withdrawn write ([rewind-3](bug-rewind-3-a-withdrawn-write-is-blamed-on-a-copy.md)), and only read `Covering`.
+A plain member may cover no author, so hers can hold no time. An admin or a manager can state a false one, and so have a write shown as `unknown` or listed, in an audience whose rows she may rewrite anyway.
+Every reader of the audience opens the same times, no digest has them, and outsiders take only the numbers, as before.
 
 **Cost.** Format 6 has one more kind of body, which was `Malformed` and changes no row, so existing logs replay as before. It takes about 7 bytes for each author whom a restating covers.
 A write whose receipt was lost, and that an earlier program has restated in format 6, ends as `unknown` where it ended with `NoVerdict`. An original can call a write `unknown` that is restated later, or behind a checkpoint.

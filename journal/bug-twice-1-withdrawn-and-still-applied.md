@@ -11,4 +11,6 @@ And if a checkpoint had passed over a write that came back and lost, nothing loo
 
 **Tests.** Those in `crates/circlestore/tests/attacks/restart_verdicts.rs`.
 
+**Attacked.** Staged: another member gives the write back withdrawn, and its author returns by a checkpoint. The verdict was right, but a part was [listed as a copy's](bug-rewind-3-a-withdrawn-write-is-blamed-on-a-copy.md).
+
 **Cost.** None. A device that returns after the record of the loss has been pruned cannot learn of it.

@@ -256,3 +256,16 @@ Someone who had not written the fix of draft-1 read the tests that came to use `
 
 The same reader then changed two tests, and nobody else has read those changes yet. The test of an archive of another format now sets the draft plus one, where it added one to the mark that it found. That could have been 5, if the relay had not yet converted it.
 largest-4's expected failure is now the first of fifteen cases, and a refusal by `migrate` counts as right. The late reference must still lose in each.
+
+## The test of a copy's write beside restated rows (ops-2)
+
+Someone who had not written bed1d6a0 read its change to `a_backups_write_is_not_taken_for_one_of_its_originals_that_has_been_restated`, which had been expected to fail.
+It had accepted a write that applied whole, or one that was absent and in the conflicts as `DeviceCopied`. It came to ask for an absent write with both its changes in the outbox.
+
+- About rows it is stricter, since it accepts one outcome of the two.
+- The outbox is no weaker a place. Conflicts are made from the log, and this write never enters it. It was never saved, so P5 and P81 do not cover it, and a write that is `unknown` keeps its content in the outbox.
+  An app does have to enter it again, where it could have restored a conflict.
+- About the verdict it was looser. It asked for no error's name, and a write that stayed `pending` for ever would have passed. It now asks for `unknown DeviceCopied`, and so is as strict as before.
+
+The new body `Covering` was looked for in the other readers. The Python reader takes its grammar from the reference, which has it, but folds no restated write. The simulation's oracle and the lab's parser know it no more than they know `LostDeletes` or `Correction`.
+It holds no row when an honest device writes it. The promise check opens no body. So only the tests in `restored_copies.rs` check its times.

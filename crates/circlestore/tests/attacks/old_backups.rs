@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// An admin who signs snapshots on demand, of one log only.
-fn hire_signer(stage: &mut Stage) -> Mallory {
+pub fn hire_signer(stage: &mut Stage) -> Mallory {
     let (ada, signer) = (stage.ada.clone(), Mallory::hired(stage));
     ada.set_admin(signer.device.user().unwrap(), true).unwrap();
     stage.sync(&[&ada]);
@@ -30,7 +30,7 @@ fn back_up_and_go_on(stage: &mut Stage) -> (Mallory, Memory) {
     (signer, backup)
 }
 
-fn forget(stage: &mut Stage, signer: &mut Mallory, mut forgets: Vec<DeviceId>) {
+pub fn forget(stage: &mut Stage, signer: &mut Mallory, mut forgets: Vec<DeviceId>) {
     let audience = Audience::Store;
     let horizon = signer.rosters(stage).chain(audience).unwrap().last();
     forgets.sort();

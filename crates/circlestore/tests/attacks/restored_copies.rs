@@ -92,7 +92,17 @@ fn a_backups_write_that_waited_at_the_gate_is_not_taken_for_its_originals() {
 
 #[test]
 fn a_backups_write_is_not_taken_for_one_of_its_originals_that_has_been_restated() {
-    let mut disaster = Disaster::new();
+    write_beside_a_restated_write(Disaster::new());
+}
+
+#[test]
+fn nor_is_it_if_the_backups_clock_is_behind() {
+    let disaster = Disaster::new();
+    disaster.ward.set_clock_back();
+    write_beside_a_restated_write(disaster);
+}
+
+fn write_beside_a_restated_write(mut disaster: Disaster) {
     let ada = disaster.ward.stage.ada.clone();
     forget_kept_writes(&mut disaster.ward.stage, &ada);
     let write = disaster.restore_and_write();
@@ -100,7 +110,8 @@ fn a_backups_write_is_not_taken_for_one_of_its_originals_that_has_been_restated(
     disaster.restart();
     assert_eq!(column(&disaster.copy, TAKEN), [0, 1].map(Value::from));
     let item = disaster.copy.outbox_item(write).unwrap().unwrap();
-    assert!(item.state != ItemState::Applied && item.state != ItemState::Saved);
+    assert_eq!(item.state, ItemState::Unknown);
+    assert_eq!(outcome(&disaster.copy, write), "unknown DeviceCopied");
     let content =
         format!("SELECT json_array_length(content) FROM circlestore_outbox WHERE id = '{write}'");
     assert_eq!(column(&disaster.copy, &content), [Value::from(2)]);
@@ -200,6 +211,24 @@ fn an_admin_who_has_read_the_displaced_write_restates_it_and_leaves_the_copys() 
         assert!(lost.iter().all(|it| outcome(&ben, *it) == "applied"));
         assert_eq!(column(&ben, LISTED), []);
     }
+}
+
+// Known issue ops-2.
+#[test]
+#[should_panic(expected = "the copy's write is undone")]
+fn restating_does_not_undo_the_write_of_a_copy_whose_clock_is_behind() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    (0..2).for_each(|_| _ = take(&ben, 1));
+    ward.stage.sync(&[&ben, &ada]);
+    forget_kept_writes(&mut ward.stage, &ada);
+    restore(&mut ward.stage, &backup);
+    ward.set_clock_back();
+    take(&copy, 10);
+    ward.stage.sync(&[&copy]);
+    restart(&mut ward.stage);
+    assert_eq!(ward.taken(&[&copy]), 12, "the copy's write is undone");
 }
 
 #[test]

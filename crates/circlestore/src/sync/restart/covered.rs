@@ -141,7 +141,7 @@ fn finish_or_plan(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<Option<Un
     // Nobody can have given back what this device never signed. Its number has been claimed falsely.
     let mut is_anothers_number = !logged.is_empty() && !item.may_be_signed;
     for &audience in &logged {
-        is_anothers_number |= displaced::is_later_than_the_log(batch, audience, &item)?;
+        is_anothers_number |= displaced::is_anothers_number(batch, audience, &item)?;
     }
     if is_anothers_number || (logged.is_empty() && lacking.is_empty()) {
         let rejection = if logged.is_empty() {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, DeviceId, Part, ReturnedWrite, StoreFormat, VerifiedEntry, WriteKind,
+    Audience, DeviceId, Part, Position, ReturnedWrite, StoreFormat, VerifiedEntry, WriteKind,
 };
 use circlestore_rows::{Loss, WritePurpose};
 
@@ -25,16 +25,21 @@ use crate::{
 const OWN_RESTATED: &str = "own writes restated";
 type OwnRestated = BTreeMap<Audience, u64>;
 
-/// Whether a queued write was made after all that the audience has had under this device's id.
-pub(super) fn is_later_than_the_log(
+/// Whether the audience has reached a queued write's number by another copy's write. The latest that it has had
+/// under this device's id is then older than the queued one, or is none that this copy has made.
+pub(super) fn is_anothers_number(
     batch: &ReceiveBatch<'_>,
     audience: Audience,
     item: &Item,
 ) -> Result<bool> {
     let database = &*batch.database;
+    let latest = latest_write(batch, audience, batch.identity.id())?;
+    let queue = database.outbox().items();
+    let is_queued = (queue.binary_search_by_key(&latest, |it| database.time_of(it))).is_ok();
     // The log keeps no time of a write that has come back withdrawn.
     Ok(has_all_times(batch)
-        && latest_write(batch, audience, batch.identity.id())? < database.time_of(item)
+        && (latest < database.time_of(item)
+            || !(is_queued || outbox::times_of_items(database)?.contains(&latest)))
         && !database.kept_entries().has_write(audience, item.id)?
         && super::keeping::loss_of_own(batch, item, database.progress().data.position)?.is_none())
 }
@@ -131,6 +136,12 @@ impl Displaced {
             false => latest != made && !self.own_times(batch)?.contains(&latest),
         };
         if !may_be_anothers || database.kept_entries().has_write(audience, id)? {
+            return Ok(false);
+        }
+        // The log keeps no time of a write that has come back withdrawn, but it has the record of its loss.
+        let folded = Position::START..=database.progress().data.position;
+        let loss = (database.rows().losses()).loss_of(audience, entry.author, id, folded)?;
+        if loss.is_some() {
             return Ok(false);
         }
         let restated: OwnRestated = database.get(OWN_RESTATED)?.unwrap_or_default();

@@ -207,6 +207,7 @@ impl Recovery {
         super::displaced::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
         database.forget(super::last_copy::OUTLIVED)?;
+        database.forget(super::unreturned::FORGOTTEN_AUTHORS)?;
         database.forget(super::own_writes::LOST_FROM)?;
         database.forget(super::own_writes::OWN_LOST_FROM)?;
         database.rows().lost_deletes().forget()?;

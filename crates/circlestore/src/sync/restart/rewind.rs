@@ -1,6 +1,6 @@
 //! Deciding whether to leave the history that the device has followed for a restored log, and leaving it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use circlestore_protocol::{
     Audience, Change, CoveredWrites, DeviceId, FirstSigned, Intent, Keyring, Position, RestartStep,
@@ -10,6 +10,7 @@ use circlestore_protocol::{
 use circlestore_rows::ReadThrough;
 
 use super::{
+    absent::Ages,
     forgotten, meanings,
     recovery::{FormerSchema, Rewind},
     unreturned,
@@ -240,24 +241,31 @@ pub(in crate::sync) fn follow_if_restarted(
     }
     tracing::warn!(head = %head.position, "the device leaves its history for a restored log");
     // What it has kept is all that may be left of some writes.
-    let mut too_new = too_new_to_be_forgotten(former, shown);
-    too_new.extend((syncer.device.lock()).read(|it| forgotten::never_known(it, former, restored))?);
+    let mut ages = ages_of_changes(former, shown);
+    let never_known =
+        (syncer.device.lock()).read(|it| forgotten::never_known(it, former, restored))?;
+    ages.too_new.extend(never_known);
     syncer.transact_with(Durability::Durable, |batch| {
         super::own_writes::note_last_entry(batch, shown.last_own)?;
-        rewind(batch, restored, head.position, &too_new)
+        rewind(batch, restored, head.position, &ages)
     })
 }
 
-/// The positions of the restored log's changes that were made after the restart, or after the latest snapshot
-/// in `former`. That log is the shorter, so a low position there does not make a change old.
-fn too_new_to_be_forgotten(former: &Rosters, shown: &Invited) -> BTreeSet<Position> {
+/// A change is too new to be forgotten if it was made after the restart, or after the latest snapshot
+/// in `former`. The restored log is the shorter, so a low position there does not make a change old.
+fn ages_of_changes(former: &Rosters, shown: &Invited) -> Ages {
     let mut restarts = shown.rosters.restarts().all().iter();
     let restart = restarts.find(|it| !has_read(former, it.id));
     let changes = (shown.after_a_restart.iter()).filter(|(position, audience, first)| {
         restart.is_some_and(|it| it.position < *position)
             && (first.as_ref()).is_none_or(|it| former.can_tell_if_logged(*audience, it))
     });
-    changes.map(|(position, ..)| *position).collect()
+    let fresh = changes.clone().filter(|(.., first)| first.is_none());
+    Ages {
+        restart: restart.map_or(Position::START, |it| it.position),
+        too_new: changes.map(|(position, ..)| *position).collect(),
+        fresh: fresh.map(|(position, ..)| *position).collect(),
+    }
 }
 
 fn is_a_known_admins(former: &Rosters, restored: &Rosters, device: DeviceId) -> bool {
@@ -311,7 +319,7 @@ fn rewind(
     batch: &mut ReceiveBatch<'_>,
     restored: &Rosters,
     head: Position,
-    too_new: &BTreeSet<Position>,
+    ages: &Ages,
 ) -> Result<()> {
     batch.take_writes_off()?;
     // The rows from an earlier rewind stand for the present ones only if they have followed every write.
@@ -320,7 +328,7 @@ fn rewind(
             unreturned::give_up(batch, audience)?;
         }
     }
-    set_aside(batch, restored, head, too_new)?;
+    set_aside(batch, restored, head, ages)?;
 
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     reopened::forget(batch.database)?;
@@ -381,13 +389,13 @@ fn set_aside(
     batch: &mut ReceiveBatch<'_>,
     restored: &Rosters,
     head: Position,
-    too_new: &BTreeSet<Position>,
+    ages: &Ages,
 ) -> Result<()> {
     let (database, sync_state) = (&*batch.database, &mut *batch.sync_state);
     let (rows, former) = (database.rows(), &sync_state.rosters);
     let earlier = sync_state.recovery.latest();
     let mut absent = earlier.map(|it| it.absent.clone()).unwrap_or_default();
-    absent.extend(former, restored, head, too_new, batch.identity.id());
+    absent.extend(former, restored, head, ages, batch.identity.id());
     let mut circle_tables = (earlier.map(|it| it.circle_tables.clone())).unwrap_or_default();
     for (table, origin) in rows.originals().of_circle_tables() {
         circle_tables.entry(table).or_insert(origin);
@@ -439,6 +447,7 @@ fn set_aside(
         }
         rows.former_state().keep(audience, &authors, read)?;
     }
+    unreturned::note_rewind(database, former, restored, ages.restart)?;
     rows.former_state().keep_deaths(head)?;
     super::correcting::note_rewind(database, former)?;
     super::last_copy::note_rewind(database, former, restored)?;

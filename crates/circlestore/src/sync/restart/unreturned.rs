@@ -5,9 +5,37 @@
 //! are dropped only once the log has as many writes of each author as they held. Otherwise those that
 //! differ from the tables are listed in `circlestore_voided_rows`.
 
-use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position};
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Result, storage::held_over, sync::receive::batch::ReceiveBatch};
+use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position, Rosters};
+
+use crate::{
+    Result,
+    storage::{Database, Sql, held_over},
+    sync::receive::batch::ReceiveBatch,
+};
+
+/// The record of where those devices had enrolled that the restored roster may have forgotten. The log still
+/// counts their writes under those positions.
+pub(super) const FORGOTTEN_AUTHORS: &str = "forgotten authors";
+type Enrolments = BTreeMap<DeviceId, Position>;
+
+/// Notes those devices, as this one leaves `former` for `restored`, whose restart is at `restart`.
+pub(super) fn note_rewind(
+    database: &Database,
+    former: &Rosters,
+    restored: &Rosters,
+    restart: Position,
+) -> Result<()> {
+    let mut authors: Enrolments = database.get(FORGOTTEN_AUTHORS)?.unwrap_or_default();
+    let devices = former.store().principals().filter(|(_, it)| it.is_device());
+    authors.extend(devices.map(|(id, it)| (id, it.span.from)));
+    let enrolments = restored.store().principals().map(|(_, it)| it.span.from);
+    let taken = BTreeSet::from_iter(enrolments);
+    let horizon = restored.horizon(Audience::Store);
+    authors.retain(|_, at| *at < restart.min(horizon) && !taken.contains(at));
+    database.put(FORGOTTEN_AUTHORS, &authors)
+}
 
 /// The writes that an audience's former rows hold, and that the log lacks.
 #[derive(Default)]
@@ -26,6 +54,10 @@ impl Missing {
         let (rows, mut missing) = (batch.database.rows(), Self::default());
         for former in rows.former_state().authors(audience)?.into_values() {
             let enrolled = batch.sync_state.rosters.enrolment(former.author);
+            if enrolled == Position::START && is_counted_though_forgotten(batch, audience, former)?
+            {
+                continue;
+            }
             let logged = rows.sequences().sequence_numbers(audience, enrolled)?;
             let has_passed_a_copy = logged.write <= former.write_sequence
                 && has_later_write(batch, audience, former.author)?;
@@ -43,6 +75,20 @@ impl Missing {
     }
 }
 
+/// Whether the log has all these writes of a device that its roster has forgotten.
+fn is_counted_though_forgotten(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+    former: CoveredWrites,
+) -> Result<bool> {
+    let authors: Enrolments = (batch.database.get(FORGOTTEN_AUTHORS)?).unwrap_or_default();
+    let Some(&enrolled) = authors.get(&former.author) else {
+        return Ok(false);
+    };
+    let logged = (batch.database.rows().sequences()).sequence_numbers(audience, enrolled)?;
+    Ok(logged.write >= former.write_sequence && logged.write_count >= former.count)
+}
+
 /// Whether the log has writes that an audience's former rows lack, because a load has passed over them.
 pub(super) fn have_fallen_behind(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
     let (rows, rosters) = (batch.database.rows(), &batch.sync_state.rosters);
@@ -52,7 +98,7 @@ pub(super) fn have_fallen_behind(batch: &ReceiveBatch<'_>, audience: Audience) -
             return Ok(true);
         }
     }
-    let followed: std::collections::BTreeMap<_, _> = (former.values())
+    let followed: BTreeMap<_, _> = (former.values())
         .map(|it| (rosters.enrolment(it.author), it.write_sequence))
         .collect();
     let logged = rows.sequences().author_sequences(audience)?;
