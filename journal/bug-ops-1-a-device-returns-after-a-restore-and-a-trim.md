@@ -17,7 +17,7 @@ The first try at that stopped one with `RelayRolledBack`, because it did not yet
 **Attacked.** The first two tests in `restart_lies.rs` have a relay with a rolled-back log name a made-up restart, one that the device has read, and one by an admin whom it has seen revoked. The device keeps its rows each time.
 The message leads only to the check that `Restarted` leads to, and a relay could always have left it out.
 Someone else staged needless rewinds of an admin, a manager and a member, in `restart_needless_rewinds.rs`. No write was lost, doubled or revived, and a pending one applied.
-But the device [removed members](bug-rewind-1-a-device-that-was-behind-removes-a-member.md) and [listed rows](bug-rewind-2-a-forgotten-author-voids-rows.md) wrongly. The wider rule stays, since without it writes are lost and a device never syncs again.
+But the device [removed members](bug-rewind-5-a-device-that-was-behind-removes-a-member.md) and [listed rows](bug-rewind-2-a-forgotten-author-voids-rows.md) wrongly. The wider rule stays, since without it writes are lost and a device never syncs again.
 
 **Cost.** Wire version 6 has one more message. A device of version 5 is not sent it. A device that is away across a restart and a trim rewinds although it may have lost nothing.
 It is then under the [limits](../docs/operating/restoring.md#limits) of any device that rewinds.

@@ -151,7 +151,7 @@ fn so_does_she_behind_a_snapshot_if_both_logs_have_a_later_add_than_her_first() 
     add_again_and_forget(Added::AfterItBehindASnapshot, false);
 }
 
-// Known issue rewind-1.
+// Known issue rewind-5.
 #[test]
 #[should_panic(expected = "she is out")]
 fn so_does_she_if_they_have_none() {

@@ -1,4 +1,4 @@
-# rewind-1: a device that had only been behind removed a member who had been let in meanwhile
+# rewind-5: a device that had only been behind removed a member who had been let in meanwhile
 
 Status: partly fixed.
 
