@@ -449,3 +449,17 @@ The lower seeds then ran again in a debug build, on 12 processes that took runs 
 The one was 2175, by the simulation's fault. Its app sorted a rebuilt table's `*` by column numbers, which the library had just begun to refuse. The app now lists the columns when it gets that error, and the seed holds.
 
 **No sweep of 20,000 has held on one commit.** Seeds 10,047 to 19,999 have not run again since the fixes, but for the seven and some up to 10,551. Of 6,444 to 6,549, 6 did not run again.
+
+## Seeds from 10,047 on, again
+
+These ran in a debug build on a very busy machine. The first sweep had ten processes that each took every tenth seed, and was stopped after 27 minutes, so its last seeds have holes.
+
+| commit | seeds | ran | failed |
+| --- | --- | --- | --- |
+| cb124e99 | 10,047 to 15,956 | 5,638, with all up to 15,357 | 0 |
+| f37331d7 with the fixes of sweep-1 to sweep-3 | 0 to 999 | all | 0 |
+
+Seed 2175 was the system's fault after all: [the refusal was needless](bug-sweep-1-a-sort-by-an-unmoved-column-is-refused.md), and the app's query is again as it was.
+That seed, 9035, 12486, 17939 and 18569 held with those fixes. Staged tests, and no seed, showed [sweep-2](bug-sweep-2-other-changes-that-went-ahead-are-logged-twice.md) and [sweep-3](bug-sweep-3-no-verdict-behind-a-rejected-write.md).
+
+**No sweep of 20,000 has held on one commit.** Seeds 15,957 to 19,999, and those holes, have not run since 256507fc, but for the ones that had failed there.
