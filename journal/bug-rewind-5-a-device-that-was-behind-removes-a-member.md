@@ -8,15 +8,27 @@ A manager's device had read a removal. The member was added again, a snapshot fo
 **Cause.** A device took any removal that the restored roster did not show for a lost one. And it counted a pass only if that was shown after its own rewind.
 
 **Fix.** A pass counts from the start of the place that it ends, if the restored roster has that place.
-A removal before the restart counts as made if the restored roster has forgotten that far, and her present place cannot be the old one given back (`Ages::has_forgotten`).
-That is so if the place is from before the restart, if its entry is a new one, or if both logs have an enrolment or an add that is no older than her old place.
 
-A relay that shows a false log gains nothing. It could already leave the restart out, and a device cannot check a snapshot against what that has forgotten.
+**What was taken out.** The first fix (0b278d26) also counted a removal as made if the restored roster had forgotten that far, and her present place did not look like the old one given back.
+That was so if the place was from before the restart, if its entry was a new one, or if both logs had an enrolment or an add that was no older than her old place. It let a removed member read new writes, which breaks P83 and is worse than this bug.
 
-**What remains.** She is still removed if she was added again after the restart, a snapshot has taken that add's place, and both logs have nothing since her first add. She can then be added once more.
-The rosters are the same as if her first add and her removal had been lost, and only the add given back. To keep her in would then seal rows for a removed member.
+**Attacked.** Staged: a manager sends an add and hears no answer. Another reads it, and removes the member. Both entries are lost, and writes to the store take the restored log past the removal's position.
+The first manager's device sends its add again. A snapshot forgets somebody else's later removal, the log is trimmed, and the second manager returns and writes. Each case was run on a folder that was copied back and after the `restore` command, with the same result.
 
-**Tests.** In `crates/circlestore/tests/attacks/restart_needless_rewinds.rs`. Those of the two adds and of the pass failed without the fix, and `so_does_she_if_they_have_none` is expected to fail.
+| the add comes back | with the first fix | without it |
+| --- | --- | --- |
+| before the restart | she reads the write | she is removed |
+| after it, and both logs have another's later add at one position | she reads the write | she is removed |
+| after it, with no such add | she is out | she is out |
+| from a manager who had read it, and returns after the snapshot | she is out | she is out |
 
-**Cost.** From reading the code, a lost removal can be missed if a copied-back relay had passed its position before the restart, her lost add comes back without it, and a snapshot has forgotten somebody else's later removal.
-The add must come back after that snapshot, or have been sent to that relay again before the restart.
+A narrower rule was tried, which always asked for a later enrolment or add in both logs. It still failed the second case. The logs can part long before the restart, so equal positions prove nothing.
+The rule for a pass was only read. It needs a place that the restored roster has and has ended, and ending it after the rewind always counted.
+
+**What remains.** She is still removed if she was added again and a snapshot has forgotten her removal, or if it has forgotten the place in which she waited. She can then be added once more.
+The rosters can be the same as if her first add and her removal had been lost, and only the add had come back. To keep her in would then seal rows for a removed member.
+
+**Tests.** In `crates/circlestore/tests/attacks/restart_needless_rewinds.rs`, that of the pass failed without the fix, and the four of a member who is added again are expected to fail.
+The three in `restart_lost_removals.rs` are cases that failed with the first fix.
+
+**Cost.** None.

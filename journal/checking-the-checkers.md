@@ -202,7 +202,7 @@ Someone who had not written them read these changes.
 - The tests that changed in 3f457143, 58db724a, e251a55d, 8efe073e, 8d57b7f8, f3eb8e5d and 9292f5ad ask as much as before or more. The expected failure of final-2 is now a test in `restart_readers.rs`.
 - 7442a493 deleted a test that an update of a key loses. For a key that nothing references, that is the change itself. For a referenced one, `kept_rows.rs` still asks it.
 
-`a_former_admin_cannot_pass_her_history_off_as_a_restored_log` and seeds-9's test of a removal gained cases with third-1 and third-3, and keep their assertions. Nobody else has read those changes, or the two in the table.
+`a_former_admin_cannot_pass_her_history_off_as_a_restored_log` and seeds-9's test of a removal gained cases with third-1 and third-3, and keep their assertions. Nobody else has read those changes. The two in the table have had [a second reading](#a-reading-of-five-late-changes).
 
 ## Restores at which devices are behind
 
@@ -219,7 +219,7 @@ Someone else then read these two changes (0e6cd7d9). Each only adds conditions t
 
 - The first is sound. A record without the new notes is judged as before. A device that stays connected until the loss, or that shows the rollback, keeps the excuse.
 - The second took a med's slot for taken if any med had it, even that med itself. So a med whose voided update had not come back was still excused, with its intakes. Now another med must have the slot.
-  That change was only read: no record has been judged with it, and nobody else has read it.
+  That change was only read: no record has been judged with it. It has had [a second reading](#a-reading-of-five-late-changes).
 
 These gaps remain, and a run that passes says nothing of them:
 
@@ -254,7 +254,7 @@ Someone who had not written the fix of draft-1 read the tests that came to use `
 - The test of a device that is too old keeps its two cases, and has two more for earlier drafts.
 - `await_conversion` asked for the draft in etcd and for 6 in PostgreSQL. That was as strict as before, but [6 was wrong](bug-draft-2-the-archive-names-no-draft.md). It now asks for the draft in both.
 
-The same reader then changed two tests, and nobody else has read those changes yet. The test of an archive of another format now sets the draft plus one, where it added one to the mark that it found. That could have been 5, if the relay had not yet converted it.
+The same reader then changed two tests. Only the first has had [a second reading](#a-reading-of-five-late-changes). The test of an archive of another format now sets the draft plus one, where it added one to the mark that it found. That could have been 5, if the relay had not yet converted it.
 largest-4's expected failure is now the first of fifteen cases, and a refusal by `migrate` counts as right. The late reference must still lose in each.
 
 ## The test of a copy's write beside restated rows (ops-2)
@@ -269,3 +269,14 @@ It had accepted a write that applied whole, or one that was absent and in the co
 
 The new body `Covering` was looked for in the other readers. The Python reader takes its grammar from the reference, which has it, but folds no restated write. The simulation's oracle and the lab's parser know it no more than they know `LostDeletes` or `Correction`.
 It holds no row when an honest device writes it. The promise check opens no body. So only the tests in `restored_copies.rs` check its times.
+
+## A reading of five late changes
+
+Someone who had written none of them read these, and ran none. None accepts more than it did.
+
+- The judge's excuse for a voided med (07bc1c9c) now needs another med to hold the slot. A slot is unique in a circle, so there is at most one holder. A med with no slot, or that holds its own, is not excused.
+- `await_conversion` (7299998e) asks for exactly the draft in etcd and in PostgreSQL. The test of an earlier draft now sets both marks to 6 first, so it passes only if both are raised.
+- The test of an archive of another format sets the draft plus one, the nearest mark that must be refused. A conversion only raises a lower mark, so a late one cannot undo that. The test has no mark that is too old, and had none before.
+- The simulation's excuse for `RearrangedTable` was narrowed to circle tables (650c91de), and then removed (b829eea3). The simulation no longer names that refusal, and its app sends the first query again.
+- The test of several purges (650c91de) runs beside a process that follows the store again, with the same assertions. Each search begins after `sync` has returned, and each word must be found before its purge.
+  The search does not wait for the signal to stop that process. So the process could still replace a file in that instant, and a file that vanishes fails the test.

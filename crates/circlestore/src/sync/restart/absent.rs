@@ -57,64 +57,20 @@ impl Welcome {
     }
 }
 
-/// What a device can tell of when a restored log's roster changes were made.
-pub(super) struct Ages {
-    /// Where that log has the first restart that the device has not read. The start, if it has none.
-    pub restart: Position,
-    /// The positions of the changes that the device's rosters cannot have forgotten.
-    pub too_new: BTreeSet<Position>,
-    /// Those of the changes that were first made after a restart, and so have not been given back.
-    pub fresh: BTreeSet<Position>,
-}
-
-impl Ages {
-    /// Whether the `restored` roster has forgotten a user's last place in the `former` one, as that was at a
-    /// position, and has not given it back. The device may have been only behind the backup, and she let in since.
-    fn has_forgotten(
-        &self,
-        [former, restored]: [&Rosters; 2],
-        (id, user): (CircleId, UserId),
-        at: Position,
-    ) -> bool {
-        let (Some(was), Some(now)) = (former.circle(id), restored.circle(id)) else {
-            return false;
-        };
-        // Both logs have all that came before a later enrolment or add that both have.
-        let is_in_the_backup = |place: Position| {
-            let enrolments = (former.store().principals())
-                .filter(|(id, it)| restored.enrolment(*id) == it.span.from)
-                .map(|(_, it)| it.span.from);
-            let adds = was.listed(Rosters::NOW).filter_map(|member| {
-                let from = was.periods(member).last()?.from;
-                (now.periods(member).iter().any(|it| it.from == from)).then_some(from)
-            });
-            (enrolments.chain(adds)).any(|it| (place..self.restart).contains(&it))
-        };
-        let is_not_given_back = |from: Position| {
-            from < self.restart
-                || self.fresh.contains(&from)
-                || (was.periods(user).last()).is_some_and(|it| is_in_the_backup(it.from))
-        };
-        at < self.restart
-            && at <= restored.horizon(id.into())
-            && (now.periods(user).first())
-                .is_none_or(|it| it.from > at && is_not_given_back(it.from))
-    }
-}
-
 impl Absent {
-    /// Adds those who are out in `former`, which `reader` has followed. `restored` ends at `head`.
+    /// Adds those who are out in `former`, which `reader` has followed. `restored` ends at `head`, and
+    /// `former` cannot have forgotten its changes at the positions in `too_new`.
     pub fn extend(
         &mut self,
         former: &Rosters,
         restored: &Rosters,
         head: Position,
-        ages: &Ages,
+        too_new: &BTreeSet<Position>,
         reader: DeviceId,
     ) {
         let was = former.store();
         let may_be_forgotten =
-            |audience, at: Position| at <= former.horizon(audience) && !ages.too_new.contains(&at);
+            |audience, at: Position| at <= former.horizon(audience) && !too_new.contains(&at);
         // After an earlier rewind, `former` may itself have some who are yet to be put out.
         self.devices.extend(self.unwelcome_devices(former));
         for (id, principal) in was.principals() {
@@ -143,22 +99,18 @@ impl Absent {
             for user in barred {
                 // Showing the pass ends that place, and she may have done so already.
                 let place = circle.periods(user).last().map(|it| it.from);
-                let place = place.filter(|&from| {
-                    periods_now(user).iter().any(|it| it.from == from)
-                        || ages.has_forgotten([former, restored], (id, user), from)
-                });
+                let place =
+                    place.filter(|&from| periods_now(user).iter().any(|it| it.from == from));
                 self.barred.push((id, user, place.unwrap_or(head)));
             }
+            // A removal that `restored` does not show counts as lost, although a snapshot may only have forgotten
+            // it. No position tells a new add from her lost one, since the logs can part long before the restart.
             for user in circle.former_members() {
                 let (last, now) = (circle.periods(user).last(), periods_now(user));
                 if !last.is_some_and(|last| now.contains(last)) {
                     let horizon = former.horizon(id.into());
-                    let removal = last.and_then(|it| it.until);
-                    let forgotten = removal
-                        .filter(|it| ages.has_forgotten([former, restored], (id, user), *it));
                     let since = match restored.circle(id) {
                         Some(now) => last_removal_again(circle, now, user, horizon)
-                            .or(forgotten)
                             .map_or(head, |at| Position(at.0.saturating_sub(1))),
                         // A relay need not show a circle that the reader has left. The backup may have the
                         // removal, or it may have been given back, at another position than it had.

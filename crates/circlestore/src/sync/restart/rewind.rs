@@ -1,6 +1,6 @@
 //! Deciding whether to leave the history that the device has followed for a restored log, and leaving it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, Change, CoveredWrites, DeviceId, FirstSigned, Intent, Keyring, Position, RestartStep,
@@ -10,7 +10,6 @@ use circlestore_protocol::{
 use circlestore_rows::ReadThrough;
 
 use super::{
-    absent::Ages,
     forgotten, meanings,
     recovery::{FormerSchema, Rewind},
     unreturned,
@@ -251,6 +250,14 @@ pub(in crate::sync) fn follow_if_restarted(
     })
 }
 
+/// What a device can tell of when a restored log's roster changes were made.
+struct Ages {
+    /// Where that log has the first restart that the device has not read. The start, if it has none.
+    restart: Position,
+    /// The positions of the changes that the device's rosters cannot have forgotten.
+    too_new: BTreeSet<Position>,
+}
+
 /// A change is too new to be forgotten if it was made after the restart, or after the latest snapshot
 /// in `former`. The restored log is the shorter, so a low position there does not make a change old.
 fn ages_of_changes(former: &Rosters, shown: &Invited) -> Ages {
@@ -260,11 +267,9 @@ fn ages_of_changes(former: &Rosters, shown: &Invited) -> Ages {
         restart.is_some_and(|it| it.position < *position)
             && (first.as_ref()).is_none_or(|it| former.can_tell_if_logged(*audience, it))
     });
-    let fresh = changes.clone().filter(|(.., first)| first.is_none());
     Ages {
         restart: restart.map_or(Position::START, |it| it.position),
         too_new: changes.map(|(position, ..)| *position).collect(),
-        fresh: fresh.map(|(position, ..)| *position).collect(),
     }
 }
 
@@ -395,7 +400,7 @@ fn set_aside(
     let (rows, former) = (database.rows(), &sync_state.rosters);
     let earlier = sync_state.recovery.latest();
     let mut absent = earlier.map(|it| it.absent.clone()).unwrap_or_default();
-    absent.extend(former, restored, head, ages, batch.identity.id());
+    absent.extend(former, restored, head, &ages.too_new, batch.identity.id());
     let mut circle_tables = (earlier.map(|it| it.circle_tables.clone())).unwrap_or_default();
     for (table, origin) in rows.originals().of_circle_tables() {
         circle_tables.entry(table).or_insert(origin);

@@ -1,0 +1,119 @@
+//! An add and the removal behind it are lost, and only the add comes back. The restored log has passed the removal's
+//! position before the restart, and a snapshot has forgotten another's. So it looks as if she had been added again.
+
+use circlestore::Device;
+use circlestore_protocol::{Audience, Intent, Position, SnapshotTerms};
+
+use crate::{
+    old_backups::hire_signer,
+    restart_after_trimming::trim_past,
+    restart_gaps::{end_restart, sign_snapshot},
+    restarts::{NOTES, TAKE, note, restart, restore, with_team},
+    restore_gate::restore_by_command,
+    script::force,
+    stage::{Stage, column, run},
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Add {
+    ResentBeforeTheRestart,
+    /// After the restart. Both logs have another's add at one later position, by chance.
+    ResentAfterIt,
+}
+
+fn length(stage: &Stage) -> usize {
+    stage.engine.full_records(stage.ada.store()).len()
+}
+
+fn send_without_hearing_back(stage: &mut Stage, device: &Device) {
+    let before = length(stage);
+    assert!((1..100).any(|steps| {
+        stage.crash_after(device, steps, |_, _| {});
+        length(stage) > before
+    }));
+}
+
+fn write_up_to(stage: &mut Stage, end: usize) {
+    let ada = stage.ada.clone();
+    while length(stage) < end {
+        run(&ada, TAKE);
+        stage.sync(&[&ada]);
+    }
+}
+
+fn lose_a_removal(add: Add, by_command: bool) {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let mut signer = hire_signer(&mut stage);
+    let [dan, gus, eve, fay] = ["Dan", "Gus", "Eve", "Fay"].map(|it| stage.hire(it));
+    let user = |device: &Device| [device.user().unwrap()];
+    stage.sync(&[&ben]);
+    let managers = [&signer.device, &dan, &gus].map(|it| it.user().unwrap());
+    ben.add_members(circle, &managers, true).unwrap();
+    stage.sync(&[&ben, &dan, &gus, &ada]);
+    let backup = stage.engine.backup();
+
+    dan.add_members(circle, &user(&eve), false).unwrap();
+    send_without_hearing_back(&mut stage, &dan);
+    stage.sync(&[&ben]);
+    let before_fay = length(&stage);
+    ben.add_members(circle, &user(&fay), false).unwrap();
+    ben.remove_members(circle, &user(&eve)).unwrap();
+    stage.sync(&[&ben]);
+    let removed = length(&stage);
+
+    match by_command {
+        true => restore_by_command(&mut stage, &backup),
+        false => restore(&mut stage, &backup),
+    }
+    stage.sync(&[&signer.device, &ada]);
+    if add == Add::ResentAfterIt {
+        write_up_to(&mut stage, before_fay);
+        gus.add_members(circle, &user(&fay), false).unwrap();
+        stage.sync(&[&gus]);
+    }
+    write_up_to(&mut stage, removed);
+    if add == Add::ResentBeforeTheRestart {
+        stage.sync(&[&dan]);
+    }
+    restart(&mut stage);
+    stage.sync(&[&dan]);
+    end_restart(&mut stage);
+    stage.sync(&[&gus]);
+    gus.remove_members(circle, &user(&cleo)).unwrap();
+    stage.sync(&[&gus]);
+    gus.rename_circle(circle, "Nights").unwrap();
+    stage.sync(&[&gus, &ada]);
+    // A relay sends a circle's snapshot with the store's.
+    sign_snapshot(&mut stage, &mut signer, Audience::Store);
+    stage.sync(&[&ada]);
+    let audience = circle.into();
+    let terms = SnapshotTerms {
+        horizon: signer.rosters(&stage).chain(audience).unwrap().last(),
+        forgets: Vec::new(),
+    };
+    let snapshot = signer.change(&stage, &Intent::Snapshot { audience, terms });
+    force(&mut stage, snapshot.entry);
+    stage.sync(&[&ada]);
+
+    trim_past(&mut stage, Position(removed as u64));
+    stage.sync(&[&ben, &dan, &ben]);
+    run(&ben, &note(circle, "about Eve"));
+    stage.sync(&[&ben, &eve, &gus]);
+    assert_eq!(column(&gus, NOTES), ["about Eve".into()]);
+    assert_eq!(column(&eve, NOTES), [], "the removed member reads it");
+}
+
+#[test]
+fn a_removal_holds_although_the_add_was_sent_again_before_the_restart() {
+    lose_a_removal(Add::ResentBeforeTheRestart, false);
+}
+
+#[test]
+fn so_it_does_on_a_relay_that_the_command_has_restored() {
+    lose_a_removal(Add::ResentBeforeTheRestart, true);
+}
+
+#[test]
+fn it_holds_although_both_logs_have_a_later_add_at_one_position() {
+    lose_a_removal(Add::ResentAfterIt, true);
+}
