@@ -279,4 +279,13 @@ Someone who had written none of them read these, and ran none. None accepts more
 - The test of an archive of another format sets the draft plus one, the nearest mark that must be refused. A conversion only raises a lower mark, so a late one cannot undo that. The test has no mark that is too old, and had none before.
 - The simulation's excuse for `RearrangedTable` was narrowed to circle tables (650c91de), and then removed (b829eea3). The simulation no longer names that refusal, and its app sends the first query again.
 - The test of several purges (650c91de) runs beside a process that follows the store again, with the same assertions. Each search begins after `sync` has returned, and each word must be found before its purge.
-  The search does not wait for the signal to stop that process. So the process could still replace a file in that instant, and a file that vanishes fails the test.
+  The search did not wait for the signal to stop that process, which could still replace a file in that instant. It now waits until the kernel reports the process as stopped (`Process::suspend`). No assertion has changed.
+
+## The test of a copy that takes its parent's name (largest-4)
+
+Someone who had not written 988d0f2c read its change to `a_late_reference_reaches_no_row_that_a_copy_got_before_it_took_its_parents_name`, which had been expected to fail.
+
+- The old case is the first of fifteen, with the same statements. It now accepts that `migrate` refuses the second migration, and goes on with the single one that the message advises.
+- Each case says whether it must be refused, so refusing everything fails seven of them. Only the error that names a copy counts, and any other fails the test.
+- The late reference must lose in every case, and one more row is inserted before it arrives. The test does not ask for the loss's name, and did not before.
+- It no longer folds the refused migration. The refusal is no rule of the fold, so a log that has such a migration still gives the old result. The bug's file says that it is no such rule.

@@ -234,7 +234,7 @@ fn purge_several_beside(command: &[&str]) {
     open.await_text("open");
     // A process that syncs can replace a file between the listing of the folder and the reading of that file.
     let traces = |device, word| {
-        open.signal(Signal::STOP);
+        open.suspend();
         let found = traces(device, word);
         open.signal(Signal::CONT);
         found

@@ -7,7 +7,7 @@ use std::{
     process::{Child, Command, ExitStatus, Stdio},
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 
 use super::eventually;
@@ -86,6 +86,15 @@ impl Process {
 
     pub fn signal(&self, signal: Signal) {
         kill_process(self.pid(), signal).unwrap();
+    }
+
+    /// Returns once all its threads have stopped, which is some time after the signal has been sent.
+    pub fn suspend(&self) {
+        self.signal(Signal::STOP);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG;
+        eventually("the process has stopped", || {
+            waitid(WaitId::Pid(self.pid()), options).unwrap().is_some()
+        });
     }
 
     /// Waits until it has printed this, on either stream.
