@@ -11,4 +11,6 @@ The store's part also carried the id of the circle's restating write, which ever
 
 **Test.** `a_circles_restating_does_not_loosen_a_strict_write_to_the_store`, in `attacks/restart_outcomes.rs`. It checks the verdict. That the id was shown is from reading the code.
 
+**Attacked.** Only read. A part names no write that it would not have named before, and no roster rule is touched.
+
 **Cost.** None. No verdict on an existing log changes.

@@ -18,4 +18,7 @@ For an update or a delete, the former rows no longer have what was there before.
 **Tests.** In `attacks/restart_outcomes.rs`, `a_manager_does_not_restate_a_write_that_its_author_has_sent_again_and_that_has_lost` failed without the fix. `a_row_that_a_restating_leaves_out_is_in_the_conflicts` and
 `a_restating_keeps_what_others_had_built_on_a_write_that_has_now_lost` check that it loses nothing. `a_manager_does_not_restate_half_of_a_lost_write_that_another_had_built_on` is expected to fail.
 
-**Cost.** For each such write, one scan of the former rows that could reference it. No format or verdict changes. Nobody else has attacked the fix.
+**Attacked.** Only read. The rows that are taken out are those of the part that is then filed as conflicts, and only where the former row equals the insert. No way was found to lose one.
+A write counts as sent again by its id and number, not its content. So a dishonest author could name others' lost rows in it, which would then be in the conflicts and not restated. That was not staged.
+
+**Cost.** For each such write, one scan of the former rows that could reference it. No format or verdict changes.

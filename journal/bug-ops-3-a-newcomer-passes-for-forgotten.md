@@ -8,16 +8,18 @@ It then sent nothing, for good: it waited for an admin to cancel that link, and 
 **Cause.** A device puts out again whomever its roster may have forgotten. It took that to be anyone whom it did not know, and who came in at a position before its roster's horizon. But the horizon is a position in the lost log.
 The restored log is shorter, so all that is given back or new in it can lie before that.
 
-**Fix.** A change after the restart cannot have been forgotten if it is new, or if its first form had seen the device's latest roster snapshot. Those no longer count (`too_new_to_be_forgotten`).
+**Fix.** A change after the restart cannot have been forgotten if it is a new change to the store, or if its first form had seen the device's latest roster snapshot. Those no longer count (`too_new_to_be_forgotten`).
 Counting nothing after the restart was tried first. That let a device stay in whose revocation had been forgotten, once an admin who had not read the revocation gave back its enrolment.
 
 That needs the change's entry, and a snapshot of the restored log can have taken its place. So a device also keeps the ids that the snapshots which it has read have forgotten (`forgotten.rs`).
 If those cover the lost part, it takes no other device or code that has come in since the restart for a forgotten one.
 
-**What remains.** A circle's snapshot does not say whom it forgets, so there the old rule holds once a snapshot has taken the add's place. It also holds for a device that had passed over a snapshot of the store's roster in the lost part.
+**What remains.** A new add to a circle is still taken for a forgotten one. To excuse it let a removed member read new writes ([late-2](bug-late-2-a-resent-add-undoes-a-forgotten-removal.md)).
+A circle's snapshot does not say whom it forgets, so there the old rule holds once a snapshot has taken the add's place. It also holds for a device that had passed over a snapshot of the store's roster in the lost part.
 
-**Tests.** Those in `crates/circlestore/tests/attacks/old_backups.rs`. The last is expected to fail. The first failed with the first attempt.
+**Tests.** Those in `crates/circlestore/tests/attacks/old_backups.rs`. The last two are expected to fail. The first failed with the first attempt.
 
 **Attacked.** A revoked and forgotten device whose enrolment is given back is revoked again, also behind a snapshot. Only read: a device that claims a newer first form for its own join is still put out by way of its forgotten code.
+A second attack staged an add that is sent again for lack of a receipt, and found late-2.
 
 **Cost.** A device keeps up to 4,096 ids, and those of one more snapshot.

@@ -14,5 +14,6 @@ While it has any such, it treats an unread restart as in [ops-1](bug-ops-1-a-dev
 **Tests.** The last three in `crates/circlestore/tests/attacks/restart_late_rewinds.rs` fail without the fix.
 
 **Attacked.** The last of those tests broke a first form of this, which remembered the changes only for one greeting. A relay can only bring about the check of an admin's signature that `Restarted` does.
+A second reading, with nothing staged, found no removal that it could drop: it only adds reasons to rewind.
 
 **Cost.** Two more waits for the disk after a connection that was cut at that point. If a snapshot has taken such a change's place, the device rewinds once at the next restart without need.

@@ -16,4 +16,7 @@ Status: fixed.
 **Tests.** `a_backup_does_not_end_the_trust_in_a_keeper_again_who_has_been_named_since` and `nor_does_it_repeat_a_reset_that_went_ahead`, in `crates/circlestore-sim/src/regressions/returns.rs`. Without the fix the checker finds each change in the log twice.
 And `a_backup_does_not_repeat_a_restart_that_went_ahead_of_its_writes`, in `crates/circlestore/tests/attacks/outbox.rs`, which also fails without it. The same rule covers the end of a restart while a later one is open. That was not staged.
 
+**Attacked.** Only read. A device that was never copied has at most 512 entries without receipts, and a relay keeps 4,096, so it meets no gap. A removal that a restored backup has made within half the retention is never given up.
+An older one is given up by this rule only if each of its users is out, or has a place that began since. Showing a pass begins a place too, so the removal of someone who was then waiting can end as `unknown` while she is in. The outbox shows that.
+
 **Cost.** Such a change ends as `unknown` even if no copy had sent it, and the app can make it again. That takes a gap in the receipts, a later snapshot, and an item that is older than half the retention.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `so_does_a_backup_whose_original_had_rejected_one_of_the_earlier_writes`, in `crates/circlestore/tests/attacks/outbox.rs`. It fails without the fix.
 
+**Attacked.** Only read. Every total that is accepted includes each write that has a receipt. The change sends nothing and gives nothing up.
+
 **Cost.** One more record in `circlestore__meta` for each such audience, which an earlier version ignores. It holds at most 255 totals. That is every case for eight writes that may have been rejected. Beyond that it has the cases in which all or none were rejected, but only some of the mixed ones. In the others the later write still gets `NoVerdict`.

@@ -13,4 +13,6 @@ With no receipt it read the rosters again as itself, and held them to what the c
 **Tests.** `a_join_with_an_invite_from_the_lost_log_is_finished_wherever_it_is_killed` and `so_is_one_with_a_link_that_names_only_a_circle`, in `attacks/restored_codes.rs`, failed without the fix.
 `a_former_admin_cannot_pass_her_history_off_as_a_restored_log` now also shows her history to such a further try, which refuses it.
 
+**Attacked.** Only read. What is saved has passed the code's check, and another code replaces it. The first welcome drops it, and so does a rewind. No way was found to leave an honest device stuck, beyond the cost below.
+
 **Cost.** That folder then refuses, for that code, any log with no later restart, as `RelayTampered`. That includes a relay which still has the lost log.

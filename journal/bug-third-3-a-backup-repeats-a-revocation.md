@@ -13,4 +13,6 @@ Status: fixed.
 
 **Tests.** `nor_does_it_repeat_the_revocation_of_someone_who_has_come_back` and `but_it_sends_a_removal_of_someone_who_has_been_in_all_along`, in `crates/circlestore-sim/src/regressions/returns.rs`. Both fail without the fix.
 
+**Attacked.** Only read, with [sweep-2](bug-sweep-2-other-changes-that-went-ahead-are-logged-twice.md). A revocation is still sent by this rule if it names a device that is good, or a user who has been in all along.
+
 **Cost.** Such a revocation ends as `unknown` even if it was another admin who had revoked her. The app can make it again.

@@ -1,14 +1,16 @@
 //! An add and the removal behind it are lost, and only the add comes back. The restored log has passed the removal's
 //! position before the restart, and a snapshot has forgotten another's. So it looks as if she had been added again.
+//!
+//! The last tests have other ways in which a restored log can seem to excuse a removal.
 
-use circlestore::Device;
+use circlestore::{Device, Invitation};
 use circlestore_protocol::{Audience, Intent, Position, SnapshotTerms};
 
 use crate::{
     old_backups::hire_signer,
     restart_after_trimming::trim_past,
-    restart_gaps::{end_restart, sign_snapshot},
-    restarts::{NOTES, TAKE, note, restart, restore, with_team},
+    restart_gaps::{crowd_out_old_changes, end_restart, let_the_retention_pass, sign_snapshot},
+    restarts::{NOTES, TAKE, note, restart, restore, with_code, with_team},
     restore_gate::restore_by_command,
     script::force,
     stage::{Stage, column, run},
@@ -116,4 +118,87 @@ fn so_it_does_on_a_relay_that_the_command_has_restored() {
 #[test]
 fn it_holds_although_both_logs_have_a_later_add_at_one_position() {
     lose_a_removal(Add::ResentAfterIt, true);
+}
+
+#[test]
+fn a_removed_manager_does_not_come_back_by_adding_his_own_invite_again() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    ada.set_admin(dan.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &dan, &ben]);
+    let code = dan.invite("Eve", false, Invitation::WEEK).unwrap().code;
+    (ben.add_members(circle, &[dan.user().unwrap()], true)).unwrap();
+    stage.sync(&[&dan, &ben]);
+    let invited = [ben.find_user("Eve").unwrap()];
+    ben.add_members(circle, &invited, false).unwrap();
+    stage.sync(&[&ben, &dan, &ada]);
+    let backup = stage.engine.backup();
+    // From here on, whoever has Dan's invite needs a pass.
+    ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&dan]);
+    dan.remove_members(circle, &invited).unwrap();
+    stage.sync(&[&dan]);
+    dan.add_members(circle, &invited, false).unwrap();
+    let eve = with_code(&code);
+    stage.sync(&[&dan, &eve, &ben, &ben]);
+    run(&ben, &note(circle, "about Dan"));
+    stage.sync(&[&ben, &eve, &cleo]);
+    assert_eq!(column(&cleo, NOTES), ["about Dan".into()]);
+    assert_eq!(column(&eve, NOTES), [], "the removed manager reads it");
+}
+
+fn forget_a_removal(is_add_back_first: bool) {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let mut signer = hire_signer(&mut stage);
+    let [dan, eve] = ["Dan", "Eve"].map(|it| stage.hire(it));
+    stage.sync(&[&ben]);
+    let managers = [&signer.device, &dan].map(|it| it.user().unwrap());
+    ben.add_members(circle, &managers, true).unwrap();
+    stage.sync(&[&ben, &dan, &ada]);
+    let backup = stage.engine.backup();
+
+    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    send_without_hearing_back(&mut stage, &dan);
+    (0..20).for_each(|_| run(&ben, TAKE));
+    stage.sync(&[&ben]);
+    ben.remove_members(circle, &[eve.user().unwrap()]).unwrap();
+    ben.rename_circle(circle, "Nights").unwrap();
+    stage.sync(&[&ben]);
+    let audience = circle.into();
+    let terms = SnapshotTerms {
+        horizon: signer.rosters(&stage).chain(audience).unwrap().last(),
+        forgets: Vec::new(),
+    };
+    let snapshot = signer.change(&stage, &Intent::Snapshot { audience, terms });
+    force(&mut stage, snapshot.entry);
+    stage.sync(&[&ben]);
+    crowd_out_old_changes(&mut stage, &ben);
+    let_the_retention_pass(&mut stage, &ben);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    if !is_add_back_first {
+        stage.sync(&[&ben]);
+    }
+    stage.sync(&[&dan, &ben, &ben]);
+    run(&ben, &note(circle, "about Eve"));
+    stage.sync(&[&ben, &eve, &cleo]);
+    assert_eq!(column(&cleo, NOTES), ["about Eve".into()]);
+    assert_eq!(column(&eve, NOTES), [], "the removed member reads it");
+}
+
+#[test]
+fn a_forgotten_removal_holds_although_the_add_is_sent_again_after_the_restart() {
+    forget_a_removal(true);
+}
+
+// Known issue late-2.
+#[test]
+#[should_panic(expected = "the removed member reads it")]
+fn so_it_does_if_the_add_is_sent_again_after_the_remover_has_returned() {
+    forget_a_removal(false);
 }

@@ -95,18 +95,13 @@ impl Absent {
             let barred = circle
                 .listed(Rosters::NOW)
                 .filter(|it| circle.awaited_pass(*it).is_some());
-            let periods_now = |user| restored.circle(id).map_or(&[][..], |it| it.periods(user));
-            for user in barred {
-                // Showing the pass ends that place, and she may have done so already.
-                let place = circle.periods(user).last().map(|it| it.from);
-                let place =
-                    place.filter(|&from| periods_now(user).iter().any(|it| it.from == from));
-                self.barred.push((id, user, place.unwrap_or(head)));
-            }
+            // That `restored` has already ended her place proves nothing: a removed manager can have done that.
+            self.barred.extend(barred.map(|user| (id, user, head)));
             // A removal that `restored` does not show counts as lost, although a snapshot may only have forgotten
             // it. No position tells a new add from her lost one, since the logs can part long before the restart.
             for user in circle.former_members() {
-                let (last, now) = (circle.periods(user).last(), periods_now(user));
+                let last = circle.periods(user).last();
+                let now = restored.circle(id).map_or(&[][..], |it| it.periods(user));
                 if !last.is_some_and(|last| now.contains(last)) {
                     let horizon = former.horizon(id.into());
                     let since = match restored.circle(id) {

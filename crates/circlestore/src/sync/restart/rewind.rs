@@ -258,14 +258,18 @@ struct Ages {
     too_new: BTreeSet<Position>,
 }
 
-/// A change is too new to be forgotten if it was made after the restart, or after the latest snapshot
-/// in `former`. The restored log is the shorter, so a low position there does not make a change old.
+/// A change is too new to be forgotten if it was made to the store after the restart, or after the latest
+/// snapshot in `former`. The restored log is the shorter, so a low position there does not make a change old.
 fn ages_of_changes(former: &Rosters, shown: &Invited) -> Ages {
     let mut restarts = shown.rosters.restarts().all().iter();
     let restart = restarts.find(|it| !has_read(former, it.id));
     let changes = (shown.after_a_restart.iter()).filter(|(position, audience, first)| {
         restart.is_some_and(|it| it.position < *position)
-            && (first.as_ref()).is_none_or(|it| former.can_tell_if_logged(*audience, it))
+            && match first {
+                Some(first) => former.can_tell_if_logged(*audience, first),
+                // An add that is sent again for lack of a receipt looks like a new one.
+                None => *audience == Audience::Store,
+            }
     });
     Ages {
         restart: restart.map_or(Position::START, |it| it.position),
