@@ -948,7 +948,9 @@ impl Checker {
                     author: self.watched[phone].user.unwrap_or_default(),
                     made_at: item.made_at,
                 };
-                (!is_entitled || members.last_departure > item.made_at)
+                let may_have_lost_a_right = members.last_departure > item.made_at
+                    || error == "NotPermitted" && self.is_forbidden_by_an_upgrade(&request);
+                (!is_entitled || may_have_lost_a_right)
                     && self.shows_cause(&request, is_entitled, error)
             }
         }
