@@ -552,6 +552,36 @@ fn after_a_rebuild_a_query_may_sort_by_the_number_of_a_column_that_has_not_moved
 }
 
 #[test]
+fn a_renamed_and_rebuilt_table_may_be_sorted_by_the_number_of_a_column_that_has_not_moved() {
+    let table = |name| {
+        format!(
+            "CREATE TABLE {name} (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, label TEXT, topic TEXT)"
+        )
+    };
+    let rename = "ALTER TABLE note RENAME TO memo";
+    let swap_later = SWAP.replace("note", "memo");
+    for migrations in [[rename, &swap_later], [SWAP, rename]] {
+        let mut device = Device::new(&table("note"), &[A]);
+        for ddl in migrations {
+            device.migrate(ddl);
+        }
+        assert!(device.draft("SELECT * FROM memo ORDER BY 1").is_ok());
+        let moved = "SELECT * FROM memo ORDER BY 2";
+        assert_eq!(device.refusal(moved), "SqlNotAllowed");
+    }
+
+    // Here the query may have been written for the table that had the name before.
+    let mut device = Device::new(&table("memo"), &[A]);
+    device.migrate(&format!(
+        "DROP TABLE memo; {}; ALTER TABLE note RENAME TO memo",
+        table("note")
+    ));
+    device.migrate(&swap_later);
+    let query = "SELECT * FROM memo ORDER BY 1";
+    assert_eq!(device.refusal(query), "SqlNotAllowed");
+}
+
+#[test]
 fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_rebuild() {
     for query in [
         "WITH n (a, b, c) AS (SELECT * FROM note) SELECT c FROM n",

@@ -81,16 +81,24 @@ impl Schema {
             || ([name, alias].iter()).any(|at| query.name(*at).eq_ignore_ascii_case(&star.name(0)));
         let table = (self.table_named(&query.name(name)))
             .filter(|it| starts_with_it && !is_a_common_table(statement, &it.name));
+        // Its columns were not compared by place with those of a table whose name it has taken.
+        let table = table.filter(|it| !(it.is_rearranged && self.was_renamed_to_a_used_name(it)));
         listed + table.map_or(0, unmoved_columns)
+    }
+
+    /// Whether apps may have known another table by the name to which this one has been renamed.
+    fn was_renamed_to_a_used_name(&self, table: &Table) -> bool {
+        // The record of a rebuilt table's earlier definition starts and ends with one migration.
+        let has_lasted = |it: &&Table| it.id != table.id && it.past.dropped != Some(it.since);
+        let others = self.tables.iter().filter(has_lasted);
+        let mut used = others.flat_map(|it| it.past.former_names());
+        table.past.former_names().next().is_some()
+            && used.any(|name| name.eq_ignore_ascii_case(&table.name))
     }
 }
 
 /// How many of a table's first columns are where they were declared.
 fn unmoved_columns(table: &Table) -> usize {
-    // It may have taken the name of another table, with whose columns its own were not compared by place.
-    if table.is_rearranged && table.past.former_names().next().is_some() {
-        return 0;
-    }
     let shown = table.shown_columns().enumerate();
     shown
         .take_while(|&(place, id)| id == place && table.columns[id].place == Some(place))
