@@ -877,7 +877,10 @@ fn a_restart_goes_on_although_a_lost_leave_has_become_the_last_members_and_conse
 
 /// A reset of the store takes away these writes, and leaves the notices `gone` and `moved`.
 fn with_voided(writes: &[&str]) -> (Stage, Device) {
-    let mut stage = Stage::new();
+    with_voided_on(Stage::new(), writes)
+}
+
+fn with_voided_on(mut stage: Stage, writes: &[&str]) -> (Stage, Device) {
     let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
     ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
     run(
@@ -913,4 +916,27 @@ fn a_voided_row_comes_back_once_another_has_given_up_its_unique_value() {
     stage.sync(&[&ada]);
     let notices = column(&ada, "SELECT id || body FROM notice ORDER BY id");
     assert_eq!(notices, ["a2".into(), "b1".into(), "moved3".into()]);
+}
+
+// Known issue last-1.
+#[test]
+#[should_panic(expected = "one row has kept all the others out")]
+fn a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let table = "CREATE TABLE reply (id TEXT PRIMARY KEY, notice TEXT REFERENCES notice)";
+    ada.migrate(table).unwrap();
+    stage.sync(&[&ada]);
+    let writes = [
+        // The reset brings the deleted row back, so 'b' has no place.
+        "DELETE FROM notice WHERE id = 'gone'",
+        "INSERT INTO notice VALUES ('b', '1')",
+        "INSERT INTO reply VALUES ('child', 'b')",
+        "INSERT INTO price VALUES ('unrelated', 1)",
+    ];
+    let (_stage, ada) = with_voided_on(stage, &writes);
+    let restored = ada.restore_voided_rows(Audience::Store);
+    let undone = restored.expect("one row has kept all the others out");
+    assert_eq!(undone.left, 2);
+    assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
 }

@@ -8,6 +8,8 @@ use circlestore_protocol::message::ToDevice;
 use crate::{
     restart_gaps::{crowd_out_context, let_the_retention_pass},
     restarts::{NOTES, note, restart, restore, with_code, with_team},
+    script::Script,
+    script::force,
     stage::{Stage, column, eager, run},
 };
 
@@ -280,6 +282,31 @@ fn a_write_to_a_busy_store_stays_behind_one_that_its_author_had_read() {
     let names = return_in_the_other_order(RENAMES, true);
     assert_eq!(
         names,
+        ["newer".into()],
+        "the older name has landed on the newer"
+    );
+}
+
+// Known issue last-2.
+#[test]
+#[should_panic(expected = "the older name has landed on the newer")]
+fn the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let backup = stage.engine.backup();
+    // Ada's write is logged after Ben's, and she hears nothing more from the relay.
+    run(&ada, RENAMES[1]);
+    let (_, sent) = Script::begin(&stage, &ada, Vec::new());
+    run(&ben, RENAMES[0]);
+    stage.sync(&[&ben]);
+    force(&mut stage, sent[0].clone());
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, "SELECT name FROM stock"), ["newer".into()]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.sync(&[&ada, &ben, &ada, &ben]);
+    assert_eq!(
+        column(&ben, "SELECT name FROM stock"),
         ["newer".into()],
         "the older name has landed on the newer"
     );
