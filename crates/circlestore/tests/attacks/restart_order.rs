@@ -8,8 +8,7 @@ use circlestore_protocol::message::ToDevice;
 use crate::{
     restart_gaps::{crowd_out_context, let_the_retention_pass},
     restarts::{NOTES, note, restart, restore, with_code, with_team},
-    script::Script,
-    script::force,
+    script::{Script, force},
     stage::{Stage, column, eager, run},
 };
 
@@ -287,7 +286,7 @@ fn a_write_to_a_busy_store_stays_behind_one_that_its_author_had_read() {
     );
 }
 
-// Known issue last-2.
+// Known issue last-3.
 #[test]
 #[should_panic(expected = "the older name has landed on the newer")]
 fn the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read() {

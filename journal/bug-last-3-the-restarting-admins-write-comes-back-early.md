@@ -1,4 +1,4 @@
-# last-2: the restarting admin's unanswered write comes back ahead of earlier ones
+# last-3: the restarting admin's unanswered write comes back ahead of earlier ones
 
 Status: open.
 

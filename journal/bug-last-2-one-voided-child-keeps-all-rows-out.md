@@ -1,4 +1,4 @@
-# last-1: `voided restore` brings back nothing if one row's parent cannot come back
+# last-2: `voided restore` brings back nothing if one row's parent cannot come back
 
 Status: open.
 
