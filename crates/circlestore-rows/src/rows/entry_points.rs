@@ -6,9 +6,9 @@ use circlestore_protocol::{Audience, CircleId, Hash, Position, StoreFormat, User
 use rusqlite::Connection;
 
 use crate::{
-    ConflictResolver, Draft, Error, FirstRows, FoldInput, GuardRules, LaterWrites, LogDescriber,
-    Losses, NewConflicts, Originals, RestorePlanner, Result, ResultSet, Rows, Sequences, ShownRows,
-    TableSet, Tentative, Undo, UndoPlanner, Value, Verdicts,
+    Access, ConflictResolver, Draft, Error, FirstRows, FoldInput, GuardRules, LaterWrites,
+    LogDescriber, Losses, NewConflicts, Originals, RestorePlanner, Result, ResultSet, Rows,
+    Sequences, ShownRows, TableSet, Tentative, Undo, UndoPlanner, Value, Verdicts,
     capture::{
         authorizer::StatementOrigin,
         dependencies, draft, moving, plain_copy, reads,
@@ -28,6 +28,7 @@ use crate::{
         formats,
         index_edits::UnsortedEdits,
         reference_history,
+        renewals::Covered,
         tables::Tables,
     },
 };
@@ -550,7 +551,11 @@ impl Rows {
     /// The same, while the `later` tentative writes are in the tables. Those are taken off that change a row
     /// or a conflict for whose sake a record may have to stay, since they may yet lose.
     pub fn forget_old_deletions_beneath(&self, later: Option<&dyn LaterWrites>) -> Result<()> {
-        let uncover = |access| {
+        let uncover = |covered| {
+            let access = match covered {
+                Covered::Row(key) => Access::changing_row(&key),
+                Covered::Conflicts => Access::to_all_conflicts(),
+            };
             let rows = tentative::shown(self.tables());
             later.map_or(Ok(()), |it| it.make_way(rows, &[access]).map(drop))
         };

@@ -24,7 +24,7 @@ mod lost_migrations;
 pub(crate) mod originals;
 pub(crate) mod orphans;
 pub(crate) mod reference_history;
-mod renewals;
+pub(crate) mod renewals;
 pub(crate) mod replaced_parents;
 mod resolved;
 pub(crate) mod retired_keys;

@@ -25,7 +25,7 @@ use super::{
     tables::Tables,
 };
 use crate::{
-    Access, Error, Result, RowChange, Value,
+    Error, Result, RowChange, Value,
     key::Key,
     schema::{LATEST, TableId},
 };
@@ -34,8 +34,15 @@ use crate::{
 const DUE: &str = "rowid < ?1 AND noted_at NOT BETWEEN ?2 AND ?3";
 type Due = (i64, i64, i64);
 
-/// Takes off the undecided writes that overlap this access.
-pub(crate) type Uncover<'a> = &'a dyn Fn(Access) -> Result<()>;
+/// What undecided writes may hide.
+pub(crate) enum Covered {
+    /// The row with this primary key.
+    Row(Key),
+    Conflicts,
+}
+
+/// Takes off the undecided writes that have changed it.
+pub(crate) type Uncover<'a> = &'a dyn Fn(Covered) -> Result<()>;
 
 /// Of a table's records from the rowid `first` that are about to be forgotten for a time outside `kept`, notes
 /// those that are still needed again, at its end.
@@ -48,7 +55,7 @@ pub(super) fn renew(
     uncover: Uncover<'_>,
 ) -> Result<()> {
     // An undecided restore or dismissal hides conflicts, and may yet lose.
-    uncover(Access::to_all_conflicts())?;
+    uncover(Covered::Conflicts)?;
     let due = (first + FORGOTTEN_AT_ONCE, *kept.start(), *kept.end());
     // The store's get negative ordinals, which checkpoints leave out. Outsiders would learn of a circle's conflict.
     let (needed, ordinal) = match name {
@@ -180,7 +187,7 @@ fn is_still_nulled(
     let table = &tables.catalog().schema()[table];
     let mut like = tables.catalog().blank_row(table, audience);
     (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value);
-    uncover(Access::changing_row(&Key::primary(table, &like)))?;
+    uncover(Covered::Row(Key::primary(table, &like)))?;
     let Some(row) = tables.row(table, &like)? else {
         return Ok(false);
     };
