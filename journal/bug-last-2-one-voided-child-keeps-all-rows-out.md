@@ -1,15 +1,15 @@
 # last-2: `voided restore` brings back nothing if one row's parent cannot come back
 
-Status: open.
+Status: fixed.
 
 **How it showed.** In the promise check's seed 7811, a reset took 388 rows of a circle. `voided restore` failed with `ParentMissing`, and wrote none of them back. All stayed listed, so no content was lost.
 
 One of the voided writes had changed a row's key. The reset brought back the row with the old key, which has the same unique value, so the row with the new key had no place. A voided child referenced the new key.
 [The guide](../docs/guide/recovery.md#a-key-that-nobody-has) says that a row which breaks a rule stays listed, and the others come back.
 
-**Cause.** `restore_voided_rows` (`api/resets.rs`) splits a write that breaks a rule, and passes over the row that does. It catches only the errors of `queue_draft`.
-A missing parent is found one step earlier, by `LooseRows::draft`, whose error ends the whole command.
+**Cause.** `restore_voided_rows` (`api/resets.rs`) splits a write that breaks a rule, and passes over the row that does. It caught only the errors of `queue_draft`.
+A missing parent is found one step earlier, by `LooseRows::draft`, whose error ended the whole command.
 
-**Fix.** None has been tried. The error of `draft` should be handled like that of `queue_draft`. Until then, delete the row that holds the unique value, and run the command again.
+**Fix.** The error of `draft` is handled like that of `queue_draft`. The child stays listed, and is tried again if other rows come back. Seed 7811 was not run again, and nobody else has attacked the fix.
 
-**Test.** `a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out`, in `attacks/last_copies.rs`, is expected to fail.
+**Test.** `a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out`, in `attacks/last_copies.rs`, failed without the fix.

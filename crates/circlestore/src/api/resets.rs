@@ -65,12 +65,14 @@ impl Device {
                     writes_before = writes.len();
                 }
                 let Some(step) = steps.pop() else { break };
-                let draft = database.rows().loose_rows().draft(&step)?;
+                let draft = database.rows().loose_rows().draft(&step);
                 let id = match writes.is_empty() {
                     true => first,
                     false => self.next_id(database),
                 };
-                match transaction::queue_draft(database, self.id(), id, draft) {
+                let queued = (draft.map_err(Error::from))
+                    .and_then(|draft| transaction::queue_draft(database, self.id(), id, draft));
+                match queued {
                     Ok(()) => writes.push(id),
                     // One row that cannot come back must not keep the others out.
                     Err(

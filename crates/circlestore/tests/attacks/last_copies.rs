@@ -918,9 +918,7 @@ fn a_voided_row_comes_back_once_another_has_given_up_its_unique_value() {
     assert_eq!(notices, ["a2".into(), "b1".into(), "moved3".into()]);
 }
 
-// Known issue last-2.
 #[test]
-#[should_panic(expected = "one row has kept all the others out")]
 fn a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out() {
     let mut stage = Stage::new();
     let ada = stage.ada.clone();
