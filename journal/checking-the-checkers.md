@@ -289,3 +289,8 @@ Someone who had not written 988d0f2c read its change to `a_late_reference_reache
 - Each case says whether it must be refused, so refusing everything fails seven of them. Only the error that names a copy counts, and any other fails the test.
 - The late reference must lose in every case, and one more row is inserted before it arrives. The test does not ask for the loss's name, and did not before.
 - It no longer folds the refused migration. The refusal is no rule of the fold, so a log that has such a migration still gives the old result. The bug's file says that it is no such rule.
+
+## A removal that a raised format forbids (seed 18770)
+
+Someone who had not written 9ec46803 read it. The checker accepts one more rejection: `NotPermitted`, for a removal that was queued in format 5 and would make its read-only author the heir in a later state of format 6.
+That is the documented rule of [admitted-17](bug-admitted-17-a-read-only-admin-takes-over.md). The rejection must still pass the check of its cause.

@@ -463,3 +463,14 @@ Seed 2175 was the system's fault after all: [the refusal was needless](bug-sweep
 That seed, 9035, 12486, 17939 and 18569 held with those fixes. Staged tests, and no seed, showed [sweep-2](bug-sweep-2-other-changes-that-went-ahead-are-logged-twice.md) and [sweep-3](bug-sweep-3-no-verdict-behind-a-rejected-write.md).
 
 **No sweep of 20,000 has held on one commit.** Seeds 15,957 to 19,999, and those holes, have not run since 256507fc, but for the ones that had failed there.
+
+## At 7d8c3c7e
+
+Seeds 1,000 to 6,999 and 15,000 to 19,999 all ran, in a debug build. **Two of those 11,000 failed.** Seeds 7,000 to 14,999 did not run at this commit.
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 16294 | the system | [A sort by a column that had not moved was refused](bug-sweep-4-a-sort-of-a-renamed-table-is-refused.md) after its table was renamed. It is fixed. |
+| 18770 | the checker | A read-only admin queued in format 5 a removal that format 6 forbids, and the store was raised before its turn. The checker knew no such way to lose a right. The correction has no staged test. |
+
+Both held with those changes, and so did seeds 0 to 999.
