@@ -10,6 +10,10 @@ One of the voided writes had changed a row's key. The reset brought back the row
 **Cause.** `restore_voided_rows` (`api/resets.rs`) splits a write that breaks a rule, and passes over the row that does. It caught only the errors of `queue_draft`.
 A missing parent is found one step earlier, by `LooseRows::draft`, whose error ended the whole command.
 
-**Fix.** The error of `draft` is handled like that of `queue_draft`. The child stays listed, and is tried again if other rows come back. Seed 7811 was not run again, and nobody else has attacked the fix.
+**Fix.** The error of `draft` is handled like that of `queue_draft`. The child stays listed, and is tried again if other rows come back.
 
 **Test.** `a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out`, in `attacks/last_copies.rs`, failed without the fix.
+
+**Attacked.** On the command line it held for blocked parents, their descendants, children that had been given another parent, cycles, and deleted parents in the store.
+It broke if a later migration had added a reference by which a voided row named another audience. That row is now passed over too, and the last test in the same file failed without that.
+Seed 7811 held when it was run again, but left no voided row.

@@ -76,7 +76,11 @@ impl Device {
                     Ok(()) => writes.push(id),
                     // One row that cannot come back must not keep the others out.
                     Err(
-                        Error::Rows(circlestore_rows::Error::Rule(_)) | Error::WriteTooLarge(_),
+                        Error::Rows(
+                            circlestore_rows::Error::Rule(_)
+                            | circlestore_rows::Error::ReferenceOutsideAudience { .. },
+                        )
+                        | Error::WriteTooLarge(_),
                     ) => match step.halves() {
                         Ok(halves) => steps.extend(halves.into_iter().rev()),
                         Err(whole) => refused.push(whole),

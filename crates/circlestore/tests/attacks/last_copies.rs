@@ -938,3 +938,27 @@ fn a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out() {
     assert_eq!(undone.left, 2);
     assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
 }
+
+#[test]
+fn nor_does_one_that_a_new_reference_takes_outside_its_audience() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let columns = "audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL,
+        place TEXT, note TEXT, PRIMARY KEY (audience, id)";
+    ada.migrate(&format!("CREATE TABLE link ({columns})"))
+        .unwrap();
+    stage.sync(&[&ada]);
+    let writes = [
+        "INSERT INTO link VALUES ('store', 'l', 'elsewhere', 'n')",
+        "INSERT INTO price VALUES ('unrelated', 1)",
+    ];
+    let (mut stage, ada) = with_voided_on(stage, &writes);
+    let rebuild = format!(
+        "CREATE TABLE new ({columns}, FOREIGN KEY (place, note) REFERENCES note ON DELETE CASCADE);
+         INSERT INTO new SELECT * FROM link; DROP TABLE link; ALTER TABLE new RENAME TO link"
+    );
+    ada.migrate(&rebuild).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 1);
+    assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
+}
