@@ -1,14 +1,30 @@
 # last-3: the restarting admin's unanswered write comes back ahead of earlier ones
 
-Status: open.
+Status: partly fixed.
 
 **How it showed.** In the promise check's seed 7815, a member set a store row's label at position 458, and an admin set it at 466. Neither got a receipt, and neither had read the other's write. Several other devices had read both, and showed the admin's value.
 That admin had read up to 450, and restarted the store. Both writes came back as `applied`, but every device ended with the member's value. No conflict lists the admin's.
 
 The store was not busy, so this is not what remains of [returns-1](bug-returns-1-unread-store-writes-come-back-out-of-order.md). The result is one that the two writes could have had at first, but it is not the one that the other devices had seen.
 
-**Cause.** This is inferred from the record and the test. The admin's device holds its write as pending, and cannot tell that the lost log had it. It sends the write after its restart, before any device that knows the first order has given back the earlier one.
+**Cause.** The admin's device holds its write as pending, and cannot tell that the lost log had it. It sends the write after its restart, before any device that knows the first order has given back the earlier one.
 
-**Fix.** None has been tried. The restarting device would have to hold back what it had already sent until others have returned, and it cannot know who has read further.
+Any other device can do the same with a write that got no receipt.
 
-**Test.** `the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read`, in `attacks/restart_order.rs`, is expected to fail.
+**Fix.** No device can know whom to wait for, so the outcome is mended afterwards. A device that rewinds notes the order of the store's latest writes that had applied. Once it has given back what it has, it compares that with the restored log's order (`sync/restart/reordering.rs`).
+If a column with no merge rule shows the value of a write that has come back behind a later one, the device writes the later value again (`capture/reordering.rs`). It does not if any other write has set the column since, or if the later write has lost this time.
+
+That is an ordinary write in the device's outbox, one for each row. So no relay or reader has a new rule, and nobody has a new right. It is strict, so it loses to a new write that gets ahead of it, and then leaves no conflict and no item in the outbox.
+A device that had read further corrects one that had read less, whichever returns first.
+
+**What remains.** The first case is staged, and the others follow from the code.
+
+- The older value stays unless a device returns that has kept both writes, and whose user may write the row. In a table that only admins write, that is an admin's.
+- It also stays if a new write changes another column of the row just before the value is put back. Nothing is tried twice once all the lost writes are in.
+- Only updates are put right. Two inserts or two claims that change places get each other's verdicts, and the loser is a conflict. An update that comes back ahead of its row's insert is a conflict too.
+- While the write is on its way, new writes can change the column and change it back to the older value. In a table without versions it then applies, like any strict write.
+
+**Tests.** `the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read`, in `attacks/restart_order.rs`, failed without the fix. The tests after it have a third device as the only witness, new and pending writes in the way,
+two devices at once, a later write that has lost, and devices that had read to different places. `a_newer_value_is_put_back_although_only_a_user_who_may_not_write_it_had_read_both` is expected to fail.
+
+**Cost.** The folder has one more record, of at most 64 KiB. The app can see an item in its outbox that it has not made, and an audit shows the value as that user's. No format has changed.

@@ -44,7 +44,7 @@ pub use capture::{
     LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet, Undeleting,
     UndoPlanner,
 };
-pub use capture::{Corrector, LooseRow, LooseRows, PuttingBack, Restater};
+pub use capture::{Corrector, LooseRow, LooseRows, PuttingBack, Reorderer, Restater};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;
 pub use error::{Error, Result};

@@ -22,6 +22,7 @@ pub(crate) mod plain_copy;
 pub(crate) mod reads;
 pub(crate) mod recorder;
 mod renumbering;
+mod reordering;
 mod restating;
 mod restore;
 mod sandbox;
@@ -46,5 +47,6 @@ pub use splitting::FirstRows;
 pub use sql::ResultSet;
 
 pub use correcting::Corrector;
+pub use reordering::Reorderer;
 pub use restating::Restater;
 pub use undeleting::Undeleting;

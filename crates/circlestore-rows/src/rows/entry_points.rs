@@ -80,6 +80,11 @@ impl Rows {
         crate::Restater::new(self.tables())
     }
 
+    /// Plans the writes that put back what lost writes had left in their first order.
+    pub fn reorderer(&self) -> crate::Reorderer<'_> {
+        crate::Reorderer::new(self.tables())
+    }
+
     /// The deletes that circles follow, for a device that is about to leave a log which it has read up to `through`.
     pub fn former_deletes(&self, through: Position) -> Result<crate::FormerDeletes> {
         crate::FormerDeletes::read(self.tables(), through)

@@ -191,6 +191,22 @@ impl<'a> KeptEntries<'a> {
         Ok(found.iter().any(|it| it.signed.entry.stamp.id == id))
     }
 
+    /// Visits the latest of the store's kept writes, context included, in the log's order.
+    pub fn visit_latest_in_store(
+        &self,
+        most: usize,
+        mut visit: impl FnMut(&KeptWrite) -> Result<()>,
+    ) -> Result<()> {
+        let table = KEPT_WRITES[0];
+        let latest = format!("SELECT rowid FROM {table} ORDER BY position DESC LIMIT ?");
+        let latest: Vec<i64> = self.0.select(&latest, [most as i64], |row| row.get(0))?;
+        let select = format!("SELECT body FROM {table} WHERE rowid = ?");
+        for rowid in latest.into_iter().rev() {
+            (self.0.decode_all(&select, [rowid])?.iter()).try_for_each(&mut visit)?;
+        }
+        Ok(())
+    }
+
     /// Where this write is in the log, if a circle's part of it is kept.
     pub fn position_in_circle(&self, id: WriteId) -> Result<Option<Position>> {
         let select = format!(

@@ -3,11 +3,11 @@
 use std::{cell::Cell, rc::Rc};
 
 use circlestore::{CheckpointRules, CircleId, Device, Invitation, Value};
-use circlestore_protocol::message::ToDevice;
+use circlestore_protocol::{Entry, message::ToDevice};
 
 use crate::{
     restart_gaps::{crowd_out_context, let_the_retention_pass},
-    restarts::{NOTES, note, restart, restore, with_code, with_team},
+    restarts::{LEFT, NOTES, note, restart, restore, with_code, with_team},
     script::{Script, force},
     stage::{Stage, column, eager, run},
 };
@@ -274,9 +274,7 @@ fn a_write_to_the_store_stays_behind_one_that_its_author_had_read() {
     assert_eq!(names, ["Other gloves".into()]);
 }
 
-// Known issue returns-1.
 #[test]
-#[should_panic(expected = "the older name has landed on the newer")]
 fn a_write_to_a_busy_store_stays_behind_one_that_its_author_had_read() {
     let names = return_in_the_other_order(RENAMES, true);
     assert_eq!(
@@ -286,9 +284,28 @@ fn a_write_to_a_busy_store_stays_behind_one_that_its_author_had_read() {
     );
 }
 
-// Known issue last-3.
+// Known issue returns-1.
 #[test]
 #[should_panic(expected = "the older name has landed on the newer")]
+fn a_write_to_a_busy_store_stays_behind_an_earlier_one_although_no_device_has_kept_both() {
+    let (mut stage, [_, ben, _], _) = with_team();
+    let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
+    let backup = stage.engine.backup();
+    run(&ben, RENAMES[0]);
+    stage.sync(&[&ben]);
+    crowd_out_context(&mut stage, &eve);
+    stage.sync(&[&dan]);
+    run(&dan, RENAMES[1]);
+    stage.sync(&[&dan]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.sync(&[&dan, &ben, &dan]);
+    let message = "the older name has landed on the newer";
+    assert_eq!(column(&dan, NAME), ["newer".into()], "{message}");
+}
+
+#[test]
 fn the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read() {
     let (mut stage, [ada, ben, _], _) = with_team();
     let backup = stage.engine.backup();
@@ -309,6 +326,179 @@ fn the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read() {
         ["newer".into()],
         "the older name has landed on the newer"
     );
+}
+
+const NAME: &str = "SELECT name FROM stock";
+const UNAPPLIED: &str = "SELECT error FROM circlestore_outbox WHERE state <> 'applied'
+                         UNION ALL SELECT error FROM circlestore_conflicts";
+
+/// The device makes a write and signs it, and hears nothing more from the relay. It is not logged yet.
+fn sign(stage: &Stage, device: &Device, sql: &str) -> Entry {
+    run(device, sql);
+    Script::begin(stage, device, Vec::new()).1.remove(0)
+}
+
+/// Ben's write and then Ada's are logged without receipts, and only Cleo and Dan read them. After the restart
+/// Ada's is back, and Ben's has come behind it.
+fn swap_unanswered([first, second]: [&str; 2]) -> (Stage, [Device; 4]) {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    for sent in [sign(&stage, &ben, first), sign(&stage, &ada, second)] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&cleo, &dan]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    (stage, [ada, ben, cleo, dan])
+}
+
+#[test]
+fn a_device_that_has_nothing_to_give_back_puts_the_newer_value_back() {
+    let (mut stage, [ada, ben, cleo, dan]) = swap_unanswered([
+        "UPDATE stock SET name = 'older', count = count - 1",
+        "UPDATE stock SET name = 'newer', count = count - 2",
+    ]);
+    assert_eq!(column(&ben, NAME), ["older".into()]);
+    stage.sync(&[&cleo, &dan, &ben, &ada]);
+    for device in [&ada, &ben, &cleo, &dan] {
+        assert_eq!(column(device, NAME), ["newer".into()]);
+        assert_eq!(column(device, LEFT), [7.into()]);
+        assert_eq!(column(device, UNAPPLIED), []);
+    }
+}
+
+#[test]
+fn a_value_that_is_put_back_replaces_no_new_write() {
+    // The new write gets ahead of each of Cleo's steps in turn.
+    for step in 0..24 {
+        let (mut stage, [_, ben, cleo, _]) = swap_unanswered(RENAMES);
+        run(&ben, "UPDATE stock SET name = 'new'");
+        let mut steps = 0;
+        let meddle = |stage: &mut Stage, _: &mut Vec<_>| {
+            if steps == step {
+                stage.sync(&[&ben]);
+            }
+            steps += 1;
+        };
+        stage.sync_with(&cleo, meddle).unwrap();
+        stage.sync(&[&ben, &cleo]);
+        assert_eq!(column(&cleo, NAME), ["new".into()], "at step {step}");
+        assert_eq!(column(&cleo, UNAPPLIED), []);
+    }
+}
+
+#[test]
+fn an_older_value_stays_if_a_new_write_has_chosen_it() {
+    let (mut stage, [_, ben, cleo, _]) = swap_unanswered(RENAMES);
+    run(&ben, "UPDATE stock SET name = 'new'");
+    run(&ben, RENAMES[0]);
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&cleo, NAME), ["older".into()]);
+}
+
+#[test]
+fn a_value_that_is_put_back_replaces_no_pending_write() {
+    let (mut stage, [_, ben, cleo, _]) = swap_unanswered(RENAMES);
+    run(&cleo, "UPDATE stock SET name = 'pending'");
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, NAME), ["pending".into()]);
+}
+
+#[test]
+fn two_devices_that_put_a_value_back_at_once_list_no_lost_write() {
+    for step in 0..24 {
+        let (mut stage, [_, _, cleo, dan]) = swap_unanswered(RENAMES);
+        stage.crash_after(&cleo, step, |_, _| {});
+        stage.sync(&[&dan, &cleo, &dan]);
+        for device in [&cleo, &dan] {
+            assert_eq!(column(device, NAME), ["newer".into()]);
+            assert_eq!(column(device, UNAPPLIED), []);
+        }
+    }
+}
+
+#[test]
+fn no_value_is_put_back_from_a_write_that_has_lost_this_time() {
+    const INSERT: &str = "INSERT INTO stock VALUES ('masks', 'Masks', 1);";
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    let second = format!("{}; {INSERT}", RENAMES[1]);
+    for sent in [sign(&stage, &ben, RENAMES[0]), sign(&stage, &ada, &second)] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&cleo]);
+    restore(&mut stage, &backup);
+    run(&dan, INSERT);
+    stage.sync(&[&dan]);
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo, &ada]);
+    let names = column(&ada, "SELECT name FROM stock ORDER BY id");
+    assert_eq!(names, ["older", "Masks"].map(Value::from));
+}
+
+#[test]
+fn the_device_that_had_read_furthest_has_the_last_word_on_a_value() {
+    for is_first in [false, true] {
+        let (mut stage, [ada, ben, cleo], _) = with_team();
+        let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
+        stage.sync(&[&ben, &cleo, &dan]);
+        let backup = stage.engine.backup();
+        let newest = sign(&stage, &ada, "UPDATE stock SET name = 'newest'");
+        for sent in [
+            sign(&stage, &ben, RENAMES[0]),
+            sign(&stage, &eve, RENAMES[1]),
+        ] {
+            force(&mut stage, sent);
+        }
+        stage.sync(&[&cleo]);
+        force(&mut stage, newest);
+        stage.sync(&[&dan]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&eve, &ben]);
+        stage.sync(&if is_first {
+            [&dan, &cleo]
+        } else {
+            [&cleo, &dan]
+        });
+        stage.sync(&[&ben]);
+        assert_eq!(column(&ben, NAME), ["newest".into()]);
+    }
+}
+
+/// Two devices of Ada's set a price in the lost part, and its writes come back in the other order. Only Ben, who may
+/// not write prices, had read both.
+fn swap_prices() -> Vec<Value> {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let spare = stage.link(&ada);
+    run(&ada, "INSERT INTO price VALUES ('gloves', 0)");
+    stage.sync(&[&spare, &ada, &spare, &ben]);
+    let backup = stage.engine.backup();
+    let writes = [(&spare, 1), (&ada, 2)];
+    let set = |cents| format!("UPDATE price SET cents = {cents}");
+    for sent in writes.map(|(device, cents)| sign(&stage, device, &set(cents))) {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &spare, &ada, &ben]);
+    assert_eq!(column(&ben, "SELECT id FROM circlestore_outbox"), []);
+    column(&ben, "SELECT cents FROM price")
+}
+
+// Known issue last-3.
+#[test]
+#[should_panic(expected = "the older price has landed on the newer")]
+fn a_newer_value_is_put_back_although_only_a_user_who_may_not_write_it_had_read_both() {
+    let message = "the older price has landed on the newer";
+    assert_eq!(swap_prices(), [2.into()], "{message}");
 }
 
 #[test]

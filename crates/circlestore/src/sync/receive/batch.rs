@@ -24,7 +24,7 @@ use crate::{
         connection::{handshake, session::Session},
         copies,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
-        restart::covered,
+        restart::{covered, reordering},
         revocation,
         send::{hidden_circles, rejections},
         sync_state::SyncState,
@@ -243,9 +243,13 @@ impl<'a> ReceiveBatch<'a> {
         if state != ItemState::Rejected {
             super::expected_writes::count_through(self, id)?;
         }
+        let is_dismissed = state == ItemState::Lost && reordering::has_queued(self, id)?;
         self.prepare_to_finish(id, state);
         self.events
             .extend(outbox::finish_item(self.database, id, state, error)?);
+        if is_dismissed {
+            outbox::dismiss(self.database, id)?;
+        }
         Ok(())
     }
 

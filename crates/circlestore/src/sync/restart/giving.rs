@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use super::{
     changes::{self, ChangeGiver},
     correcting::Correcting,
-    covered, halves,
+    covered, halves, reordering,
     restating::{self, Restating},
     rewind::queued_step,
     unreturned, waiting,
@@ -363,6 +363,7 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
             None if has_other_circles => *phase = GivingPhase::default(),
             None if has_news => *phase = begin_writes(syncer)?,
             None => {
+                syncer.transact(reordering::queue_writes)?;
                 finish_or_wait(syncer, basis)?;
                 *phase = GivingPhase::Done(held);
             }

@@ -15,6 +15,7 @@
 //! | `giving` | the order of the third step |
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
 //! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
+//! | `reordering` | puts newer values back where the store's writes have come back in another order |
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
 //! | `last_copy` | keeps the rows of a circle that the user is out of only because the log lacked its end |
 //! | `own_writes` | keeps the user's lost writes to a circle that she can no longer give them back to |
@@ -41,6 +42,7 @@ pub(super) mod last_copy;
 mod meanings;
 mod own_writes;
 pub(super) mod recovery;
+pub(super) mod reordering;
 mod restating;
 pub(super) mod rewind;
 mod unreturned;

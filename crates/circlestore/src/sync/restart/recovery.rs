@@ -206,6 +206,7 @@ impl Recovery {
         waiting::forget(database, |_| true)?;
         super::displaced::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
+        database.forget(super::reordering::FIRST_ORDER)?;
         database.forget(super::last_copy::OUTLIVED)?;
         database.forget(super::unreturned::FORGOTTEN_AUTHORS)?;
         database.forget(super::own_writes::LOST_FROM)?;

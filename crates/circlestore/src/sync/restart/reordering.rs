@@ -1,0 +1,122 @@
+//! Putting newer values back, where the store's lost writes have come back in another order.
+//!
+//! A device can send a write again before anyone has given back an earlier one, which it had not read or has not
+//! kept. So each device notes the order of the log that it leaves. Once it has given back what it has, it compares
+//! that with the restored log's, and queues what a [`Reorderer`](circlestore_rows::Reorderer) finds.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Audience, DeviceId, Position, ReturnedWrite, WriteId};
+use circlestore_rows::Draft;
+
+use super::{unreturned::Missing, writes::first_changes};
+use crate::{
+    Error, Event, ItemState, Result,
+    storage::{Database, Sql, kept_entries::KeptWrite, outbox, rebase},
+    sync::receive::batch::ReceiveBatch,
+};
+
+/// The record of the latest writes that had applied in the store, in the order of the log that the device last left.
+pub(super) const FIRST_ORDER: &str = "first order";
+/// How many of the latest kept writes a device looks at, in either log.
+const MOST_WRITES: usize = 4096;
+
+/// Notes that order. The kept writes must not be owed yet.
+pub(super) fn note_rewind(database: &Database) -> Result<()> {
+    database.put(FIRST_ORDER, &applied_in_order(database)?)
+}
+
+/// Queues the writes that put newer values back. The device must have read to the end of the log.
+pub(super) fn queue_writes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let Some(first_order) = batch.database.get(FIRST_ORDER)? else {
+        return Ok(());
+    };
+    for draft in plan(batch, first_order)? {
+        queue(batch, draft)?;
+    }
+    // Otherwise another device may yet give back one of those writes.
+    if Missing::of(batch, Audience::Store)?.is_empty() {
+        batch.database.forget(FIRST_ORDER)?;
+    }
+    Ok(())
+}
+
+/// Whether a queued item is one of those writes. The app has not made it, so the outbox does not keep it if it loses.
+/// That is common, since every device that has read both orders may send the same.
+pub(in crate::sync) fn has_queued(batch: &ReceiveBatch<'_>, id: WriteId) -> Result<bool> {
+    let item = batch.database.outbox().item(id);
+    let has_rewound = batch.sync_state.recovery.latest().is_some();
+    let Some(item) = item.filter(|it| has_rewound && it.task.is_write()) else {
+        return Ok(false);
+    };
+    let draft = outbox::draft_of(batch.database, item)?;
+    Ok((draft.parts.get(&Audience::Store)).is_some_and(|it| it.is_a_reordering()))
+}
+
+/// It goes by the rows with the pending writes on top, so it undoes none of those.
+fn plan(batch: &ReceiveBatch<'_>, first_order: Vec<(DeviceId, WriteId)>) -> Result<Vec<Draft>> {
+    let database = &*batch.database;
+    let places: BTreeMap<_, usize> = first_order.into_iter().zip(0..).collect();
+    let present_order = applied_in_order(database)?;
+    if (present_order.iter().filter_map(|it| places.get(it))).is_sorted() {
+        return Ok(Vec::new());
+    }
+    let mut reorderer = database.rows().reorderer();
+    visit_applied(database, |kept| {
+        let entry = &kept.signed.entry;
+        let proof = entry.prove_sequence(batch.sync_state.rosters.id());
+        let header = proof.map(|proof| ReturnedWrite {
+            author: entry.author,
+            proof,
+            withdrawn: false,
+        });
+        if let Some(part) = header.and_then(|it| first_changes(batch, &it, Audience::Store, kept)) {
+            reorderer.follow(&part, places.get(&(entry.author, entry.stamp.id)).copied());
+        }
+    })?;
+    Ok(reorderer.drafts()?)
+}
+
+fn queue(batch: &mut ReceiveBatch<'_>, mut draft: Draft) -> Result<()> {
+    let database = &mut *batch.database;
+    let id = database.next_id(database.unix_ms(), u64::from_le_bytes(batch.random.bytes()));
+    outbox::name_dependencies(database, &mut draft)?;
+    database.rows().note_losses_seen(&mut draft)?;
+    let bytes: usize = draft.parts.values().map(|it| it.encode().len()).sum();
+    if bytes > circlestore_protocol::limits::WRITE_BYTES {
+        return Ok(());
+    }
+    match rebase::push_write(database, batch.identity.id(), id, draft) {
+        // The user may not write this row, or the value no longer fits in it.
+        Err(Error::Rows(circlestore_rows::Error::Rule(_))) => return Ok(()),
+        pushed => pushed?,
+    }
+    tracing::info!(write = %id, "a newer value is put back, since an older one has come back behind it");
+    batch.events.push(Event::Outbox {
+        id,
+        state: ItemState::Pending,
+        error: None,
+    });
+    Ok(())
+}
+
+fn applied_in_order(database: &Database) -> Result<Vec<(DeviceId, WriteId)>> {
+    let mut order = Vec::new();
+    visit_applied(database, |kept| {
+        order.push((kept.signed.entry.author, kept.signed.entry.stamp.id));
+    })?;
+    Ok(order)
+}
+
+/// Visits the latest kept writes that have applied in the store, in the log's order.
+fn visit_applied(database: &Database, mut visit: impl FnMut(&KeptWrite)) -> Result<()> {
+    let (losses, reached) = (database.rows().losses(), database.progress().data.position);
+    (database.kept_entries()).visit_latest_in_store(MOST_WRITES, |kept| {
+        let (entry, folded) = (&kept.signed.entry, Position::START..=reached);
+        let loss = losses.loss_of(Audience::Store, entry.author, entry.stamp.id, folded)?;
+        if loss.is_none() && entry.write().is_some_and(|it| !it.is_withdrawn()) {
+            visit(kept);
+        }
+        Ok(())
+    })
+}
