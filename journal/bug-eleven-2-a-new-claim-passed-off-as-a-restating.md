@@ -1,17 +1,28 @@
 # eleven-2: a member can pass a new claim off as a restating
 
-Status: open.
+Status: partly fixed.
 
-**How it shows.** An admin's claim of a row that only admins may write was lost in a restore. After the restart, an admin made a new claim of that row. A member then gave the lost one back, and named the new one as a restating write.
+**How it showed.** An admin's claim of a row that only admins may write was lost in a restore. After the restart, an admin made a new claim of that row. A member then gave the lost one back, and named the new one as a restating write.
 The lost claim applied and replaced the new one, which the member could not have done with a write of her own. It takes a modified program and an open restart.
-By the code, she can do the same with a lost write that had not applied, and can have another's strict write judged by values alone. The write rules still hold for the write's author.
+By the code, she could do the same with a lost write that had not applied, and could have another's strict write judged by values alone. The write rules still hold for the write's author.
 
-**Cause.** The fold takes the giver's word for which writes were restatings. A version says which write set a column, and not of what kind that write was. It came with the fix of [watch-1](bug-watch-1-a-claim-loses-on-a-restated-row.md).
+**Cause.** The fold took the giver's word for which writes were restatings. A version says which write set a column, and not of what kind that write was. It came with the fix of [watch-1](bug-watch-1-a-claim-loses-on-a-restated-row.md).
 In a circle, `ReturnedUndisputed` already allowed as much. In a column with no merge rule, any lost write that comes back late replaces a new value.
 
-**What a fix needs.** No fix has been built. The ids of restating writes would have to be part of the state, and so of checkpoints and digests. Or the fold could ignore the names in a table with a write rule.
-That would bring watch-1 back there with nobody dishonest, which was judged worse.
+**Fix.** The id itself now says so. A `Restated` write's id starts with two fixed bytes, the **restart mark**, and readers leave out each name that lacks it (`Restarts::may_be_a_restating`).
+The giver cannot choose the id of another's claim. The state, the checkpoints and the digests are as they were.
+
+The restatings in a log of draft 602 have no mark, and that log must replay to the same rows. So the rule holds only after a restart whose own id has the mark. That id is an outbox item's, which encrypts its time, so the device counts on from it until it finds one.
+
+**What remains.** The first case is staged, and the others follow from the code.
+
+- In a circle, a member can still call a lost write undisputed, which skips the check of what it had read. Readers who had not read the lost log cannot tell whether that is true.
+- She can name any id that has the mark, and so have a strict write judged by values alone. A row's version is a sum, so no reader can tell which writes are in it.
+- One id in 65,536 has the mark by chance. Such a claim can be passed off as before. After such a restart of draft 602, a write that had named a restating loses when the log is replayed.
 
 **Until then,** end the restart. After that a device can give back only its own writes, and gains nothing by a false name.
 
-**Test.** `a_member_cannot_pass_a_new_claim_off_as_a_restating`, in `attacks/restart_outcomes.rs`, is expected to fail.
+**Tests.** `a_member_cannot_pass_a_new_claim_off_as_a_restating`, in `attacks/restart_outcomes.rs`, failed without the fix. `only_a_restart_with_the_mark_asks_for_it_in_the_names_of_restatings`, in `roster/restarts.rs`, has the older log.
+`a_member_cannot_call_a_lost_claim_undisputed_that_a_new_one_has_beaten` is expected to fail.
+
+**Cost.** It makes draft 603. A restating's id has 48 random bits in the place of 64. `restart_store()` computes about 260,000 short hashes.

@@ -26,7 +26,7 @@ A pending write has had no verdict, and loses as the guide says.
 `a_claim_that_had_applied_still_does_after_a_lost_claim_and_its_release` there is expected to fail.
 
 **Cost.** Format 6 has one more kind of body, and the folder one more record. No existing log has that body. It makes draft 602. A strict write that comes back after a restating does not notice a new write that changed its row and changed it back.
-While a restart is open, a modified program can use the body to make a lost claim beat another. That is [eleven-2](bug-eleven-2-a-new-claim-passed-off-as-a-restating.md).
+While a restart is open, a modified program could use the body to make a lost claim beat another. That is [eleven-2](bug-eleven-2-a-new-claim-passed-off-as-a-restating.md).
 
 **Attacked.** Staged: a strict write to the store after a circle's restating, which showed [eleven-1](bug-eleven-1-a-part-names-another-audiences-restating.md), and a false name in a table that only admins write, which showed eleven-2.
 The rest was only read. The names are inside the sealed part, so all its readers judge it alike, and no check of a write rule looks at them.

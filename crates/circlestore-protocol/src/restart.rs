@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, Body, Change, CircleChange, DeviceId, Entry, Fingerprint, Head, Invitee, Position,
-    RosterChange, SequenceProof, Signature, Stamp, StoreChange,
+    RosterChange, SequenceProof, Signature, Stamp, StoreChange, WriteId,
 };
 
 /// The steps of a restart, which admins log.
@@ -38,6 +38,24 @@ impl RestartStep {
             Self::Resume => "resume",
             Self::End => "end",
         }
+    }
+}
+
+/// The first bytes of the id of a `Restated` write. A row's version keeps only the id of the write that set a
+/// column, so this is all that tells a restated value from a new one. A restart's id has them too, to say that
+/// the restatings after it do.
+const RESTART_MARK: [u8; 2] = *b"rs";
+
+impl WriteId {
+    /// Whether it starts like the ids of restarts and of restating writes.
+    pub fn has_restart_mark(self) -> bool {
+        self.0.starts_with(&RESTART_MARK)
+    }
+
+    /// The same id with that start.
+    pub fn with_restart_mark(mut self) -> Self {
+        self.0[..RESTART_MARK.len()].copy_from_slice(&RESTART_MARK);
+        self
     }
 }
 

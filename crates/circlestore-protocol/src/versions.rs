@@ -16,7 +16,7 @@ pub const VERSION: u32 = 6;
 ///
 /// Two drafts can judge one entry differently, so they must never share a store. Raise this with any change to the
 /// unreleased version's messages, entries or verdicts.
-pub const DRAFT: u32 = 602;
+pub const DRAFT: u32 = 603;
 
 /// The oldest wire version that relays serve and devices speak.
 pub const OLDEST_VERSION: u32 = 5;

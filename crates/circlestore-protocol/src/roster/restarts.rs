@@ -45,6 +45,13 @@ impl Restarts {
         latest.filter(|it| it.until.is_none_or(|until| position < until))
     }
 
+    /// Whether a write that is given back at `position` may name this one as a restating. After a restart whose
+    /// id has no mark, restatings have none either, and the giver's word stands.
+    pub fn may_be_a_restating(&self, write: WriteId, position: Position) -> bool {
+        let latest = self.0.iter().rfind(|it| it.position < position);
+        write.has_restart_mark() || latest.is_none_or(|it| !it.id.has_restart_mark())
+    }
+
     pub(super) fn decide(&self, step: RestartStep) -> Result<(), Denial> {
         let open = self.open_at(Rosters::NOW);
         let changes_something = match step {
@@ -321,5 +328,27 @@ impl Rosters {
             | WriteKind::AskFullCheckpoint
             | WriteKind::RejectionNotice => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_restart_with_the_mark_asks_for_it_in_the_names_of_restatings() {
+        let plain = WriteId([1; 8]);
+        let restart = |id, position| Restart {
+            id,
+            author: DeviceId([1; 8]),
+            position: Position(position),
+            has_resumed: true,
+            until: None,
+        };
+        let marked = plain.with_restart_mark();
+        let restarts = Restarts(vec![restart(plain, 10), restart(marked, 20)]);
+        let takes = |write| [15, 25].map(|at| restarts.may_be_a_restating(write, Position(at)));
+        assert_eq!(takes(plain), [true, false]);
+        assert_eq!(takes(marked), [true, true]);
     }
 }

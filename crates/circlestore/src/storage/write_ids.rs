@@ -63,6 +63,13 @@ impl IdCipher {
         (u64::from(right) << 32) | u64::from(left)
     }
 
+    /// The first id with the mark of a restart, counting on from this one's time and random bits. One in 65,536 has it.
+    pub(super) fn with_restart_mark(&self, id: WriteId) -> WriteId {
+        let plain = self.permute(u64::from_le_bytes(id.0), (0..ROUNDS).rev());
+        let mut ids = (plain..).map(|it| self.id(it >> RANDOM_BITS, it));
+        ids.find(|it| it.has_restart_mark()).unwrap_or(id)
+    }
+
     /// A new id whose time follows the clock, and is later than `latest`.
     pub(super) fn id_after(&self, latest: u64, unix_ms: u64, random: u64) -> WriteId {
         self.id(

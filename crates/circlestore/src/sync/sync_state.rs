@@ -263,7 +263,11 @@ impl SyncState {
         chain
             .check_part(part)
             .map_err(|denial| Tampering::Entry(position, denial))?;
-        let body = body.under(schema, position);
+        let mut body = body.under(schema, position);
+        if let PartBody::Changes(changes) = &mut body {
+            let restarts = self.rosters.restarts();
+            (changes.terms.restated_by).retain(|it| restarts.may_be_a_restating(*it, position));
+        }
         Ok(if self.has_false_summary(position, part, &body, schema) {
             PartBody::Malformed
         } else {

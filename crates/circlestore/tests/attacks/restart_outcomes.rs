@@ -1,13 +1,16 @@
 //! How writes end that meet a restored log: whole, as they had ended before, and under a true name.
 
 use circlestore::{Device, Value, WriteId};
-use circlestore_protocol::{Audience, ReturnedWrite, WriteKind, codec::encode, message::ToRelay};
+use circlestore_protocol::{
+    Audience, Entry, ReturnedWrite, WriteKind, codec::encode, message::ToRelay,
+};
 
 use crate::{
     mallory::Mallory,
     restart_gaps::{let_the_retention_pass, send_without_a_receipt, sign_snapshot},
     restarts::{LEFT, NOTES, TAKE, failure, note, restart, restore, with_team},
     restore_gate::restore_by_command,
+    script::{Script, force},
     stage::{Stage, column, run},
 };
 
@@ -114,6 +117,47 @@ fn a_removed_members_write_that_never_reached_the_relay_is_rejected() {
     ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
     stage.sync(&[&ben, &cleo]);
     assert_eq!(state(&cleo, sent), "rejected");
+}
+
+/// Cleo's device sends a write and hears nothing more. If it `has_arrived`, Dan reads it before the relay's folder is
+/// copied back. She is then removed or revoked. Neither her device nor the relay has any trace of the difference.
+fn end_an_unanswered_write(has_arrived: bool, is_revoked: bool) -> (Stage, [Device; 3], WriteId) {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[dan.user().unwrap()], true)).unwrap();
+    stage.sync(&[&ben, &dan, &ada, &cleo, &ben]);
+    let backup = stage.engine.backup();
+    let sent = write(&cleo, &note(circle, "sent"));
+    let (_, mut entries) = Script::begin(&stage, &cleo, Vec::new());
+    if has_arrived {
+        force(&mut stage, entries.remove(0));
+        stage.sync(&[&dan]);
+        assert_eq!(column(&dan, NOTES), [Value::from("sent")]);
+    }
+    restore(&mut stage, &backup);
+    let her = [cleo.user().unwrap()];
+    match is_revoked {
+        true => ada.revoke(&her, &[]).map(drop).unwrap(),
+        false => ben.remove_members(circle, &her).map(drop).unwrap(),
+    }
+    stage.sync(&[&ada, &ben]);
+    let _ = stage.sync_with(&cleo, |_, _| {});
+    (stage, [ben, cleo, dan], sent)
+}
+
+#[test]
+fn an_unanswered_write_ends_alike_whether_or_not_a_lost_log_had_it() {
+    for is_revoked in [false, true] {
+        for has_arrived in [false, true] {
+            let (mut stage, [ben, cleo, dan], sent) =
+                end_an_unanswered_write(has_arrived, is_revoked);
+            assert_eq!(state(&cleo, sent), "rejected");
+            restart(&mut stage);
+            stage.sync(&[&dan, &ben]);
+            assert_eq!(column(&ben, NOTES).len(), usize::from(has_arrived));
+        }
+    }
 }
 
 // Known issue halves-5.
@@ -384,16 +428,28 @@ fn a_claim_that_had_applied_still_does_after_a_lost_claim_and_its_release() {
     assert_eq!(column(&ada, ERRORS), [], "the claim has lost");
 }
 
-// Known issue eleven-2.
-#[test]
-#[should_panic(expected = "a member has undone an admin's claim")]
-fn a_member_cannot_pass_a_new_claim_off_as_a_restating() {
-    let mut stage = Stage::with_schema(
-        "CREATE TABLE shift ( /* write: admins */ id TEXT PRIMARY KEY, carer TEXT /* merge: first */)",
-    );
+/// Ada's claim of a row that only she may write is lost. After the restart she makes a new one, and Mallory
+/// gives the lost one back in the body that `lie` makes of it and of the new one's id. Returns who has the row then.
+fn give_back_over_a_new_claim(
+    is_in_a_circle: bool,
+    lie: impl Fn((&Entry, [u8; 32]), WriteId) -> Vec<u8>,
+) -> Vec<Value> {
+    let mut stage = Stage::with_schema(match is_in_a_circle {
+        false => "CREATE TABLE shift ( /* write: admins */ id TEXT PRIMARY KEY, carer TEXT /* merge: first */)",
+        true => "CREATE TABLE shift ( /* write: author(owner) */ audience TEXT NOT NULL REFERENCES circlestore_circles,
+                     owner TEXT NOT NULL REFERENCES circlestore_users, carer TEXT /* merge: first */,
+                     PRIMARY KEY (audience, owner))",
+    });
     let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
-    let spare = stage.link(&ada);
-    run(&ada, "INSERT INTO shift (id) VALUES ('monday')");
+    let (spare, mut audience) = (stage.link(&ada), Audience::Store);
+    let mut insert = "INSERT INTO shift (id) VALUES ('monday')".to_owned();
+    if is_in_a_circle {
+        stage.sync(&[&spare, &ada]);
+        audience = stage.circle(&ada, &[&mallory.device]).into();
+        let owner = ada.user().unwrap();
+        insert = format!("INSERT INTO shift VALUES ('{audience}', '{owner}', NULL)");
+    }
+    run(&ada, &insert);
     stage.sync(&[&spare, &ada, &spare]);
     let backup = stage.engine.backup();
     let lost = write(&spare, "UPDATE shift SET carer = 'lost'");
@@ -412,13 +468,40 @@ fn a_member_cannot_pass_a_new_claim_off_as_a_restating() {
         proof: lost.prove_sequence(ada.store()).unwrap(),
         withdrawn: false,
     };
-    // A `Returned` body with no loss and nothing to resolve, inside a `ReturnedToRestated`.
-    let returned = encode(&(3u8, &lost, mallory.key_of(&lost), 0u8, 0u8));
-    let body = encode(&(11u8, vec![new], returned));
+    let body = lie((&lost, mallory.key_of(&lost)), new);
     let kind = WriteKind::Returned(header.into());
-    let given = mallory.notice(&stage, Audience::Store, kind, body);
+    let given = mallory.notice(&stage, audience, kind, body);
     mallory.submit(&mut stage, given).unwrap();
     stage.sync(&[&ada]);
-    let has_lost = column(&ada, CARER) == [Value::from("lost")];
-    assert!(!has_lost, "a member has undone an admin's claim");
+    column(&ada, CARER)
+}
+
+#[test]
+fn a_member_cannot_pass_a_new_claim_off_as_a_restating() {
+    let carers = give_back_over_a_new_claim(false, |(lost, key), new| {
+        // A `Returned` body with no loss and nothing to resolve, inside a `ReturnedToRestated`.
+        let returned = encode(&(3u8, lost, key, 0u8, 0u8));
+        encode(&(11u8, vec![new, new.with_restart_mark()], returned))
+    });
+    assert_eq!(
+        carers,
+        ["new".into()],
+        "a member has undone an admin's claim"
+    );
+}
+
+// Known issue eleven-2.
+#[test]
+#[should_panic(expected = "a member has undone an admin's claim")]
+fn a_member_cannot_call_a_lost_claim_undisputed_that_a_new_one_has_beaten() {
+    let carers = give_back_over_a_new_claim(true, |(lost, key), _| {
+        let replaced = circlestore_rows::ReplacedParents::default();
+        // A `ReturnedUndisputed` that renumbers nothing, and says that no new write has touched its rows.
+        encode(&(6u8, lost, key, 0u8, 0u8, replaced, 0u8, 0u8))
+    });
+    assert_eq!(
+        carers,
+        ["new".into()],
+        "a member has undone an admin's claim"
+    );
 }

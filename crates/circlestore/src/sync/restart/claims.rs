@@ -3,7 +3,8 @@
 //! A restated column takes its version from the restating write, so it no longer has the one that the lost write
 //! had read. The giver therefore names that restating write, and the fold accepts its version too. A new write to
 //! the column gives it yet another, so the lost write still loses to that, whenever it comes.
-//! A strict write is judged by the values of its rows alone.
+//! A strict write is judged by the values of its rows alone. Readers take only names that
+//! [may be a restating's](circlestore_protocol::Restarts::may_be_a_restating).
 
 use std::collections::BTreeMap;
 

@@ -561,7 +561,11 @@ pub(super) fn send(
         if sender.pipeline.room().0 == 0 {
             break;
         }
-        let stamp = sender.pipeline.next_stamp(basis.last, context.new_id());
+        let id = match kind {
+            WriteKind::Restated(_) => context.new_id().with_restart_mark(),
+            _ => context.new_id(),
+        };
+        let stamp = sender.pipeline.next_stamp(basis.last, id);
         match context.composer().write_as(stamp, kind, &parts) {
             Ok(submission) => sender.submit(context, basis, submission),
             Err(Unready::NeedsEpoch(audience)) => {
