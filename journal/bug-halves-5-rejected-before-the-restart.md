@@ -10,11 +10,24 @@ The store was then restarted, and a member who had read the write gave it back. 
 **What was tried.** The device was made to end as `unknown` every write that it may have signed, with or without a restart. That mended this case, and was taken out for two reasons.
 It brought back [halves-1](bug-halves-1-unknown-for-a-write-that-was-never-sent.md). And with no restore at all, a write that was lost on its way to the relay ended as `unknown` once its author was removed, which breaks P45.
 
-A narrower rule could avoid the first, but not the second. Up to its verdict, her device is told the same in that history as in this one. So whatever it decides then breaks P45 in the common case, or P24 in this rare one.
-Two other ways were not built:
+A narrower rule could avoid the first, but not the second.
+
+**Why no fix keeps all the promises.** Take two histories. In both her device sends the write and hears nothing more, and she is then removed or revoked.
+
+1. The write never arrives. There is no restore, and never a restart.
+2. The write arrives, and another member reads it. The relay's folder is copied back before the removal.
+
+From the copying on, the relay has the same bytes in both, and so have her device and the remover's. Only the other member's differs, and it may stay away for any time. So her device reaches the same verdict in both, whatever the protocol.
+In the first history P45 asks for a verdict. `applied` would be false. `lost` is only for a write that is in the log (P23), and a revoked device can log nothing. That leaves `rejected`.
+In the second history the write was saved, and a device has it. So P81 has it come back, as rows or as conflicts, and P24 forbids that.
+
+A member who is only removed could still log a withdrawn write to the store, and end hers as `lost`. It would then come back as a conflict. That was not built: it leaves the revoked device as it is, and would make `lost` of every removed member's
+pending write that may have been signed, where the design asks for `rejected`.
+
+Two other ways were not built either:
 
 - The others could drop the write. They cannot tell it from one that her device has shown as `applied`, unless it logs a new kind of notice, which a revoked device cannot. And they had seen it apply, so that breaks P81.
 - Her device could change `rejected` to `unknown` when it hears of the restart. The app has been told `rejected` by then. And the device does not know where the backup ends, so it would take back older, true rejections too.
 
 **Test.** `a_write_is_not_called_rejected_for_a_removal_that_is_made_before_the_restart`, in `attacks/restart_outcomes.rs`, is expected to fail.
-`a_removed_members_write_that_never_reached_the_relay_is_rejected` is the other history.
+`a_removed_members_write_that_never_reached_the_relay_is_rejected` is the other history. `an_unanswered_write_ends_alike_whether_or_not_a_lost_log_had_it` stages both side by side, for a removal and for a revocation.
