@@ -411,7 +411,14 @@ fn a_value_that_is_put_back_replaces_no_pending_write() {
 fn two_devices_that_put_a_value_back_at_once_list_no_lost_write() {
     for step in 0..24 {
         let (mut stage, [_, _, cleo, dan]) = swap_unanswered(RENAMES);
-        stage.crash_after(&cleo, step, |_, _| {});
+        let mut steps = 0;
+        let meddle = |stage: &mut Stage, _: &mut Vec<_>| {
+            if steps == step {
+                stage.sync(&[&dan]);
+            }
+            steps += 1;
+        };
+        stage.sync_with(&cleo, meddle).unwrap();
         stage.sync(&[&dan, &cleo, &dan]);
         for device in [&cleo, &dan] {
             assert_eq!(column(device, NAME), ["newer".into()]);
