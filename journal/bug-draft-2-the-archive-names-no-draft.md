@@ -12,4 +12,5 @@ Status: fixed.
 
 **The cost.** None beyond draft-1's.
 
-**What it does not cover.** A relay raises the mark. An archive that `restore` has filled keeps the mark that it had until a relay of this draft has run.
+**Attacked.** Staged: a new cluster that `restore` had filled had the draft in etcd, but 5 in the archive, until a relay had run. Now `restore` and `move` raise the archive's mark before they copy a store of format 6, so they need its primary from the start.
+`a_new_cluster_has_both_marks_before_it_takes_a_store_of_format_6` failed without that.

@@ -12,4 +12,5 @@ Status: fixed.
 
 **The cost.** A cluster must have been converted before such a store is copied into it. So it must if a store is too damaged to tell its format; `--store` then copies the others.
 
-**What it does not cover.** The mark is read once, so the copy also goes ahead if etcd only starts to answer after that.
+**Attacked.** Staged: the check passed if etcd did not answer, and the copy could then go ahead once it did. It now ends with `CopyFailed`.
+`a_cluster_whose_mark_cannot_be_read_takes_no_store_of_format_6` failed without that.

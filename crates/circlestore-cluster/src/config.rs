@@ -141,6 +141,9 @@ pub enum JoinClusterError {
         "the cluster has format {0}, which is too old for these stores; upgrade its relays, and wait until they have converted it"
     )]
     NotConverted(i64),
+    /// Nor can it be copied while the cluster's marks cannot be read and raised.
+    #[error("cannot check the cluster's format: {0}")]
+    Unmarked(#[source] circlestore_relay::engine::EngineError),
     /// What would stop any relay.
     #[error(transparent)]
     Relay(#[from] circlestore_relay::StartError),
@@ -156,6 +159,7 @@ impl JoinClusterError {
             Self::Tls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",
             Self::Format(_) | Self::NotConverted(_) => "UnknownFormat",
+            Self::Unmarked(_) => "CopyFailed",
             Self::Relay(error) => error.name(),
         }
     }

@@ -59,10 +59,6 @@ impl FormatCheck {
         self.seen.load(Ordering::Relaxed).max(OLDEST_FORMAT)
     }
 
-    pub fn last_seen(&self) -> Option<i64> {
-        Some(self.seen.load(Ordering::Relaxed)).filter(|it| *it != 0)
-    }
-
     /// Marks only rise, so an answer that was overtaken by a later one changes nothing.
     pub fn note(&self, mark: i64) {
         self.seen.fetch_max(mark, Ordering::Relaxed);

@@ -122,13 +122,23 @@ impl Clustered {
         storage: &ClusterStorage,
         format: StoreFormat,
     ) -> Result<Self, JoinClusterError> {
-        let engine = Self::connect_checked(storage).await?;
-        match engine.logs.etcd.format.last_seen() {
-            Some(mark) if mark < MARK && format > StoreFormat::FIRST => {
-                Err(JoinClusterError::NotConverted(mark))
-            }
-            _ => Ok(engine),
+        if format == StoreFormat::FIRST {
+            return Self::connect_checked(storage).await;
         }
+        let engine = Self::connect(storage).await?;
+        let OpenLogs { archive, etcd, .. } = &*engine.logs;
+        let unmarked = |fault| match fault {
+            Fault::Format(unknown) => JoinClusterError::Format(unknown),
+            other => JoinClusterError::Unmarked(other.into()),
+        };
+        etcd.check_format().await.map_err(unmarked)?;
+        let mark = etcd.format.in_use();
+        if mark < MARK {
+            return Err(JoinClusterError::NotConverted(mark));
+        }
+        // No relay may have run yet, and if etcd is lost, the archive's mark alone keeps earlier drafts out.
+        archive.convert().await.map_err(unmarked)?;
+        Ok(engine)
     }
 
     /// Brings a store's archive level with its log. It trims the tail only if the retention is

@@ -196,6 +196,25 @@ async fn a_cluster_takes_a_store_of_format_6_only_once_it_has_this_drafts_mark()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_cluster_has_both_marks_before_it_takes_a_store_of_format_6() {
+    let nodes = Nodes::start();
+    let (mut client, storage) = (etcd(&nodes.storage()).await, nodes.storage());
+    let connect = || Clustered::connect_as_destination(&storage, StoreFormat::SIX);
+    connect().await.unwrap();
+    let both = (engine::MARK, engine::MARK.to_string());
+    assert_eq!(marks(&nodes, &mut client).await, both);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_whose_mark_cannot_be_read_takes_no_store_of_format_6() {
+    let nodes = Nodes::start();
+    let storage = nodes.storage();
+    nodes.tell("kill", &nodes.each("etcd", "name"));
+    let outcome = Clustered::connect_as_destination(&storage, StoreFormat::SIX).await;
+    assert_eq!(outcome.err().map(|it| it.name()), Some("CopyFailed"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_archive_from_before_version_5_was_stable_is_refused() {
     let nodes = Nodes::start();
     load(&nodes).await;
