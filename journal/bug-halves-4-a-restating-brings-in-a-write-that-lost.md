@@ -20,5 +20,6 @@ For an update or a delete, the former rows no longer have what was there before.
 
 **Attacked.** Only read. The rows that are taken out are those of the part that is then filed as conflicts, and only where the former row equals the insert. No way was found to lose one.
 A write counts as sent again by its id and number, not its content. So a dishonest author could name others' lost rows in it, which would then be in the conflicts and not restated. That was not staged.
+Staged later: a second restore took out a row that had been entered again, which is [siege-3](bug-siege-3-a-second-restore-takes-a-row-out-again.md).
 
 **Cost.** For each such write, one scan of the former rows that could reference it. No format or verdict changes.

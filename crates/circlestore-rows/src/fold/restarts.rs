@@ -281,6 +281,8 @@ impl Confirmed<'_> {
             Some(WriteMark::HadLost | WriteMark::WasResolved) => false,
             Some(WriteMark::SentAgain) => {
                 FormerState::new(tables).take_inserts_back(audience, part)?;
+                // Another rewind folds it again, and by then a later write may have entered the same rows.
+                former.mark_write(write, WriteMark::HadLost)?;
                 true
             }
             Some(WriteMark::KeepsConflicts | WriteMark::IsNew) | None => {

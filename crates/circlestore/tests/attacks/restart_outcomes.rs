@@ -1,6 +1,6 @@
 //! How writes end that meet a restored log: whole, as they had ended before, and under a true name.
 
-use circlestore::{Device, Value, WriteId};
+use circlestore::{CircleId, Device, Value, WriteId};
 use circlestore_protocol::{
     Audience, Entry, ReturnedWrite, WriteKind, codec::encode, message::ToRelay,
 };
@@ -216,6 +216,13 @@ fn a_manager_does_not_restate_a_write_that_its_author_has_sent_again_and_that_ha
 /// Cleo's write inserts the notes `dose` and `taken`, and Ben makes a `later` one. After a restore she sends hers again,
 /// it loses to Dan's `taken`, and Ben restates the circle. Returns her device.
 fn restate_after_a_loss(later: &str) -> Device {
+    let (mut stage, [ben, cleo], _) = lose_when_sent_again(later);
+    stage.sync(&[&ben, &cleo]);
+    cleo
+}
+
+/// As above, up to Ben's return. Returns his device too.
+fn lose_when_sent_again(later: &str) -> (Stage, [Device; 2], CircleId) {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let dan = stage.hire("Dan");
     ada.migrate(REPLIES).unwrap();
@@ -237,9 +244,28 @@ fn restate_after_a_loss(later: &str) -> Device {
     restore(&mut stage, &backup);
     restart(&mut stage);
     run(&dan, &note(circle, "taken"));
-    stage.sync(&[&dan, &cleo, &ben, &cleo]);
+    stage.sync(&[&dan, &cleo]);
     assert_eq!(state(&cleo, both), "lost");
-    cleo
+    (stage, [ben, cleo], circle)
+}
+
+#[test]
+fn a_row_that_is_entered_again_after_its_write_has_lost_outlasts_a_second_restore() {
+    let (mut stage, [ben, cleo], circle) = lose_when_sent_again("");
+    run(&cleo, &note(circle, "dose"));
+    stage.sync(&[&cleo]);
+    let backup = stage.engine.backup();
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo]);
+    // Ben reads all that, but has restated nothing when the relay is restored again.
+    stage.crash_after(&ben, 100, |_, messages| {
+        messages.retain(|it| !matches!(it, ToRelay::Submit { .. }));
+    });
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo]);
+    let all = ["dose", "old", "taken"].map(Value::from);
+    assert_eq!(column(&cleo, NOTES), all, "a saved write is lost");
 }
 
 const REPLIES: &str = "
