@@ -13,3 +13,5 @@ Before the remover returned, he removed the invited person, added her again, and
 **Test.** `a_removed_manager_does_not_come_back_by_adding_his_own_invite_again`, in `crates/circlestore/tests/attacks/restart_lost_removals.rs`. It fails with the rule.
 
 **Cost.** A device that was only behind again removes a member who has meanwhile shown her pass. That is part of rewind-5, and its test is expected to fail.
+
+**Attacked.** Staged: he does the same after the remover has rewound, or changes the pass and enters later. Both let him read, which is [siege-1](bug-siege-1-a-removed-manager-changes-a-pass.md). So did a replacement code for the invited person ([siege-2](bug-siege-2-a-removed-manager-confirms-keys.md)), and an add behind a snapshot ([siege-4](bug-siege-4-a-snapshot-hides-a-removed-managers-add.md)).

@@ -202,3 +202,88 @@ fn a_forgotten_removal_holds_although_the_add_is_sent_again_after_the_restart() 
 fn so_it_does_if_the_add_is_sent_again_after_the_remover_has_returned() {
     forget_a_removal(false);
 }
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lost {
+    /// Dan is a manager, and adds Eve.
+    Removal,
+    /// He then leaves.
+    RemovalAndHeLeaves,
+    /// He adds a manager and leaves. She adds Eve and leaves too.
+    RemovalAndHeHandsOver,
+    /// That of the device with which he adds Eve.
+    Revocation,
+    /// That of a plain member. Dan adds Eve.
+    AnothersRemoval,
+    /// Dan's phone is revoked before the backup. He adds Eve.
+    Nothing,
+}
+
+/// Eve is added after a restore, and a manager who has not read the lost part signs a snapshot. Returns whether she
+/// reads what Ben, who has read it, writes next.
+fn add_behind_a_snapshot(lost: Lost) -> bool {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let mut signer = hire_signer(&mut stage);
+    let [mut dan, eve, fay] = ["Dan", "Eve", "Fay"].map(|it| stage.hire(it));
+    let user = |device: &Device| [device.user().unwrap()];
+    let phone = stage.link(&dan);
+    stage.sync(&[&phone, &ben]);
+    let managers = [user(&signer.device), user(&dan)].concat();
+    ben.add_members(circle, &managers, true).unwrap();
+    stage.sync(&[&ben, &dan, &phone, &ada]);
+    // A relay sends a circle's snapshot with the store's.
+    sign_snapshot(&mut stage, &mut signer, Audience::Store);
+    stage.sync(&[&ada]);
+    if lost == Lost::Nothing {
+        dan.revoke(&[], &[phone.id()]).unwrap();
+        stage.sync(&[&dan]);
+    }
+    let backup = stage.engine.backup();
+    match lost {
+        Lost::Nothing => run(&ben, TAKE),
+        Lost::Revocation => _ = dan.revoke(&[], &[phone.id()]).unwrap(),
+        Lost::AnothersRemoval => _ = ben.remove_members(circle, &user(&cleo)).unwrap(),
+        _ => _ = ben.remove_members(circle, &user(&dan)).unwrap(),
+    }
+    stage.sync(&[&dan, &ben]);
+
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    if lost == Lost::RemovalAndHeHandsOver {
+        dan.add_members(circle, &user(&fay), true).unwrap();
+        dan.leave_circle(circle).unwrap();
+        stage.sync(&[&dan, &fay]);
+        dan = fay;
+    } else if lost == Lost::Revocation {
+        dan = phone;
+    }
+    dan.add_members(circle, &user(&eve), false).unwrap();
+    if matches!(lost, Lost::RemovalAndHeLeaves | Lost::RemovalAndHeHandsOver) {
+        dan.leave_circle(circle).unwrap();
+    }
+    stage.sync(&[&dan, &ada]);
+    sign_snapshot(&mut stage, &mut signer, circle.into());
+    stage.sync(&[&ada, &ben, &ben]);
+    run(&ben, &note(circle, "about Dan"));
+    stage.sync(&[&ben, &eve]);
+    assert_eq!(column(&ben, NOTES), ["about Dan".into()]);
+    !column(&eve, NOTES).is_empty()
+}
+
+#[test]
+fn someone_whom_a_removed_manager_has_added_is_put_out_although_a_snapshot_hides_the_add() {
+    assert!(!add_behind_a_snapshot(Lost::Removal));
+    assert!(!add_behind_a_snapshot(Lost::RemovalAndHeLeaves));
+    assert!(!add_behind_a_snapshot(Lost::RemovalAndHeHandsOver));
+}
+
+#[test]
+fn so_is_someone_whom_a_managers_revoked_phone_has_added() {
+    assert!(!add_behind_a_snapshot(Lost::Revocation));
+}
+
+#[test]
+fn she_stays_in_if_nobody_who_was_out_could_have_added_her() {
+    assert!(add_behind_a_snapshot(Lost::AnothersRemoval));
+    assert!(add_behind_a_snapshot(Lost::Nothing));
+}

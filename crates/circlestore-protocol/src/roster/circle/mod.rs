@@ -267,6 +267,11 @@ impl CircleRoster {
         may_be_forgotten || periods.iter().any(|period| period.until > Some(position))
     }
 
+    /// Whether it remembers a time at which a user was made a manager.
+    pub fn has_managed(&self, user: UserId) -> bool {
+        (self.members.get(&user)).is_some_and(|it| !it.managing.is_empty())
+    }
+
     /// Whether a user has been in it from its first entry on, as its creator has.
     pub fn began_with(&self, user: UserId) -> bool {
         (self.periods(user).first()).is_some_and(|it| it.from == self.record.first_entry.0)

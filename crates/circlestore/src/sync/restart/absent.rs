@@ -16,7 +16,7 @@ use std::{
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, CircleId, CircleRoster, DeviceId, Entry, Fingerprint, Intent,
-    Position, Rosters, SignerLink, Snapshot, StoreFormat, UserId, Waiting,
+    Period, Position, Rosters, SignerLink, Snapshot, StoreFormat, UserId, Waiting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,15 +42,18 @@ pub(super) struct Absent {
 /// Who has reason to be in a circle.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Welcome {
-    /// Those whom it had, each with the first keys under which she was let in.
+    /// Those whom it had, each with the first keys under which she was let in. One who had yet to show a pass
+    /// has the keys of that pass. Any other who had not joined has none.
     former: BTreeMap<UserId, Option<Fingerprint>>,
-    /// Those whom someone who is welcome has let in, on the restored log.
+    /// Those whom someone who is welcome has let in on the restored log, and those who wait there for that pass.
     added: BTreeSet<UserId>,
 }
 
 impl Welcome {
     fn has(&self, rosters: &Rosters, circle: &CircleRoster, user: UserId) -> bool {
         let has_same_keys = |was: &Option<Fingerprint>| {
+            // Someone who had not joined was meant to come by her invite, and not by a replacement code.
+            let was = was.or_else(|| keys_joined_with(rosters, user));
             (was.zip(keys_let_in(rosters, circle, user))).is_none_or(|(was, is)| was == is)
         };
         self.added.contains(&user) || self.former.get(&user).is_some_and(has_same_keys)
@@ -73,6 +76,7 @@ impl Absent {
             |audience, at: Position| at <= former.horizon(audience) && !too_new.contains(&at);
         // After an earlier rewind, `former` may itself have some who are yet to be put out.
         self.devices.extend(self.unwelcome_devices(former));
+        let with_other_passes = self.with_other_passes(former);
         for (id, principal) in was.principals() {
             match principal.span.until {
                 Some(_) => self.devices.insert(id),
@@ -127,8 +131,12 @@ impl Absent {
             if is_concerned(former, id, reader) {
                 let earlier = self.circles.get(&id);
                 let listed = (circle.listed(Rosters::NOW))
-                    .filter(|user| earlier.is_none_or(|it| it.has(former, circle, *user)));
-                let listed = listed.map(|user| (user, keys_let_in(former, circle, user)));
+                    .filter(|user| earlier.is_none_or(|it| it.has(former, circle, *user)))
+                    .filter(|user| !with_other_passes.contains(&(id, *user)));
+                let listed = listed.map(|user| {
+                    let pass = circle.awaited_pass(user).map(|it| it.keys.fingerprint());
+                    (user, pass.or_else(|| keys_let_in(former, circle, user)))
+                });
                 let listed: Vec<_> = listed.collect();
                 self.circles.entry(id).or_default().former.extend(listed);
             }
@@ -146,6 +154,10 @@ impl Absent {
     /// Follows a change that the rosters have just taken. Returns whether this must be stored again.
     pub fn follow_change(&mut self, rosters: &Rosters, entry: &Entry) -> bool {
         self.found_clear.take();
+        self.follow_members(rosters, entry) | self.welcome_known_passes(rosters)
+    }
+
+    fn follow_members(&mut self, rosters: &Rosters, entry: &Entry) -> bool {
         let Some((id, Change::Circle(change))) =
             (entry.roster()).and_then(|it| Some((it.audience.circle()?, &it.change)))
         else {
@@ -159,22 +171,27 @@ impl Absent {
         let Some((welcome, circle)) = self.circles.get_mut(&id).zip(rosters.circle(id)) else {
             return false;
         };
+        let was_barred = |user: &UserId| self.barred.iter().any(|it| (it.0, it.1) == (id, *user));
         let let_in = match change {
             CircleChange::Add { users, .. } if is_trusted => &users[..],
+            // It gives those places other passes.
+            CircleChange::Add { passes, .. } => {
+                let users = passes.iter().map(|it| it.user);
+                return users.filter(|it| welcome.added.remove(it)).count() > 0;
+            }
             CircleChange::Confirm { user, .. } if is_trusted => std::slice::from_ref(user),
             CircleChange::Remove { users, .. } => {
                 return users.iter().filter(|it| welcome.added.remove(it)).count() > 0;
             }
             CircleChange::Confirm { user, .. } => return welcome.added.remove(user),
-            CircleChange::Add { .. }
-            | CircleChange::Create { .. }
+            CircleChange::Create { .. }
             | CircleChange::Enter { .. }
             | CircleChange::Rename { .. }
             | CircleChange::Close { .. } => &[],
         };
         let new = let_in.iter().copied();
         let new: Vec<_> = new
-            .filter(|it| !welcome.has(rosters, circle, *it))
+            .filter(|it| was_barred(it) || !welcome.has(rosters, circle, *it))
             .collect();
         welcome.added.extend(&new);
         !new.is_empty()
@@ -186,13 +203,20 @@ impl Absent {
         let Some(id) = audience.circle().filter(|it| self.circles.contains_key(it)) else {
             return;
         };
+        let exposed_until = self.exposed_until(rosters, id);
+        let came_in_safely = |user: &UserId| {
+            let period = rosters.circle(id).and_then(|it| it.periods(*user).last());
+            period.is_none_or(|it| it.from > exposed_until)
+        };
         // The line's latest entry, if it is a snapshot by someone who is welcome.
         let mut trusted: Option<&Snapshot> = None;
         // Adopting it may have passed over entries that do not verify.
         for link in (line.iter()).filter(|it| rosters.verify(it.entry.clone()).is_ok()) {
             let named = trusted.and_then(|it| rosters.author_named_by(audience, it, link));
             let welcome = self.circles.entry(id).or_default();
-            welcome.added.extend(named);
+            welcome
+                .added
+                .extend(named.into_iter().filter(came_in_safely));
             self.follow_change(rosters, &link.entry);
             let change = link.entry.roster().filter(|it| it.audience == audience);
             trusted = None;
@@ -202,10 +226,63 @@ impl Absent {
                 trusted = Some(snapshot);
             }
         }
+        let added = &mut self.circles.entry(id).or_default().added;
+        // It may stand for an add that has changed their passes.
+        added.retain(|user| self.barred.iter().all(|it| (it.0, it.1) != (id, *user)));
         if let Some(circle) = trusted.and(rosters.circle(id)) {
-            let welcome = self.circles.entry(id).or_default();
-            welcome.added = circle.listed(Rosters::NOW).collect();
+            added.retain(|user| circle.listed(Rosters::NOW).any(|it| it == *user));
+            added.extend(circle.listed(Rosters::NOW).filter(came_in_safely));
         }
+        self.welcome_known_passes(rosters);
+    }
+
+    /// The last position at which someone who is not welcome could have let others into a circle. A snapshot does
+    /// not say who has added whom, and its signer may not have known that she was out.
+    fn exposed_until(&self, rosters: &Rosters, id: CircleId) -> Position {
+        let Some((welcome, circle)) = self.circles.get(&id).zip(rosters.circle(id)) else {
+            return Position::START;
+        };
+        let end = |it: &Period| it.until.unwrap_or(Rosters::NOW);
+        let removed = (self.members.iter()).filter(|it| it.0 == id && circle.has_managed(it.1));
+        let removed = removed.flat_map(|&(_, user, since)| {
+            (circle.periods(user).iter()).filter(move |it| it.from <= since)
+        });
+        let revoked = (rosters.store().principals()).filter(|(device, it)| {
+            it.is_device()
+                && circle.has_managed(it.user)
+                && self.stems_from_the_ended(rosters, *device)
+        });
+        let spans = removed.chain(revoked.map(|it| &it.1.span));
+        let mut until = spans.map(end).max().unwrap_or(Position::START);
+        // So could the managers whom they may have let in.
+        let others = (circle.listed(Rosters::NOW).chain(circle.former_members()))
+            .filter(|it| circle.has_managed(*it) && !welcome.has(rosters, circle, *it));
+        let mut periods = Vec::from_iter(others.flat_map(|user| {
+            let with_known_keys = usize::from(welcome.former.contains_key(&user));
+            circle.periods(user).iter().skip(with_known_keys)
+        }));
+        periods.sort_by_key(|it| it.from);
+        for period in periods {
+            if period.from <= until {
+                until = until.max(end(period));
+            }
+        }
+        until
+    }
+
+    /// Welcomes those whose places wait for the passes that they had waited for. The roster drops a pass once it has
+    /// been shown, so that cannot be checked later. Returns whether any is new.
+    fn welcome_known_passes(&mut self, rosters: &Rosters) -> bool {
+        let mut is_new = false;
+        for &(id, user, _) in &self.barred {
+            if let Some((welcome, circle)) = self.circles.get_mut(&id).zip(rosters.circle(id))
+                && let Some(pass) = circle.awaited_pass(user)
+                && welcome.former.get(&user) == Some(&Some(pass.keys.fingerprint()))
+            {
+                is_new |= welcome.added.insert(user);
+            }
+        }
+        is_new
     }
 
     /// The changes that would put out those who can read anything that `reader` can.
@@ -230,6 +307,7 @@ impl Absent {
             let unwelcome = listed.filter(|user| !welcome.has(rosters, circle, *user));
             unwelcome.map(move |user| (id, user))
         });
+        let let_in = let_in.chain(self.with_other_passes(rosters));
         let members = BTreeSet::from_iter(back_in.chain(let_in));
         let removal = |&(circle, user): &(CircleId, UserId)| {
             let decided_at = rosters.chain(circle.into())?.last();
@@ -282,6 +360,18 @@ impl Absent {
                 && (members.chain(circle.listed(now).filter(is_awaited)))
                     .all(|it| out.contains(&(id, it)))
         })
+    }
+
+    /// The places that had waited for one pass and now wait for another, which nobody who is welcome has given.
+    /// Whoever enters gets the circle's earlier keys too, so it would be too late to put her out then.
+    fn with_other_passes(&self, rosters: &Rosters) -> Vec<(CircleId, UserId)> {
+        let has_another = |&(id, user): &(CircleId, UserId)| {
+            (self.circles.get(&id).zip(rosters.circle(id))).is_some_and(|(welcome, circle)| {
+                circle.awaited_pass(user).is_some() && !welcome.added.contains(&user)
+            })
+        };
+        let places = self.barred.iter().map(|it| (it.0, it.1));
+        places.filter(has_another).collect()
     }
 
     fn unwelcome_devices(&self, rosters: &Rosters) -> Vec<DeviceId> {
@@ -381,4 +471,10 @@ fn would_inherit(rosters: &Rosters, circle: CircleId, user: UserId, device: Devi
 fn keys_let_in(rosters: &Rosters, circle: &CircleRoster, id: UserId) -> Option<Fingerprint> {
     let (user, period) = (rosters.store().user(id)?, circle.periods(id).last()?);
     user.first_keys_at(period.from.max(user.first_joined()))
+}
+
+/// The keys of the device that used a user's invite.
+fn keys_joined_with(rosters: &Rosters, id: UserId) -> Option<Fingerprint> {
+    let user = rosters.store().user(id)?;
+    user.first_keys_at(user.first_joined())
 }
