@@ -40,3 +40,7 @@ Only read: accomplices whom she adds, invited members, and the custodian. Someon
 The hold on a member's removal, the wait for another admin and the listing of rows were first tried only by their author. With 150,000 rows the listing first made a staging copy again and again, which is fixed.
 A second attack got past the wait for another admin ([retry-2](bug-retry-2-the-restarting-admin-does-not-wait.md)) and past the hold ([retry-3](bug-retry-3-all-who-stay-are-out.md)). It only read the listing of rows, and found no way to list a row that the user had not read as a member.
 It also saw that the wait for an admin's device ended when that greeted from the restored log, before it had given back its changes. That is [givers-1](bug-givers-1-the-gate-opens-at-a-greeting.md).
+
+**A later look,** by reasoning alone, at whether the last device with the rows could always keep them. The removed member's device cannot: it sees an ordinary removal, and P51 has it erase the circle before its sync ends.
+The others that hold the rows are the revoked ones, which P52 has erase them, and which may be stolen. What is left is the relay's sealed log. A rule of the roster could let her back in, with the keys that she had, if a restart leaves the circle with nobody.
+But any admin can begin a restart and revoke the members, so that rule would let an admin bring back whoever had been removed. It was not built.

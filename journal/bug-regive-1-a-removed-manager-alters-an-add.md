@@ -15,3 +15,4 @@ But a device that has seen her removed puts out whomever she has added since. It
 **Cost.** None. No rule of the rosters changes.
 
 **Attacked.** Only read, by someone who had not written the fix. An altered add is also judged by its giver where it comes in the line of a snapshot. Nothing was found.
+Staged later: the removed manager gives the add back unchanged, and then confirms a stranger's keys. The stranger is put out. An add of his own behind a snapshot got through, which is [siege-4](bug-siege-4-a-snapshot-hides-a-removed-managers-add.md).

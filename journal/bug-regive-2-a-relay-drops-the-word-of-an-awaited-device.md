@@ -15,3 +15,4 @@ A device says it [once in a session](bug-givers-1-the-gate-opens-at-a-greeting.m
 **Cost.** While a restart is open, each session makes its relay read the trim points once. Sessions share those reads.
 
 **Attacked.** Only read, by someone who had not written the fix. The read of the gate is asked for after the word has arrived, and a conflict in storing the word is tried again. Nothing was found.
+Staged later: the words of other devices end the wait at neither of two relays (`no_other_devices_word_ends_the_wait_at_a_relay_that_has_not_heard_of_it`).

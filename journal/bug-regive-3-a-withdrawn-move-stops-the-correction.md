@@ -19,3 +19,5 @@ Each failed without its part. Only their author has tried them.
 **Cost.** For each delete that she gives back, a giver reads the circle's rows in the tables below it, if a new write has reached one of those tables. That was not timed.
 
 **Limits.** This was read, and not staged. A move still ends the correction if its own author sends it again as withdrawn, having had no receipt for it. Nothing in the log then names its rows.
+
+**Attacked.** The two generated stories with new writes held for seeds 40000 to 40039. The search for a descendant was only read, and nothing was found.

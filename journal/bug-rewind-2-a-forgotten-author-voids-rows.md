@@ -12,3 +12,6 @@ After a restart and a trim it listed each row that had changed meanwhile in `cir
 **Test.** `no_row_is_listed_because_the_roster_has_forgotten_an_author`, in `crates/circlestore/tests/attacks/restart_needless_rewinds.rs`, failed without the fix.
 
 **Cost.** One more small record after a rewind. An author who is forgotten only after the rewind, and before the device has caught up, still has rows listed.
+
+**Attacked.** Staged: a row is still listed if its forgotten author's write was really lost (`a_forgotten_authors_row_is_listed_if_it_was_lost`).
+Only read: on a copied-back relay another device can enrol at the position of a lost enrolment. Its writes would be counted for the lost ones if it made as many, and were forgotten too.

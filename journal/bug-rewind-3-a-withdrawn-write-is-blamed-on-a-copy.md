@@ -12,3 +12,5 @@ Her device had never been copied, but listed the store's part in `circlestore_vo
 **Test.** `one_that_has_come_back_withdrawn_behind_a_checkpoint_is_not_blamed_on_a_copy`, in `crates/circlestore/tests/attacks/restart_verdicts.rs`, failed without the fix.
 
 **Cost.** None. A device that returns after the record has been pruned still lists the part, which is indeed missing.
+
+**Attacked.** Staged: the withdrawn write is between two that apply, and its author loads checkpoints of both the store and the circle. Each verdict is right, and nothing is listed (`nor_is_one_that_has_come_back_withdrawn_between_two_that_have_applied`).

@@ -12,3 +12,5 @@ The copy sent only the circle's part of its own.
 **Test.** `nor_is_it_if_the_backups_clock_is_behind`, in `crates/circlestore/tests/attacks/restored_copies.rs`, failed without the fix.
 
 **Cost.** From reading the code, a write that was queued when the copy was made, and that is restated with a later one of the original's, no longer ends with `NoVerdict` on the copy. It ends as `unknown`, and the copy sends no part of it that is missing.
+
+**Attacked.** Staged: the clock of a device that was never copied is set back twice, and its writes without receipts are restated. Each counts once, and none is blamed on a copy (`a_device_that_was_never_copied_is_not_taken_for_a_copy_because_its_clock_was_set_back`).

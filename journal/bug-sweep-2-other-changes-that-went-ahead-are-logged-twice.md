@@ -18,5 +18,6 @@ And `a_backup_does_not_repeat_a_restart_that_went_ahead_of_its_writes`, in `crat
 
 **Attacked.** Only read. A device that was never copied has at most 512 entries without receipts, and a relay keeps 4,096, so it meets no gap. A removal that a restored backup has made within half the retention is never given up.
 An older one is given up by this rule only if each of its users is out, or has a place that began since. Showing a pass begins a place too, so the removal of someone who was then waiting can end as `unknown` while she is in. The outbox shows that.
+Staged later: a backup still sends an old removal of two users, of whom one has left and the other has been in all along (`a_backup_still_sends_an_old_removal_if_one_of_its_users_has_been_in_all_along`).
 
 **Cost.** Such a change ends as `unknown` even if no copy had sent it, and the app can make it again. That takes a gap in the receipts, a later snapshot, and an item that is older than half the retention.

@@ -12,3 +12,5 @@ The restore failed as `CannotRestore`, and the undo that [its error asks for](bu
 **Test.** `a_claim_can_be_undone_for_as_long_as_it_holds_up_a_restore`, in `crates/circlestore-rows/tests/fold/undeleting.rs`, failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** Only read. A restore heeds a claim only for a row that was set aside before it, which is the undo's condition too. Nothing was found.

@@ -25,4 +25,4 @@ In `attacks/restart_outcomes.rs`: `a_write_at_the_gate_does_not_get_between_the_
 The restarting device usually goes before any new write, and then pays nothing. None of that was timed.
 A circle that is owed such a part stays shut while its manager's device reads the restored log and gives back its writes. If that device cannot finish, it stays so until the restart ends.
 
-**Attacked.** By reading: a giver that had loaded a checkpoint past the new write had no mark of it, and did not try the write. It now does. Two tries at staging that failed, since the giver read the log and loaded nothing, so no test shows it.
+**Attacked.** By reading: a giver that had loaded a checkpoint past the new write had no mark of it, and did not try the write. It now does. `a_lost_spanning_write_loses_whole_although_its_giver_has_the_new_write_from_a_checkpoint`, in `attacks/restart_verdicts.rs`, fails without that. A giver loads a circle only if its relay says that it has trimmed it.

@@ -73,6 +73,25 @@ fn the_word_counts_at_a_relay_that_has_not_heard_that_the_device_is_awaited() {
 }
 
 #[test]
+fn no_other_devices_word_ends_the_wait_at_a_relay_that_has_not_heard_of_it() {
+    let (mut stage, [ada, ben, cleo, dan], _, backup) = with_a_lost_removal();
+    restore_by_command(&mut stage, &backup);
+    let mut other = Stepped::new(stage.engine.clone(), Limits::default(), 2);
+    let mut change_relay = |stage: &mut Stage| std::mem::swap(&mut stage.relay, &mut other);
+    stage.sync(&[&cleo]);
+    change_relay(&mut stage);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    restart(&mut stage);
+    for _ in 0..2 {
+        change_relay(&mut stage);
+        stage.sync(&[&ada, &cleo]);
+        assert_eq!(failure(&mut stage, &dan), "RelayRestored");
+    }
+    stage.sync(&[&ben, &dan, &cleo]);
+    assert_eq!(column(&cleo, NOTES), []);
+}
+
+#[test]
 fn a_relay_that_cannot_record_the_word_ends_the_session_so_that_it_is_said_again() {
     let (mut stage, [_, ben, _, dan]) = with_an_awaited_manager();
     stage.sync_with(&ben, without_the_word).unwrap();

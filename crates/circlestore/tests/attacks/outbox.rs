@@ -512,6 +512,66 @@ fn so_does_a_backup_whose_original_had_rejected_one_of_the_earlier_writes() {
     assert_eq!(outcome(&backup, last), "applied");
 }
 
+/// The original logs so many spanning writes, and then rejects one. Returns how the backup ends a later write.
+fn outcome_behind_a_rejection(logged: usize) -> String {
+    let (mut ward, ben) = Ward::new(false);
+    let (ada, user) = (ward.stage.ada.clone(), ben.user().unwrap());
+    let [kept, left] = [(); 2].map(|()| ward.stage.circle(&ada, &[&ben]));
+    ward.stage.sync(&[&ben]);
+    let ben = ward.open("ben", |_| {});
+    take(&ben, 1);
+    for (id, circle) in std::iter::repeat_n(kept, logged).chain([left]).enumerate() {
+        let sql = format!("INSERT INTO stock VALUES ('{circle}', {id}, 1), ('store', {id}, 1)");
+        run(&ben, &sql);
+    }
+    let last = take(&ben, 10);
+    let backup = ward.copy("ben", "backup");
+    ada.remove_members(left, &[user]).unwrap();
+    ward.stage.sync(&[&ada, &ben]);
+    ward.forget_receipts();
+    assert_eq!(ward.taken(&[&backup]), 11);
+    outcome(&backup, last)
+}
+
+#[test]
+fn so_it_does_if_that_was_the_last_of_eight() {
+    assert_eq!(outcome_behind_a_rejection(7), "applied");
+}
+
+// Known issue sweep-3.
+#[test]
+#[should_panic(expected = "saved NoVerdict")]
+fn so_it_does_if_that_was_the_last_of_nine() {
+    assert_eq!(outcome_behind_a_rejection(8), "applied");
+}
+
+#[test]
+fn a_backup_still_sends_an_old_removal_if_one_of_its_users_has_been_in_all_along() {
+    let (mut ward, ben) = Ward::new(false);
+    let (ada, cleo) = (ward.stage.ada.clone(), ward.stage.hire("Cleo"));
+    let mut signer = Mallory::hired(&mut ward.stage);
+    ward.stage.sync(&[&ben]);
+    let team = ward.stage.circle(&ben, &[&ada, &cleo]);
+    (ben.add_members(team, &[signer.device.user().unwrap()], true)).unwrap();
+    ward.stage.sync(&[&ben]);
+    let ben = ward.open("ben", |_| {});
+    ben.rename_circle(team, "Nights").unwrap();
+    [1, 10].into_iter().for_each(|it| _ = take(&ben, it));
+    let backup = ward.copy("ben", "backup");
+    let users = [&ada, &cleo].map(|it| it.user().unwrap());
+    let removal = backup.remove_members(team, &users).unwrap();
+    ward.stage.sync(&[&ben, &ada]);
+    ada.leave_circle(team).unwrap();
+    ward.stage.sync(&[&ada]);
+    crate::restart_gaps::sign_snapshot(&mut ward.stage, &mut signer, team.into());
+    ward.forget_receipts();
+    ward.let_a_year_pass();
+    assert_eq!(ward.taken(&[&backup, &cleo]), 11);
+    assert_eq!(outcome(&backup, removal), "applied");
+    let circles = "SELECT id FROM circlestore_audiences WHERE id != 'store'";
+    assert_eq!(column(&cleo, circles), []);
+}
+
 #[test]
 fn a_backup_does_not_repeat_a_restart_that_went_ahead_of_its_writes() {
     let (mut ward, _) = Ward::new(true);

@@ -9,7 +9,7 @@ use crate::{
     old_backups::{forget, hire_signer},
     restart_after_trimming::{position, trim_past},
     restart_gaps::{end_restart, sign_snapshot},
-    restarts::{LEFT, NOTES, TAKE, note, restart, with_code, with_team},
+    restarts::{LEFT, NOTES, TAKE, note, restart, restore, with_code, with_team},
     script::force,
     stage::{Stage, column, run},
 };
@@ -78,6 +78,28 @@ fn no_row_is_listed_because_the_roster_has_forgotten_an_author() {
     stage.sync(&[&cleo]);
     assert_eq!(column(&cleo, LEFT), [Value::from(8)]);
     assert_eq!(column(&cleo, VOIDED), [], "rows are listed");
+}
+
+#[test]
+fn a_forgotten_authors_row_is_listed_if_it_was_lost() {
+    let (mut stage, [ada, _, cleo], _) = with_team();
+    let (mut signer, dan) = (hire_signer(&mut stage), stage.hire("Dan"));
+    run(&dan, TAKE);
+    stage.sync(&[&dan, &cleo]);
+    let backup = stage.engine.backup();
+    run(&dan, "INSERT INTO stock VALUES ('masks', 'Masks', 1)");
+    stage.sync(&[&dan, &cleo]);
+    restore(&mut stage, &backup);
+    ada.revoke(&[], &[dan.id()]).unwrap();
+    stage.sync(&[&ada]);
+    let invite = signer.rosters(&stage).store().sponsor_of(dan.id()).unwrap();
+    forget(&mut stage, &mut signer, vec![invite, dan.id()]);
+    restart(&mut stage);
+    return_after_a_trim(&mut stage, &cleo);
+    end_restart(&mut stage);
+    stage.sync(&[&cleo]);
+    let masks = format!("{VOIDED} WHERE content LIKE '%masks%'");
+    assert_eq!(column(&cleo, &masks).len(), 1);
 }
 
 fn assert_stays_in(stage: &mut Stage, manager: &Device, member: &Device, circle: CircleId) {

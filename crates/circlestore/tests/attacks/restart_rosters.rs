@@ -201,6 +201,31 @@ fn a_manager_whose_removal_is_lost_does_not_pass_a_stranger_off_under_anothers_a
     assert_eq!(column(&stranger, NOTES), [], "the stranger reads it");
 }
 
+#[test]
+fn nor_does_he_give_that_add_back_unchanged_and_then_confirm_a_strangers_keys() {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let [dan, gus] = ["Dan", "Gus"].map(|it| stage.hire(it));
+    let (dan, manager) = (dan.user().unwrap(), [gus.user().unwrap()]);
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &manager, true).unwrap();
+    stage.sync(&[&ben, &ada]);
+    let backup = stage.engine.backup();
+    ben.add_members(circle, &[dan], false).unwrap();
+    stage.sync(&[&ben, &gus]);
+    ben.remove_members(circle, &manager).unwrap();
+    stage.sync(&[&ben]);
+
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    let code = ada.invite_replacement(dan, Invitation::WEEK).unwrap().code;
+    let stranger = crate::restarts::with_code(&code);
+    stage.sync(&[&gus, &ada, &stranger, &gus]);
+    gus.confirm_user(dan, None).unwrap();
+    run(&ben, &note(circle, "after his removal"));
+    stage.sync(&[&gus, &ben, &stranger]);
+    assert_eq!(column(&stranger, NOTES), [], "the stranger reads it");
+}
+
 // Known issue check-8.
 #[test]
 #[should_panic(expected = "the add has not come back")]

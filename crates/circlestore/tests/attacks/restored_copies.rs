@@ -7,6 +7,7 @@ use circlestore_relay::testing::Memory;
 
 use crate::{
     backups::{Ward, outcome, take},
+    restart_gaps::send_without_a_receipt,
     restarts::{failure, restart, restore},
     restore_gate::restore_by_command,
     stage::{Stage, column, eager, run},
@@ -115,6 +116,26 @@ fn write_beside_a_restated_write(mut disaster: Disaster) {
     let content =
         format!("SELECT json_array_length(content) FROM circlestore_outbox WHERE id = '{write}'");
     assert_eq!(column(&disaster.copy, &content), [Value::from(2)]);
+}
+
+#[test]
+fn a_device_that_was_never_copied_is_not_taken_for_a_copy_because_its_clock_was_set_back() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let backup = ward.stage.engine.backup();
+    let first = take(&ben, 1);
+    ward.set_clock_back();
+    let second = take(&ben, 10);
+    send_without_a_receipt(&mut ward.stage, &ben);
+    ward.stage.sync(&[&ada]);
+    forget_kept_writes(&mut ward.stage, &ada);
+    restore_by_command(&mut ward.stage, &backup);
+    ward.set_clock_back();
+    let third = take(&ben, 100);
+    restart(&mut ward.stage);
+    assert_eq!(ward.taken(&[&ben]), 111);
+    let outcomes = [first, second, third].map(|it| outcome(&ben, it));
+    assert_eq!(outcomes, ["saved NoVerdict", "saved NoVerdict", "applied"]);
 }
 
 /// The device no longer keeps the writes that it has read.

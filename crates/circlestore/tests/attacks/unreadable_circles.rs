@@ -117,7 +117,7 @@ fn take_gloves(device: &Device, gloves: i64) -> WriteId {
 }
 
 /// The relay says that it has trimmed the circle's writes up to `through`.
-fn trim(message: &mut ToDevice, through: Position) {
+pub fn trim(message: &mut ToDevice, through: Position) {
     if let ToDevice::History(page) = message
         && page.after < through
     {
