@@ -33,6 +33,8 @@ pub enum MigrationTerms {
 
 /// How the salt of every new migration starts. The mark is there, and not in a variant of its own, so that a
 /// reader which does not know it still runs the migration.
+const REVISED_FOUR_TIMES: &[u8] = b"rev1+r4";
+/// The third revision's mark.
 const REVISED_THRICE: &[u8] = b"rev1+r3";
 /// The second revision's mark. The third does not start with it, since the random bytes that follow could then pass
 /// for the rest.
@@ -43,7 +45,7 @@ const REVISED: &[u8] = b"rev1";
 impl MigrationTerms {
     /// The terms of a new migration. `salt` must be random.
     pub fn chained(destroy: bool, follows: Hash, mut salt: [u8; 16]) -> Self {
-        salt[..REVISED_THRICE.len()].copy_from_slice(REVISED_THRICE);
+        salt[..REVISED_FOUR_TIMES.len()].copy_from_slice(REVISED_FOUR_TIMES);
         Self::Chained {
             destroy,
             follows,
@@ -69,6 +71,13 @@ impl MigrationTerms {
     /// write loses if a view shows copies of its rows beside them.
     pub fn is_revised_thrice(self) -> bool {
         matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED_THRICE))
+            || self.is_revised_four_times()
+    }
+
+    /// Whether it is also under the fourth revision. It then loses if it makes one of the store's rows too large for
+    /// an undo to bring back.
+    pub fn is_revised_four_times(self) -> bool {
+        matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED_FOUR_TIMES))
     }
 
     /// The terms that format 5 has.

@@ -16,7 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use circlestore_protocol::{Audience, CircleId, Position, StoreFormat};
 use rusqlite::Connection;
 
-use super::{Folding, confirmed::Confirmed, erasure::ROWS_IN_A_SLICE, merge::Merged, verdict};
+use super::{
+    Folding, confirmed::Confirmed, erasure::ROWS_IN_A_SLICE, merge::Merged, row_size, verdict,
+};
 use crate::{
     Error, Loss, Result, Value,
     key::Key,
@@ -49,6 +51,8 @@ pub(crate) struct StoreEffects<'a> {
     pub(crate) retires_keys: bool,
     /// Whether it may update the primary key of a table that nothing has ever referenced.
     pub(crate) updates_keys: bool,
+    /// Whether it loses if it makes a row too large for writes to carry.
+    pub(crate) bounds_rows: bool,
 }
 
 impl Folding<'_> {
@@ -127,8 +131,7 @@ impl Folding<'_> {
         let mut confirmed = self.confirmed(Origin::of_migration(position), false, behind);
         confirmed.retires_keys = effects.retires_keys;
         let mut rewriting = Rewriting::new(confirmed, audience)?;
-        (effects.earlier.iter())
-            .try_for_each(|rows| rewriting.compare(rows, effects.updates_keys))?;
+        (effects.earlier.iter()).try_for_each(|rows| rewriting.compare(rows, &effects))?;
         let rewrites = latest.schema().rewrites().iter().enumerate();
         let mut cut = Vec::new();
         for (index, rewrite) in rewrites.filter(|(_, it)| it.position == position) {
@@ -256,12 +259,16 @@ impl<'a> Rewriting<'a> {
     }
 
     /// Finds the edits that SQLite has made to a table.
-    fn compare(&mut self, earlier: &EarlierRows, updates_keys: bool) -> Result<()> {
-        let (tables, table) = (self.tables, self.table(earlier.table));
+    fn compare(&mut self, earlier: &EarlierRows, store: &StoreEffects<'_>) -> Result<()> {
+        let (tables, table, position) = (self.tables, self.table(earlier.table), self.position);
         let edit = |old, new| RowEdit {
             table: table.id,
             old,
             new,
+        };
+        let bounded = |edit: RowEdit| match store.bounds_rows {
+            true => row_size::check_migrated(table, position, &edit).map(|()| edit),
+            false => Ok(edit),
         };
         let mut effects = tables.catalog().schema().side_effects().iter();
         let may_change_keys = effects.any(|it| {
@@ -270,7 +277,8 @@ impl<'a> Rewriting<'a> {
         });
         // Which row has become which cannot be told, since two may have swapped their keys. Late changes lose
         // for that, but children could not follow.
-        let is_free = updates_keys && tables.catalog().schema().children(table).next().is_none();
+        let is_free =
+            store.updates_keys && tables.catalog().schema().children(table).next().is_none();
         let must_stay =
             self.is_careful && may_change_keys && !is_free && table.past.dropped.is_none();
         earlier.scan(tables, |old| {
@@ -285,10 +293,10 @@ impl<'a> Rewriting<'a> {
                 (self.confirmed)
                     .revise(self.audience, &[edit(Some(old.clone()), Some(new.clone()))])?;
             }
-            self.note(edit(Some(old), new))
+            self.note(bounded(edit(Some(old), new))?)
         })?;
         earlier.scan_newcomers(tables, |new| match table.audience_of(&new) {
-            Some(Audience::Store) => self.note(edit(None, Some(new))),
+            Some(Audience::Store) => self.note(bounded(edit(None, Some(new)))?),
             _ => Err(Loss::CheckFailed
                 .because(format!("a new row of {} is not the store's", table.name))),
         })

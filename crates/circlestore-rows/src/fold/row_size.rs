@@ -3,8 +3,10 @@
 //!
 //! Whether an update breaks the bound depends on what others have put in the row, so a spanning write
 //! needs a guard against that. To spare ordinary writes the guard, only a long value can break it.
+//!
+//! A migration has a wider bound: writes must be able to carry its rows, or no undo could bring them back.
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Position, limits};
 
 use super::Fold;
 use crate::{
@@ -21,6 +23,8 @@ const ROW_BYTES: u64 = 8 << 20;
 const JSON_BYTES: u64 = 6 * ROW_BYTES;
 /// The most that the values which are not long can add to that.
 const SHORT_VALUES_BYTES: u64 = 2 << 20;
+/// The most that a migration may leave in a value and its row's key. A write has room for that, and for its header.
+const VALUE_BYTES: u64 = limits::WRITE_BYTES as u64 - (4 << 10);
 
 /// Whether writing this value to a row of the table can break the bound.
 pub(crate) fn is_long(table: &Table, position: Position, value: &Value) -> bool {
@@ -31,6 +35,26 @@ pub(crate) fn is_long(table: &Table, position: Position, value: &Value) -> bool 
 /// Whether not even refills could make this row.
 pub(crate) fn is_beyond_a_refill(table: &Table, position: Position, row: &Row) -> bool {
     json_weight(table, position, row) > JSON_BYTES
+}
+
+/// Refuses a migration's edit that makes a row too large for writes to carry. One that was so already may change, or it
+/// would stop every later migration of its table.
+pub(super) fn check_migrated(table: &Table, position: Position, edit: &RowEdit) -> Result<()> {
+    let is_too_large = |row: &Row| {
+        let key = bytes_in(table.sent_key().map(|id| &row[id]));
+        let values = table.changeable_columns(position);
+        let lengths = values.map(|id| bytes_in([&row[id]]));
+        let (longest, all) = lengths.fold((0, 0), |(most, all), it| (it.max(most), all + it));
+        // Only a large row is worth reading byte by byte.
+        key + longest > VALUE_BYTES || all > ROW_BYTES && is_beyond_a_refill(table, position, row)
+    };
+    if edit.new.iter().any(is_too_large) && !edit.old.iter().any(is_too_large) {
+        return Err(Loss::CheckFailed.because(format!(
+            "a row of {} would have a value of 2 MiB or more, or over 48 MiB as JSON, which no write can carry",
+            table.name_at(position)
+        )));
+    }
+    Ok(())
 }
 
 fn json_weight(table: &Table, position: Position, row: &Row) -> u64 {

@@ -63,6 +63,7 @@ impl Rows {
             format,
             is_revised_twice: terms.is_revised_twice(),
             is_revised_thrice,
+            is_revised_four_times: is_revised_thrice && terms.is_revised_four_times(),
             writes_searches: is_revised_thrice,
         };
         let (schema, mut steps) = match self.migrated_schema(ddl, position, rules) {
@@ -306,6 +307,7 @@ impl Rows {
             ended,
             retires_keys: rules.is_revised_thrice,
             updates_keys: rules.is_revised_thrice,
+            bounds_rows: rules.is_revised_four_times,
         };
         self.folding()
             .migrate_store(schema.latest_position(), effects)?;

@@ -1,6 +1,6 @@
 //! The bound on a row's size splits neither a spanning write nor a circle's readers.
 
-use circlestore_protocol::{Audience, Position, StoreFormat};
+use circlestore_protocol::{Audience, MigrationTerms, Position, StoreFormat};
 use circlestore_rows::{ImportMode, Loss, RowChange, WritePurpose};
 
 use crate::{
@@ -141,8 +141,20 @@ fn a_deleted_row_beyond_the_bound_comes_back_by_an_undo_or_a_restore() {
     }
 }
 
-/// Undoes the delete of a small patient, and of one that a migration has enlarged by this assignment.
-fn patients_back_after(assignment: &str) -> (Vec<String>, usize) {
+/// Runs a migration whose mark is from before migrations had a bound on rows.
+fn migrate_unbounded(device: &mut Device, ddl: &str) {
+    let terms = MigrationTerms::Chained {
+        destroy: true,
+        follows: Default::default(),
+        salt: *b"rev1+r3, no more",
+    };
+    device.position = device.position.next();
+    let outcome = device.rows.migrate_under(device.position, ddl, terms);
+    outcome.unwrap().unwrap();
+}
+
+/// A patient with 1.6 MB of control characters, and a small one.
+fn with_two_patients() -> Device {
     let mut device = Device::new(
         "CREATE TABLE patient (id INTEGER PRIMARY KEY, a, b, c, d, e, f)",
         &[],
@@ -151,7 +163,13 @@ fn patients_back_after(assignment: &str) -> (Vec<String>, usize) {
     device.write(&format!(
         "INSERT INTO patient (id, a) VALUES (1, {text}), (2, 'x')"
     ));
-    device.migrate(&format!("UPDATE patient SET {assignment}"));
+    device
+}
+
+/// Undoes the delete of both, after an unbounded migration has enlarged them by this assignment.
+fn patients_back_after(assignment: &str) -> (Vec<String>, usize) {
+    let mut device = with_two_patients();
+    migrate_unbounded(&mut device, &format!("UPDATE patient SET {assignment}"));
     let delete = device.write("DELETE FROM patient");
     let (_, left) = device.undo(&delete, BEN);
     (device.read("SELECT id FROM patient"), left)
@@ -164,11 +182,72 @@ fn a_row_that_is_too_large_to_come_back_keeps_no_other_from_it() {
     }
 }
 
+/// A rebuild of the patients that gives `a` this value.
+fn rebuild_with(value: &str) -> String {
+    format!(
+        "CREATE TABLE new (id INTEGER PRIMARY KEY, a, b, c, d, e, f, g);
+         INSERT INTO new (id, a) SELECT id, {value} FROM patient;
+         DROP TABLE patient; ALTER TABLE new RENAME TO patient"
+    )
+}
+
+#[test]
+fn a_migration_loses_if_it_makes_a_store_row_that_no_undo_could_bring_back() {
+    for ddl in [
+        "UPDATE patient SET a = a || a",
+        "UPDATE patient SET b = a, c = a, d = a, e = a, f = a",
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, a); INSERT INTO copy SELECT id, hex(a) FROM patient",
+        &rebuild_with("a || a"),
+    ] {
+        let mut device = with_two_patients();
+        let error = device.try_migrate(ddl).expect_err(ddl).to_string();
+        assert!(error.contains("no write can carry"), "{error}");
+        let delete = device.write("DELETE FROM patient");
+        assert_eq!(device.undo(&delete, BEN).1, 0);
+        let lengths = device.read("SELECT length(a) FROM patient");
+        assert_eq!(lengths, ["1600000", "1"]);
+    }
+}
+
+#[test]
+fn the_longest_value_that_a_migration_can_make_comes_back() {
+    let grow = |by| format!("UPDATE patient SET a = a || substr(a, 1, {by})");
+    let (mut device, most) = (with_two_patients(), (2 << 20) - (4 << 10));
+    assert!(device.try_migrate(&grow(most - 1_599_999)).is_err());
+    device.migrate(&grow(most - 1_600_000));
+    // What it only has on the way does not count.
+    device.migrate("UPDATE patient SET b = a || a; UPDATE patient SET b = length(b)");
+    let delete = device.write("DELETE FROM patient");
+    assert_eq!(device.undo(&delete, BEN).1, 0);
+    let length = device.read("SELECT max(length(a)) FROM patient");
+    assert_eq!(length, [most.to_string()]);
+}
+
+#[test]
+fn a_row_that_is_too_large_already_stops_no_later_migration_of_its_table() {
+    let mut device = with_two_patients();
+    migrate_unbounded(&mut device, "UPDATE patient SET a = a || a");
+    device.migrate("UPDATE patient SET b = 1");
+    device.migrate(&rebuild_with("upper(a)"));
+}
+
 // Known issue mend-3.
 #[test]
 #[should_panic(expected = "stays deleted")]
 fn a_deleted_row_with_a_value_larger_than_a_write_comes_back() {
     assert_eq!(patients_back_after("a = a || a").1, 0, "it stays deleted");
+}
+
+// Known issue mend-3.
+#[test]
+#[should_panic(expected = "stays deleted")]
+fn a_circles_row_whose_value_a_migration_has_doubled_comes_back() {
+    let mut device = Device::new(SCHEMA, &[A]);
+    device.write(FIRST_ROWS);
+    device.write("UPDATE form SET a = hex(zeroblob(800000))");
+    device.migrate("UPDATE form SET a = a || a");
+    let delete = device.write("DELETE FROM form");
+    assert_eq!(device.undo(&delete, BEN).1, 0, "it stays deleted");
 }
 
 /// An update of a form to so many of one character, as a dishonest device could send it.
@@ -247,7 +326,8 @@ fn a_deleted_row_that_is_too_long_for_a_checkpoint_does_not_stop_checkpoints() {
     device.write(&format!(
         "INSERT INTO patient (id, a) VALUES (1, {text}), (2, 'x')"
     ));
-    device.migrate("UPDATE patient SET b = a, c = a, d = a, e = a, f = a, g = a, h = a");
+    let ddl = "UPDATE patient SET b = a, c = a, d = a, e = a, f = a, g = a, h = a";
+    migrate_unbounded(&mut device, ddl);
     let delete = device.write("DELETE FROM patient");
     let checkpoint = device.publish(Audience::Store, None);
     joiner.load(&checkpoint, ImportMode::Install).unwrap();

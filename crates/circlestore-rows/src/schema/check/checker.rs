@@ -33,6 +33,8 @@ pub(crate) struct Rules {
     pub is_revised_twice: bool,
     /// The same, for [the third revision](circlestore_protocol::MigrationTerms::is_revised_thrice).
     pub is_revised_thrice: bool,
+    /// Whether it is [revised four times](circlestore_protocol::MigrationTerms::is_revised_four_times). Only the fold asks.
+    pub is_revised_four_times: bool,
     /// Whether it may write to a search index that nothing feeds. That came with the third revision.
     pub writes_searches: bool,
 }
@@ -43,6 +45,7 @@ impl Rules {
         format: StoreFormat::NEWEST,
         is_revised_twice: true,
         is_revised_thrice: true,
+        is_revised_four_times: true,
         writes_searches: true,
     };
 
@@ -52,6 +55,7 @@ impl Rules {
             format,
             is_revised_twice: false,
             is_revised_thrice: false,
+            is_revised_four_times: false,
             writes_searches: format >= StoreFormat::SIX,
         }
     }
