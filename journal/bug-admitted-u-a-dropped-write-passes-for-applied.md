@@ -12,16 +12,21 @@ Its write was `applied`, and was in nobody's rows. It needed no copy either: the
 The comparison uses no position. So it also covers the count's other gap, that nothing is checked until the audience has reached the device's latest saved write, as after a reset.
 That case was not staged. A device that reads the store again shows nothing until it is back where it was, unless a missing key stops it on the way.
 
+A device that has been shown another copy of itself still compares the hash if the count is just what it expects. The copy's writes come on top of its own, so they cannot explain a difference then.
+After a restart has ended, the device starts afresh from its own rows when a write gets its receipt (`start_after_restart`). Its first write to each audience used to go unchecked.
+
 **What is left.**
 
-- A device that has been shown another copy of itself expects another hash, and takes the relay's word [until it has a new id and has settled its older writes](bug-check-11-a-restored-backup-never-checks-again.md). Doubting there was built, and [cost honest backups their verdicts](bug-check-10-a-backups-write-gets-no-verdict.md).
+- A device that has been shown another copy of itself takes the relay's word if that logs more of the copy's writes than it drops, [until it has a new id and has settled its older writes](bug-check-11-a-restored-backup-never-checks-again.md). Doubting there was built, and [cost honest backups their verdicts](bug-check-10-a-backups-write-gets-no-verdict.md).
   To check it, relays would have to keep and list the id and the audiences of every write.
 - In store format 5 a withdrawn write is not in the hash, and a device does not record how a write went out. So it tries each way of leaving out the writes that have lost, and each loss doubles that work.
   Only the count is compared if more than 6 have lost, if a load passes more than 256 writes and one has lost, or if the records of losses have been pruned. One write can then still stand in for one. Raising the store's format ends this.
-- A restart brings writes back in its own way. Nothing is compared in an audience until the restart has ended and the device has had a verdict or a load there. The same holds at first in a folder that an earlier version wrote.
+- A restart brings writes back in its own way. Nothing is compared in an audience until the device has read the restart's end, and has then had a receipt, a verdict or a load there.
+  A folder that an earlier version wrote needs a verdict or a load first.
 
 **The tests.** `a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_place` and `a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a_receipt`, in `circlestore/tests/attacks/drops.rs`. Both fail without the fix.
-`nor_does_it_beside_a_write_that_lost` failed while any loss left only the count to compare. The two tests after it show what is left, and are expected to fail. The simulation does not allow the new `NoVerdict` with an honest relay.
+`nor_does_it_beside_a_write_that_lost` failed while any loss left only the count to compare. `nor_does_it_on_a_device_that_has_been_shown_its_other_copy` and `nor_does_the_first_write_to_an_audience_after_a_restart` failed without those two rules.
+Two tests there show what is left, and are expected to fail. The simulation does not allow the new `NoVerdict` with an honest relay.
 
 **The cost.** A device that was never copied can lose a verdict only in the case above that was not staged, or if it had signed a write, rejected it, and then lost the receipts.
 A folder has one more record for each audience that the device writes to, and updates it with each verdict. In format 5 it has two.

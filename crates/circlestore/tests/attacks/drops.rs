@@ -9,6 +9,8 @@ use circlestore_protocol::{
 use crate::{
     backups::{Ward, outcome, take},
     mallory::Mallory,
+    restart_gaps::end_restart,
+    restarts::{restart, restore},
     script::{Script, force},
     stage::{SCHEMA, Stage, column, eager, run},
 };
@@ -295,6 +297,36 @@ fn a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a
     }
 }
 
+#[test]
+fn nor_does_the_first_write_to_an_audience_after_a_restart() {
+    for (in_store, is_new) in [(true, false), (false, false), (false, true)] {
+        let (mut stage, ben, mut circle) = ward();
+        let (ada, backup) = (stage.ada.clone(), stage.engine.backup());
+        run(&ada, "INSERT INTO notice VALUES ('lost', NULL)");
+        stage.sync(&[&ada, &ben]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben]);
+        end_restart(&mut stage);
+        if is_new {
+            circle = stage.circle(&ada, &[&ben]).to_string();
+        }
+        stage.sync(&[&ben]);
+        let audience = if in_store { "store" } else { &circle };
+        let insert = format!("INSERT INTO note (audience) VALUES ('{audience}')");
+        let dropped = ben.execute(&insert, &[]).unwrap().write.unwrap();
+        run(&ben, &insert);
+        let (script, sent) = Script::begin(&stage, &ben, Vec::new());
+        let receipts = (&sent[..1], script.head.next());
+        drop(script);
+        force(&mut stage, sent[1].clone());
+
+        let _ = load_past(&mut stage, &ben, &circle, receipts, Route::BroughtAlong);
+        let found = outcome(&ben, dropped);
+        assert_eq!(found, "saved NoVerdict", "{in_store} {is_new}");
+    }
+}
+
 /// In a store of format 5, a relay logs Ben's last write in the place of the one before. So many of his earlier
 /// ones lose.
 fn outcome_of_a_replaced_write_in_format_5(losses: usize) -> circlestore::Value {
@@ -347,10 +379,19 @@ fn nor_does_it_beside_many_that_lost() {
     assert_ne!(outcome, "applied".into(), "a dropped write is applied");
 }
 
+#[test]
+fn nor_does_it_on_a_device_that_has_been_shown_its_other_copy() {
+    drop_a_write_and_show_the_copys(1);
+}
+
 // Known issue admitted-u.
 #[test]
 #[should_panic(expected = "a dropped write is applied")]
-fn nor_does_it_on_a_device_that_has_been_shown_its_other_copy() {
+fn nor_does_it_if_more_of_that_copys_writes_are_logged_than_are_dropped() {
+    drop_a_write_and_show_the_copys(2);
+}
+
+fn drop_a_write_and_show_the_copys(later_writes: usize) {
     let mut stage = Stage::new();
     let (ada, copy) = (stage.ada.clone(), Mallory::hired(&mut stage));
     let ben = copy.device.clone();
@@ -360,15 +401,17 @@ fn nor_does_it_on_a_device_that_has_been_shown_its_other_copy() {
     let (script, sent) = Script::begin(&stage, &ben, Vec::new());
     let position = script.head.next();
     drop(script);
-    // The other copy sends this write and one more, and the relay logs only the second.
+    // The other copy sends this write and some more, and the relay logs only the later ones.
     let mut next = sent[0].clone();
-    next.stamp = next.stamp.followed_by(next.stamp.id);
-    next.stamp.id.0[0] ^= 1;
-    if let Body::Write(write) = &mut next.body {
-        write.write_sequence += 1;
+    for index in 0..later_writes {
+        next.stamp = next.stamp.followed_by(next.stamp.id);
+        next.stamp.id.0[index] ^= 1;
+        if let Body::Write(write) = &mut next.body {
+            write.write_sequence += 1;
+        }
+        copy.sign(&mut next);
+        force(&mut stage, next.clone());
     }
-    copy.sign(&mut next);
-    force(&mut stage, next);
 
     let (receipts, route) = ((&sent[..], position), Route::BroughtAlong);
     let _ = load_past_with(&mut stage, &ben, &circle, receipts, route, true);

@@ -224,6 +224,7 @@ impl<'a> ReceiveBatch<'a> {
             {
                 self.events.push(saved);
                 self.session.sender.pipeline.note_item_saved();
+                super::expected_writes::start_after_restart(self, receipt.stamp.id)?;
             }
         }
         self.session

@@ -5,13 +5,13 @@
 //! of the ids of each author's writes, so the device works out what that should be.
 //!
 //! A difference proves nothing against the relay. It only means that a write with no record of a loss may
-//! never have been logged. A device that knows of another copy expects one, and so takes the relay's word
-//! until it has an id of its own, and has settled the writes that it made before.
+//! never have been logged. A device that knows of another copy expects more writes than it has counted. If it finds
+//! more, it takes the relay's word, until it has an id of its own and has settled the writes that it made before.
 
 use circlestore_protocol::{Audience, Position, StoreFormat, WriteId, WritesHash};
 use serde::{Deserialize, Serialize};
 
-use super::batch::ReceiveBatch;
+use super::{batch::ReceiveBatch, verdicts::shows_past};
 use crate::{
     Result,
     storage::{Database, Sql},
@@ -192,10 +192,6 @@ pub(in crate::sync) fn count_without_receipt(
 
 /// Whether the audience's state leaves it open which of the counted writes are in it.
 pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
-    let is_changing_id = batch.database.progress().identity.successor().is_some();
-    if is_changing_id || batch.session.own_signatures.has_shown_another_copy() {
-        return Ok(false);
-    }
     let expected = Expected::load(batch, audience)?;
     let restarts = batch.sync_state.rosters.restarts().all().len();
     let found = (batch.database.rows().sequences()).sequence_numbers(audience, expected.author)?;
@@ -203,6 +199,13 @@ pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> 
         || found.writes_hash != expected.hash
             && !may_lack_withdrawn(batch, audience, &expected, found.writes_hash)?;
     let others = expected.other_totals(batch.database, audience)?;
+    let knows_of_a_copy = batch.database.progress().identity.successor().is_some()
+        || batch.session.own_signatures.has_shown_another_copy();
+    // A copy's writes come on top of the counted ones, so they cannot explain another hash with the same count.
+    let least = others.iter().map(|it| it.0).fold(expected.count, u64::min);
+    if knows_of_a_copy && found.write_count != least {
+        return Ok(false);
+    }
     let lacks_only_rejected = others.contains(&(found.write_count, found.writes_hash));
     Ok(differs && !lacks_only_rejected && expected.restarts == Some(restarts))
 }
@@ -277,6 +280,27 @@ pub(in crate::sync) fn start_from_state(
         in_format_5_after: None,
     };
     batch.database.put(&name(audience), &expected)
+}
+
+/// Starts afresh where a restart has left nothing to compare with, in the audiences of a write that has just had its
+/// receipt. The device's rows are still those from before the write. After a load it would be too late.
+pub(super) fn start_after_restart(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
+    let reached = batch.database.progress().data.position;
+    let restarts = batch.sync_state.rosters.restarts();
+    let has_ended = (restarts.latest().and_then(|it| it.until)).is_some_and(|end| end <= reached);
+    let Some(item) = batch.database.outbox().item(id).filter(|_| has_ended) else {
+        return Ok(());
+    };
+    let restarts = restarts.all().len();
+    for audience in item.task.written() {
+        let is_level = |circle| shows_past(batch.sync_state, &batch.identity, circle, reached);
+        if audience.circle().is_none_or(is_level)
+            && Expected::load(batch, audience)?.restarts != Some(restarts)
+        {
+            start_from_state(batch, audience, reached)?;
+        }
+    }
+    Ok(())
 }
 
 fn has_changed_id(batch: &ReceiveBatch<'_>) -> bool {

@@ -146,7 +146,7 @@ fn give_up_verdict(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
 }
 
 /// Whether the circle is in view, in a membership period that lasts at least to `position`.
-fn shows_past(
+pub(super) fn shows_past(
     sync_state: &SyncState,
     identity: &Identity,
     circle: CircleId,
