@@ -253,3 +253,23 @@ fn a_lost_write_comes_back_although_only_a_read_only_member_has_it() {
     assert_eq!(notes.len() + listed.len(), 1, "no device has the note");
     assert_eq!(notes, [Value::from("saved")], "the write has not come back");
 }
+
+/// If she could not inherit the circle, nobody would be left who may give the write back.
+#[test]
+fn a_revoked_managers_lost_write_comes_back_through_the_admin_who_could_only_read_it() {
+    let mut stage = Stage::new();
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let circle = stage.circle(&ann, &[]);
+    ann.add_read_only(circle, &[ada.user().unwrap()]).unwrap();
+    stage.sync(&[&ann, &ada]);
+    let backup = stage.engine.backup();
+    run(&ann, &note(circle, "saved"));
+    stage.sync(&[&ann, &ada]);
+    ada.revoke(&[ann.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ada]);
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ada]);
+    end_restart(&mut stage);
+    assert_eq!(column(&ada, NOTES), [Value::from("saved")]);
+}
