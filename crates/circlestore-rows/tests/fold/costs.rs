@@ -358,6 +358,32 @@ fn an_endless_view_stops_neither_a_query_nor_a_search_index_for_ever() {
     );
 }
 
+/// How many rows an index over this view gets. Each page has a megabyte.
+fn indexed_by_a_view(pages: usize, view: &str) -> Vec<String> {
+    let mut device = Device::new("CREATE TABLE page (id INTEGER PRIMARY KEY, body)", &[]);
+    for id in 1..=pages {
+        device.write(&format!(
+            "INSERT INTO page VALUES ({id}, zeroblob(1 << 20))"
+        ));
+    }
+    device.migrate(&format!(
+        "CREATE VIEW text (id, body) AS {view};
+         CREATE VIRTUAL TABLE found USING fts5(body UNINDEXED, content = text, content_rowid = id)"
+    ));
+    device.commit();
+    device.read("SELECT count(*) FROM found")
+}
+
+/// Its entries are held in memory, and a join that lacks its condition could fill that at every commit.
+#[test]
+fn a_search_index_takes_no_text_that_is_out_of_all_proportion_to_its_tables() {
+    let cubed = "SELECT 1, a.body FROM page a, page b, page c";
+    assert_eq!(indexed_by_a_view(8, cubed), ["0"]);
+    // These 289 MB are more than any index may have whatever its tables.
+    let squared = "SELECT 1, a.body FROM page a, page b";
+    assert_eq!(indexed_by_a_view(17, squared), ["1"]);
+}
+
 /// SQLite lets a value pass its limit on lengths if it lies within its page, and a buffer from an earlier row
 /// happens to have room. Devices differ in both.
 #[test]
