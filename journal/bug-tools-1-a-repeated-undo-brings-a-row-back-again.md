@@ -10,12 +10,17 @@ A row that had been deleted on purpose came back in the same way, without its la
 **Fix.** Each reader notes what an undo inserts and relinks, beside the deleted rows, and checkpoints carry that (`state/returns.rs`). A later undo passes over a row that has come back with the same values, and counts it as `left`.
 The key alone is not compared, since the row that came back may be another with the same key. No verdict reads these records.
 
-**What is left.** An undo that is made on a device which has yet to read the first one from the log. Its insert finds the key free, and applies. That includes two undos on one device while the first is undecided.
-Stopping that needs a rule of the fold, and so state that says which deletes have been undone. It has not been tried.
-A second reader found no present state that could serve: a deleted row leaves no version, and the reference history has only what circles may reference. So it would be new state in every digest and checkpoint.
-By reading, a device is in the same place if a restart has restated the first undo's rows, or if it has passed over that undo in a circle's checkpoint and the table is under a write rule.
+That left an undo which is made on a device that has yet to read the first one from the log. Its insert found the key free, and applied. [undone-1](bug-undone-1-an-undo-that-another-has-overtaken.md) fixes that.
 
-**Tests.** `a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first`, in `rows/tests/fold/undeleting.rs`, failed without the fix. The next shows that a reused key hides no row. The one after that is expected to fail.
+**What is left.** In each of these cases the device has no true record of the first undo, or reads it too late.
+
+- A circle's checkpoint can falsely say that a row has come back. An undo then leaves the row out, and an unsent one is withdrawn. No loader can check such a record, since it is in no digest.
+- An undo stays unsent for longer than the retention, and its device then passes over the first one in a checkpoint that no longer records it. Withdrawing every such undo would destroy the last copy of its rows where there was no first one, so that was not done.
+- In format 5, two undos in the store cross on their way to the relay, and the row is also moved or deleted in that time.
+- By reading, a restart has restated the first undo's rows, and not given back its write.
+
+**Tests.** `a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first`, in `rows/tests/fold/undeleting.rs`, failed without the fix. The next shows that a reused key hides no row.
+These are expected to fail: `an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back` and `an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records` in that file, and `in_format_5_an_undo_in_the_store_that_another_overtakes_on_its_way_loses_too` in `attacks/repeated_undos.rs`.
 
 **Cost.** Devices and checkpoints hold an undone row a second time, for the retention. `circlestore_deletions` has two more kinds of record, from which an older reader inserts nothing. An app that lists deletes must leave those out, as the simulation and the promise check now do when they read that view. Planning an undo looks through the audience's later records.
 

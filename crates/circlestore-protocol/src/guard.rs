@@ -23,6 +23,8 @@ pub enum Subject {
     UniqueValue(Vec<u8>),
     /// A table that the store's part deletes from.
     Table(u16),
+    /// From format 6: that the store's part brings back deleted rows or nulled references.
+    Undo,
 }
 
 /// A [`Subject`] as a relay sees it. Equal subjects have equal tags within an epoch. Different ones
@@ -31,6 +33,9 @@ pub enum Subject {
 pub struct Tag(pub u32);
 
 impl Tag {
+    /// That of [`Subject::Undo`]. No table has it.
+    pub const UNDO: Self = Self((1 << 16) + 1);
+
     /// The tags of these subjects, in order and each once.
     pub fn of_all(subjects: &[Subject], key: &AudienceKey) -> Vec<Self> {
         let tag = |subject: &Subject| match subject {
@@ -38,6 +43,7 @@ impl Tag {
             Subject::PrimaryKey(_) => Self(key.short_hash(subject) >> 16),
             Subject::UniqueValue(_) => Self(key.short_hash(subject) >> 4),
             Subject::Table(table) => Self::of_table(*table),
+            Subject::Undo => Self::UNDO,
         };
         let mut tags: Vec<_> = subjects.iter().map(tag).collect();
         tags.sort_unstable();
@@ -54,7 +60,7 @@ impl Tag {
 /// All that a part does which could harm a guarded write. A part without one may do anything.
 ///
 /// A circle's part has one if it only inserts rows, and updates columns that no rule reads. It lists
-/// the keys of those rows. The store's part lists the tables that it deletes from.
+/// the keys of those rows. The store's part lists the tables that it deletes from, and may say that it is an undo's.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary<T = Tag> {
     /// The last migration that changed which keys circles' tables have. Two summaries can be compared
@@ -74,7 +80,7 @@ impl Summary<Subject> {
     }
 }
 
-/// The condition on which a relay admits a spanning write. Outsiders never see that of a circle's
+/// The condition on which a relay admits a spanning write, or one of an undo. Outsiders never see that of a circle's
 /// part. The store's part has the same one in every spanning write, which lists no tags and so fails on
 /// a migration.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +146,15 @@ impl<T> Guard<T> {
 }
 
 impl Guard<Subject> {
+    /// A guard that fails on any other undo in the audience after this position. A circle's undo has no
+    /// summary, so its guard fails on every write, and earns a turn. The store has no turns, and needs none for this.
+    pub fn against_undos(audience: Audience, after: Position) -> Self {
+        Self {
+            tags: (audience == Audience::Store).then(|| vec![Subject::Undo]),
+            ..Self::against_any_write(after)
+        }
+    }
+
     /// The guard as it is sent with a part that `key` seals.
     pub fn tagged(&self, key: &AudienceKey) -> Guard {
         Guard {

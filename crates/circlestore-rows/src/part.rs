@@ -347,6 +347,13 @@ impl OpenedPart {
         self.changes.iter().any(is_a_delete) || self.terms.purpose.named_rows() > 0
     }
 
+    /// Whether it brings back deleted rows or nulled references, for an undo or as the parents that a restore needs.
+    pub fn brings_back(&self) -> bool {
+        self.terms.purpose == WritePurpose::Restore(None)
+            && !self.terms.restates
+            && !self.changes.is_empty()
+    }
+
     /// The conflicts that it restores, if it does nothing but name some.
     pub fn only_names(&self) -> Option<&Restored> {
         match &self.terms.purpose {

@@ -5,6 +5,9 @@
 //! writes as they need. It brings back only what is still missing, and only what its author may write.
 //! It can therefore be repeated, and each person can do her share. What [has come back](crate::state::returns)
 //! once is left to the writes that have changed it since.
+//!
+//! Another undo may reach the log after this one was planned. No verdict can see that, so the device asks
+//! [whether it has happened](UndoPlanner::is_overtaken) before it sends each write, and guards the write against it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +22,8 @@ use super::{
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Entropy, Error, Result, RowChange, Value, WritePurpose,
+    Entropy, Error, OpenedPart, Result, RowChange, Value, WritePurpose,
+    fold::tentative::converted_changes,
     key::Key,
     schema::{ColumnId, LATEST, OnDelete, Table},
     state::{deletions, edit::RowEdit, sql, tables::Tables},
@@ -38,9 +42,19 @@ pub struct Undeleting {
     waived: BTreeMap<Audience, usize>,
     user: Value,
     is_admin: bool,
+    /// The parts of earlier undos on this device that are shown, and have no verdict yet.
+    undecided: Vec<(Audience, OpenedPart)>,
 }
 
 impl Undeleting {
+    /// Counts what one of this device's undecided writes brings back as having come back. The write must be shown.
+    pub fn note_undecided(&mut self, draft: Draft) {
+        let parts = draft.parts.into_iter();
+        (self.undecided).extend(
+            parts.filter(|(_, it)| it.brings_back() || it.terms.purpose == WritePurpose::Refill),
+        );
+    }
+
     /// The audiences to go through, in this order. The store is first, since circles reference it.
     pub fn audiences(&self) -> &[Audience] {
         &self.audiences
@@ -118,7 +132,20 @@ impl<'a> UndoPlanner<'a> {
             waived,
             user: user.to_string().into(),
             is_admin,
+            undecided: Vec::new(),
         })
+    }
+
+    /// Whether a write in the log after `made_at` has brought back something that this undecided part does. If the
+    /// part applied as well, it would reverse whatever has been done to that since.
+    pub fn is_overtaken(
+        &self,
+        (audience, part): (Audience, &OpenedPart),
+        made_at: Position,
+    ) -> Result<bool> {
+        let returns = self.tables.returns_after(audience, made_at)?;
+        let changes = converted_changes(self.tables, audience, part)?;
+        Ok((changes.iter()).any(|it| returns.covers(self.tables, audience, it)))
     }
 
     /// The writes that insert the audience's deleted rows again, to be queued in this order. A row
@@ -237,7 +264,10 @@ impl<'a> UndoPlanner<'a> {
 
     fn missing(&self, undo: &Undeleting, audience: Audience) -> Result<Missing> {
         let (tables, mut missing) = (self.tables, Missing::default());
-        let returns = tables.returns_after(audience, undo.position)?;
+        let mut returns = tables.returns_after(audience, undo.position)?;
+        for (_, part) in undo.undecided.iter().filter(|it| it.0 == audience) {
+            returns.add(tables, audience, converted_changes(tables, audience, part)?);
+        }
         for change in deletions::reversals(self.tables, audience, undo.position)? {
             let Some(change) = change else {
                 missing.unconvertible += 1;
@@ -250,15 +280,15 @@ impl<'a> UndoPlanner<'a> {
                 new: Some(new),
             };
             let shown = tables.row(table, &row)?;
-            if shown.is_some() || matches!(change, RowChange::Update { .. }) {
+            let is_an_update = matches!(change, RowChange::Update { .. });
+            let is_gone_again = !is_an_update && shown.is_none() && returns.has_row(table, &row);
+            if shown.is_some() || is_an_update || is_gone_again {
                 missing
                     .assumptions
                     .add_row(audience, &Key::primary(table, &row));
             }
             match (change, shown) {
-                (RowChange::Insert { .. }, None) if returns.has_row(table, &row) => {
-                    missing.gone_again += 1
-                }
+                (RowChange::Insert { .. }, None) if is_gone_again => missing.gone_again += 1,
                 (RowChange::Insert { .. }, None) => missing.rows.push(edit(None, row)),
                 (RowChange::Update { values, .. }, Some(old)) => {
                     let mut new = old.clone();

@@ -6,10 +6,10 @@ use circlestore_protocol::{Audience, WriteId};
 
 use super::{
     Access, Fold, FoldInput, LaterWrites, ShownRows, Undo, depends_on, footprint::WriteFootprint,
-    undo::Effect, verdict,
+    permission::Writer, undo::Effect, verdict,
 };
 use crate::{
-    Loss, LossDetail, OpenedPart, Result, Verdicts,
+    Loss, LossDetail, OpenedPart, Result, RowChange, Verdicts,
     schema::LATEST,
     state::{reference_history::Gone, tables::Tables},
 };
@@ -65,6 +65,24 @@ pub(crate) fn try_out(tables: Tables<'_>, write: &FoldInput<'_>) -> Result<Verdi
     let (verdicts, undo) = fold.show_all(write, &|_| false)?;
     undo.take_off(tables)?;
     Ok(verdicts)
+}
+
+/// An undecided part's changes under today's schema. They are left as they are if they cannot be converted.
+pub(crate) fn converted_changes(
+    tables: Tables<'_>,
+    audience: Audience,
+    part: &OpenedPart,
+) -> Result<Vec<RowChange>> {
+    let fold = Fold {
+        tables,
+        position: LATEST,
+        orphan_rule: false,
+        writer: Writer::NOBODY,
+        later: None,
+        footprint: None,
+    };
+    let converted = verdict(fold.translated(audience, part))?;
+    Ok(converted.as_deref().unwrap_or(part).changes.clone())
 }
 
 /// The tables in which the tentative writes are.

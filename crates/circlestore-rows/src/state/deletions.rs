@@ -258,7 +258,7 @@ pub(crate) fn load_deletion(
     let table = tables.catalog().schema().table_named_at(name, position);
     let is_believed = |it: &&Table| {
         audience == Audience::Store
-            || [MISSED, CLAIMED].contains(&kind.as_str())
+            || [MISSED, CLAIMED, RETURNED, RELINKED].contains(&kind.as_str())
             || !(it.rules().admins_write || it.rules().author.is_some())
     };
     let home = match kind.as_str() {

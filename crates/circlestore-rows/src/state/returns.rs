@@ -2,7 +2,8 @@
 //!
 //! A row that is missing may never have come back, or may have been deleted again or moved to another audience.
 //! So each reader notes what an undo inserts and relinks, among the [deletions](super::deletions). Those records
-//! are newer than the delete's own, and are [renewed](super::renewals) with them. No verdict depends on them.
+//! are newer than the delete's own, and are [renewed](super::renewals) with them. No verdict depends on them,
+//! but a device withdraws an unsent undo that they show to have been [overtaken](crate::UndoPlanner::is_overtaken).
 //!
 //! A key alone would not do: an app may have used it for another row meanwhile, and that row may be the one
 //! that has come back.
@@ -36,8 +37,57 @@ pub(crate) struct Returns {
 }
 
 impl Returns {
-    /// An undo may have left out the references that can be nulled, and may have filled in other values afterwards.
+    /// Counts the rows of these inserts, and the values of these updates, as having come back.
+    pub(crate) fn add(
+        &mut self,
+        tables: Tables<'_>,
+        audience: Audience,
+        changes: impl IntoIterator<Item = RowChange>,
+    ) {
+        for change in changes {
+            let Some((table, row)) = tables.row_named_by(audience, &change) else {
+                continue;
+            };
+            let key = Key::primary(table, &row);
+            match change {
+                RowChange::Insert { .. } => self.rows.entry(key).or_default().push(row),
+                RowChange::Update { values, .. } => {
+                    self.values.entry(key).or_default().extend(values)
+                }
+                RowChange::Delete { .. } => {}
+            }
+        }
+    }
+
+    /// Whether any of what another undo's change would bring back has come back. That undo may have left out
+    /// references as well.
+    pub(crate) fn covers(
+        &self,
+        tables: Tables<'_>,
+        audience: Audience,
+        change: &RowChange,
+    ) -> bool {
+        let Some((table, row)) = tables.row_named_by(audience, change) else {
+            return false;
+        };
+        match change {
+            RowChange::Insert { .. } => self.has_row_like(table, &row, |id| row[id].is_null()),
+            RowChange::Update { values, .. } => {
+                let key = Key::primary(table, &row);
+                values.iter().any(|it| self.has_value(&key, it))
+            }
+            RowChange::Delete { .. } => false,
+        }
+    }
+
+    /// Whether a deleted row has come back.
     pub(crate) fn has_row(&self, table: &Table, row: &Row) -> bool {
+        self.has_row_like(table, row, |_| false)
+    }
+
+    /// An undo may have left out the references that can be nulled, and may have filled in other values afterwards.
+    /// `may_lack` says which of such references the given row may be without.
+    fn has_row_like(&self, table: &Table, row: &Row, may_lack: impl Fn(ColumnId) -> bool) -> bool {
         let key = Key::primary(table, row);
         let may_be_nulled = |id: ColumnId| {
             let mut references = table.references.iter();
@@ -46,7 +96,7 @@ impl Returns {
         let is_same = |other: &Row| {
             (table.sent_columns(LATEST)).all(|id| {
                 row[id] == other[id]
-                    || other[id].is_null() && may_be_nulled(id)
+                    || (other[id].is_null() || may_lack(id)) && may_be_nulled(id)
                     || self.has_value(&key, &(id, row[id].clone()))
             })
         };
@@ -100,18 +150,7 @@ impl Tables<'_> {
                 i64::MIN..=i64::MAX,
                 &[RETURNED, RELINKED],
             )?;
-            for change in changes.into_iter().flatten() {
-                if let RowChange::Update { table, key, values } = change {
-                    let table = &self.catalog().schema()[table];
-                    let mut like = self.catalog().blank_row(table, audience);
-                    (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value);
-                    let key = Key::primary(table, &like);
-                    returns.values.entry(key).or_default().extend(values);
-                } else if let Some((table, row)) = self.inserted(audience, LATEST, change) {
-                    let key = Key::primary(table, &row);
-                    returns.rows.entry(key).or_default().push(row);
-                }
-            }
+            returns.add(*self, audience, changes.into_iter().flatten());
         }
         Ok(returns)
     }

@@ -5,8 +5,10 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use circlestore_protocol::{Audience, UserId, limits};
-use circlestore_rows::{Access, Draft, Entropy, ImportMode, LaterWrites, Rows, ShownRows, Undo};
+use circlestore_protocol::{Audience, Position, UserId, limits};
+use circlestore_rows::{
+    Access, Draft, Entropy, ImportMode, LaterWrites, OpenedPart, Rows, ShownRows, Undo,
+};
 use rusqlite::Connection;
 
 use crate::device::{A, BEN, CLEO, Device, Entry, MAY};
@@ -256,22 +258,139 @@ fn a_row_that_was_too_large_for_one_write_comes_back_only_once() {
     assert_eq!(device.undo(&second, BEN), (2, 0));
 }
 
-// Known issue tools-1.
+/// The first write of an undo in an audience, and where its device had read to.
+fn unsent_undo(audience: Audience, device: &Device, delete: &Entry) -> (OpenedPart, Position) {
+    let planner = device.rows.undo_planner();
+    let undo = planner.start_undeleting(delete.id, None, (BEN, false));
+    let mut steps = planner.plan_reinsertion(&undo.unwrap(), audience).unwrap();
+    let draft = device.rows.restore_planner().draft_step(steps.remove(0));
+    (draft.unwrap().parts[&audience].clone(), device.position)
+}
+
 #[test]
-#[should_panic(expected = "two audiences")]
-fn an_undo_that_was_made_before_another_was_read_does_not_copy_a_row_that_has_moved() {
+fn an_unsent_undo_is_overtaken_only_by_a_later_one_that_brings_back_its_row() {
+    let mut device = with_rows();
+    let sql = "DELETE FROM chart WHERE id = 'out'";
+    let earlier = device.write(sql);
+    device.undo(&earlier, BEN);
+    let (delete, other) = (device.write(sql), device.write("DELETE FROM chart"));
+    let (part, made_at) = unsent_undo(A.into(), &device, &delete);
+    let is_overtaken = |device: &Device| {
+        let planner = device.rows.undo_planner();
+        planner.is_overtaken((A.into(), &part), made_at).unwrap()
+    };
+    device.undo(&other, BEN);
+    assert!(!is_overtaken(&device));
+    // The other undo then leaves out a reference that the unsent one has.
+    device.write(DELETE);
+    device.undo(&delete, BEN);
+    device.write(sql);
+    device.migrate("ALTER TABLE chart ADD COLUMN note TEXT; UPDATE chart SET note = upper(id)");
+    assert!(is_overtaken(&device));
+}
+
+#[test]
+fn an_unsent_undo_that_leaves_out_a_reference_is_overtaken_by_one_that_has_it() {
     let mut device = with_rows();
     let delete = device.write("DELETE FROM chart WHERE id = 'out'");
-    let planner = device.rows.undo_planner();
-    let undo = planner.start_undeleting(delete.id, None, (CLEO, false));
-    let mut steps = planner.plan_reinsertion(&undo.unwrap(), A.into()).unwrap();
-    let late = device.rows.restore_planner().draft_step(steps.remove(0));
+    let parent = device.write(DELETE);
+    let (part, made_at) = unsent_undo(A.into(), &device, &delete);
+    device.undo(&parent, BEN);
     device.undo(&delete, BEN);
-    let moving = (device.rows).draft_move("chart", &["out".into()], A.into(), Audience::Store);
-    assert_eq!(device.loss(&Entry::new(moving.unwrap().parts)), None);
-    device.fold(&Entry::new(late.unwrap().parts));
-    let copies = device.read("SELECT audience FROM chart WHERE id = 'out'");
-    assert_eq!(copies, ["store"], "it is in two audiences");
+    let planner = device.rows.undo_planner();
+    assert!(planner.is_overtaken((A.into(), &part), made_at).unwrap());
+}
+
+#[test]
+fn an_unsent_undo_of_a_row_that_is_too_large_for_one_write_is_overtaken_too() {
+    let mut device = with_rows();
+    for column in ["name", "secret"] {
+        device.write(&format!(
+            "UPDATE ward SET {column} = printf('%.*c', 1500000, 'a') WHERE id = 'x'"
+        ));
+    }
+    let delete = device.write("DELETE FROM ward WHERE id = 'x'");
+    let (part, made_at) = unsent_undo(Audience::Store, &device, &delete);
+    device.undo(&delete, BEN);
+    let is_overtaken = (device.rows.undo_planner()).is_overtaken((Audience::Store, &part), made_at);
+    assert!(is_overtaken.unwrap());
+}
+
+#[test]
+fn a_device_that_passes_over_an_undo_in_a_table_with_a_write_rule_does_not_repeat_it() {
+    let schema = CARE.replace(
+        "dose (",
+        "dose ( /* write: author(nurse) */ nurse TEXT REFERENCES circlestore_users, ",
+    );
+    let [mut member, mut loader] = publisher_and_loader(&schema);
+    loader.fold(&member.write(&MEDICATIONS.replace("SELECT", &format!("SELECT '{BEN}',"))));
+    let sql = "DELETE FROM dose WHERE medication = 'aspirin'";
+    let delete = member.write(sql);
+    loader.fold(&delete);
+    let (part, made_at) = unsent_undo(A.into(), &loader, &delete);
+    member.undo(&delete, BEN);
+    member.write(sql);
+    catch_up_by_checkpoints(&mut loader, &mut member);
+    let planner = loader.rows.undo_planner();
+    assert!(planner.is_overtaken((A.into(), &part), made_at).unwrap());
+    assert_eq!(loader.undo(&delete, BEN), (0, 1));
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "it would be sent")]
+fn an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records() {
+    let clock = Arc::new(Days(20_000.into()));
+    let [mut member, mut away] = [(); 2].map(|()| going_by(clock.clone()));
+    let sql = "DELETE FROM chart WHERE id = 'out'";
+    away.fold(&member.write(ROWS));
+    let delete = member.write(sql);
+    away.fold(&delete);
+    let (part, made_at) = unsent_undo(A.into(), &away, &delete);
+    for audience in [Audience::Store, A.into()] {
+        member.rows.track(audience, made_at).unwrap();
+    }
+    member.undo(&delete, BEN);
+    member.write(sql);
+    clock.0.fetch_add(8, Relaxed);
+    member.rows.forget_old_deletions().unwrap();
+    catch_up_by_checkpoints(&mut away, &mut member);
+    let is_overtaken = (away.rows.undo_planner()).is_overtaken((A.into(), &part), made_at);
+    assert!(is_overtaken.unwrap(), "it would be sent");
+}
+
+/// A device that can publish delta checkpoints, and another.
+fn publisher_and_loader(schema: &str) -> [Device; 2] {
+    let [mut publisher, loader] = [(); 2].map(|()| Device::new(schema, &[A]));
+    for audience in [Audience::Store, A.into()] {
+        publisher.rows.track(audience, Position::START).unwrap();
+    }
+    [publisher, loader]
+}
+
+fn catch_up_by_checkpoints(loader: &mut Device, publisher: &mut Device) {
+    let from = loader.position;
+    for audience in [Audience::Store, A.into()] {
+        let checkpoint = publisher.publish(audience, Some(from));
+        loader.load(&checkpoint, ImportMode::Advance(from)).unwrap();
+    }
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "the row is left out")]
+fn an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back() {
+    let [mut forger, mut loader] = publisher_and_loader(SCHEMA);
+    loader.fold(&forger.write(ROWS));
+    let delete = forger.write("DELETE FROM chart WHERE id = 'out'");
+    loader.fold(&delete);
+    forger.write("UPDATE chart SET home = 'x'");
+    let forge = "INSERT INTO circlestore__circle_deletions
+        SELECT audience, position + 1, write, author, noted_at, table_name, 'returned', content, ordinal
+        FROM circlestore__circle_deletions";
+    assert_eq!(forger.rows.connection().execute(forge, []), Ok(1));
+    catch_up_by_checkpoints(&mut loader, &mut forger);
+    assert_eq!(loader.undo(&delete, BEN), (1, 0), "the row is left out");
 }
 
 #[test]

@@ -63,12 +63,18 @@ impl Device {
     /// again, in one audience or in all that this device may write. That takes one write or several.
     ///
     /// It leaves alone what is back already, or has been back. It leaves out what the write rules keep from this user.
+    /// A write of the undo loses if another undo reaches the log first with one of its rows.
     /// The write must be no older than the store's retention, or the call fails with `NothingToUndo`.
     pub fn undo_delete(&self, write: WriteId, audience: Option<Audience>) -> Result<Undone> {
         self.enqueue(|database, id| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             let user = (database.user()?, database.directory().is_admin(database.user()?)?);
-            let undo = database.rows().undo_planner().start_undeleting(write, audience, user)?;
+            let mut undo = database.rows().undo_planner().start_undeleting(write, audience, user)?;
+            for item in database.outbox().items() {
+                if item.task.copies_rows() && item.showing.is_shown() {
+                    undo.note_undecided(outbox::draft_of(database, item)?);
+                }
+            }
             let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new() };
             let mut left = 0;
             for &audience in undo.audiences() {

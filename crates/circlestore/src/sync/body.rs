@@ -374,6 +374,14 @@ impl PartBody {
     }
 }
 
+/// Whether a part's summary may have [`Tag::UNDO`](circlestore_protocol::Tag::UNDO). Every new one has, if it may.
+pub(super) fn may_be_tagged_as_an_undo(
+    (audience, part): (Audience, &OpenedPart),
+    format: StoreFormat,
+) -> bool {
+    audience == Audience::Store && format >= StoreFormat::SIX && part.brings_back()
+}
+
 fn takes_marks(audience: Audience, format: StoreFormat) -> bool {
     audience != Audience::Store && format >= StoreFormat::SIX
 }

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, Chain, CircleId, DeviceId, Entry, Epoch, Keyring, OfferTerms, Part, Position,
-    Rosters, StoreId, UserId, VerifiedEntry, Write, codec::decode,
+    Rosters, StoreFormat, StoreId, Subject, Tag, UserId, VerifiedEntry, Write, codec::decode,
 };
 use circlestore_rows::schema::{Schema, TrueSummary};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    body::PartBody,
+    body::{PartBody, may_be_tagged_as_an_undo},
     load::{
         loader::staged_audiences, progress::Applied, rereading::Rereading, retry_state::RetryState,
         tails::TailSize, transfer::Transfer,
@@ -268,18 +268,16 @@ impl SyncState {
             let restarts = self.rosters.restarts();
             (changes.terms.restated_by).retain(|it| restarts.may_be_a_restating(*it, position));
         }
-        Ok(if self.has_false_summary(position, part, &body, schema) {
-            PartBody::Malformed
-        } else {
-            body
-        })
+        let format = entry.write().map_or(StoreFormat::FIRST, |it| it.format);
+        let is_false = self.has_false_summary((position, format), part, &body, schema);
+        Ok(if is_false { PartBody::Malformed } else { body })
     }
 
     /// Guards rely on summaries. A part that could apply under a false one could make another member's
     /// spanning write apply in part.
     fn has_false_summary(
         &self,
-        position: Position,
+        (position, format): (Position, StoreFormat),
         part: &Part,
         body: &PartBody,
         schema: Option<&Schema>,
@@ -292,7 +290,15 @@ impl SyncState {
             return true;
         };
         match schema.true_summary((part.audience, position), changes, summary.keys_since) {
-            TrueSummary::Is(true_summary) => true_summary.tagged(key) != *summary,
+            TrueSummary::Is(mut true_summary) => {
+                // Logs have undos from before this tag, so it may be absent.
+                if summary.tags.contains(&Tag::UNDO)
+                    && may_be_tagged_as_an_undo((part.audience, changes), format)
+                {
+                    true_summary.tags.push(Subject::Undo);
+                }
+                true_summary.tagged(key) != *summary
+            }
             TrueSummary::Impossible => true,
             TrueSummary::Unknown => false,
         }

@@ -80,6 +80,11 @@ impl Lapses {
         }
     }
 
+    /// Whether an item was queued before the device last rewound.
+    pub fn predates_a_rewind(&self, item: &Item) -> bool {
+        self.seen.iter().any(|run| run.1 >= item.seq)
+    }
+
     /// Where the latest change to a circle is now, of those that an item had seen and that have come back.
     pub fn seen_by(&self, item: &Item, audience: Audience) -> Position {
         // An item that was queued after a rewind comes after all that the device had read until then.

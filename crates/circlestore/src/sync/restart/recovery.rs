@@ -89,6 +89,15 @@ impl Recovery {
         self.lapses.seen_by(item, audience)
     }
 
+    /// A position up to which the device had certainly read this log's writes when it made an item. After a rewind,
+    /// the item's own `made_at` is past writes that it may never have seen.
+    pub fn folded_before(&self, item: &Item) -> Position {
+        match self.lapses.predates_a_rewind(item) {
+            true => Position::START,
+            false => item.made_at,
+        }
+    }
+
     pub(super) fn with_former_rows(&self) -> Vec<Audience> {
         self.former.iter().copied().collect()
     }

@@ -20,7 +20,10 @@ use crate::{
         names::{self, NameOf},
         outbox, overtaken,
     },
-    sync::{body::PartBody, sync_state::SyncState},
+    sync::{
+        body::{PartBody, may_be_tagged_as_an_undo},
+        sync_state::SyncState,
+    },
 };
 
 type Guards = BTreeMap<Audience, Guard<Subject>>;
@@ -601,10 +604,41 @@ impl SendPlanner<'_> {
                 .transpose();
         }
         if audiences.len() == 1 {
-            let parts = self.parts(&outbox::draft_of(self.database, item)?);
-            return Ok(Some(SendPlan::as_it_is(item, parts)));
+            let draft = outbox::draft_of(self.database, item)?;
+            return match draft.parts.iter().find(|(_, part)| part.brings_back()) {
+                Some((&audience, part)) => self.plan_undo(item, (audience, part), first),
+                None => Ok(Some(SendPlan::as_it_is(item, self.parts(&draft)))),
+            };
         }
         self.plan_spanning(item, audiences, first, pipeline)
+    }
+
+    /// Readers cannot tell that another undo has brought a row back before, if it has since been moved or
+    /// deleted. So the writer looks for one in all that it has read, and a guard covers the rest of the log.
+    fn plan_undo(
+        &self,
+        item: &Item,
+        (audience, part): (Audience, &OpenedPart),
+        first: bool,
+    ) -> Result<Option<SendPlan>> {
+        if !(first && self.is_level_with(&[audience])) {
+            return Ok(None);
+        }
+        // The circle cannot be loaded for now, so there is no telling.
+        if self.is_reloading(audience) {
+            return self.withdrawn(item, &[]).map(Some);
+        }
+        let planner = self.database.rows().undo_planner();
+        let made_at = self.sync_state.recovery.folded_before(item);
+        if planner.is_overtaken((audience, part), made_at)? {
+            let losses = [item.showing.losses(), &[(audience, Loss::AlreadyResolved)]].concat();
+            return self.withdrawn(item, &losses).map(Some);
+        }
+        let guarded = UnsealedPart {
+            guard: Some(Guard::against_undos(audience, self.last_folded(audience))),
+            ..self.summarised(audience, part)
+        };
+        Ok(Some(SendPlan::as_it_is(item, vec![guarded])))
     }
 
     /// The first item that is not saved, if it is a write that can be rejected now, with no notice.
@@ -778,13 +812,12 @@ impl SendPlanner<'_> {
 
     /// Whether every part of a write has been tried on the rows in view, and holds.
     fn is_known_to_hold(&self, item: &Item) -> bool {
-        let is_reloading = |audience: &Audience| {
-            let held = audience
-                .circle()
-                .and_then(|it| self.sync_state.held.get(&it));
-            held.is_some_and(|held| held.load.is_some())
-        };
-        item.showing.is_shown() && !item.task.written().iter().any(is_reloading)
+        item.showing.is_shown() && !(item.task.written().iter()).any(|it| self.is_reloading(*it))
+    }
+
+    fn is_reloading(&self, audience: Audience) -> bool {
+        let held = (audience.circle()).and_then(|it| self.sync_state.held.get(&it));
+        held.is_some_and(|held| held.load.is_some())
     }
 
     /// Whether the device is current, and so is each of the write's circles that can be loaded.
@@ -915,8 +948,14 @@ impl SendPlanner<'_> {
     fn summarised(&self, audience: Audience, part: &OpenedPart) -> UnsealedPart {
         let schema = self.database.rows().schema();
         let body = PartBody::of_logged_changes((audience, part), schema, &self.sync_state.rosters);
+        let mut summary = schema.and_then(|schema| schema.summarise(audience, part));
+        if let Some(summary) = &mut summary
+            && may_be_tagged_as_an_undo((audience, part), self.sync_state.rosters.store().format())
+        {
+            summary.tags.push(Subject::Undo);
+        }
         UnsealedPart {
-            summary: schema.and_then(|schema| schema.summarise(audience, part)),
+            summary,
             ..self.plain(audience, body)
         }
     }

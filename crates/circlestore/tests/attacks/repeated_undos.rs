@@ -1,0 +1,253 @@
+//! An undo that is made on a device which has not read an earlier undo of the same delete.
+
+use circlestore::{CheckpointRules, Device, Value};
+use circlestore_protocol::{Audience, StoreFormat, WriteId, message::ToRelay};
+
+use crate::{
+    restarts::{restart, restore},
+    stage::{Stage, column, eager, run},
+};
+
+const SCHEMA: &str = "CREATE TABLE claim (id TEXT PRIMARY KEY);
+    CREATE TABLE ward (id TEXT PRIMARY KEY);
+    CREATE TABLE chart (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT,
+        ward TEXT REFERENCES ward ON DELETE SET NULL, PRIMARY KEY (audience, id));";
+const DELETE_THE_CHART: &str = "DELETE FROM chart WHERE id = 'c'";
+const DELETE_THE_WARD: &str = "DELETE FROM ward";
+
+/// Ann and Ben are in a circle, and Ada is not. All have read a delete.
+struct Mistake {
+    stage: Stage,
+    ann: Device,
+    ben: Device,
+    /// Where the chart was, and the other audience.
+    home: Audience,
+    away: Audience,
+    delete: WriteId,
+}
+
+/// What is done to the rows once they are back.
+#[derive(Debug, Clone, Copy)]
+enum Sequel {
+    Move,
+    Delete,
+    Unlink,
+}
+
+impl Mistake {
+    fn new(mut stage: Stage, is_in_the_store: bool, sql: &str) -> Self {
+        let (ada, ann, ben) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Ben"));
+        let team = stage.circle(&ann, &[&ben]).into();
+        let (home, away) = match is_in_the_store {
+            true => (Audience::Store, team),
+            false => (team, Audience::Store),
+        };
+        let rows =
+            format!("INSERT INTO ward VALUES ('w'); INSERT INTO chart VALUES ('{home}', 'c', 'w')");
+        run(&ann, &rows);
+        let delete = ann.execute(sql, &[]).unwrap().write.unwrap();
+        // With the ward back, an undo only sets the reference.
+        run(&ann, "INSERT OR IGNORE INTO ward VALUES ('w')");
+        stage.sync(&[&ann, &ben, &ada]);
+        Self {
+            stage,
+            ann,
+            ben,
+            home,
+            away,
+            delete,
+        }
+    }
+
+    /// Each sequel, in the store and in a circle.
+    fn all_in(format: StoreFormat) -> impl Iterator<Item = (Self, Sequel)> {
+        let cases = [
+            (DELETE_THE_CHART, Sequel::Move),
+            (DELETE_THE_CHART, Sequel::Delete),
+            (DELETE_THE_WARD, Sequel::Unlink),
+        ];
+        cases.into_iter().flat_map(move |(sql, sequel)| {
+            [true, false].map(|it| (Self::new(Stage::in_format(format, SCHEMA), it, sql), sequel))
+        })
+    }
+
+    fn undo_on(&self, device: &Device) -> WriteId {
+        device.undo_delete(self.delete, None).unwrap().writes[0]
+    }
+
+    /// Returns the charts that Ann then has. She sends nothing yet.
+    fn ann_undoes_and_goes_on(&self, sequel: Sequel) -> Vec<Value> {
+        self.undo_on(&self.ann);
+        match sequel {
+            Sequel::Move => {
+                (self
+                    .ann
+                    .move_row("chart", &["c".into()], self.home, self.away))
+                .unwrap();
+            }
+            Sequel::Delete => run(&self.ann, DELETE_THE_CHART),
+            Sequel::Unlink => run(&self.ann, "UPDATE chart SET ward = NULL"),
+        }
+        charts(&self.ann)
+    }
+
+    /// Ben's sync is interrupted by Ann's, each time that one of his entries is on its way to the relay.
+    fn sync_ben_behind_ann(&mut self, mut ann_writes: impl FnMut(&Device)) {
+        let overtake = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+            if (messages.iter()).any(|it| matches!(it, ToRelay::Submit { .. })) {
+                ann_writes(&self.ann);
+                stage.sync(&[&self.ann]);
+            }
+        };
+        self.stage.sync_with(&self.ben, overtake).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_that_bens_undo_has_lost(&mut self, undo: WriteId, expected: &[Value]) {
+        let ada = self.stage.ada.clone();
+        self.stage.sync(&[&self.ben, &self.ann, &ada]);
+        assert_eq!(charts(&self.ann), expected);
+        assert_eq!(charts(&self.ben), expected);
+        let in_the_store = "SELECT * FROM chart WHERE audience = 'store'";
+        assert_eq!(column(&ada, in_the_store), column(&self.ann, in_the_store));
+        assert_eq!(outcome(&self.ben, undo), ["AlreadyResolved".into()]);
+        assert_eq!(self.ben.conflicts().unwrap().rows.len(), 0);
+    }
+}
+
+fn charts(device: &Device) -> Vec<Value> {
+    column(device, "SELECT * FROM chart ORDER BY audience, id")
+}
+
+fn outcome(device: &Device, write: WriteId) -> Vec<Value> {
+    let sql = format!("SELECT coalesce(error, state) FROM circlestore_outbox WHERE id = '{write}'");
+    column(device, &sql)
+}
+
+#[test]
+fn an_undo_that_was_made_before_another_was_read_loses() {
+    for format in [StoreFormat::FIRST, StoreFormat::SIX] {
+        for (mut it, sequel) in Mistake::all_in(format) {
+            let late = it.undo_on(&it.ben);
+            let expected = it.ann_undoes_and_goes_on(sequel);
+            it.stage.sync(&[&it.ann]);
+            it.assert_that_bens_undo_has_lost(late, &expected);
+        }
+    }
+}
+
+#[test]
+fn an_undo_that_another_overtakes_on_its_way_to_the_relay_loses() {
+    for (mut it, sequel) in Mistake::all_in(StoreFormat::SIX) {
+        let late = it.undo_on(&it.ben);
+        let expected = it.ann_undoes_and_goes_on(sequel);
+        it.sync_ben_behind_ann(|_| {});
+        it.assert_that_bens_undo_has_lost(late, &expected);
+    }
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "two audiences")]
+fn in_format_5_an_undo_in_the_store_that_another_overtakes_on_its_way_loses_too() {
+    let stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let mut it = Mistake::new(stage, true, DELETE_THE_CHART);
+    it.undo_on(&it.ben);
+    let expected = it.ann_undoes_and_goes_on(Sequel::Move);
+    it.sync_ben_behind_ann(|_| {});
+    assert_eq!(charts(&it.ben), expected, "it is in two audiences");
+}
+
+#[test]
+fn an_undo_loses_to_one_that_its_device_passes_over_in_a_checkpoint() {
+    for is_in_the_store in [true, false] {
+        let stage = Stage::with_schema(SCHEMA);
+        let mut it = Mistake::new(stage, is_in_the_store, DELETE_THE_CHART);
+        let (ada, late) = (it.stage.ada.clone(), it.undo_on(&it.ben));
+        let expected = it.ann_undoes_and_goes_on(Sequel::Move);
+        // With so many writes, Ben prefers the checkpoints to the log.
+        for audience in [it.home, it.away].repeat(100) {
+            run(
+                &it.ann,
+                &format!("INSERT INTO chart VALUES ('{audience}', 'x', NULL)"),
+            );
+            run(&it.ann, "DELETE FROM chart WHERE id = 'x'");
+        }
+        it.stage.sync(&[&it.ann]);
+        it.stage.rules = CheckpointRules {
+            keeper: true,
+            ..eager()
+        };
+        it.stage.sync(&[&it.ann, &ada, &it.ann, &ada]);
+        let mut has_loaded = false;
+        let watch = |_: &mut Stage, messages: &mut Vec<ToRelay>| {
+            has_loaded |= (messages.iter()).any(|it| matches!(it, ToRelay::GetChunk { .. }));
+        };
+        it.stage.sync_with(&it.ben, watch).unwrap();
+        assert!(has_loaded);
+        it.assert_that_bens_undo_has_lost(late, &expected);
+    }
+}
+
+#[test]
+fn an_undo_loses_to_one_that_is_given_back_to_a_restored_relay_before_its_device_returns() {
+    for (mut it, sequel) in Mistake::all_in(StoreFormat::SIX) {
+        let (ada, backup) = (it.stage.ada.clone(), it.stage.engine.backup());
+        run(&it.ben, "INSERT INTO claim VALUES ('lost with the relay')");
+        it.stage.sync(&[&it.ben]);
+        let late = it.undo_on(&it.ben);
+        let expected = it.ann_undoes_and_goes_on(sequel);
+        it.stage.sync(&[&it.ann, &ada]);
+        restore(&mut it.stage, &backup);
+        restart(&mut it.stage);
+        it.stage.sync(&[&it.ann]);
+        it.assert_that_bens_undo_has_lost(late, &expected);
+    }
+}
+
+#[test]
+fn a_second_undo_on_one_device_passes_over_what_an_undecided_one_has_brought_back() {
+    for (it, sequel) in Mistake::all_in(StoreFormat::SIX) {
+        let expected = it.ann_undoes_and_goes_on(sequel);
+        let again = it.ann.undo_delete(it.delete, None);
+        assert_eq!(charts(&it.ann), expected, "{sequel:?}");
+        assert_eq!(again.unwrap_err().name(), "NothingToUndo");
+    }
+}
+
+#[test]
+fn an_undo_applies_behind_one_that_has_brought_back_another_row_with_its_key() {
+    let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");
+    let ada = stage.ada.clone();
+    let deletes = ["first", "second"].map(|name| {
+        run(&ada, &format!("INSERT INTO bed VALUES ('b', '{name}')"));
+        ada.execute("DELETE FROM bed", &[]).unwrap().write.unwrap()
+    });
+    stage.sync(&[&ada]);
+    for delete in deletes {
+        run(&ada, "DELETE FROM bed");
+        ada.undo_delete(delete, None).unwrap();
+    }
+    stage.sync(&[&ada]);
+    assert_eq!(column(&ada, "SELECT name FROM bed"), ["second".into()]);
+}
+
+#[test]
+fn an_undo_applies_whatever_else_is_written_and_undone_meanwhile() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
+    run(&it.ann, "INSERT INTO claim VALUES ('other')");
+    let other = it.ann.execute("DELETE FROM claim", &[]).unwrap().write;
+    it.stage.sync(&[&it.ann]);
+    it.ann.undo_delete(other.unwrap(), None).unwrap();
+    let undo = it.undo_on(&it.ben);
+    let mut tries = 0;
+    it.sync_ben_behind_ann(|ann| {
+        tries += 1;
+        run(ann, "INSERT INTO chart VALUES ('store', 'x', NULL)");
+        run(ann, "DELETE FROM chart WHERE id = 'x'");
+    });
+    // Only her undo has made his guard fail.
+    assert_eq!(tries, 2);
+    assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
+    assert_eq!(column(&it.ben, "SELECT id FROM chart"), ["c".into()]);
+}
