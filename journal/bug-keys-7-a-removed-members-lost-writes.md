@@ -25,16 +25,30 @@ It is left out if the device has read it in the restored log, or still has it in
 **Cost.** She is sent none of the circle's writes that come back. So her device also lists the changes that another member has given back, until the app dismisses them.
 The changes do not return to the circle by themselves. A device keeps two more small records after a rewind. No format changes.
 
+**A second fix.** Another user's lost write was erased if only her device had it. No rule on that device alone could mend this, since it must keep the write (P81) and must not be able to read it (P51).
+So it now hands its owed writes over (`sync/restart/handover.rs`). As it erases the circle it seals them again under the keys that they were written with, and it logs the result in the store, in a write of the new kind `Handover`.
+Such a key may have been lost before any member had synced. So it is also wrapped for up to 16 devices that were in the circle at the end of the lost log, and still are. Nobody can open a handover who could not read its writes before.
+
+A member's device checks each author's signature, and waits until the restart has ended. It then lists the changes that the log still lacks, with the error `AccessLost`.
+It takes only the writes of authors who may write at the handover's position, and those whose store part an admin has given back for another user. The latter keeps a row that she had moved out of the store.
+
+The member does not give the write back. That was weighed and not built. It would rest on the removed member's word for whether the write had applied, and for which write came before it. With a false word she could have a lost write apply, or shut out an earlier one.
+
+The tests are those in `attacks/restart_handovers.rs`. `another_users_lost_write_is_kept_although_only_a_removed_member_has_it` was expected to fail. It looked for the write in a member's rows or in her list, and now looks in the member's list.
+
+This makes draft 603, and adds a few records to the folder. Every device downloads each handover, which holds at most what the removed device had kept of the circle. The store's users see that she has handed something over, how much, and how many wraps it has.
+A member's device cannot tell whether another member has entered the listed changes already.
+One way for a new write into the list is known from reading the code. Its author needs a dishonest relay or an earlier restart to get its store part before an admin, and then a restore that loses that part.
+
 **What is left.**
 
 - No device knows the position at which the two logs part. If a copied-back relay takes some entries before its restart, the writes of her other devices at those positions of the lost log pass for the backup's, and are erased.
   So are this device's own if an earlier restart was still open, since another device may then have given them back. Neither was staged.
-- Another user's lost write is still erased if only her device has it. `another_users_lost_write_is_kept_although_only_a_removed_member_has_it` is expected to fail.
-  Her device cannot tell that case from the usual one, in which others have the write too, so listing it would leave every such member with others' rows. That was [final-1](bug-final-1-a-removed-member-keeps-copied-rows.md).
-  To take it from her would give her the power that was [tried for a read-only member](bug-final-2-only-the-custodian-has-a-lost-write.md), who then destroyed a write with it.
-  No rule on her device can mend this. It is sent the same whether or not a member has the write, and must keep the write in one case (P81) and erase it in the other (P51).
-  To tell it which would not do either: the member who has the write may return at any later time, or never.
-- So is one of her own that the device has had no room to keep. That was not staged.
+- A write to circles alone is still erased if only her device has it, and its author is out of the circle too, read-only or revoked. That includes her own undos, restores and moves between circles.
+  An undo or a restore can be made again. A move loses its row if a member of the circle that it left gives back that half (`a_row_that_a_removed_member_had_moved_between_circles_is_kept` is expected to fail).
+  Such an author can sign a write under the old key at any time, and the destination's members have nothing to tell it from a lost one by. To list it would let her put new content before them.
+- A handover is missed by a member who passes over it with a checkpoint, and none is made in format 5, by a revoked device, or for writes over 1,024 positions before the restart. These were not staged.
+- A write that the device has had no room to keep is erased too. That was not staged.
 
 **Attacked.** By someone who had not written the fix. Staged: her lost move, undo, restore and delete of another user's row, and her write to a table that lost migrations had made and dropped.
 The move and the undo left her with his row, which is [final-1](bug-final-1-a-removed-member-keeps-copied-rows.md), since fixed. The restore and the delete left none of his values but the key, and the dropped table's change was listed.

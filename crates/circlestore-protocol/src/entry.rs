@@ -128,6 +128,9 @@ pub enum WriteKind {
     /// Its author has rejected an item of its outbox, which no copy of the device may then send. Its id
     /// says [which, and why](crate::Identity::notice_id). It has one part, in the store, and changes no row.
     RejectionNotice,
+    /// Lost writes to a circle that its author is out of, sealed again for those who have their key. It has one
+    /// part, in the store, and changes no row.
+    Handover,
 }
 
 impl WriteKind {
@@ -254,7 +257,9 @@ impl Write {
             WriteKind::Withdrawn if self.excludes_other_copies() => {
                 self.parts().all(|it| it.other_copies.is_some())
             }
-            WriteKind::RejectionNotice => self.in_store && self.format >= StoreFormat::SIX,
+            WriteKind::RejectionNotice | WriteKind::Handover => {
+                self.in_store && self.format >= StoreFormat::SIX
+            }
             _ => true,
         };
         require(fits_its_kind, Denial::Invalid)?;

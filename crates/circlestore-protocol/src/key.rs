@@ -30,6 +30,8 @@ pub enum SealPurpose {
     BackChain,
     /// A chunk of a checkpoint, under that checkpoint's own key.
     Chunk,
+    /// Lost writes in a [handover](crate::WriteKind::Handover), and its label.
+    Handover,
 }
 
 /// Bytes sealed with ChaCha20-Poly1305.
@@ -148,7 +150,10 @@ impl AudienceKey {
         let opened = self.open(purpose, sealed)?;
         String::from_utf8(match purpose {
             SealPurpose::Name => unpad_name(opened),
-            SealPurpose::Schema | SealPurpose::BackChain | SealPurpose::Chunk => opened,
+            SealPurpose::Schema
+            | SealPurpose::BackChain
+            | SealPurpose::Chunk
+            | SealPurpose::Handover => opened,
         })
         .ok()
     }

@@ -279,6 +279,7 @@ impl Rosters {
         position: Position,
     ) -> Result<(), Denial> {
         let is_open = self.restarts().open_at(position).is_some();
+        let has_restarted = (self.restarts().all().iter()).any(|it| it.position < position);
         let enrolled = |device| {
             let principal = self.store.principal(device);
             let principal = principal.filter(|it| it.is_device() && it.span.from < position);
@@ -287,11 +288,6 @@ impl Rosters {
         match kind {
             WriteKind::Returned(write) => {
                 // Its author can still finish a write of which only some parts have come back.
-                let has_restarted = self
-                    .restarts()
-                    .all()
-                    .iter()
-                    .any(|it| it.position < position);
                 let is_own = write.author == giver && has_restarted;
                 let may = is_open && self.may_give_back(giver, write.author, audience, position);
                 require(may || is_own, Rejection::NotPermitted)?;
@@ -320,6 +316,7 @@ impl Rosters {
                     )
                 })
             }
+            WriteKind::Handover => require(has_restarted, Rejection::NotPermitted),
             WriteKind::Changes
             | WriteKind::Withdrawn
             | WriteKind::Pin

@@ -348,6 +348,7 @@ fn vectors_of_version_6() -> String {
         line(name),
         format!("Code PaperKey {code}\n"),
         line(WriteKind::RejectionNotice),
+        line(WriteKind::Handover),
         line(ToDevice::EarlierRestart(WriteId([7; 8]))),
     ]
     .concat()

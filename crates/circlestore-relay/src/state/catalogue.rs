@@ -205,7 +205,9 @@ impl Catalogue {
             {
                 Err(Denial::Redundant)
             }
-            WriteKind::AskFullCheckpoint | WriteKind::RejectionNotice => Ok(()),
+            WriteKind::AskFullCheckpoint | WriteKind::RejectionNotice | WriteKind::Handover => {
+                Ok(())
+            }
         }
     }
 
@@ -241,7 +243,10 @@ impl Catalogue {
                 SequenceNumbers::of(&record.entry),
             );
             match &write.kind {
-                WriteKind::Changes | WriteKind::Withdrawn | WriteKind::RejectionNotice => {}
+                WriteKind::Changes
+                | WriteKind::Withdrawn
+                | WriteKind::RejectionNotice
+                | WriteKind::Handover => {}
                 WriteKind::Returned(_) | WriteKind::Restated(_) => {
                     for (author, given) in SequenceNumbers::authors_given_back(&write.kind) {
                         audience_checkpoints

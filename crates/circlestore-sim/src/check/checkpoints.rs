@@ -117,6 +117,7 @@ impl Checker {
             WriteKind::Changes
             | WriteKind::Withdrawn
             | WriteKind::Returned(_)
+            | WriteKind::Handover
             | WriteKind::Restated(_) => {}
         }
         Ok(())

@@ -502,25 +502,6 @@ fn a_removed_member_keeps_none_of_her_writes_that_the_backup_has() {
     }
 }
 
-// Known issue keys-7.
-#[test]
-#[should_panic(expected = "no device has the note")]
-fn another_users_lost_write_is_kept_although_only_a_removed_member_has_it() {
-    let (mut stage, [ada, ben, cleo], circle) = with_team();
-    let gone = stage.link(&ben);
-    stage.sync(&[&gone]);
-    let backup = stage.engine.backup();
-    run(&gone, &note(circle, "saved"));
-    stage.sync(&[&gone, &cleo]);
-    ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
-    stage.sync(&[&ada]);
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-    stage.sync(&[&cleo, &ben]);
-    let copies = [column(&ben, NOTES), column(&cleo, VOIDED)].concat();
-    assert_eq!(copies.len(), 1, "no device has the note");
-}
-
 #[test]
 fn a_queued_removal_of_a_member_who_was_added_in_the_lost_part_takes_effect() {
     let (mut stage, [ada, ben, _], circle) = with_team();

@@ -106,6 +106,7 @@ pub(in crate::sync) fn notice_sent(
         | WriteKind::Withdrawn
         | WriteKind::Returned(_)
         | WriteKind::RejectionNotice
+        | WriteKind::Handover
         | WriteKind::Restated(_) => session.publisher.note_sent(audience, attempt, sent),
     }
 }

@@ -11,7 +11,9 @@ use super::export;
 use crate::{
     Error, Event, Result,
     storage::{Agreed, SealedManifest, Sql},
-    sync::{body::PartBody, load::transfer::Transfer, receive::batch::ReceiveBatch},
+    sync::{
+        body::PartBody, load::transfer::Transfer, receive::batch::ReceiveBatch, restart::handover,
+    },
 };
 
 /// Whether the audience was loaded, or is being loaded, from a checkpoint that a reset has made
@@ -60,6 +62,7 @@ pub(in crate::sync) fn witness(
         | WriteKind::RejectionNotice
         | WriteKind::Returned(_)
         | WriteKind::Restated(_) => Ok(()),
+        WriteKind::Handover => handover::read(batch, position, entry),
         WriteKind::Pin => read_pin(batch, position, entry.author, audience),
         WriteKind::Manifest(manifest) => {
             read_manifest(batch, position, entry, audience, manifest, body)

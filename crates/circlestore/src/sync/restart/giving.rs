@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use super::{
     changes::{self, ChangeGiver},
     correcting::Correcting,
-    covered, halves, reordering,
+    covered, halves, handover, reordering,
     restating::{self, Restating},
     rewind::queued_step,
     unreturned, waiting,
@@ -230,6 +230,9 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
             return outbound::send_only_upkeep(syncer, basis).map(|()| NextToSend::Giving);
         }
         syncer.session.giving.is_busy = false;
+    }
+    if let GivingStep::UnderWay = handover::take_step(syncer, basis)? {
+        return Ok(NextToSend::Giving);
     }
     let held = Some(syncer.sync_state.held.len());
     if syncer.session.giving.unclaimed_in != held && covered::skip_claimed_numbers(syncer, basis)? {

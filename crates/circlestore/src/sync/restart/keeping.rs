@@ -7,7 +7,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::{displaced, giving, own_writes, unreturned, waiting};
+use super::{displaced, giving, handover, own_writes, unreturned, waiting};
 use crate::{
     Result,
     storage::{
@@ -115,6 +115,9 @@ pub(in crate::sync) fn note_write(
     else {
         return Ok(());
     };
+    if audience == Audience::Store && write.returned().is_some() {
+        handover::note_given_back(batch, (position, entry.author), &signed.entry)?;
+    }
     let resolved = body
         .changes()
         .map(|it| it.terms.purpose.resolved())
@@ -394,6 +397,8 @@ pub(in crate::sync) fn forget_circle(
     if !is_listed {
         own_writes::list(batch, circle.into())?;
     }
+    handover::seal_owed(batch, circle.into())?;
+    handover::forget_received(batch, |it| it == circle.into())?;
     batch.database.kept_entries().forget_circle(circle.into())?;
     displaced::forget(batch.database, |it| it == circle.into())?;
     waiting::forget(batch.database, |it| it == circle.into())?;
@@ -407,6 +412,7 @@ pub(in crate::sync) fn forget_circle(
 pub(in crate::sync) fn forget_everything(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.sync_state.recovery.forget_rewind(batch.database)?;
     super::forgotten::clear(batch.database)?;
+    handover::forget_all(batch)?;
     spare_wraps::forget_all(batch.database)?;
     let tables = batch.database.kept_entries().forget_all()?;
     traces::owe_scrubbing(batch.database, tables)

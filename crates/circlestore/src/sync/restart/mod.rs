@@ -19,6 +19,7 @@
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
 //! | `last_copy` | keeps the rows of a circle that the user is out of only because the log lacked its end |
 //! | `own_writes` | keeps the user's lost writes to a circle that she can no longer give them back to |
+//! | `handover` | passes other users' lost writes to such a circle on to its members |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `meanings` | withdraws a write whose migration is not back after that |
 //! | `claims` | lets a lost write to a `first` column apply on a row that has been restated |
@@ -36,6 +37,7 @@ mod displaced;
 pub(super) mod forgotten;
 pub(super) mod giving;
 mod halves;
+pub(super) mod handover;
 pub(super) mod keeping;
 mod lapses;
 pub(super) mod last_copy;

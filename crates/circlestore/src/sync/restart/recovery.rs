@@ -217,6 +217,7 @@ impl Recovery {
         database.forget(FORMER_DELETES)?;
         database.forget(super::reordering::FIRST_ORDER)?;
         database.forget(super::last_copy::OUTLIVED)?;
+        database.forget(super::handover::READERS)?;
         database.forget(super::unreturned::FORGOTTEN_AUTHORS)?;
         database.forget(super::own_writes::LOST_FROM)?;
         database.forget(super::own_writes::OWN_LOST_FROM)?;

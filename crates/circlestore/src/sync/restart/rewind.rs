@@ -475,6 +475,7 @@ fn set_aside(
         rows.lost_deletes().keep(read.restarts)?;
     }
     let rewinds = (sync_state.recovery).note_rewind(database, rewind, is_admin)?;
+    super::handover::note_rewind(database, rewinds, former)?;
     super::own_writes::note_rewind(database, rewinds, former, restored, head)?;
     database.put(
         super::recovery::FORMER_DELETES,

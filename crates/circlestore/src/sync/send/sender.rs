@@ -232,8 +232,10 @@ impl Sender {
             .map(|part| part.sealed.len());
         let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
         let kind = match entry.write().map(|write| &write.kind) {
-            // What follows a rejection may depend on the rejected item.
-            None | Some(WriteKind::RejectionNotice) => FlightKind::RosterChange,
+            // What follows a rejection may depend on the rejected item. A handover is sent until it has been read.
+            None | Some(WriteKind::RejectionNotice | WriteKind::Handover) => {
+                FlightKind::RosterChange
+            }
             Some(
                 WriteKind::Changes
                 | WriteKind::Withdrawn
