@@ -25,5 +25,9 @@ It does come back if a manager lets that member write before then (`a_read_only_
 A relay cannot see inside an entry, so she sent an empty one under the number of another member's lost write. That member returned after the end of the restart, took her write for logged, and the row was not in the circle.
 A member who may write can [do the same](bug-review-8-abusing-an-open-restart.md), but could also delete the row. So the rule was taken out, and `a_read_only_member_cannot_shut_out_a_lost_write_or_write_for_a_removed_member` holds that.
 
+**Why a handover does not mend the rest.** This was not built. She could [hand the write over](bug-keys-7-a-removed-members-lost-writes.md), and a member could check its signature and give it back. But its author signs neither its verdict nor which write came before it in the circle.
+Take a write that had applied, and the same write where it had lost to others that only she has read. If she withholds those and says that it had applied, every other device is sent the same in both cases.
+So any rule that brings the first back as a row also lets her have the second apply (P82), although she may not write. Without her word the write can only be kept for someone to enter again, which her own list does already.
+
 **Attacked.** Staged: the custodian gives a write back while a member waits for her new keys to be confirmed. That member and a later one both accept the entry, although the custodian is no longer alone
 (`a_later_member_accepts_what_the_custodian_gave_back_while_others_were_waiting_to_get_in`). Only read: the rule goes by membership at the entry's position, no outsider checks it, and it refuses nothing that was admitted before.

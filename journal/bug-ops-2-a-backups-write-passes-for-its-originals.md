@@ -17,11 +17,17 @@ So it kept its id, saw that the log had reached its write's number, and conclude
   Restating used to undo the copy's write. A time that is only a checkpoint's word is not used for this, since a false one would have old writes followed twice.
 - The original finds that the log's latest time under its id is that of none of its writes (`displaced.rs`). It takes its verdict back, sends no part, and lists the changes as voided.
 
+**A third fix.** The copy's write can be the earlier, if its clock is behind or both copies were in use. If a copied-back relay logged it before the restart, the restater took it for one that her former rows held.
+Restating then undid it, or the original's write of that number did not come back. Both stayed `applied`.
+Former rows now know the ids of the writes that they hold, and follow a write whose number they have under another id, or have passed over (`FormerState::holds_another`).
+The ids come from the entries that the device keeps. When an admin's or a manager's device forgets an entry of an audience that it could restate, it keeps a mark of about 16 bytes, for the latest 8,192 (`storage/write_marks.rs`).
+That takes about 130 KB at most, and one decoding of each entry that is forgotten. Nothing that is sent changes. `restating_does_not_undo_the_write_of_a_copy_whose_clock_is_behind` was expected to fail, and now also tries kept entries and more writes.
+
 **What remains.** The original's write does not come back by itself if nobody who may restate it had read it. Sending it again under a new number was weighed and not built: a manager who returns later would restate it as well, and so would each further copy of the original.
 The rest is from reading the code. Format 5 has no times in restated rows. A member who is not its author can still give back the circle's part of a spanning write whose store part is shut out.
-The copy's write can be the earlier, if its clock is behind or both copies were in use. If a copied-back relay logs it before the restart, and the original had made more writes, restating undoes it, and it stays `applied`. That was staged.
-A restater who no longer keeps the lost entries has only the time of the original's last. An earlier write with a lower number looks to her exactly like one of the backup's.
-Two writes with the same time cannot be told apart at all. That is likely if the device's clock had once been far ahead, since both copies then count on from the same time.
+Only the times are left to go by if the restater has no mark of the original's write. She has none if she passed over it with a checkpoint, or has forgotten 8,192 later entries.
+She uses none if an earlier restart was open or lost, since its restated rows can hold writes between the marked ones, which would be followed twice. That case was staged.
+An earlier write of the copy's then looks to her exactly like one of the backup's, so one of the two can be missing unnoticed. So can one of two with the same time, which is likely if the device's clock had once been far ahead.
 
 **Tests.** Those in `crates/circlestore/tests/attacks/restored_copies.rs`. Two are expected to fail.
 

@@ -26,3 +26,4 @@ Giving the later write back across the gap would lose the earlier one for good i
 
 **Why no order of giving back can mend the rest.** No device that returns has the earlier write, so it cannot come back. To apply the later one without it would show the phone's writes out of their order (P25), and the later one may build on the earlier.
 To apply only its circle's part would split a write. That leaves having kept the earlier one, which for every history means that every device keeps every write to the store, or that no checkpoint takes a device past any. Any smaller bound only moves the case.
+A [handover](bug-keys-7-a-removed-members-lost-writes.md) does not help either. It carries a write from a device that may not give it back, and here no device has the earlier write.

@@ -59,7 +59,7 @@ pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;
 pub use state::conflicts::NewConflicts;
 pub use state::former_circle::FormerCircle;
-pub use state::former_state::FormerState;
+pub use state::former_state::{FormerState, NumberedWrite};
 pub use state::lost::Losses;
 pub use state::lost_deletes::LostDeletes;
 pub use state::originals::Originals;

@@ -8,8 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position};
+use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position, WriteId, codec::digest};
 use rusqlite::OptionalExtension;
+use serde::{Deserialize, Serialize};
 
 use super::{
     deleted_parents::parent_keys,
@@ -36,6 +37,39 @@ const TABLES: [&str; 3] = [
 const SCHEMA: i64 = -1;
 /// Under this one is the time of each author's latest write.
 const LATEST_WRITES: i64 = -100;
+/// Under this one are the writes that they are known to hold, by author and sequence number.
+const HELD_WRITES: i64 = -101;
+
+/// What tells a write to an audience from one that another copy of its device has numbered alike.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct NumberedWrite {
+    /// The sequence number of its author's write before it in the audience.
+    pub previous: u64,
+    /// Its own.
+    pub write_sequence: u64,
+    short_id: [u8; 4],
+}
+
+impl NumberedWrite {
+    /// The write with this id, and these values of `previous` and `write_sequence`.
+    pub fn new(id: WriteId, (previous, write_sequence): (u64, u64)) -> Self {
+        let hash = digest("short id", &id);
+        Self {
+            previous,
+            write_sequence,
+            short_id: std::array::from_fn(|index| hash.0[index]),
+        }
+    }
+
+    fn key(&self, author: DeviceId) -> Vec<u8> {
+        [
+            &author.0[..],
+            &self.write_sequence.to_be_bytes(),
+            &self.short_id,
+        ]
+        .concat()
+    }
+}
 
 /// The former rows of each audience that has any, and the writes that they hold.
 pub struct FormerState<'a> {
@@ -132,13 +166,53 @@ impl<'a> FormerState<'a> {
         Ok(LatestWrite { time, is_certain })
     }
 
+    /// Notes that an audience's former rows hold this write.
+    pub fn note_held(
+        &self,
+        audience: Audience,
+        author: DeviceId,
+        write: NumberedWrite,
+    ) -> Result<()> {
+        let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, ?)";
+        let values = (
+            audience.to_string(),
+            HELD_WRITES,
+            write.key(author),
+            pack(Vec::new(), &write),
+        );
+        let mut insert = self.tables.connection().prepare_cached(insert)?;
+        Ok(insert.execute(values).map(drop)?)
+    }
+
+    /// Whether the former rows are known to lack a write, because another has its number or has passed over that.
+    fn holds_another(
+        &self,
+        audience: Audience,
+        author: DeviceId,
+        write: NumberedWrite,
+    ) -> Result<bool> {
+        let select = "SELECT row FROM circlestore__former_rows \
+                      WHERE audience = ? AND table_id = ? AND key BETWEEN ? AND ? ORDER BY key LIMIT 1";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        let mut first_between = |from: &[u8], through: &[u8]| -> Result<Option<NumberedWrite>> {
+            let place = (audience.to_string(), HELD_WRITES, from, through);
+            let bytes: Option<Vec<u8>> = select.query_row(place, |row| row.get(0)).optional()?;
+            (bytes.map(|it| postcard::from_bytes(&it).or(Err(DAMAGED)))).transpose()
+        };
+        let key = write.key(author);
+        let number = &key[..key.len() - write.short_id.len()];
+        let next = first_between(number, &[&author.0[..], &[u8::MAX; 12]].concat())?;
+        Ok(next.is_some_and(|it| it.previous < write.write_sequence)
+            && first_between(&key, &key)?.is_none())
+    }
+
     /// Says that the write at `position` is about to be folded, and has the former rows follow it if
     /// they lack it. `previous` is the sequence number of its author's write before it in the audience.
     /// `time` is when it was made. True if they seem to have it already.
     pub fn expect_write(
         &self,
         (audience, position): (Audience, Position),
-        author: DeviceId,
+        (author, id): (DeviceId, WriteId),
         (previous, write_sequence): (u64, u64),
         time: u64,
     ) -> Result<bool> {
@@ -149,9 +223,13 @@ impl<'a> FormerState<'a> {
             .query_row((audience.to_string(), author.0), read_author)
             .optional()?;
         let (reached, count) = held.map_or((0, 0), |it| (it.write_sequence, it.count));
-        // An older copy of a device gives its new writes the numbers of lost ones. Only their times differ.
+        // An older copy of a device gives its new writes the numbers of lost ones. Their ids tell them apart
+        // where those are known, and otherwise only a later time does.
+        let write = NumberedWrite::new(id, (previous, write_sequence));
         let mut latest = self.latest_write(audience, author)?;
-        let is_held = write_sequence <= reached && !latest.is_before(time);
+        let is_held = write_sequence <= reached
+            && !latest.is_before(time)
+            && !self.holds_another(audience, author, write)?;
         // If a load has passed over a write that they lack, they stay behind, which shows later.
         if is_held || previous > reached {
             return Ok(is_held);
@@ -163,6 +241,9 @@ impl<'a> FormerState<'a> {
             count: count + 1,
         };
         self.put_author(audience, covered, latest)?;
+        // It may be read again, and says nothing of the numbers that the lost log had used.
+        let previous = write_sequence.saturating_sub(1);
+        self.note_held(audience, author, NumberedWrite { previous, ..write })?;
         let insert = "INSERT OR IGNORE INTO circlestore__former_news VALUES (?, ?)";
         self.tables
             .connection()

@@ -12,15 +12,20 @@
 //!
 //! When a device leaves its history for a restored log, what it has kept becomes **owed**.
 
+use std::collections::BTreeMap;
+
 use circlestore_protocol::{
     Audience, AudienceKey, Entry, Epoch, FirstSigned, Position, Sealed, WriteId,
     codec::{decode, encode},
 };
-use circlestore_rows::Loss;
-use rusqlite::Connection;
+use circlestore_rows::{Loss, NumberedWrite};
+use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Sql, parsed};
+use super::{
+    Sql, parsed,
+    write_marks::{self, Writer},
+};
 use crate::Result;
 
 /// A load adds to these in its staging copy, while nothing adds to them in the database in use.
@@ -265,7 +270,13 @@ impl<'a> KeptEntries<'a> {
     }
 
     /// Forgets some of the entries that are older than the retention, but for the latest roster changes.
-    pub fn forget_old(&self, unix_ms: u64, retention_ms: i64) -> Result<()> {
+    /// `restates` says in which audiences a write is to leave its [mark](write_marks).
+    pub fn forget_old(
+        &self,
+        unix_ms: u64,
+        retention_ms: i64,
+        restates: &dyn Fn(Audience) -> bool,
+    ) -> Result<()> {
         let now = unix_ms.cast_signed();
         // An entry from a day on which the clock was far ahead must not hold up the others.
         let (oldest, newest) = (now - retention_ms, now + retention_ms);
@@ -286,13 +297,58 @@ impl<'a> KeptEntries<'a> {
                     _ => Some(i64::MAX),
                 };
                 let Some(through) = through else { continue };
-                let delete =
-                    format!("DELETE FROM {table} WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ?");
                 let end = through.min(rowid + FORGOTTEN_AT_ONCE);
-                self.0.run(&delete, (end, oldest, newest))?;
+                let old = "rowid < ? AND noted_at NOT BETWEEN ? AND ?";
+                self.forget_where(table, old, &[end, oldest, newest], restates)?;
             }
         }
         Ok(())
+    }
+
+    fn forget_where(
+        &self,
+        table: &str,
+        condition: &str,
+        values: &[i64],
+        restates: &dyn Fn(Audience) -> bool,
+    ) -> Result<()> {
+        let rows = format!("FROM {table} WHERE {condition}");
+        if table != KEPT_CHANGES {
+            write_marks::keep(self.0, self.marks_of(&rows, values, restates)?)?;
+        }
+        (self
+            .0
+            .run(&format!("DELETE {rows}"), params_from_iter(values)))
+        .map(drop)
+    }
+
+    fn marks_of(
+        &self,
+        rows: &str,
+        values: &[i64],
+        is_wanted: &dyn Fn(Audience) -> bool,
+    ) -> Result<Vec<(Writer, NumberedWrite)>> {
+        let read = |row: &rusqlite::Row<'_>| {
+            let audience = parsed(row, 0)?;
+            let body = Some(row.get_ref(1)?.as_blob()?).filter(|_| is_wanted(audience));
+            Ok(body.and_then(|it| Some(write_marks::mark_of(audience, &decode(it).ok()?))))
+        };
+        let select = format!("SELECT audience, body {rows} ORDER BY rowid");
+        let marks = self.0.select(&select, params_from_iter(values), read)?;
+        Ok(marks.into_iter().flatten().collect())
+    }
+
+    /// The marks of all the writes that are kept or have left one, as the device leaves their log.
+    pub fn take_marks(&self) -> Result<BTreeMap<Writer, Vec<NumberedWrite>>> {
+        let mut marks = write_marks::take_all(self.0)?;
+        for table in KEPT_WRITES {
+            marks.extend(self.marks_of(&format!("FROM {table}"), &[], &|_| true)?);
+        }
+        let mut by_writer = BTreeMap::<_, Vec<_>>::new();
+        for (writer, write) in marks {
+            by_writer.entry(writer).or_default().push(write);
+        }
+        Ok(by_writer)
     }
 
     /// Forgets the changes to a roster that are older than the retention, since the device has passed over later
@@ -320,11 +376,10 @@ impl<'a> KeptEntries<'a> {
 
     /// Forgets the oldest writes where they take more than their room. The rows that they made can still
     /// be restated.
-    pub fn forget_excess(&self) -> Result<()> {
+    pub fn forget_excess(&self, restates: &dyn Fn(Audience) -> bool) -> Result<()> {
         for table in KEPT_WRITES {
             if let Some(through) = self.excess_of(table, LEAST_ROOM_BYTES)? {
-                let delete = format!("DELETE FROM {table} WHERE reached BETWEEN 0 AND ?");
-                self.0.run(&delete, [through])?;
+                self.forget_where(table, "reached BETWEEN 0 AND ?", &[through], restates)?;
             }
         }
         Ok(())
@@ -361,6 +416,7 @@ impl<'a> KeptEntries<'a> {
     /// Erases everything. Returns the tables that held keys.
     pub fn forget_all(&self) -> Result<Vec<String>> {
         self.forget_owed()?;
+        write_marks::take_all(self.0)?;
         self.empty(KEPT_WRITES.into_iter().chain([KEPT_CHANGES]))?;
         Ok(KEPT_WRITES.map(String::from).into())
     }

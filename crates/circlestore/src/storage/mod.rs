@@ -37,6 +37,7 @@ pub(crate) mod traces;
 mod unapplied;
 mod witnessed;
 mod write_ids;
+pub(crate) mod write_marks;
 
 use std::sync::{Arc, Weak};
 

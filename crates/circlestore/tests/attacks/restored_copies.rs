@@ -234,22 +234,79 @@ fn an_admin_who_has_read_the_displaced_write_restates_it_and_leaves_the_copys() 
     }
 }
 
-// Known issue ops-2.
-#[test]
-#[should_panic(expected = "the copy's write is undone")]
-fn restating_does_not_undo_the_write_of_a_copy_whose_clock_is_behind() {
+/// The original takes one mask `lost_writes` times, and Ada reads that. The copy's clock is behind, and it takes ten
+/// twice on the copied-back relay. Returns how many are taken after the restart.
+fn restate_beside_an_earlier_copy(lost_writes: i64, forget: fn(&mut Stage, &Device)) -> i64 {
     let (mut ward, ben) = Ward::new(false);
     let ada = ward.stage.ada.clone();
+    take(&ben, 100);
+    ward.stage.sync(&[&ben]);
     let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    (0..lost_writes).for_each(|_| _ = take(&ben, 1));
+    ward.stage.sync(&[&ben, &ada]);
+    forget(&mut ward.stage, &ada);
+    restore(&mut ward.stage, &backup);
+    ward.set_clock_back();
+    (0..2).for_each(|_| _ = take(&copy, 10));
+    ward.stage.sync(&[&copy]);
+    restart(&mut ward.stage);
+    ward.taken(&[&copy])
+}
+
+#[test]
+fn restating_does_not_undo_the_write_of_a_copy_whose_clock_is_behind() {
+    for lost_writes in 1..=3 {
+        for forget in [|_: &mut _, _: &_| {}, forget_kept_writes] {
+            let taken = restate_beside_an_earlier_copy(lost_writes, forget);
+            assert_eq!(taken, 120 + lost_writes, "a write is undone");
+        }
+    }
+}
+
+// Known issue ops-2.
+#[test]
+#[should_panic(expected = "a write is undone")]
+fn nor_does_it_if_an_earlier_restart_is_still_open() {
+    let taken = restate_beside_an_earlier_copy(3, |stage, ada| {
+        restart(stage);
+        forget_kept_writes(stage, ada);
+    });
+    assert_eq!(taken, 123, "a write is undone");
+}
+
+#[test]
+fn nor_does_it_if_the_copy_had_written_first_and_the_original_had_used_that_number_in_a_circle() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let circle = ward.stage.circle(&ben, &[]);
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    take(&copy, 10);
+    run(
+        &ben,
+        &format!("INSERT INTO stock VALUES ('{circle}', 'gloves', 0)"),
+    );
     (0..2).for_each(|_| _ = take(&ben, 1));
     ward.stage.sync(&[&ben, &ada]);
     forget_kept_writes(&mut ward.stage, &ada);
     restore(&mut ward.stage, &backup);
-    ward.set_clock_back();
-    take(&copy, 10);
     ward.stage.sync(&[&copy]);
     restart(&mut ward.stage);
-    assert_eq!(ward.taken(&[&copy]), 12, "the copy's write is undone");
+    assert_eq!(ward.taken(&[&copy]), 12);
+}
+
+#[test]
+fn a_lost_write_that_is_sent_again_is_not_taken_for_a_copys() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    take(&ben, 10);
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    take(&ben, 1);
+    ward.stage.sync(&[&ben, &ada]);
+    forget_kept_writes(&mut ward.stage, &ada);
+    restore(&mut ward.stage, &backup);
+    ward.stage.sync(&[&copy]);
+    restart(&mut ward.stage);
+    assert_eq!(ward.taken(&[&copy]), 11);
 }
 
 #[test]

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, DeviceId, Part, Position, ReturnedWrite, StoreFormat, VerifiedEntry, WriteKind,
+    Audience, DeviceId, Identity, Part, Position, ReturnedWrite, StoreFormat, VerifiedEntry,
+    WriteKind,
 };
 use circlestore_rows::{Loss, WritePurpose};
 
@@ -51,7 +52,9 @@ pub(super) fn note_restated(
     part: &Part,
 ) -> Result<()> {
     if let Some(WriteKind::Restated(covered)) = entry.write().map(|it| &it.kind)
-        && let Some(own) = covered.iter().position(|it| is_own(batch, it.author))
+        && let Some(own) = covered
+            .iter()
+            .position(|it| is_own(batch.database, &batch.identity, it.author))
         && let Some(time) = sequences::restated_times(batch.sync_state, entry, part).get(own)
         && batch.sync_state.recovery.latest().is_some()
     {
@@ -115,7 +118,8 @@ impl Displaced {
             .write()
             .filter(|it| !it.is_withdrawn() && part.kept.loss.is_none());
         let Some(write) = write.filter(|_| {
-            is_own(batch, entry.author) && giving::is_ready(batch.sync_state, audience)
+            is_own(batch.database, &batch.identity, entry.author)
+                && giving::is_ready(batch.sync_state, audience)
         }) else {
             return Ok(false);
         };
@@ -167,15 +171,15 @@ impl Displaced {
             };
             after = last.place;
             let entries = page.iter().map(|it| &it.kept.signed.entry);
-            let own = entries.filter(|it| is_own(batch, it.author));
+            let own = entries.filter(|it| is_own(batch.database, &batch.identity, it.author));
             times.extend(own.map(|it| database.time_of_write(it.stamp.id)));
         }
     }
 }
 
 /// The device may have noticed the copy, and taken a new id, before it gives anything back.
-fn is_own(batch: &ReceiveBatch<'_>, id: DeviceId) -> bool {
-    id == batch.identity.id() || batch.database.progress().identity.former().contains(&id)
+pub(super) fn is_own(database: &Database, identity: &Identity, id: DeviceId) -> bool {
+    id == identity.id() || database.progress().identity.former().contains(&id)
 }
 
 /// When the latest write was made that the audience has had under an id.

@@ -75,7 +75,7 @@ pub(in crate::sync) fn note_write(
         let time = sequences::made_at(database, sync_state, entry).time;
         let has_number = (rows.former_state()).expect_write(
             (audience, position),
-            entry.actor(),
+            (entry.actor(), proof.id),
             numbers,
             time,
         )?;
@@ -325,20 +325,18 @@ pub(in crate::sync) fn forget_old(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         batch.database.unix_ms(),
         batch.database.rows().retention_ms()?,
     );
-    batch
-        .database
-        .kept_entries()
-        .forget_old(now, retention_ms)?;
+    let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
+    let restates = |audience| rosters.runs(me, audience, circlestore_protocol::Rosters::NOW);
+    (batch.database.kept_entries()).forget_old(now, retention_ms, &restates)?;
     let user = batch
         .database
         .progress()
         .user
         .and_then(|it| batch.sync_state.rosters.store().user(it));
     if !user.is_some_and(|it| it.is_keeper(circlestore_protocol::Rosters::NOW)) {
-        batch.database.kept_entries().forget_excess()?;
+        batch.database.kept_entries().forget_excess(&restates)?;
     }
     let rewind = batch.sync_state.recovery.latest().filter(|it| it.has_given);
-    let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
     if rewind.is_some_and(|it| it.absent.removals(rosters, me).is_empty())
         && has_rewind_expired(batch)?
         && rewind.is_some_and(|it| !it.has_another_circle_table(batch.database))

@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Change, CoveredWrites, DeviceId, FirstSigned, Intent, Keyring, Position, RestartStep,
-    Rosters, StoreChange, UserId, WriteId,
+    Audience, Change, CoveredWrites, DeviceId, FirstSigned, Intent, Keyring, Position, Restart,
+    RestartStep, Rosters, StoreChange, UserId, WriteId,
     message::{Mark, PositionedEntry, ToRelay},
 };
 use circlestore_rows::ReadThrough;
 
 use super::{
-    forgotten, meanings,
+    displaced, forgotten, meanings,
     recovery::{FormerSchema, Rewind},
     unreturned,
 };
 use crate::{
     AudienceState, Error, Event, Result, Syncer,
-    storage::{Database, Durability, Item, Sql, Task, outbox},
+    storage::{Database, Durability, Item, Sql, Task, outbox, write_marks},
     sync::{
         connection::greeting::{ConnectionPurpose, Invited},
         load::first_trim_points,
@@ -430,6 +430,13 @@ fn set_aside(
     };
     rows.former_state().keep_again(read)?;
     let own_times = outbox::times_of_items(database)?;
+    let mut marks = database.kept_entries().take_marks()?;
+    // An earlier restart may have restated writes between the marked ones, and this log could have those again.
+    let is_behind_both =
+        |it: &Restart| it.until.is_some() && restored.restarts().all().contains(it);
+    if has_former_rows || !former.restarts().all().iter().all(is_behind_both) {
+        marks.clear();
+    }
     let ready = sync_state
         .held
         .iter()
@@ -455,6 +462,18 @@ fn set_aside(
             authors.push((covered, latest));
         }
         rows.former_state().keep(audience, &authors, read)?;
+        for (CoveredWrites { author, .. }, _) in authors {
+            for mut write in marks
+                .remove(&write_marks::writer(audience, author))
+                .unwrap_or_default()
+            {
+                // The device keeps a write of its own that it has not read without the number before it.
+                if write.previous == 0 && displaced::is_own(database, &batch.identity, author) {
+                    write.previous = write.write_sequence.saturating_sub(1);
+                }
+                rows.former_state().note_held(audience, author, write)?;
+            }
+        }
     }
     unreturned::note_rewind(database, former, restored, ages.restart)?;
     rows.former_state().keep_deaths(head)?;
