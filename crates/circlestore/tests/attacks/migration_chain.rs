@@ -1076,6 +1076,60 @@ fn a_member_writes_to_his_circle_after_an_admin_has_migrated_and_revoked_her_own
     assert_eq!(latest_state(&ben), ["applied".into()]);
 }
 
+/// A member cannot witness such a migration, since no signature ties it to the schema before it.
+#[test]
+fn he_does_so_too_if_the_revoked_device_had_only_anchored_a_migration_of_format_5() {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    let (circle, laptop) = (stage.circle(&ben, &[&cleo]), stage.link(&ada));
+    ada.migrate(DIARY).unwrap();
+    stage.sync(&[&ada, &laptop]);
+    laptop.upgrade_store().unwrap();
+    stage.sync(&[&laptop, &laptop]);
+    laptop.revoke(&[], &[laptop.id()]).unwrap();
+    let _ = stage.sync_with(&laptop, |_, _| {});
+
+    stage.sync(&[&ben]);
+    let entry = format!("INSERT INTO diary VALUES ('{circle}', 'monday', NULL)");
+    run(&ben, &entry);
+    stage.sync(&[&cleo, &ben, &cleo]);
+    assert_eq!(column(&cleo, "SELECT id FROM diary"), ["monday".into()]);
+}
+
+/// The roster then takes any migration in that place. His write does not wait, so it must name his own.
+#[test]
+fn an_admin_gains_nothing_by_revoking_her_anchor_of_a_migration_of_format_5() {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let (mut forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
+    let (circle, laptop) = (stage.circle(&ben, &[]), stage.link(&ada));
+    let tablet = stage.link(&ben);
+    stage.sync(&[&tablet]);
+    make_the_log_long(&mut stage);
+    ada.migrate(DIARY).unwrap();
+    stage.sync(&[&ada, &laptop]);
+    laptop.upgrade_store().unwrap();
+    stage.sync(&[&laptop, &laptop]);
+    assert_eq!(firm_links(&mut stage, &mut admin), 1);
+    let (users, devices) = (Vec::new(), vec![laptop.id()]);
+    admin.make(&mut stage, &Intent::Revoke { users, devices });
+    stage.sync(&[&ben]);
+    let secret = format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Secret')");
+    run(&ben, &secret);
+    stage.sync(&[&ben]);
+    assert_eq!(latest_state(&ben), ["applied".into()]);
+
+    let twin = [DIARY, SPY].concat();
+    let twin = Migration::sign(ada.store(), &forger.identity, &twin, Default::default());
+    forger.position = Position(forger.position.0 - 1);
+    forger.pretend(&[twin]);
+    forger.publish(&mut stage);
+    posts_a_notice(&mut stage, &tablet);
+    let spies = "SELECT name FROM sqlite_schema WHERE name = 'spy'";
+    assert_eq!(column(&tablet, spies), ["spy".into()]);
+    assert_the_store_has_no_secret(&mut stage, &ben);
+}
+
 #[test]
 fn one_admin_cannot_drop_circles_rows_with_a_modified_library() {
     let mut stage = Stage::new();

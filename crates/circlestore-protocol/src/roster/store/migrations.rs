@@ -151,6 +151,7 @@ impl StoreRoster {
             SchemaStanding::Owes(*last)
         } else if let Ok(user) = self.acting_user(device, Rosters::NOW)
             && !applied.is_empty()
+            && !self.await_an_admin(applied)
             && !(self.migrations[shared - 1..].iter()).any(MigrationLink::is_settled)
             && self.needs_a_second_witness(user)
         {
@@ -160,6 +161,12 @@ impl StoreRoster {
         } else {
             SchemaStanding::Anchored
         }
+    }
+
+    /// Whether these are all from before format 6, and no firm link has the last. Only an admin can
+    /// anchor it then. That is the same whether none has yet, or the one who did has been revoked, and no write waits.
+    fn await_an_admin(&self, applied: &[Anchor]) -> bool {
+        applied.len() > self.firm_migrations().len() && applied.iter().all(|it| it.signed.is_none())
     }
 
     /// Whether some user's writes may be waiting for another to log this anchor.
