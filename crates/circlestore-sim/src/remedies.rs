@@ -108,11 +108,14 @@ impl World {
     /// Whether a device has an audience's rows, and could be let publish them. The custodian can never be
     /// given the right to write to a circle.
     fn has_rows(&self, phone: usize, audience: Audience) -> bool {
-        let (phone, members) = (&self.phones[phone], &self.checker.members);
-        let user = members.owner(phone.device().id());
-        if audience != Audience::Store && user.is_some() && user == members.custodian {
-            return false;
-        }
+        let members = &self.checker.members;
+        let user = members.owner(self.phones[phone].device().id());
+        let is_custodian = user.is_some() && user == members.custodian;
+        self.shows(phone, audience) && (audience == Audience::Store || !is_custodian)
+    }
+
+    fn shows(&self, phone: usize, audience: Audience) -> bool {
+        let phone = &self.phones[phone];
         let is_behind = matches!(
             phone.standing(),
             SyncStatus::BadCheckpoint(Audience::Store) | SyncStatus::BadKey(Audience::Store, _)
@@ -148,6 +151,11 @@ impl World {
             "beyond repair: a circle"
         });
         self.checker.beyond_repair.insert(audience);
+        for phone in self.present() {
+            if self.shows(phone, audience) {
+                self.checker.last_holders.insert((phone, audience));
+            }
+        }
         if audience == Audience::Store {
             self.checker.beyond_repair.extend(
                 self.checker

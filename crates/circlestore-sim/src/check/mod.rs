@@ -151,9 +151,11 @@ pub struct Checker {
     managed: BTreeMap<u64, BTreeSet<Audience>>,
     pub published: checkpoints::PublishedCheckpoints,
     trimmed: trimming::Trimmed,
-    /// The audiences whose rows are on no reader's device and cannot be had from the engine. Only
-    /// they need not load.
+    /// The audiences whose rows are on no device that could publish them, and cannot be had from the engine.
+    /// Only they need not load.
     pub beyond_repair: BTreeSet<Audience>,
+    /// The custodian's devices that had the rows of such a circle when it was written off. They must keep them.
+    pub last_holders: BTreeSet<(usize, Audience)>,
 }
 
 impl Checker {

@@ -306,11 +306,16 @@ impl Checker {
     pub(super) fn check_arrived(&self, phone: usize, device: &Device) -> Checked {
         let (id, sight) = (self.watched[phone].id, &self.watched[phone].sight);
         let due = self.members.audiences_of(id);
+        let has_rows = |it: &Audience| {
+            !self.beyond_repair.contains(it) || self.last_holders.contains(&(phone, *it))
+        };
+        let ready = BTreeSet::from_iter(due.iter().copied().filter(has_rows));
         ensure!(
-            sight.ready == &due - &self.beyond_repair && sight.listed == due,
+            sight.ready == ready && sight.listed == due,
             Liveness,
-            "d{phone} ends with {:?}, not {due:?}",
-            sight.ready
+            "d{phone} ends with {:?} of {:?}, not {ready:?} of {due:?}",
+            sight.ready,
+            sight.listed
         );
         ensure!(
             due.is_empty() || sight.position == self.head(),

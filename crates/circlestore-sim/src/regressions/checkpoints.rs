@@ -7,14 +7,16 @@ use circlestore::{
 
 use super::{
     LIAR, NURSE,
-    scene::{FOUNDER, NEVER, SOON, stage_with_checkpoints},
+    scene::{FOUNDER, NEVER, SOON, play_freely, stage_with_checkpoints, with_checkpoints},
 };
 use crate::{
     actions::{
         Misleader, faults,
         membership::{join_with, link_from},
+        recovery::name_custodian,
     },
     catalog::select,
+    story::conclude,
     violation::Checked,
     world::World,
 };
@@ -330,6 +332,43 @@ fn a_members_false_checkpoints_do_not_cost_a_circle_its_history() {
             world.checker.check_healed(new, world.phones[new].device())
         });
     }
+}
+
+/// She can publish no checkpoint, so the circle is beyond repair. The checker must still hold the device that has
+/// its rows to keeping them, and the other to showing none.
+#[test]
+fn the_custodian_keeps_the_rows_of_a_circle_that_her_new_device_cannot_load() {
+    play_freely(with_checkpoints(SOON), |world| {
+        name_custodian(world)?;
+        world.settle()?;
+        let (code, custodian) = (world.codes.remove(0), world.phones.len());
+        join_with(world, &code)?;
+        world.settle()?;
+        let founder = world.user(FOUNDER);
+        let circle = world.phones[FOUNDER].device().create_circle("Own")?;
+        world.change(FOUNDER, |it| it.add_members(circle, &[founder], true))?;
+        world.misleader = Some(Misleader::of_chunk_keys(FOUNDER));
+        world.fill(circle.into())?;
+        world.misleader = None;
+        world.set_rules(FOUNDER, |rules| rules.keeper = true);
+        world.change(FOUNDER, |it| {
+            it.remove_members_with(circle, &[founder], circlestore::Allow::DESTROY)
+        })?;
+        (0..3).try_for_each(|_| world.fill(Store))?;
+        let new = world.link_to(custodian)?;
+        world.heal()?;
+        assert_eq!(world.checker.beyond_repair, [circle.into()].into());
+        conclude(world)?;
+
+        let holders = std::mem::take(&mut world.checker.last_holders);
+        assert_eq!(holders, [(custodian, circle.into())].into());
+        world.checker.last_holders.insert((new, circle.into()));
+        for phone in [custodian, new] {
+            let device = world.phones[phone].device();
+            assert!(world.checker.check_healed(phone, device).is_err());
+        }
+        Ok(())
+    });
 }
 
 #[test]

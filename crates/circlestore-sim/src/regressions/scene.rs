@@ -63,7 +63,7 @@ pub fn stage_with_a_short_loss_window(
     play(mix, users, act);
 }
 
-fn with_checkpoints(retention: Duration) -> Mix {
+pub fn with_checkpoints(retention: Duration) -> Mix {
     let rules = CheckpointRules {
         first_weight: 3,
         delta_weight: 3,
@@ -84,18 +84,21 @@ fn with_checkpoints(retention: Duration) -> Mix {
 }
 
 fn play(mix: Mix, users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
-    let (mut rng, diary) = (Rng::with_seed(1), Diary::new(true));
-    let mut world = World::with_mix(rng.fork(), mix, diary.clone());
-    let play = || {
-        found(&mut world)?;
+    play_freely(mix, |world| {
         (1..users).try_for_each(|_| world.hire().map(drop))?;
         let circle = world.team(FOUNDER)?;
-        act(&mut world, circle)?;
+        act(world, circle)?;
         world.heal()?;
         assert_eq!(world.checker.beyond_repair, [].into());
-        conclude(&mut world)
-    };
-    if let Err(violation) = play() {
+        conclude(world)
+    });
+}
+
+/// Runs `act` in a store that has only its founder. It must heal and make the last checks itself.
+pub fn play_freely(mix: Mix, act: impl FnOnce(&mut World) -> Checked) {
+    let (mut rng, diary) = (Rng::with_seed(1), Diary::new(true));
+    let mut world = World::with_mix(rng.fork(), mix, diary.clone());
+    if let Err(violation) = found(&mut world).and_then(|()| act(&mut world)) {
         panic!(
             "{}\n{}",
             diary.trace().join("\n"),
