@@ -24,6 +24,10 @@ In the last of them a third copy has logged the write, and only a checkpoint sho
   That would take a signed proof of each id's last write to each circle, which relays do not keep. To wait for the key instead would let one dishonest member hold up the whole outbox.
 - The numbers reach the write's own sequence number, and have no time to tell the two writes apart. That is so for rows that were restated after a restart, and for a checkpoint if the write was made while the store was in format 5.
 
+Seed 24110 at 8173b129 shows the first case with no key missing. The circle's only writer had published a checkpoint with a false chunk key, and the relay had trimmed on her word.
+The write there spans the store and that circle, and builds on one that is in doubt, so it could not have applied. It should have ended as `lost`. The store's numbers show that no other copy has logged it,
+but a withdrawal is final only if every part names the other ids' writes. Nothing was built for that, since it would take a change of the protocol. The seed still fails.
+
 **What was tried.** In the first case the write was made to wait for the key. The device's sync then timed out for as long as the key was withheld, also with a write to the store queued behind it, which applies at once today.
 One member could so stop another's writes to every audience, and it was taken out.
 

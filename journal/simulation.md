@@ -474,3 +474,18 @@ Seeds 1,000 to 6,999 and 15,000 to 19,999 all ran, in a debug build. **Two of th
 | 18770 | the checker | A read-only admin queued in format 5 a removal that format 6 forbids, and the store was raised before its turn. The checker knew no such way to lose a right. The correction has no staged test. |
 
 Both held with those changes, and so did seeds 0 to 999.
+
+## Seeds from 20,000 on
+
+These had never run. Seeds 20,000 to 26,999 all ran at 8173b129. **Three of those 7,000 failed, and one of them still does.**
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 24110 | the system | [What remains of seeds-3](bug-seeds-3-copy-gives-up-a-new-write.md), reached by a false checkpoint and not by a missing key. It is open. |
+| 25298 | the system | [Writes to circles waited for a witness that no member could be](bug-fresh-1-a-revoked-anchor-stops-circles-writes.md). It is fixed. |
+| 26883 | the checker | As in 13350, a circle was beyond repair although the custodian's device had its rows. The last check then failed that device for showing them. |
+
+The checker now notes which devices show a circle when it is written off. They must end with it, and every other device without it.
+`the_custodian_keeps_the_rows_of_a_circle_that_her_new_device_cannot_load`, in `regressions/checkpoints.rs`, stages that, and shows that the check fails in both directions.
+
+With those changes 25298 and 26883 ran as before up to their causes, and held. So did seeds 0 to 249.
