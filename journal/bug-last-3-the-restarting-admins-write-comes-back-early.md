@@ -17,11 +17,13 @@ If a column with no merge rule shows the value of a write that has come back beh
 That is an ordinary write in the device's outbox, one for each row. So no relay or reader has a new rule, and nobody has a new right. It is strict, so it loses to a new write that gets ahead of it, and then leaves no conflict and no item in the outbox.
 A device that had read further corrects one that had read less, whichever returns first.
 
-**What remains.** The first case is staged, and the others follow from the code.
+**What remains.** The first case and the two inserts are staged, and the others follow from the code.
 
 - The older value stays unless a device returns that has kept both writes, and whose user may write the row. In a table that only admins write, that is an admin's.
 - It also stays if a new write changes another column of the row just before the value is put back. Nothing is tried twice once all the lost writes are in.
 - Only updates are put right. Two inserts or two claims that change places get each other's verdicts, and the loser is a conflict. An update that comes back ahead of its row's insert is a conflict too.
+  The promise check's seed 7911 showed this, as P82. A member's insert had applied at position 436, and her outbox said so. The restarting admin had read up to 432, and her unanswered insert of the same key had lost at 469.
+  After the restart the admin's applied, and the member's lost as `DuplicateKey`, with its part in a circle. `an_insert_that_had_lost_loses_again_although_its_author_had_no_receipt` shows it, and is expected to fail.
 - While the write is on its way, new writes can change the column and change it back to the older value. In a table without versions it then applies, like any strict write.
 
 **Tests.** `the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read`, in `attacks/restart_order.rs`, failed without the fix. The tests after it have a third device as the only witness, new and pending writes in the way,

@@ -508,6 +508,36 @@ fn a_newer_value_is_put_back_although_only_a_user_who_may_not_write_it_had_read_
     assert_eq!(swap_prices(), [2.into()], "{message}");
 }
 
+// Known issue last-3.
+#[test]
+#[should_panic(expected = "the insert that had lost has taken the key")]
+fn an_insert_that_had_lost_loses_again_although_its_author_had_no_receipt() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let backup = stage.engine.backup();
+    let unanswered = sign(
+        &stage,
+        &ada,
+        "INSERT INTO stock VALUES ('masks', 'later', 1)",
+    );
+    run(&ben, "INSERT INTO stock VALUES ('masks', 'earlier', 1)");
+    stage.sync(&[&ben]);
+    force(&mut stage, unanswered);
+    stage.sync(&[&ben]);
+    let masks = "SELECT name FROM stock WHERE name IN ('earlier', 'later')";
+    assert_eq!(column(&ben, masks), ["earlier".into()]);
+    assert_eq!(column(&ben, UNAPPLIED), ["DuplicateKey".into()]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.sync(&[&ada, &ben, &ada, &ben]);
+    let (names, message) = (
+        column(&ben, masks),
+        "the insert that had lost has taken the key",
+    );
+    assert_eq!(names.len(), 1);
+    assert_eq!(names, ["earlier".into()], "{message}");
+}
+
 #[test]
 fn a_member_who_had_not_read_an_undo_does_not_set_its_rows_aside_again() {
     for has_read_the_delete in [false, true] {
