@@ -10,9 +10,19 @@ The snapshot has forgotten its number, and `decided_at` is the circle's last cha
 
 **Fix.** That excuse now holds only for the store's roster (`ages_of_changes` in `sync/restart/rewind.rs`). There a join that is sent again is put out by way of its forgotten code. That was only read.
 
-**What remains.** The add still lets her in if it arrives after the remover has rewound. A device looks for forgotten members only as it rewinds, as it did before ops-3's fix. No fix of that was tried.
-After a restore from so old a backup, check the members of each circle.
+**Second fix.** The add still let her in if it arrived after the remover had rewound. So did one that was given back by a member who had not read the removal. Three things now stop that.
 
-**Tests.** The last two in `crates/circlestore/tests/attacks/restart_lost_removals.rs`. The first fails without the fix, and the second is expected to fail.
+- A device lists the former members whom each circle's snapshots forget (`forgotten_members.rs`). As it rewinds, their removals count as lost unless the restored roster shows them, or [its history proves them](bug-rewind-5-a-device-that-was-behind-removes-a-member.md).
+- A manager's device then removes each of them again, even if she is not in (`is_open_to_an_old_add` in `absent.rs`). That supersedes an old add. To remove her afterwards would be too late, since an add comes with the key.
+- The add's sender does not let it pass for having seen that removal: [forgot-1](bug-forgot-1-an-old-add-passes-a-removal.md).
 
-**Cost.** After such a restore, a returning manager again removes a member who was added soon after the restart. She can be added once more. That is part of ops-3, and its test is expected to fail.
+**What remains.** Only a manager can supersede an add. If a plain member who had read the removal returns first, the add can still apply. The removed member then reads what is in the circle, until a manager who had read the removal is back.
+The plain member's device sends nothing from the add on. To have it wait from its rewind was not built: it would stop until somebody removed a person who is not in the circle, and no manager may know of her.
+So after a restore from so old a backup, let the managers' devices connect first. A device lists nobody whom its roster had forgotten before this fix.
+
+**Tests.** The last two in `crates/circlestore/tests/attacks/restart_lost_removals.rs`, and those in `restart_old_adds.rs`. Those in which an add meets a forgotten removal fail without the fix. The one of a plain member is expected to fail.
+
+**Attacked.** By its author only. Staged: an add that is given back behind another's removal, a sender who rewinds first, and a restored log that has forgotten further than the lost one.
+
+**Cost.** A device keeps an id and two positions for each former member of each of its circles, in a new record of its folder. Where a removal counts as lost, that member must be added twice if she is wanted back within the retention.
+A lost add that names her with others does not come back.

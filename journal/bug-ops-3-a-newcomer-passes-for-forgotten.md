@@ -14,12 +14,18 @@ Counting nothing after the restart was tried first. That let a device stay in wh
 That needs the change's entry, and a snapshot of the restored log can have taken its place. So a device also keeps the ids that the snapshots which it has read have forgotten (`forgotten.rs`).
 If those cover the lost part, it takes no other device or code that has come in since the restart for a forgotten one.
 
-**What remains.** A new add to a circle is still taken for a forgotten one. To excuse it let a removed member read new writes ([late-2](bug-late-2-a-resent-add-undoes-a-forgotten-removal.md)).
-A circle's snapshot does not say whom it forgets, so there the old rule holds once a snapshot has taken the add's place. It also holds for a device that had passed over a snapshot of the store's roster in the lost part.
+To excuse every new add to a circle let a removed member read new writes ([late-2](bug-late-2-a-resent-add-undoes-a-forgotten-removal.md)). So a device now lists whom each circle's roster has forgotten (`forgotten_members.rs`).
+If it has read every snapshot that forgot a removal, it takes nobody else for a forgotten member.
 
-**Tests.** Those in `crates/circlestore/tests/attacks/old_backups.rs`. The last two are expected to fail. The first failed with the first attempt.
+**What remains.** The old rule holds in a circle for a device that has started from a snapshot which had forgotten a removal, or has passed over one, and for an admin outside it. It cannot know whom that removal was of.
+It also holds for a device that had passed over a snapshot of the store's roster in the lost part.
+
+**Tests.** Those in `crates/circlestore/tests/attacks/old_backups.rs`. The first failed with the first attempt. In `restart_old_adds.rs` one tells a newcomer from a forgotten member, and the last is expected to fail.
+
+**The tests were checked.** The last two in `old_backups.rs` were marked as expected to fail while the excuse was out. Someone who had not written them compared them with their earlier form, and ran them.
+Only the marks had been added. Both failed at their last assertion, since the newcomer had no rows. They pass now, and only the marks have gone.
 
 **Attacked.** A revoked and forgotten device whose enrolment is given back is revoked again, also behind a snapshot. Only read: a device that claims a newer first form for its own join is still put out by way of its forgotten code.
 A second attack staged an add that is sent again for lack of a receipt, and found late-2.
 
-**Cost.** A device keeps up to 4,096 ids, and those of one more snapshot.
+**Cost.** A device keeps up to 4,096 ids, and those of one more snapshot. The circles' lists are counted under late-2.

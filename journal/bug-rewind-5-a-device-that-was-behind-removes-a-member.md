@@ -1,6 +1,6 @@
 # rewind-5: a device that had only been behind removed a member who had been let in meanwhile
 
-Status: open.
+Status: partly fixed.
 
 **How it showed.** It was staged in an attack on [ops-1](bug-ops-1-a-device-returns-after-a-restore-and-a-trim.md), since whose fix a device that is away across a restart and a trim rewinds although it has lost nothing.
 A manager's device had read a removal. The member was added again, a snapshot forgot the removal, and the returning device removed her. It also removed a member whom it knew as waiting, and who had since shown her pass. That took no snapshot.
@@ -23,10 +23,19 @@ The first manager's device sends its add again. A snapshot forgets somebody else
 A narrower rule was tried, which always asked for a later enrolment or add in both logs. It still failed the second case. The logs can part long before the restart, so equal positions prove nothing.
 That fix also counted a pass from the start of the place that it ends. A second attack showed that this let a removed manager back in ([late-1](bug-late-1-a-removed-manager-returns-by-his-invite.md)), so it was taken out too.
 
-**What remains.** She is still removed if she was added again and a snapshot has forgotten her removal, or if she has shown her pass meanwhile. She can then be added once more.
-The rosters can be the same as if her first add and her removal had been lost, and only the add had come back. To keep her in would then seal rows for a removed member.
+**Fix.** Only hashes and keys now count as proof that the restored log has what the device had read (`has_removal` in `sync/restart/absent.rs`).
 
-**Tests.** In `crates/circlestore/tests/attacks/restart_needless_rewinds.rs`, that of the pass and the four of a member who is added again are expected to fail.
-The first four in `restart_lost_removals.rs` are cases that failed with the first fix.
+- A removal is not lost if both logs have one later epoch of the circle, with the same commitment, and she was out when that opened. An opening has a new key, and is never given back.
+- Nothing of a roster is lost if its chain in the restored log remembers the device's head. A pass that was shown meanwhile counts if that holds for the circle and for the store.
 
-**Cost.** None.
+**What remains.** She is still removed if a snapshot has forgotten her removal, and the two logs remember no common epoch after it. The fix does not help there: a circle opens one only for its next write or add, and a later removal has it forgotten.
+The rosters can then be the same as if her first add and her removal had been lost, and only the add had come back. To keep her in would seal rows for a removed member.
+A member who has shown her pass is still removed if either roster has since had a snapshot, or 128 changes. She can then be added once more.
+
+**Tests.** In `crates/circlestore/tests/attacks/restart_needless_rewinds.rs`, the last two pass with the fix. The four before them are expected to fail.
+The first four in `restart_lost_removals.rs` are cases that failed with the first fix, and pass with this one.
+
+**The tests were checked.** Someone who had not written them compared the five that were expected to fail with their form under the first fix, and ran them.
+Only the marks differed. Each failed at its last assertion, since the member did not get the manager's write.
+
+**Cost.** None. But since the second fix of [late-2](bug-late-2-a-resent-add-undoes-a-forgotten-removal.md), what remains also holds for a removal that the device's own roster has forgotten.

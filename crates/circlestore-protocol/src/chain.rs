@@ -57,6 +57,13 @@ impl Chain {
         (self.length, self.hash, self.last) == (other.length, other.hash, other.last)
     }
 
+    /// Whether it is known to hold all the entries of `other`. It can tell only by the heads that it remembers.
+    pub fn continues(&self, other: &Self) -> bool {
+        let age = self.length.checked_sub(other.length);
+        let remembered = age.and_then(|age| self.recent.get(usize::try_from(age).ok()?));
+        remembered == Some(&other.head().hash)
+    }
+
     /// The position of the last entry.
     pub fn last(&self) -> Position {
         self.last

@@ -1,4 +1,4 @@
-//! The queued items that a change to the store's roster has overtaken, and that must never be sent.
+//! The queued items that a change to a roster has overtaken, and that must never be sent.
 //!
 //! The roster does not say afterwards that consent was once required, or who stood a user down. So a device
 //! notes it as it reads the change. Every copy of the device that holds the item reads that change too.
@@ -39,7 +39,17 @@ pub(crate) fn note_items(
     let items = database.outbox().items().iter();
     let earlier = items.take_while(|it| Some(it.id) != id);
     let unaware = earlier.filter(|it| it.saved.is_none() && it.rights_needed_after() < position);
-    let mut noted = BTreeSet::from_iter(unaware.filter(|it| overtakes(it)).map(|it| it.seq));
+    keep(database, unaware.filter(|it| overtakes(it)))
+}
+
+/// The same for any item, saved or not, as the device leaves the log that they were made in.
+pub(crate) fn note_all(database: &Database, overtakes: impl Fn(&Item) -> bool) -> Result<()> {
+    let items = database.outbox().items().iter();
+    keep(database, items.filter(|it| overtakes(it)))
+}
+
+fn keep<'a>(database: &Database, items: impl Iterator<Item = &'a Item>) -> Result<()> {
+    let mut noted = BTreeSet::from_iter(items.map(|it| it.seq));
     if noted.is_empty() {
         return Ok(());
     }

@@ -168,16 +168,12 @@ fn add_after_the_restart(is_behind_a_snapshot: bool) {
     assert_eq!(column(&dan, NOTES), [Value::from("dose")], "he is out");
 }
 
-// Known issue ops-3.
 #[test]
-#[should_panic(expected = "he is out")]
 fn a_manager_who_returns_does_not_remove_a_member_who_was_added_after_the_restart() {
     add_after_the_restart(false);
 }
 
-// Known issue ops-3.
 #[test]
-#[should_panic(expected = "he is out")]
 fn nor_does_she_if_a_snapshot_has_taken_the_place_of_the_add() {
     add_after_the_restart(true);
 }

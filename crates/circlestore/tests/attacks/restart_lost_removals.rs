@@ -27,7 +27,7 @@ fn length(stage: &Stage) -> usize {
     stage.engine.full_records(stage.ada.store()).len()
 }
 
-fn send_without_hearing_back(stage: &mut Stage, device: &Device) {
+pub fn send_without_hearing_back(stage: &mut Stage, device: &Device) {
     let before = length(stage);
     assert!((1..100).any(|steps| {
         stage.crash_after(device, steps, |_, _| {});
@@ -196,9 +196,7 @@ fn a_forgotten_removal_holds_although_the_add_is_sent_again_after_the_restart() 
     forget_a_removal(true);
 }
 
-// Known issue late-2.
 #[test]
-#[should_panic(expected = "the removed member reads it")]
 fn so_it_does_if_the_add_is_sent_again_after_the_remover_has_returned() {
     forget_a_removal(false);
 }

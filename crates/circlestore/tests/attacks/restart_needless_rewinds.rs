@@ -9,6 +9,7 @@ use crate::{
     old_backups::{forget, hire_signer},
     restart_after_trimming::{position, trim_past},
     restart_gaps::{end_restart, sign_snapshot},
+    restart_old_adds::{forget_removals, with_managers},
     restarts::{LEFT, NOTES, TAKE, note, restart, restore, with_code, with_team},
     script::force,
     stage::{Stage, column, run},
@@ -186,9 +187,27 @@ fn so_does_she_if_they_have_none() {
     add_again_and_forget(Added::AfterItBehindASnapshot, true);
 }
 
-// Known issue rewind-5.
 #[test]
-#[should_panic(expected = "she is out")]
+fn she_stays_in_if_the_device_had_read_a_write_to_the_circle_after_her_removal() {
+    let (mut stage, mut signer, [ben, cleo, dan, ..], circle) = with_managers();
+    let (ada, users) = (stage.ada.clone(), [cleo.user().unwrap()]);
+    ben.remove_members(circle, &users).unwrap();
+    run(&ben, &note(circle, "deleted"));
+    run(&ben, "DELETE FROM note");
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &dan, &ada]);
+    sign_snapshot(&mut stage, &mut signer, Audience::Store);
+    stage.sync(&[&ada]);
+    forget_removals(&mut stage, &mut signer, circle);
+    stage.sync(&[&dan]);
+    dan.add_members(circle, &users, false).unwrap();
+    stage.sync(&[&dan, &ada]);
+    restart(&mut stage);
+    return_after_a_trim(&mut stage, &ben);
+    assert_stays_in(&mut stage, &ben, &cleo, circle);
+}
+
+#[test]
 fn a_member_who_has_shown_her_pass_meanwhile_stays_in() {
     let (mut stage, [ada, ben, _], circle) = with_team();
     let code = ada.invite("Eve", false, Invitation::WEEK).unwrap().code;

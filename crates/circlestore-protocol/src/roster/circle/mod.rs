@@ -160,6 +160,21 @@ impl CircleRoster {
             .map(|(user, _)| *user)
     }
 
+    /// Everyone of whom it remembers a place or a removal.
+    pub fn named(&self) -> impl Iterator<Item = UserId> {
+        self.members.keys().copied()
+    }
+
+    /// Where each device has last removed a user or made her read-only, even if she was not in.
+    pub fn removals(&self, user: UserId) -> &[(DeviceId, Position)] {
+        self.members.get(&user).map_or(&[], |it| &it.removals[..])
+    }
+
+    /// The position of the latest removal or end of a period that it has forgotten, or the log's start.
+    pub fn forgotten_removal(&self) -> Position {
+        self.forgotten_removal
+    }
+
     /// Whether anyone has been removed or made read-only, whether or not it still knows who.
     pub(super) fn has_had_a_removal(&self) -> bool {
         self.forgotten_removal > Position::START

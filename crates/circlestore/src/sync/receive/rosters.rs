@@ -156,6 +156,8 @@ fn read_change(
     };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
     let horizon = batch.sync_state.rosters.horizon(Audience::Store);
+    let snapshot_of = (audience.circle()).filter(|_| matches!(change, Change::Snapshot(_)));
+    let before = snapshot_of.and_then(|it| batch.sync_state.rosters.circle(it).cloned());
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
     batch.unsaved.rosters.extend(rows);
@@ -185,6 +187,9 @@ fn read_change(
     restart::keeping::note_change(batch, position, entry)?;
     if let (Audience::Store, Change::Snapshot(snapshot)) = (audience, change) {
         restart::forgotten::note_snapshot(batch.database, horizon, &snapshot.terms)?;
+    }
+    if let Some((circle, before)) = snapshot_of.zip(before) {
+        restart::forgotten_members::note_snapshot(batch, circle, &before, true)?;
     }
     let sync_state = &mut *batch.sync_state;
     (sync_state.recovery).follow_change(batch.database, &sync_state.rosters, (position, entry))?;

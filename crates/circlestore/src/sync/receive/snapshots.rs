@@ -71,6 +71,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
         .map(|chain| chain.last())
         .unwrap_or_default();
     let was_enrolled = rosters.store().principal(me).is_some();
+    let before = (audience.circle()).and_then(|it| Some((it, rosters.circle(it)?.clone())));
 
     let adopted = rosters.adopt(copy, me, followed);
     let Some(Adopted { rows, .. }) = adopted.map_err(|denial| refusal(position, denial))? else {
@@ -88,6 +89,9 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     crate::sync::restart::keeping::note_snapshot(batch, audience)?;
     if audience == Audience::Store {
         crate::sync::restart::forgotten::clear(batch.database)?;
+    }
+    if let Some((circle, before)) = before {
+        crate::sync::restart::forgotten_members::note_snapshot(batch, circle, &before, false)?;
     }
     let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);
     recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;

@@ -20,6 +20,8 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::forgotten_members::ForgottenMembers;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Absent {
     /// The devices and codes that had ended.
@@ -37,6 +39,9 @@ pub(super) struct Absent {
     /// Set if nobody has to be put out, and no roster has changed since that was found.
     #[serde(skip)]
     found_clear: OnceLock<()>,
+    /// Those of `members` whose removal had been forgotten, so that nobody gives it back. This has a record of its own.
+    #[serde(skip)]
+    pub kept_out: Vec<(CircleId, UserId, Position)>,
 }
 
 /// Who has reason to be in a circle.
@@ -68,7 +73,7 @@ impl Absent {
         former: &Rosters,
         restored: &Rosters,
         head: Position,
-        too_new: &BTreeSet<Position>,
+        (too_new, lists): (&BTreeSet<Position>, &BTreeMap<CircleId, ForgottenMembers>),
         reader: DeviceId,
     ) {
         let was = former.store();
@@ -95,18 +100,23 @@ impl Absent {
             !(former.circle(circle)).is_some_and(|it| it.left_since(user, since))
         });
 
+        self.kept_out.retain(|it| self.members.contains(it));
+
+        let no_list = ForgottenMembers::default();
         for (id, circle) in former.circles() {
             let barred = circle
                 .listed(Rosters::NOW)
                 .filter(|it| circle.awaited_pass(*it).is_some());
-            // That `restored` has already ended her place proves nothing: a removed manager can have done that.
-            self.barred.extend(barred.map(|user| (id, user, head)));
-            // A removal that `restored` does not show counts as lost, although a snapshot may only have forgotten
-            // it. No position tells a new add from her lost one, since the logs can part long before the restart.
+            // That `restored` has already ended her place counts only if it lacks no change. Otherwise a manager
+            // whose removal or revocation is lost can have done that.
+            let lacks_nothing = continues(former, restored, id.into())
+                && continues(former, restored, Audience::Store);
+            let seen = former.chain(id.into()).filter(|_| lacks_nothing);
+            let since = seen.map_or(head, |it| it.last());
+            self.barred.extend(barred.map(|user| (id, user, since)));
             for user in circle.former_members() {
                 let last = circle.periods(user).last();
-                let now = restored.circle(id).map_or(&[][..], |it| it.periods(user));
-                if !last.is_some_and(|last| now.contains(last)) {
+                if !last.is_some_and(|last| has_removal(former, restored, (id, user), *last)) {
                     let horizon = former.horizon(id.into());
                     let since = match restored.circle(id) {
                         Some(now) => last_removal_again(circle, now, user, horizon)
@@ -119,10 +129,19 @@ impl Absent {
                 }
             }
             // The backup may be so old that the removal has been forgotten.
+            let list = lists.get(&id).unwrap_or(&no_list);
+            for (user, last) in list.still_out(circle) {
+                if !has_removal(former, restored, (id, user), last) {
+                    self.members.push((id, user, head));
+                    self.kept_out.push((id, user, head));
+                }
+            }
+            // The list may lack some.
             if let Some(now) = restored.circle(id) {
                 let is_forgotten = |user: &UserId| {
                     let since = now.periods(*user).last().map(|period| period.from);
                     circle.periods(*user).is_empty()
+                        && !list.never_named(circle, *user)
                         && since.is_none_or(|it| may_be_forgotten(id.into(), it))
                 };
                 let forgotten = now.listed(Rosters::NOW).filter(is_forgotten);
@@ -308,7 +327,10 @@ impl Absent {
             unwelcome.map(move |user| (id, user))
         });
         let let_in = let_in.chain(self.with_other_passes(rosters));
-        let members = BTreeSet::from_iter(back_in.chain(let_in));
+        let unopposed = (self.kept_out.iter())
+            .filter(|it| is_open_to_an_old_add(rosters, it, reader))
+            .map(|&(circle, user, _)| (circle, user));
+        let members = BTreeSet::from_iter(back_in.chain(let_in).chain(unopposed));
         let removal = |&(circle, user): &(CircleId, UserId)| {
             let decided_at = rosters.chain(circle.into())?.last();
             let is_due = is_concerned(rosters, circle, reader)
@@ -409,6 +431,66 @@ impl Absent {
             && !removed.any(|it| is_still_in(rosters, it))
             && !self.stems_from_the_ended(rosters, device)
     }
+}
+
+/// Whether `restored` has the removal that ended a user's `last` period in `former`. If it no longer shows that, only
+/// its history can prove it. No position does, since the logs can part long before the restart.
+fn has_removal(
+    former: &Rosters,
+    restored: &Rosters,
+    (id, user): (CircleId, UserId),
+    last: Period,
+) -> bool {
+    let Some((now, until)) = restored.circle(id).zip(last.until) else {
+        return false;
+    };
+    // A manager whose removal is lost could copy an opening.
+    let was_out_at = |opening| !now.periods(user).iter().any(|it| it.holds(opening));
+    now.periods(user).contains(&last) || shares_history(former, restored, id, until, was_out_at)
+}
+
+/// Whether both rosters of a circle are known to have the same changes up to `position`. An epoch that both have
+/// opened later shows that, since an opening has a new key and is never given back. `counts` can rule one out.
+pub(super) fn shares_history(
+    former: &Rosters,
+    restored: &Rosters,
+    circle: CircleId,
+    position: Position,
+    counts: impl Fn(Position) -> bool,
+) -> bool {
+    let audience = circle.into();
+    let Some((had, has)) = former.epochs(audience).zip(restored.epochs(audience)) else {
+        return false;
+    };
+    let mut later = (had.iter()).filter(|it| it.span.from > position && counts(it.span.from));
+    continues(former, restored, audience)
+        || later.any(|was| {
+            (has.get(was.epoch))
+                .is_some_and(|is| (is.span.from, is.commitment) == (was.span.from, was.commitment))
+        })
+}
+
+/// Whether a roster of `restored` is known to have all the changes that it has in `former`.
+fn continues(former: &Rosters, restored: &Rosters, audience: Audience) -> bool {
+    (restored.chain(audience).zip(former.chain(audience)))
+        .is_some_and(|(is, was)| is.continues(was))
+}
+
+/// Whether `manager` should remove a user although she is not in. That supersedes an old add of her which is sent
+/// again or given back. To remove her only afterwards would be too late, since an add comes with the key.
+fn is_open_to_an_old_add(
+    rosters: &Rosters,
+    &(circle, user, since): &(CircleId, UserId, Position),
+    manager: DeviceId,
+) -> bool {
+    let is_unopposed = |it: &CircleRoster| {
+        it.periods(user).is_empty()
+            && it.removals(user).is_empty()
+            && it.forgotten_removal() <= since
+    };
+    rosters.circle(circle).is_some_and(is_unopposed)
+        && rosters.role(user, Audience::Store, Rosters::NOW).is_some()
+        && rosters.runs(manager, circle.into(), Rosters::NOW)
 }
 
 /// Where a restored roster has made up for a user's last removal in the `former` one. An earlier removal will not do,

@@ -7,7 +7,7 @@ use circlestore_protocol::{
     Unready, UserId, WriteId,
 };
 
-use super::giving::GivingStep;
+use super::{giving::GivingStep, old_adds};
 use crate::{
     Result, Syncer,
     storage::{
@@ -119,7 +119,10 @@ impl ChangeGiver {
             return Ok(GivingStep::Nothing);
         }
         let name = name_of(syncer, owed)?;
-        let follows_a_removal = is_member && self.had_a_removal.contains(&audience);
+        let follows_a_removal = is_member
+            && self.had_a_removal.contains(&audience)
+            && !(syncer.device.lock())
+                .read(|it| old_adds::meets_a_new_removal(it, rosters, (audience, &first.change)))?;
         let lost = LostChange {
             audience,
             first,

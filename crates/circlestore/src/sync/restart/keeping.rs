@@ -379,6 +379,7 @@ pub(in crate::sync) fn forget_circle(
     circle: CircleId,
     is_listed: bool,
 ) -> Result<()> {
+    super::forgotten_members::forget_circle(batch.database, circle)?;
     let is_open = (batch
         .sync_state
         .rosters
@@ -411,6 +412,7 @@ pub(in crate::sync) fn forget_everything(batch: &mut ReceiveBatch<'_>) -> Result
     batch.sync_state.recovery.forget_rewind(batch.database)?;
     super::forgotten::clear(batch.database)?;
     handover::forget_all(batch)?;
+    super::forgotten_members::clear(batch.database)?;
     spare_wraps::forget_all(batch.database)?;
     let tables = batch.database.kept_entries().forget_all()?;
     traces::owe_scrubbing(batch.database, tables)

@@ -12,6 +12,8 @@
 //! | `recovery` | what the device remembers of restarts |
 //! | `absent` | makes sure that nobody who had been removed or revoked is back in |
 //! | `forgotten` | tells a newcomer from a revoked device that the roster has forgotten |
+//! | `forgotten_members` | does the same for a circle's former members |
+//! | `old_adds` | keeps an add of the lost log from undoing a removal that it had not seen |
 //! | `giving` | the order of the third step |
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
 //! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
@@ -35,6 +37,7 @@ mod correcting;
 pub(super) mod covered;
 mod displaced;
 pub(super) mod forgotten;
+pub(super) mod forgotten_members;
 pub(super) mod giving;
 mod halves;
 pub(super) mod handover;
@@ -42,6 +45,7 @@ pub(super) mod keeping;
 mod lapses;
 pub(super) mod last_copy;
 mod meanings;
+pub(super) mod old_adds;
 mod own_writes;
 pub(super) mod recovery;
 pub(super) mod reordering;

@@ -18,6 +18,8 @@ const RECORD: &str = "recovery";
 /// The record of the deletes in the log that the device last left.
 pub(super) const FORMER_DELETES: &str = "former deletes";
 const NO_ADMIN: &str = "rewound as no admin";
+/// The record of [`Absent::kept_out`].
+const KEPT_OUT: &str = "kept out";
 
 /// It is stored by each method that changes it, in the caller's transaction.
 #[derive(Default, Serialize, Deserialize)]
@@ -71,6 +73,9 @@ impl Recovery {
         let mut recovery: Self = database.get(RECORD)?.unwrap_or_default();
         recovery.was_no_admin = database.get(NO_ADMIN)?.unwrap_or_default();
         recovery.lapses = Lapses::load(database)?;
+        if let Some(rewind) = &mut recovery.latest {
+            rewind.absent.kept_out = database.get(KEPT_OUT)?.unwrap_or_default();
+        }
         recovery.list_former_rows(database)?;
         Ok(recovery)
     }
@@ -133,6 +138,9 @@ impl Recovery {
         (position, entry): (Position, &Entry),
     ) -> Result<()> {
         (self.lapses).follow(database, rosters, position, entry)?;
+        if self.latest.is_some() {
+            super::old_adds::follow_change(database, rosters, (position, entry))?;
+        }
         self.follow(database, rosters, |it| it.follow_change(rosters, entry))
     }
 
@@ -182,6 +190,7 @@ impl Recovery {
         super::displaced::forget(database, |_| true)?;
         self.rewinds += 1;
         self.lapses.note_rewind(database, self.rewinds)?;
+        database.put(KEPT_OUT, &rewind.absent.kept_out)?;
         self.latest = Some(rewind);
         self.list_former_rows(database)?;
         database.put(RECORD, self).map(|()| self.rewinds)
@@ -216,6 +225,8 @@ impl Recovery {
         super::displaced::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
         database.forget(super::reordering::FIRST_ORDER)?;
+        database.forget(KEPT_OUT)?;
+        super::old_adds::forget(database)?;
         database.forget(super::last_copy::OUTLIVED)?;
         database.forget(super::handover::READERS)?;
         database.forget(super::unreturned::FORGOTTEN_AUTHORS)?;

@@ -10,7 +10,9 @@ use circlestore_protocol::{
 use circlestore_rows::ReadThrough;
 
 use super::{
-    displaced, forgotten, meanings,
+    displaced, forgotten,
+    forgotten_members::{self, ForgottenMembers},
+    meanings, old_adds,
     recovery::{FormerSchema, Rewind},
     unreturned,
 };
@@ -343,6 +345,7 @@ fn rewind(
     reopened::forget(batch.database)?;
     expected_writes::forget(batch.database)?;
     forgotten::clear(batch.database)?;
+    forgotten_members::clear(batch.database)?;
     batch.database.forget(UNCONFIRMED)?;
     writes::replay_store(batch)?;
     // Taking the circles out of view has just noted the trim points of the log that is lost.
@@ -404,7 +407,9 @@ fn set_aside(
     let (rows, former) = (database.rows(), &sync_state.rosters);
     let earlier = sync_state.recovery.latest();
     let mut absent = earlier.map(|it| it.absent.clone()).unwrap_or_default();
-    absent.extend(former, restored, head, &ages.too_new, batch.identity.id());
+    let (forgotten, me) = (ForgottenMembers::load(database)?, batch.identity.id());
+    absent.extend(former, restored, head, (&ages.too_new, &forgotten), me);
+    old_adds::note_rewind(database, (former, restored), me)?;
     let mut circle_tables = (earlier.map(|it| it.circle_tables.clone())).unwrap_or_default();
     for (table, origin) in rows.originals().of_circle_tables() {
         circle_tables.entry(table).or_insert(origin);

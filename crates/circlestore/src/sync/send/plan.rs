@@ -22,6 +22,7 @@ use crate::{
     },
     sync::{
         body::{PartBody, may_be_tagged_as_an_undo},
+        restart::old_adds,
         sync_state::SyncState,
     },
 };
@@ -574,7 +575,9 @@ impl SendPlanner<'_> {
     }
 
     fn plan_change(&self, item: &Item, intent: &Intent) -> Result<Option<SendPlan>> {
-        Ok(match overtaken::has(self.database, item)? {
+        let is_superseded = overtaken::has(self.database, item)?
+            || old_adds::is_superseded(&self.sync_state.rosters, item, self.identity.id());
+        Ok(match is_superseded {
             true => self.reject(Rejection::Superseded),
             false => Some(SendPlan::Change(intent.clone())),
         })
