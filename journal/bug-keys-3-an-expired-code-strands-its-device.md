@@ -22,4 +22,10 @@ Also staged: a cancelling that waits for that admin holds up neither writes nor 
 
 **Why no rule on today's entries can mend the rest.** Take two histories. In one, a device joined in the lost part, and a plain member read that. In the other, somebody finds the expired code after the restore and signs a join with it, and a plain member says that she had read it.
 The restored relay, the code's maker and every admin are sent the same bytes in both, since a join has no time that anyone else has signed. So whatever lets the first device back in (P81) lets the stranger in (P53).
-Two things would tell them apart, and neither was built. A relay could sign each join that it accepts, with a key that backups hold. Or an admin or another device of that user could vouch for a join that she has read, which needs a rule that revives a cancelled code.
+Two things would tell them apart. A relay could sign each join that it accepts, with a key that backups hold, which was not built. Or an admin or another device of that user could vouch for a join that she has read.
+
+**What was taken out.** The vouching was built for format 6, in a form that revives no code. While a restart was open, nobody cancelled a code of the backup that had expired over a day ago.
+The relay took a join by such a code only from an admin's device, or from another of that user's. Staged with a link that had expired two days before: either of those brought the device and its write back, and a plain member's word was refused.
+
+But the device of a plain member who had read the join then sent nothing, until one of those two returned or the restart ended. It has seen the code used, and seals nothing while the restored log gives that code new keys.
+Whoever had joined still has the code, and may have been revoked, so that wait must stay. One stranded device would have become many that stop, and give nothing back. A rule that revives a cancelled code would avoid the wait. It was not built.
