@@ -471,9 +471,13 @@ Seeds 1,000 to 6,999 and 15,000 to 19,999 all ran, in a debug build. **Two of th
 | seed | at fault | cause |
 | --- | --- | --- |
 | 16294 | the system | [A sort by a column that had not moved was refused](bug-sweep-4-a-sort-of-a-renamed-table-is-refused.md) after its table was renamed. It is fixed. |
-| 18770 | the checker | A read-only admin queued in format 5 a removal that format 6 forbids, and the store was raised before its turn. The checker knew no such way to lose a right. The correction has no staged test. |
+| 18770 | the checker | A read-only admin queued in format 5 a removal that format 6 forbids, and the store was raised before its turn. The checker knew no such way to lose a right. |
 
 Both held with those changes, and so did seeds 0 to 999.
+
+Someone who had not written it then checked the correction for 18770, which is 9ec46803. It accepts one more rejection: `NotPermitted`, of a removal that was made in format 5, if in some state of format 6 its read-only author would be the heir. The checker forbids logging the removal in just those states.
+Every other kind of item, error and state is judged as before, so nothing was tightened. `raising_the_format_is_a_cause_to_reject_only_a_removal_by_which_a_read_only_admin_would_inherit`, in `regressions/rights.rs`, stages it.
+It asks the checker about every error, before the raise and after it, for that removal and for three that differ from it in one respect. Only that one case is accepted.
 
 ## Seeds from 20,000 on
 

@@ -892,6 +892,14 @@ impl Checker {
         }
     }
 
+    /// The errors with which an item could be rejected now.
+    #[cfg(test)]
+    pub fn causes_to_reject(&self, phone: usize, id: WriteId) -> Vec<&'static str> {
+        let item = &self.watched[phone].items[&id];
+        let errors = Rejection::all().map(|it| it.name());
+        Vec::from_iter(errors.filter(|it| self.has_cause_to_reject(phone, item, it)))
+    }
+
     fn has_cause_to_reject(&self, phone: usize, item: &ObservedItem, error: &str) -> bool {
         let (device, members) = (self.watched[phone].id, &self.members);
         let lost = |audience: &Audience| {
