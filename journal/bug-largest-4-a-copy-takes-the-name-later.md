@@ -22,3 +22,6 @@ Making every late reference lose once its parent's table has been replaced would
 An earlier insert counts as leaving out the key if a column that it names has been renamed or dropped in a migration since.
 
 **What it does not cover.** A key that a migration gives is its author's choice, as in any table. An expression that only turns out to be NULL counts as such a key.
+A table that is created again empty starts from 1, [as in SQLite](bug-largest-2-retired-keys-of-a-replaced-table.md), even if a later migration fills it from a copy.
+
+**Attacked.** Staged, and held: a copy that is renamed or rebuilt before it takes the name, an insert behind `WITH`, and a quoted name with its schema. A migration cannot read a view. A copy of a copy got through, and so did one that the last migration renames: see [owed-3](bug-owed-3-a-copy-of-a-copy.md).

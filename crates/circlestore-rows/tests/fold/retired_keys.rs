@@ -507,6 +507,54 @@ fn a_late_reference_reaches_no_row_that_a_copy_got_before_it_took_its_parents_na
     }
 }
 
+#[test]
+fn a_late_reference_reaches_no_new_row_of_a_copy_that_was_made_in_several_steps() {
+    let copy = |from: &str, to: &str| {
+        format!("CREATE TABLE {to} ({COLUMNS}); INSERT INTO {to} SELECT * FROM {from};")
+    };
+    let (first, second) = (copy("supply", "mid"), copy("mid", "fresh"));
+    let (direct, masks) = (copy("supply", "fresh"), MASKS.replace("supply", "fresh"));
+    let swap = "DROP TABLE supply; ALTER TABLE fresh RENAME TO supply";
+    let refill = |from| format!("DROP TABLE supply; {}", copy(from, "supply"));
+    let mut reached = Vec::new();
+    // Each line is a migration.
+    for ddl in [
+        format!("{first}\n{second}\n{swap}"),
+        format!("{first}\n{second} DROP TABLE mid\n{swap}"),
+        format!("{first}\n{second} {swap}"),
+        format!("{first}\n{second}\n{}", refill("fresh")),
+        format!("{first}\n{second} {}", refill("fresh")),
+        format!(
+            "{first}\nALTER TABLE mid RENAME TO kept; {}",
+            refill("kept")
+        ),
+        format!(
+            "{first} {}\nALTER TABLE mid RENAME TO fresh\n{swap}",
+            MASKS.replace("supply", "mid")
+        ),
+        format!("{direct}\nWITH one AS (SELECT 1) {masks}\n{swap}"),
+        format!("{direct}\nINSERT INTO main.\"FRESH\" (name) SELECT 'masks'\n{swap}"),
+        format!(
+            "{direct} {masks}\n{} DROP TABLE fresh; ALTER TABLE next RENAME TO fresh\n{swap}",
+            copy("fresh", "next")
+        ),
+    ] {
+        let mut member = Member::new(SUPPLIES);
+        member.migrate(GLOVES);
+        let late = member.device.make("INSERT INTO purchase VALUES ('a', 1)");
+        member.write(NO_GLOVES);
+        for migration in ddl.lines() {
+            if is_refused_for_a_copy(&mut member.device, &[], migration) {
+                break;
+            }
+            member.migrate(migration);
+        }
+        member.migrate(MASKS);
+        reached.extend(member.fold(&late).is_none().then_some(ddl));
+    }
+    assert_eq!(reached, [""; 0]);
+}
+
 fn is_refused_for_a_copy(device: &mut Device, queue: &[String], ddl: &str) -> bool {
     let (prepared, position) = (Schema::prepare_migration(ddl, 0), device.position.next());
     match device.rows.preview_migration(queue, &prepared, position) {

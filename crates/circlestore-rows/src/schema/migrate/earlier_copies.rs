@@ -7,7 +7,7 @@
 //! queued. It goes by the text alone, since a delete may get to the log first. This is no rule of the fold.
 
 use super::{
-    reseeding::{has_name, leaves_out_a_key, names_with_copies, statements_on},
+    reseeding::{leaves_out_a_key, names_with_copies, statements_on},
     row_statement::RowVerb,
 };
 use crate::schema::{
@@ -33,7 +33,7 @@ impl Schema {
                 && before.children(old).next().is_some()
                 && match self.may_have_copied(old, heir) {
                     true => heir.since < position && before.has_numbered_rows_of(heir),
-                    false => self.fills_from_a_copy(heir, old, before, ddl),
+                    false => self.copies_of(old).iter().any(|it| it.id == heir.id),
                 }
             {
                 report.add(0, Problem::ReplacedByEarlierCopy(old.name.clone()));
@@ -58,18 +58,15 @@ impl Schema {
         })
     }
 
-    /// Whether the latest migration fills `heir` from an older table that may be a copy of `old`.
-    fn fills_from_a_copy(&self, heir: &Table, old: &Table, before: &Self, ddl: &str) -> bool {
-        let source = SchemaSource::new(ddl);
-        let names = names_with_copies(heir, self.latest_position(), &source);
-        let mut copies = (before.tables.iter())
-            .filter(|it| it.since > old.since && before.may_have_copied(old, it));
-        let statements = statements_on(&names, &source);
-        copies.any(|copy| {
-            statements.iter().any(|(_, it)| {
-                it.verb == RowVerb::Insert
-                    && (has_name(it.with, &copy.name) || has_name(it.rest, &copy.name))
-            })
-        })
+    /// The table, and the later ones that may have its rows, by way of any number of others.
+    fn copies_of<'a>(&'a self, table: &'a Table) -> Vec<&'a Table> {
+        let mut found = vec![table];
+        let mut later = Vec::from_iter(self.tables.iter().filter(|it| it.since > table.since));
+        while let Some(at) = (later.iter())
+            .position(|into| found.iter().any(|from| self.may_have_copied(from, into)))
+        {
+            found.push(later.swap_remove(at));
+        }
+        found
     }
 }
