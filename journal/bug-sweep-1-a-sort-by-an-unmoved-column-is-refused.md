@@ -12,3 +12,5 @@ The simulation's app uses its former query again.
 **Test.** `after_a_rebuild_a_query_may_sort_by_the_number_of_a_column_that_has_not_moved`, in `crates/circlestore-rows/tests/fold/sandbox.rs`. It fails without the fix, and also lists numbers that must still be refused.
 
 **Cost.** None. The rule still errs towards refusing: a number that lies behind a moved or dropped column, in the `*` of a subquery, a view or a later table, or in a rearranged table that has been [renamed to a name that another has had](bug-sweep-4-a-sort-of-a-renamed-table-is-refused.md).
+
+**Attacked.** Staged with fifteen queries: other spellings of the number, a table in quotes or parentheses, a view, a common table expression, and aliases. An alias that was another table's name got through, which is [owed-2](bug-owed-2-an-alias-passes-for-the-first-table.md). The others held.

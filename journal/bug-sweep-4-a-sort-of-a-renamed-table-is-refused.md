@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_renamed_and_rebuilt_table_may_be_sorted_by_the_number_of_a_column_that_has_not_moved`, in `crates/circlestore-rows/tests/fold/sandbox.rs`. It fails without the fix. It also checks that a moved column's number is still refused, and so is the first column's under a name that another table has had. The seed holds with the fix.
 
 **Cost.** None.
+
+**Attacked.** Staged in `a_number_does_not_pass_to_a_rearranged_table_that_takes_a_name_which_was_in_use`. It held for a name that a dropped or renamed table had had. It did not for a view's name, with or without a rebuild: see [owed-1](bug-owed-1-a-table-takes-a-views-name.md).

@@ -38,6 +38,12 @@ pub enum StatementRefusal {
          list the columns that the statement reads and fills"
     )]
     RearrangedTable(String),
+    /// It names this circle table, whose name was that of a view which may have shown less.
+    #[error(
+        "a migration has given the name of the view {0} to a table that holds circles' rows; \
+         have an admin rename the table to a name that nothing has had"
+    )]
+    ReplacedView(String),
     /// It reads circles' rows, and names a column without its table, or by an alias that two tables have. Before a
     /// migration, that name meant another table's column, or an alias.
     #[error(

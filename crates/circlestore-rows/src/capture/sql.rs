@@ -294,6 +294,9 @@ fn each_statement(
     if let Some(table) = tables.catalog().schema().rearranged_table_in(sql) {
         return Err(StatementRefusal::RearrangedTable(table).into());
     }
+    if let Some(name) = tables.catalog().replaced_view(sql) {
+        return Err(StatementRefusal::ReplacedView(name).into());
+    }
     if let Some(name) = tables.catalog().captured_name(sql, tables.connection())? {
         return Err(StatementRefusal::CapturedName(name).into());
     }

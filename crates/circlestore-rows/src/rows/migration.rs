@@ -128,6 +128,7 @@ impl Rows {
         }
         let (migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
         migrated.check_continuity(&schema, ddl)?;
+        migrated.check_replaces_no_view(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
         migrated.check_counts_on_no_deleted_key(&schema, ddl)?;
         migrated.check_copies_keep_keys_retired(&schema, ddl)?;

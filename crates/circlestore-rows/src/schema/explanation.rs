@@ -388,6 +388,11 @@ impl Problem {
                 "apps that read this name may write what they read where others can see it",
                 "drop the view, and create the new one under a new name",
             ),
+            Self::ReplacesViewOfCircles(name) => unsupported(
+                &format!("this gives the name of the view `{name}` to a table of circles' rows"),
+                "apps that read this name may write what they read where others can see it",
+                "give the table a name that nothing has had",
+            ),
             Self::TakesFormerName => unsupported(
                 &format!(
                     "`{subject}` holds circles' values, and is renamed to a name that another column has given up"

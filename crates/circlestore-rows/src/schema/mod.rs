@@ -56,6 +56,7 @@ mod unique_constraints;
 mod unlisted_stars;
 mod write_rules;
 
+pub(crate) use migrate::replaced_views::ReplacedViews;
 pub(crate) use rewrite::as_written;
 use std::{borrow::Cow, collections::BTreeSet};
 

@@ -114,6 +114,8 @@ pub(super) enum Problem {
     },
     /// Its name.
     ChangesViewOfCircles(String),
+    /// The name that the view had, and the table takes.
+    ReplacesViewOfCircles(String),
     TakesFormerName,
     TakesPrivateName,
     TakesPrivateColumn,

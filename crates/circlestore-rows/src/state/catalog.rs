@@ -13,8 +13,8 @@ use crate::{
     Error, Result, Value,
     key::Key,
     schema::{
-        Conversion, Converted, Converter, KeyColumn, Reference, ReferenceId, ReferenceKind, Schema,
-        Table, TableId, UnlistedStars,
+        Conversion, Converted, Converter, KeyColumn, Reference, ReferenceId, ReferenceKind,
+        ReplacedViews, Schema, Table, TableId, UnlistedStars,
     },
     value::{Row, pack},
 };
@@ -45,6 +45,7 @@ pub(crate) struct Catalog {
     /// The hashes of texts in which no name is captured.
     cleared: Mutex<BTreeSet<[u8; 32]>>,
     unlisted_stars: OnceLock<UnlistedStars>,
+    replaced_views: OnceLock<ReplacedViews>,
 }
 
 struct Derived {
@@ -97,6 +98,7 @@ impl Catalog {
             converters: Mutex::default(),
             cleared: Mutex::default(),
             unlisted_stars: OnceLock::new(),
+            replaced_views: OnceLock::new(),
         })
     }
 
@@ -108,6 +110,12 @@ impl Catalog {
     pub(crate) fn miscounting_definition(&self, sql: &str) -> Option<String> {
         let unlisted = (self.unlisted_stars).get_or_init(|| UnlistedStars::of(&self.schema));
         unlisted.counted_in(&self.schema, sql)
+    }
+
+    /// A circle table that an app's statements name, and that has taken the name from a view which showed less.
+    pub(crate) fn replaced_view(&self, sql: &str) -> Option<String> {
+        let replaced = (self.replaced_views).get_or_init(|| ReplacedViews::of(&self.schema));
+        replaced.named_in(sql)
     }
 
     pub(crate) fn installed(&self) -> bool {

@@ -1,6 +1,7 @@
 //! An app cannot get around the rules.
 
 use circlestore_rows::Value;
+use circlestore_rows::schema::Schema;
 
 use crate::device::{A, Device, larkspur};
 
@@ -579,6 +580,186 @@ fn a_renamed_and_rebuilt_table_may_be_sorted_by_the_number_of_a_column_that_has_
     device.migrate(&swap_later);
     let query = "SELECT * FROM memo ORDER BY 1";
     assert_eq!(device.refusal(query), "SqlNotAllowed");
+}
+
+/// Two notes, which `label` sorts one way and `topic` the other.
+fn with_two_notes(more: &str) -> Device {
+    let schema = format!(
+        "CREATE TABLE van (id TEXT PRIMARY KEY, plate TEXT, seats TEXT);
+         CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, label TEXT, topic TEXT,
+           x TEXT, y TEXT, PRIMARY KEY (circle, id)); {more}"
+    );
+    let mut device = Device::new(&schema, &[A]);
+    device.write(
+        "INSERT INTO van (id) VALUES ('v');
+         INSERT INTO note (circle, id, label, topic) VALUES ($A, 'm', 1, 2), ($A, 'n', 2, 1)",
+    );
+    device
+}
+
+fn rebuild_of_note(order: &str) -> String {
+    let columns = order.replace(',', " TEXT,");
+    format!(
+        "CREATE TABLE next (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, {columns} TEXT,
+           PRIMARY KEY (circle, id));
+         INSERT INTO next SELECT circle, id, {order} FROM note; DROP TABLE note; ALTER TABLE next RENAME TO note"
+    )
+}
+
+#[test]
+fn no_spelling_of_a_number_or_a_star_sorts_by_a_column_that_has_moved() {
+    let mut changed = Vec::new();
+    for query in [
+        "SELECT * FROM note ORDER BY 0_3",
+        "SELECT * FROM note ORDER BY - -3",
+        "SELECT * FROM note ORDER BY ((3) COLLATE nocase)",
+        "SELECT * FROM note ORDER BY likely(3)",
+        "SELECT * FROM note ORDER BY 1 NULLS LAST, (SELECT 1 LIMIT 1), 3",
+        "SELECT * FROM 'note' ORDER BY 3",
+        "SELECT * FROM (note) ORDER BY 3",
+        "SELECT * FROM note van ORDER BY 3",
+        "SELECT van.* FROM van AS v, note AS van ORDER BY 3",
+        "SELECT van.* FROM van v, note van ORDER BY 3",
+        "SELECT van.* FROM main.van 'v' JOIN note van ORDER BY 3",
+        "SELECT van.* FROM van left_one, (SELECT * FROM note) van ORDER BY 3",
+        "SELECT \"join\".* FROM van JOIN note \"join\" ORDER BY 3",
+        "SELECT * FROM every_note ORDER BY 3",
+        "WITH RECURSIVE one AS (SELECT 1), \"VAN\" AS (SELECT * FROM note) SELECT * FROM van ORDER BY 3",
+    ] {
+        let query = format!("SELECT id FROM ({query} LIMIT 1)");
+        let mut device = with_two_notes("CREATE VIEW every_note AS SELECT * FROM note");
+        let before = device.read(&query);
+        let is_rebuilt = (device.try_migrate(&rebuild_of_note("topic, label, x, y"))).is_ok();
+        if !is_rebuilt {
+            device = with_two_notes("");
+            device.migrate(&rebuild_of_note("topic, label, x, y"));
+        }
+        if device.draft(&query).is_ok() && device.read(&query) != before {
+            changed.push(query);
+        }
+    }
+    assert_eq!(changed, [""; 0]);
+}
+
+#[test]
+fn a_number_does_not_pass_to_a_rearranged_table_that_takes_a_name_which_was_in_use() {
+    let rebuild = rebuild_of_note("label, topic, y, x");
+    let take = "ALTER TABLE note RENAME TO memo";
+    let view = "CREATE VIEW memo AS SELECT circle, id, topic FROM note";
+    let table = "CREATE TABLE memo (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, other TEXT,
+        PRIMARY KEY (circle, id))";
+    let mut changed = Vec::new();
+    // Each line is a migration.
+    for (more, ddl) in [
+        (view, format!("DROP VIEW memo\n{rebuild}\n{take}")),
+        (view, format!("DROP VIEW memo; {take}")),
+        (view, format!("DROP VIEW memo\n{take}")),
+        (table, format!("{rebuild}\nDROP TABLE memo; {take}")),
+        (table, format!("{rebuild}\nDROP TABLE memo\n{take}")),
+        (
+            table,
+            format!("ALTER TABLE memo RENAME TO old\n{rebuild}\n{take}"),
+        ),
+        (
+            table,
+            format!("ALTER TABLE memo RENAME TO old\nDROP TABLE old\n{rebuild}\n{take}"),
+        ),
+        (
+            table,
+            format!("DROP TABLE memo\n{}", rebuild.replace("TO note", "TO MEMO")),
+        ),
+    ] {
+        let mut device = with_two_notes(more);
+        let ddl = ddl.replace("\n ", " ");
+        let query = "SELECT * FROM memo ORDER BY 3";
+        if ddl.lines().all(|it| device.try_migrate(it).is_ok()) && device.draft(query).is_ok() {
+            changed.push(ddl);
+        }
+    }
+    assert_eq!(changed, [""; 0]);
+}
+
+#[test]
+fn a_circle_table_does_not_show_more_under_the_name_of_a_view_that_it_has_replaced() {
+    let take = "DROP VIEW shared; ALTER TABLE note RENAME TO Shared";
+    let query = "SELECT label FROM 'shared'";
+    for (views, is_the_same) in [
+        (
+            "CREATE VIEW shared AS SELECT * FROM note WHERE topic = 1",
+            false,
+        ),
+        (
+            "CREATE VIEW shared AS SELECT topic AS label FROM note",
+            false,
+        ),
+        (
+            "CREATE VIEW shared (a, b, c, label, e, f) AS SELECT * FROM note",
+            false,
+        ),
+        (
+            "CREATE VIEW some AS SELECT * FROM note WHERE topic = 1;
+             CREATE VIEW IF NOT EXISTS main.\"SHARED\" AS SELECT * FROM some",
+            false,
+        ),
+        ("CREATE VIEW shared AS SELECT * FROM note", true),
+    ] {
+        for ddl in [take.to_owned(), take.replace(';', "\n")] {
+            let mut device = with_two_notes(views);
+            let before = device.read(query);
+            let mut is_refused = false;
+            // A modified program sends the migration although `migrate` refuses it.
+            for migration in ddl.lines() {
+                let prepared = Schema::prepare_migration(migration, 0);
+                let position = device.position.next();
+                is_refused = (device.rows.preview_migration(&[], &prepared, position)).is_err();
+                device.migrate(migration);
+            }
+            if is_the_same || device.draft(query).is_ok() {
+                assert_eq!(device.read(query), before, "{views}");
+            }
+            assert_eq!(is_refused, !is_the_same, "{views}");
+
+            // An honest admin can mend it.
+            let prepared = Schema::prepare_migration("ALTER TABLE shared RENAME TO memo", 0);
+            let position = device.position.next();
+            (device.rows.preview_migration(&[], &prepared, position)).unwrap();
+            device.migrate("ALTER TABLE shared RENAME TO memo");
+            assert_eq!(device.read("SELECT label FROM memo"), ["1", "2"]);
+
+            // A view may stand in for a table that has had its name.
+            device.migrate("CREATE VIEW shared AS SELECT * FROM memo");
+            assert_eq!(device.draft(query).is_ok(), is_the_same, "{views}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_view_or_a_trigger_that_reads_that_name() {
+    let shared = "CREATE VIEW shared AS SELECT * FROM note WHERE topic = 1";
+    let take = "DROP VIEW shared; ALTER TABLE note RENAME TO shared";
+    for reader in [
+        "CREATE VIEW listed AS SELECT label FROM shared",
+        "CREATE TRIGGER publish AFTER INSERT ON van BEGIN
+           UPDATE van SET plate = (SELECT group_concat(label) FROM shared); END",
+    ] {
+        for legacy in ["", "PRAGMA legacy_alter_table = ON;"] {
+            let mut device = with_two_notes(&format!("{shared}; {reader}"));
+            assert!(
+                device.try_migrate(&format!("{legacy} {take}")).is_err(),
+                "{reader}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_circle_table_may_take_its_former_name_back_from_a_view() {
+    let mut device = with_two_notes("");
+    device.migrate(
+        "ALTER TABLE note RENAME TO memo; CREATE VIEW note AS SELECT circle, id, label FROM memo",
+    );
+    device.migrate("DROP VIEW note; ALTER TABLE memo RENAME TO note");
+    assert_eq!(device.read("SELECT label FROM note"), ["1", "2"]);
 }
 
 #[test]

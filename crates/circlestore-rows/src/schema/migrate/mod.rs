@@ -22,6 +22,7 @@ pub(super) mod meanings;
 pub(super) mod places;
 pub(super) mod price;
 pub(super) mod renames;
+pub(super) mod replaced_views;
 mod reseeding;
 pub(super) mod rewrite;
 mod row_statement;

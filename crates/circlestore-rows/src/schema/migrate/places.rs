@@ -76,9 +76,15 @@ impl Schema {
             return usize::MAX;
         };
         let (star, name) = (results[listed], query.skip_schema(from + 1));
-        let alias = name + 1 + usize::from(query.is(name + 1, TK_AS));
-        let starts_with_it = star.tokens.len() == 1
-            || ([name, alias].iter()).any(|at| query.name(*at).eq_ignore_ascii_case(&star.name(0)));
+        // A table that has an alias leaves its own name to another.
+        let known_as = match query.kind(name + 1) {
+            TK_COMMA | TK_JOIN | TK_JOIN_KW | TK_INDEXED | TK_NOT | TK_WHERE | TK_GROUP
+            | TK_ORDER => name,
+            TK_AS => name + 2,
+            _ => name + 1,
+        };
+        let starts_with_it =
+            star.tokens.len() == 1 || query.name(known_as).eq_ignore_ascii_case(&star.name(0));
         let table = (self.table_named(&query.name(name)))
             .filter(|it| starts_with_it && !is_a_common_table(statement, &it.name));
         // Its columns were not compared by place with those of a table whose name it has taken.

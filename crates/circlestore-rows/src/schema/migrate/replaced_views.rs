@@ -1,0 +1,96 @@
+//! A circle table that has been renamed to the name of a view of its rows.
+//!
+//! An app may publish what it reads from a view that shows only some of a circle's rows or columns. If the table
+//! took that name, the same statement would read the rest. The fold accepts such a migration, since logs may have
+//! one. So the admin's device refuses to queue it, and every device refuses the statements that have the name.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::Position;
+use sqlite3_parser::lexer::sql::TokenType::*;
+
+use super::reseeding::has_name;
+use crate::schema::{
+    Schema, SchemaErrors, Table,
+    parse::{source::SchemaSource, statement::Statement},
+    problem::Problem,
+    report::ProblemReport,
+};
+
+/// The names that have passed to a circle table from a view which may have shown less, and still show that table.
+pub(crate) struct ReplacedViews(BTreeSet<String>);
+
+impl ReplacedViews {
+    pub(crate) fn of(schema: &Schema) -> Self {
+        let mut found = BTreeSet::new();
+        for table in
+            (schema.tables.iter()).filter(|it| it.audience.is_some() && it.past.dropped.is_none())
+        {
+            let names = table.past.former_names().chain([&*table.name]);
+            let taken = names.filter(|it| has_replaced_a_view(schema, table, it));
+            found.extend(taken.map(str::to_ascii_lowercase));
+        }
+        Self(found)
+    }
+
+    /// One that the text has as a word, whatever it means there.
+    pub(crate) fn named_in(&self, sql: &str) -> Option<String> {
+        let is_named = |name: &&String| has_name(SchemaSource::new(sql).whole(), name);
+        self.0.iter().find(is_named).cloned()
+    }
+}
+
+impl Schema {
+    /// Checks the latest migration, whose text is `ddl` and which was made on top of `before`.
+    pub(crate) fn check_replaces_no_view(
+        &self,
+        before: &Self,
+        ddl: &str,
+    ) -> Result<(), SchemaErrors> {
+        let (earlier, mut report) = (ReplacedViews::of(before).0, ProblemReport::default());
+        for name in ReplacedViews::of(self).0 {
+            if !earlier.contains(&name) {
+                report.add(0, Problem::ReplacesViewOfCircles(name));
+            }
+        }
+        report.conclude(ddl)
+    }
+}
+
+fn has_replaced_a_view(schema: &Schema, table: &Table, name: &str) -> bool {
+    let has_it = |at: Position| at >= table.since && table.name_at(at).eq_ignore_ascii_case(name);
+    let history = schema.history();
+    // A table that has had the name from its start has no rows from the time of such a view.
+    let Some(taken) = (history.iter().position(|it| has_it(it.0))).filter(|_| !has_it(table.since))
+    else {
+        return false;
+    };
+    let has_a_view = |texts: &[(Position, String)],
+                      counts: &dyn Fn(Position, Statement) -> bool| {
+        texts.iter().any(|(at, text)| {
+            let source = SchemaSource::new(text);
+            let statements = source.statements().into_iter();
+            (statements.filter_map(|it| definition_of_view(it, name))).any(|it| counts(*at, it))
+        })
+    };
+    let may_show_less = |at: Position, view: Statement| {
+        at < table.since || !selects_all_of(view, &table.name_at(at))
+    };
+    // If the table has been renamed again, a view may stand in for it.
+    has_a_view(&history[..taken], &may_show_less)
+        && (table.name.eq_ignore_ascii_case(name) || has_a_view(&history[taken..], &|_, _| true))
+}
+
+/// What follows the name, if the statement creates a view of that name.
+fn definition_of_view<'a>(statement: Statement<'a>, name: &str) -> Option<Statement<'a>> {
+    let view = (1..=2).find(|&at| statement.is(0, TK_CREATE) && statement.is(at, TK_VIEW))?;
+    let at = statement.skip_schema(view + if statement.is(view + 1, TK_IF) { 4 } else { 1 });
+    (statement.name(at).eq_ignore_ascii_case(name)).then(|| statement.after(at))
+}
+
+fn selects_all_of(definition: Statement, table: &str) -> bool {
+    let mut start = [TK_AS, TK_SELECT, TK_STAR, TK_FROM].into_iter().enumerate();
+    start.all(|(at, kind)| definition.is(at, kind))
+        && definition.tokens.len() == 5
+        && definition.name(4).eq_ignore_ascii_case(table)
+}
