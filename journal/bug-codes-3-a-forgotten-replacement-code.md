@@ -12,4 +12,5 @@ Status: fixed.
 
 **Cost.** In that folder, another user's replacement code that the log lacks also finishes the first join.
 
-**Attacked.** Only by reading, which found nothing beyond that cost.
+**Attacked.** Staged in `a_forgotten_code_of_one_kind_lets_no_other_users_code_finish_its_join`. Beyond that cost, no invite, link or replacement code of another user finished such a join.
+The join still failed if the snapshot kept an earlier replacement code of the same user, which is [owed-5](bug-owed-5-an-earlier-replacement-code.md).

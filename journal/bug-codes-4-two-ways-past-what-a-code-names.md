@@ -15,4 +15,4 @@ Status: fixed.
 
 **Cost.** Codes are longer in more stores, since a code that expires is cancelled too. A code from the lost part is refused as `InviteEnded` if another change to the store's roster was logged while the restart was on its way.
 
-**Attacked.** Only by reading. A snapshot cannot make later codes stop naming the store, since it forgets neither a cancelled invite nor an admin's codes.
+**Attacked.** A snapshot forgets neither a cancelled invite nor an admin's codes, which was only read. But it does forget those of someone who becomes an admin later, and a true appointment fits a long false history as the restart did. That was staged, and is [owed-4](bug-owed-4-a-key-from-before-an-appointment.md).

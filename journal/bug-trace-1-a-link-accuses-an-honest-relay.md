@@ -1,6 +1,6 @@
 # trace-1: a linked device accused an honest relay
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A manager was removed from a circle, a member made a link, and the manager was added again and signed a snapshot. The device that used the link failed with `RelayTampered`.
 
@@ -15,5 +15,6 @@ In a circle from before format 6 it can leave the appointment out. In any circle
 
 **Limits.** A device can also meet such a snapshot after it has joined, if it had not yet got that circle's roster. Its user may have left the circle before she used the link, and have been added again.
 It then stops with the same error, and must be linked again.
+`a_link_works_although_a_manager_who_was_appointed_after_it_has_signed_an_older_circles_snapshot`, in the same file, is expected to fail. The device cannot take that snapshot without also taking a removed manager's.
 
 **Attacked.** Only read. The same snapshots are refused as before, and only the error differs.

@@ -137,6 +137,7 @@ impl Rosters {
     pub fn shows_a_former_admin(&self, rows: impl IntoIterator<Item = RowKey>) -> bool {
         let mut ids = rows.into_iter().filter_map(RowKey::principal);
         self.store.has_a_former_admin_device()
+            || self.store.may_have_an_earlier_key_of_an_admin()
             || ids.any(|it| self.store.is_cancelled_admin_code(it))
     }
 

@@ -174,6 +174,13 @@ impl User {
         })
     }
 
+    /// Where she joined, if she was made an admin only later.
+    pub(super) fn joined_before_an_appointment(&self) -> Option<Position> {
+        let joined = self.spans().next()?.from;
+        let mut rights = self.rights.iter();
+        (rights.any(|(right, it)| *right == Right::Admin && it.from > joined)).then_some(joined)
+    }
+
     /// Whether she was given a right, or new keys, after `seen` and before `position`.
     pub(super) fn has_gained_since(&self, seen: Position, position: Position) -> bool {
         let rights = self.rights.iter().map(|(_, period)| *period);

@@ -774,3 +774,61 @@ fn a_creator_who_has_been_stood_down_cannot_sign_for_a_device_that_knows_it() {
         .adopt(&copy, log.id(cy), Position::START);
     assert_eq!(adopted.map(drop), rejected(Rejection::NotPermitted));
 }
+
+/// Her phone was stolen, or her link had leaked, before she became an admin. The relay ends the roster before that
+/// was revoked, and puts her true appointment behind a long history of the thief's.
+#[test]
+fn nor_can_what_was_revoked_before_its_user_became_an_admin() {
+    let mut taken = Vec::new();
+    for choice in 0..1 << 2 {
+        let [is_a_device, is_forgotten] = [0, 1].map(|bit| choice >> bit & 1 == 1);
+        let (mut log, [_, cy, _], _) = Log::with_circle_in_format_6();
+        let code = log.invite(ADA, false).unwrap();
+        let eve = log.join(code).unwrap();
+        let mut stolen = log.link(eve);
+        if is_a_device {
+            stolen = log.join(stolen).unwrap();
+        }
+        let mut fork = log.clone();
+        log.change(eve, log.revoke_device(stolen)).unwrap();
+        if is_forgotten {
+            log.snapshot(ADA, STORE).unwrap();
+            assert!(log.rosters.store().principal(log.id(stolen)).is_none());
+        }
+        let appointment = log.compose(ADA, log.set_admin(eve, true)).unwrap();
+        log.admit(appointment.clone()).unwrap();
+
+        if !is_a_device {
+            stolen = fork.join(stolen).unwrap();
+        }
+        for _ in 0..135 {
+            fork.change(stolen, open(STORE)).unwrap();
+        }
+        fork.admit(appointment).unwrap();
+        fork.snapshot(stolen, STORE).unwrap();
+        let mut victim = linked_by(&log, cy);
+        if fork.catch_up(cy, &mut victim).is_ok() && !victim.is_store_cut_short() {
+            taken.push((is_a_device, is_forgotten));
+        }
+    }
+    assert_eq!(taken, []);
+}
+
+/// A join that was cut short can be finished only then. The circle's history needs the earlier code, and not the later.
+#[test]
+fn a_snapshot_keeps_a_used_replacement_code_unless_the_roster_then_shows_that_it_is_forgotten() {
+    for has_the_circle_changed in [false, true] {
+        let (mut log, [bob, cy, _], circle) = Log::with_circle_in_format_6();
+        log.replacement(ADA, cy).unwrap();
+        if has_the_circle_changed {
+            log.change(bob, open(circle)).unwrap();
+        }
+        let code = log.replacement(ADA, cy).unwrap();
+        let phone = log.join(code).unwrap();
+        log.snapshot(ADA, STORE).unwrap();
+        let store = log.rosters.store();
+        let is_kept = store.principal(log.id(code)).is_some();
+        assert_ne!(is_kept, store.has_forgotten_replacement_of(log.id(phone)));
+        assert_eq!(is_kept, has_the_circle_changed);
+    }
+}

@@ -117,6 +117,30 @@ fn a_join_is_finished_by_its_own_code_although_a_snapshot_has_taken_its_place() 
     stage.sync(&[&join(folder.path(), &code)]);
 }
 
+/// Has the log trimmed, and then a snapshot forget this code, which has ended.
+fn forget(stage: &mut Stage, admin: &mut Mallory, code: &Code) {
+    let (ada, store) = (stage.ada.clone(), admin.rosters(stage).store());
+    let horizon = store.principal(code.id()).unwrap().span.until.unwrap();
+    // A snapshot forgets only what is older than the log's trim point.
+    let limits = Limits {
+        retention: Duration::from_secs(600),
+        ..Limits::default()
+    };
+    stage.relay = Stepped::new(stage.engine.clone(), limits, 1);
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    run(&ada, "INSERT INTO notice VALUES ('later', NULL)");
+    stage.sync(&[&ada]);
+    (0..60).for_each(|_| stage.relay.advance(Duration::from_secs(30)));
+    let forgets = vec![code.id()];
+    let terms = SnapshotTerms { horizon, forgets };
+    let audience = Audience::Store;
+    let snapshot = admin.change(stage, &Intent::Snapshot { audience, terms });
+    force(stage, snapshot.entry);
+}
+
 #[test]
 fn so_is_a_join_with_a_replacement_code_that_a_snapshot_has_forgotten() {
     let (mut stage, folder) = (Stage::new(), tempfile::tempdir().unwrap());
@@ -133,31 +157,45 @@ fn so_is_a_join_with_a_replacement_code_that_a_snapshot_has_forgotten() {
         "InviteEnded"
     );
 
-    let used = admin.rosters(&stage).store().principal(code.id()).unwrap();
-    let horizon = used.span.until.unwrap();
-    // A snapshot forgets only what is older than the log's trim point.
-    let limits = Limits {
-        retention: Duration::from_secs(600),
-        ..Limits::default()
-    };
-    stage.relay = Stepped::new(stage.engine.clone(), limits, 1);
-    stage.rules = CheckpointRules {
-        keeper: true,
-        ..eager()
-    };
-    run(&ada, "INSERT INTO notice VALUES ('later', NULL)");
-    stage.sync(&[&ada]);
-    (0..60).for_each(|_| stage.relay.advance(Duration::from_secs(30)));
-    let terms = SnapshotTerms {
-        horizon,
-        forgets: vec![code.id()],
-    };
-    let audience = Audience::Store;
-    let snapshot = admin.change(&stage, &Intent::Snapshot { audience, terms });
-    force(&mut stage, snapshot.entry);
+    forget(&mut stage, &mut admin, &code);
     let phone = join(folder.path(), &code);
     stage.sync(&[&phone]);
     assert_eq!(phone.user().unwrap(), ben);
+}
+
+#[test]
+fn a_forgotten_code_of_one_kind_lets_no_other_users_code_finish_its_join() {
+    for is_replacement in [false, true] {
+        let (mut stage, folder) = (Stage::new(), tempfile::tempdir().unwrap());
+        let (ada, mut admin) = (stage.ada.clone(), Mallory::hired(&mut stage));
+        ada.set_admin(admin.device.user().unwrap(), true).unwrap();
+        let [cleo, dee] = ["Cleo", "Dee"].map(|name| stage.hire(name));
+        let replace = |it: &Device| ada.invite_replacement(it.user().unwrap(), Invitation::WEEK);
+        let invite = |name| ada.invite(name, false, Invitation::WEEK);
+        let code = if is_replacement {
+            replace(&dee)
+        } else {
+            invite("Ben")
+        };
+        let code = code.unwrap().code;
+        stage.sync(&[&ada]);
+        enrol_only(&mut stage, folder.path(), &code);
+        forget(&mut stage, &mut admin, &code);
+
+        let others = [invite("Eve"), cleo.link(Invitation::WEEK)];
+        let replacement = replace(&cleo).unwrap().code;
+        let refusal = |stage: &mut Stage, code: &Code| failure(stage, &join(folder.path(), code));
+        // No signature tells a forgotten replacement code from another that the log lacks.
+        if !is_replacement {
+            assert_eq!(refusal(&mut stage, &replacement), "InviteEnded");
+        }
+        for other in others {
+            assert_eq!(refusal(&mut stage, &other.unwrap().code), "InviteEnded");
+        }
+        stage.sync(&[&ada]);
+        assert_eq!(refusal(&mut stage, &replacement), "DeviceExists");
+        stage.sync(&[&join(folder.path(), &code)]);
+    }
 }
 
 /// The relay shows the code the true roster, and keeps the join. It then shows the device a snapshot of

@@ -42,6 +42,15 @@ impl StoreRoster {
         let spent = (self.principals())
             .filter(|(id, it)| self.is_spent(it, horizon) && !is_needed(*id, it));
         let mut going: BTreeSet<_> = spent.map(|(id, _)| id).take(most).collect();
+        // Using a replacement code ends its user's others. One of those would pass for it if it alone were forgotten.
+        let ending = |it: &Principal| {
+            (it.code_kind() == Some(CodeKind::Replacement)).then_some((it.user, it.span.until))
+        };
+        let staying = self.principals().filter(|(id, _)| !going.contains(id));
+        let endings: BTreeSet<_> = staying.filter_map(|(_, it)| ending(it)).collect();
+        going.retain(|id| {
+            (self.principal(*id).and_then(ending)).is_none_or(|it| !endings.contains(&it))
+        });
         let staying = self.principals().filter(|(id, _)| !going.contains(id));
         let mut sponsors: Vec<_> = staying.filter_map(|(_, it)| it.sponsor()).collect();
         while let Some(id) = sponsors.pop() {

@@ -230,6 +230,18 @@ impl StoreRoster {
         })
     }
 
+    /// Whether an admin may have lost a device or cancelled a code before she was appointed. A relay could put her
+    /// true appointment behind a history in which she has not. A snapshot may have forgotten either while she was no admin.
+    pub(super) fn may_have_an_earlier_key_of_an_admin(&self) -> bool {
+        let mut admins = self.admins.iter().filter_map(|it| self.user(*it));
+        admins.any(|user| {
+            user.joined_before_an_appointment().is_some_and(|joined| {
+                self.record.horizon > joined
+                    || (user.principals.iter()).any(|it| self.is_cancelled_admin_code(*it))
+            })
+        })
+    }
+
     /// Whether a code has ended unused, and would have enrolled a device of an admin.
     pub(super) fn is_cancelled_admin_code(&self, id: DeviceId) -> bool {
         let Some(code) = self.principal(id).filter(|it| it.span.until.is_some()) else {
