@@ -382,7 +382,10 @@ impl Log {
         let must_sync =
             frame.summary.change.is_durable() || frame.end() > self.synced + MOST_UNSYNCED;
         let mut result = self.file.write_at(&bytes, self.end).map_err(Error::from);
-        let is_whole_commit = result.is_ok()
+        // A disk can store what it reports as failed, unless it reports that it is full.
+        let is_full =
+            matches!(&result, Err(Error::Io(it)) if it.kind() == std::io::ErrorKind::StorageFull);
+        let may_be_a_whole_commit = !is_full
             && matches!(&frame.summary.change, Change::Pages(batch, _) if batch.commit.is_some());
         if must_sync {
             result = result.and_then(|()| self.sync());
@@ -392,7 +395,7 @@ impl Log {
             let removed = (self.file.truncate(self.end))
                 .or_else(|_| self.file.write_at(&[0; PREFIX_SIZE], self.end));
             return Err(match removed.and(self.file.sync()) {
-                Err(cause) if is_whole_commit => Error::CommitInDoubt(cause),
+                Err(cause) if may_be_a_whole_commit => Error::CommitInDoubt(cause),
                 Err(_) | Ok(()) => error,
             });
         }

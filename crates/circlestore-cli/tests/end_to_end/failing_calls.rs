@@ -357,6 +357,44 @@ fn a_failed_commit_to_an_encrypted_folder_is_in_doubt_then_too() {
 }
 
 #[test]
+fn a_commit_that_a_disk_stores_as_it_breaks_counts_only_if_it_is_said_to_be_in_doubt() {
+    let mut wrong = Vec::new();
+    for file in ["-wal", ".pages"] {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        if file == ".pages" {
+            ada.encrypt();
+        }
+        let (disk, mut counted) = (FailingDisk::new(&site), 0);
+        disk.set_failing(true);
+        for number in (1..).map(|it: u32| it.to_string()) {
+            // A reader that is killed leaves the write-ahead log to be recovered.
+            let mut following = ada.follow();
+            following.await_text("\"connected\"");
+            let rows = ada.count("item");
+            let settings = [
+                ("CALL", "write"),
+                ("PATH", file),
+                ("ONLY", &number),
+                ("STORES", ""),
+            ];
+            let ran = disk.spawn(&ada, &["sql", &item(&number)], &settings).wait();
+            following.kill();
+            if !disk.has_struck() || ran.status.success() {
+                break;
+            }
+            if ada.count("item") > rows {
+                counted += 1;
+                wrong.extend((ran.error() != "CommitInDoubt").then_some((file, number)));
+            }
+        }
+        assert!(counted > 0, "no failed commit was stored whole");
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
 fn a_first_backup_that_is_killed_at_any_moment_is_not_restored_as_if_it_were_whole() {
     let site = Site::new();
     let relay = site.relay();

@@ -21,7 +21,7 @@ impl Database {
         match outcome {
             Err(error) if has_begun_to_commit && code_of(&error).is_some() => {
                 let is_gone = !self.is_append_only() && self.overwrite_failed_commit();
-                if is_gone || !has_written_all(&error) {
+                if is_gone || !self.may_have_stored_all(&error) {
                     return Err(error);
                 }
                 Err(Error::CommitInDoubt(error.into()))
@@ -38,6 +38,18 @@ impl Database {
     pub(super) fn distrust_log_after(&self, error: &Error) {
         if code_of(error) == Some(ffi::SQLITE_IOERR_FSYNC) {
             busy::without_waiting(|| self.try_to_empty_log());
+        }
+    }
+
+    /// Whether a commit has failed at a step that follows the writing of its last page, or may be that writing.
+    /// A disk can store what it reports as failed, unless it reports that it is full.
+    fn may_have_stored_all(&self, error: &Error) -> bool {
+        match code_of(error) {
+            Some(
+                ffi::SQLITE_IOERR_FSYNC | ffi::SQLITE_IOERR_SHMSIZE | ffi::SQLITE_IOERR_SHMMAP,
+            ) => true,
+            Some(ffi::SQLITE_IOERR_WRITE) => !self.is_append_only(),
+            _ => false,
         }
     }
 
@@ -64,12 +76,4 @@ fn code_of(error: &Error) -> Option<i32> {
         Error::Rows(circlestore_rows::Error::Storage(error)) => error.sqlite_extended_error_code(),
         _ => None,
     }
-}
-
-/// Whether a commit has failed at a step that follows the writing of its last page.
-fn has_written_all(error: &Error) -> bool {
-    matches!(
-        code_of(error),
-        Some(ffi::SQLITE_IOERR_FSYNC | ffi::SQLITE_IOERR_SHMSIZE | ffi::SQLITE_IOERR_SHMMAP)
-    )
 }
