@@ -15,3 +15,5 @@ Status: fixed.
 **Attacked.** The list of formats did have `Merged`, so its test would have failed, but editing the list of an unreleased version satisfies that test. `each_type_of_the_previous_version_can_still_be_read`, in `protocol/tests/protocol/formats.rs`, now compares the source with version 5's lists. It fails with the field put back, even if `folder-6.txt` follows. It does not cover types that are new in version 6.
 
 The program of 256507fc then made stores of formats 5 and 6, with a circle, merge rules, migrations that late writes had missed, conflicts, undos, a checkpoint, pending writes, an encrypted folder and unused codes. Some were left in the middle of a restart, and some were restored from that program's backup. The present program opened and drained each. All devices and newcomers had the same rows and conflicts and passed `doctor`, also after a further migration. The changes to the rosters' rules and to a cluster's mark were only read.
+
+That test was then tried on changed sources. It failed, as it should, for a plain field in `Merged`, one with `#[serde(default)]`, and one behind a skipped field. It does not see a change to a type alias, such as `ColumnId`. No alias has changed since 256507fc, and the folder's list has since gained only last variants and skipped fields.

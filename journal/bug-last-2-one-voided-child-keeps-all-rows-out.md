@@ -17,3 +17,4 @@ A missing parent is found one step earlier, by `LooseRows::draft`, whose error e
 **Attacked.** On the command line it held for blocked parents, their descendants, children that had been given another parent, cycles, and deleted parents in the store.
 It broke if a later migration had added a reference by which a voided row named another audience. That row is now passed over too, and the last test in the same file failed without that.
 Seed 7811 held when it was run again, but left no voided row.
+The second half was then attacked with nine other later migrations, in `nor_does_one_that_breaks_any_other_rule_which_a_later_migration_has_added`. They add checks, a unique index, a formula or an index that fails on the row, and references to a column that it changes, or drop its table. The other rows came back each time, and every write applied.

@@ -359,6 +359,38 @@ fn a_migration_does_not_copy_an_indexs_rows_as_they_were_before_its_own_write() 
 }
 
 #[test]
+fn nor_does_it_by_another_spelling_or_through_a_view() {
+    let view = "CREATE VIEW texts AS SELECT body FROM fts__rows;";
+    let delete = "DELETE FROM fts WHERE rowid = 1;";
+    let copy = |from| format!("INSERT INTO kept SELECT body FROM {from};");
+    let mut stale = Vec::new();
+    for (earlier, ddl) in [
+        ("", format!("{delete} {} DROP TABLE fts", copy("main.\"FTS__Rows\""))),
+        ("", format!("{delete} {} DROP TABLE fts", copy("'fts__rows'"))),
+        ("", format!("WITH one AS (SELECT 1) {delete} {} DROP TABLE fts", copy("fts__rows"))),
+        ("", format!("{view} {delete} {} DROP VIEW texts; DROP TABLE fts", copy("texts"))),
+        (view, format!("{delete} {} DROP VIEW texts; DROP TABLE fts", copy("texts"))),
+        ("", format!("{delete} ALTER TABLE fts RENAME TO old; {} DROP TABLE old; DROP TABLE IF EXISTS fts", copy("old__rows"))),
+        (
+            "CREATE TABLE cue (id INTEGER PRIMARY KEY);
+             CREATE TRIGGER copy AFTER INSERT ON cue BEGIN INSERT INTO kept SELECT body FROM fts__rows; END",
+            format!("{delete} INSERT INTO cue VALUES (1); DROP TRIGGER copy; DROP TABLE fts"),
+        ),
+    ] {
+        let schema = "CREATE VIRTUAL TABLE fts USING fts5(body); CREATE TABLE kept (body TEXT PRIMARY KEY)";
+        let mut device = Device::new(schema, &[]);
+        device.write("INSERT INTO fts (rowid, body) VALUES (1, 'fox'), (2, 'hen')");
+        let has_applied = ([earlier, &ddl].iter().filter(|it| !it.is_empty()))
+            .all(|it| device.try_migrate(it).is_ok());
+        device.commit();
+        if has_applied && device.read("SELECT count(*) FROM kept WHERE body = 'fox'") != ["0"] {
+            stale.push(ddl);
+        }
+    }
+    assert_eq!(stale, [""; 0]);
+}
+
+#[test]
 fn a_migration_puts_nothing_of_a_circle_in_an_index_with_rows_of_its_own() {
     let schema = format!(
         "{NOTE} CREATE TABLE chart (

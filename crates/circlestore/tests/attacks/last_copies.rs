@@ -962,3 +962,55 @@ fn nor_does_one_that_a_new_reference_takes_outside_its_audience() {
     assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 1);
     assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
 }
+
+#[test]
+fn nor_does_one_that_breaks_any_other_rule_which_a_later_migration_has_added() {
+    let columns = "id TEXT PRIMARY KEY, code TEXT UNIQUE, kind TEXT";
+    let rebuild = |columns: &str| {
+        format!(
+            "CREATE TABLE new ({columns}); INSERT INTO new SELECT * FROM link;
+             DROP TABLE link; ALTER TABLE new RENAME TO link"
+        )
+    };
+    for ddl in [
+        rebuild(&format!("{columns} CHECK (kind != 'voided')")),
+        rebuild(&format!(
+            "{columns} CHECK (json_extract(nullif(kind, 'old'), '$') IS NULL)"
+        )),
+        rebuild(&format!("{columns}, CHECK (code IS NOT NULL)")),
+        "CREATE UNIQUE INDEX one_of_a_kind ON link (kind)".into(),
+        "ALTER TABLE link ADD size AS (abs(iif(kind = 'voided', -9223372036854775807 - 1, 0)))"
+            .into(),
+        "CREATE INDEX by_json ON link (json_extract(nullif(kind, 'old'), '$'))".into(),
+        "CREATE TABLE tag (id TEXT PRIMARY KEY, code TEXT REFERENCES link (code));
+         INSERT INTO tag VALUES ('t', 'before')"
+            .into(),
+        "CREATE TABLE tag (circle TEXT PRIMARY KEY REFERENCES circlestore_circles,
+           code TEXT REFERENCES link (code) ON DELETE CASCADE)"
+            .into(),
+        "DROP TABLE link".into(),
+    ] {
+        let mut stage = Stage::new();
+        let ada = stage.ada.clone();
+        ada.migrate(&format!("CREATE TABLE link ({columns})"))
+            .unwrap();
+        stage.sync(&[&ada]);
+        run(&ada, "INSERT INTO link VALUES ('changed', 'before', 'old')");
+        let writes = [
+            "UPDATE link SET code = 'after'",
+            "INSERT INTO link VALUES ('a', NULL, 'voided'), ('b', NULL, 'voided')",
+            "INSERT INTO price VALUES ('unrelated', 1)",
+        ];
+        let (mut stage, ada) = with_voided_on(stage, &writes);
+        ada.migrate_with(&ddl, circlestore::Allow::DESTROY).unwrap();
+        stage.sync(&[&ada]);
+        let undone = ada.restore_voided_rows(Audience::Store).expect(&ddl);
+        stage.sync(&[&ada]);
+        for id in undone.writes {
+            let state = ada.outbox_item(id).unwrap().unwrap().state;
+            assert_eq!(state, circlestore::ItemState::Applied, "{ddl}");
+        }
+        assert!(undone.left > 0, "{ddl}");
+        assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
+    }
+}
