@@ -19,7 +19,8 @@ In the history that was examined no acknowledged write was lost, and the full de
 later ones wait behind it. So the wait is the devices' lack of processor time. With all cores of the same busy machine, the longest stall in that trial was 5 s.
 
 **Tests.** `TestAFaultThatComesLateStillMeetsTheLoad`, which fails without the further writes, and the bound on memory in every trial. No test fails every time without the setting of the allocator.
-What remains has no test. It takes a machine that is starved for over 120 s, and a test with a shorter limit and paused devices would show only that the limit works.
+What remains takes a machine that is starved for over 120 s. `a_run_waits_for_devices_that_are_still_advancing`, in the lab's `workloads.rs`, is expected to fail, and shows it in small: narrow links slow the devices, and the limit is half a second.
+A run that waited for as long as devices advance would pass it. That would lift the trials' limit, so it was not built.
 
 **Cost.** The allocator makes more system calls, which was not timed. The setting takes one `unsafe` call. The test command is longer by the time for which the trials used to overlap other stages.
 

@@ -1,6 +1,6 @@
 # probe-10: a damaged text in one circle's row stopped the whole store
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** Another program had made one text in a circle's row invalid UTF-8. A delete of the row's parent, or a migration of its table, then failed every sync as `InvalidText`.
 
@@ -14,3 +14,4 @@ Status: fixed.
 
 **Attacked.** A circle row's text, key, reference or audience was damaged before each of six kinds of change, with and without a queued write to that row. Damage to a text or a reference never stopped the store, nor to a key with nothing queued.
 A damaged audience names no circle, and a queued write cannot be taken off a row whose key has changed. Both can still stop the device, as `DatabaseDamaged`. The first was called `StorageFailed`, which is fixed, with a test in the same file.
+`a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store` there is expected to fail. No fix was built: the row does not say which circle to load again.

@@ -89,6 +89,29 @@ fn a_relay_that_is_killed_under_load_loses_nothing_and_shows_as_a_stall() {
     );
 }
 
+/// The fault trials judge by such a run. Narrow links stand in for a lack of processor time, and half a second for
+/// their two minutes.
+// Known issue cluster-2.
+#[test]
+#[should_panic(expected = "a slow device counts as one that has stopped")]
+fn a_run_waits_for_devices_that_are_still_advancing() {
+    let settings = [
+        "--set=links = [{ share = 0.2, round_trip_ms = 20, mbit_s = 0.03 }]",
+        "--set=load.seconds = 3",
+        "--set=load.settle_seconds = 0.5",
+        "--set=people.full = 2",
+        "--set=past.away_share = 0",
+        "--set=sessions.short_share = 0",
+        "--set=events = []",
+    ];
+    let (_, report) = lab("run", "smoke.toml", &settings);
+    let missed = &report["broken"]["saved_reaches_all"];
+    assert!(
+        missed.is_null(),
+        "a slow device counts as one that has stopped: {missed}"
+    );
+}
+
 /// The command itself fails if a phone's rows differ from plain SQLite's.
 #[test]
 fn every_case_of_the_phone_ends_with_the_rows_of_plain_sqlite() {

@@ -130,8 +130,8 @@ fn a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_mig
     }
 }
 
-#[test]
-fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk() {
+/// Ben has yet to read a delete that reaches the damaged rows.
+fn with_a_damaged_audience() -> (Stage, Device, TempDir) {
     let (mut stage, ben, folder, _) = plot();
     let ada = stage.ada.clone();
     let (file, damage) = (
@@ -142,8 +142,24 @@ fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failin
         .unwrap();
     run(&ada, "DELETE FROM patient");
     stage.sync(&[&ada]);
+    (stage, ben, folder)
+}
+
+#[test]
+fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk() {
+    let (mut stage, ben, _folder) = with_a_damaged_audience();
     let error = stage.sync_with(&ben, |_, _| {}).unwrap_err();
     assert_eq!(error.name(), "DatabaseDamaged");
+}
+
+// Known issue probe-10.
+#[test]
+#[should_panic(expected = "the store has stopped")]
+fn a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store() {
+    let (mut stage, ben, _folder) = with_a_damaged_audience();
+    let _ = stage.sync_with(&ben, |_, _| {});
+    let patients = column(&ben, "SELECT id FROM patient");
+    assert_eq!(patients, [], "the store has stopped");
 }
 
 #[test]
