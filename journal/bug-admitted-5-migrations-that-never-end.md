@@ -9,7 +9,7 @@ Status: partly fixed.
 **What is fixed.** [Budgets](migration-limits.md) make the endless backfill lose as `TooCostly`. From store format 6, a later edition needs a later format, and relays admit a raise only to one that they know. So the false claim loses, and the checkpoint is refused.
 
 One run of a search index's query could also give five million entries of any length, all held in memory at every commit. A join that lacks its condition was enough.
-A run now gives nothing if its text is over 256 MiB plus 16 times that of its tables (`entries` in `local/search.rs`). That decides no verdict. A query that runs for each row has that much for each.
+A run now keeps only the first entry for each rowid, which is all that the index takes (`entries` in `local/search.rs`). Entries with rowids of their own are still all held, however long.
 
 **What is not.** These take a migration that is built for the purpose. [The security model](../docs/internals/security/admins.md#what-an-admin-can-do) lists them.
 
@@ -39,6 +39,8 @@ These other remedies were weighed, and not built.
 | Replace `instr`, `replace` and the like by functions that can be stopped. | CHECKs and migrations use them too, so any difference from SQLite's would change verdicts. It is the most promising, if each passes its call on to SQLite. |
 | Limit an index's query by time. | A slow or suspended phone would silently leave rows out of its index. |
 
-**The tests.** `a_migration_that_claims_a_later_edition_stops_devices_only_in_a_store_of_format_5`, in `circlestore/tests/attacks/migration_chain.rs`. The budgets' are in `rows/tests/fold/costs.rs`, as is `a_search_index_takes_no_text_that_is_out_of_all_proportion_to_its_tables`, which fails without its bound. `a_search_index_whose_query_can_spend_hours_in_one_call_is_refused`, in `rows/tests/schema/confinement.rs`, is expected to fail.
+**The tests.** `a_migration_that_claims_a_later_edition_stops_devices_only_in_a_store_of_format_5`, in `circlestore/tests/attacks/migration_chain.rs`. The budgets' are in `rows/tests/fold/costs.rs`, as is `a_search_index_holds_no_more_text_if_its_join_lacks_a_condition`, which fails if repeats are kept. `a_search_index_whose_query_can_spend_hours_in_one_call_is_refused`, in `rows/tests/schema/confinement.rs`, is expected to fail.
 
 **The cost.** A new merge rule, or any other new edition, now needs a new store format.
+
+**Attacked.** The first fix for the memory was a bound on the text of one run. Staged: it emptied an honest index, which is [large-2](bug-large-2-a-long-row-empties-an-index.md). It was taken out.

@@ -15,9 +15,9 @@ use super::{
     CommittedText, Occasion, Touches, external_content::ExternalContent, touches::KeyShape,
 };
 use crate::{
-    Error, Result,
+    Error, Result, Value,
     schema::{
-        ColumnId, LATEST, Schema, Table, TableId, quote,
+        ColumnId, Schema, Table, TableId, quote,
         search::{Feed, SearchPlan, create_keys_sql, drop_sql, keys_table},
     },
     state::{
@@ -26,7 +26,7 @@ use crate::{
         step_limit::{Progress, StepLimit},
         tables::{Tables, read_row},
     },
-    value::{Row, bytes_in, pack},
+    value::{Row, pack},
 };
 
 /// A feed is an admin's query, and runs on every reader. In one commit an index may take so many of
@@ -35,9 +35,6 @@ const STEPS_A_COMMIT: u64 = 200_000_000;
 const STEPS_A_ROW: u64 = 3000;
 /// The most entries that one run of a feed gives, since they are held in memory.
 const ENTRIES_A_ROW: usize = 5_000_000;
-/// They may have so many bytes, and so many times the bytes of the tables that the feed reads.
-const FREE_BYTES: u64 = 256 << 20;
-const GROWTH: u64 = 16;
 
 const DAMAGED: Error = Error::Damaged("list of search indexes");
 
@@ -63,8 +60,6 @@ struct SearchIndex {
     /// Quoted.
     keys: String,
     content: Option<ExternalContent>,
-    /// For each feed, the queries for the bytes in its tables.
-    sizes: Vec<Vec<String>>,
     steps: StepLimit,
 }
 
@@ -83,7 +78,6 @@ impl Searches {
         let mut add = |name: &str, feeds: Vec<Feed>, content: Option<ExternalContent>| {
             all.push(SearchIndex {
                 name: name.to_owned(),
-                sizes: Vec::from_iter(feeds.iter().map(|it| sizes_sql(catalog.schema(), it))),
                 feeds: if catalog.installed() {
                     feeds
                 } else {
@@ -329,30 +323,25 @@ impl SearchIndex {
         Ok(())
     }
 
-    /// A row for which the feed fails, or is too much work or text, has no entries. Another device may have written it, and it
+    /// A row for which the feed fails, or is too much work, has no entries. Another device may have written it, and it
     /// must not stop this one's commits.
     fn entries(&self, db: &Connection, source: &FeedRow) -> Result<Vec<Row>> {
         let Some(feed) = self.feed(source) else {
             return Ok(Vec::new());
         };
+        // FTS would refuse a rowid's second entry. A join that lacks its condition gives enough of them to fill the memory.
+        let rowid = (feed.columns.iter()).position(|it| it.eq_ignore_ascii_case("rowid"));
+        let mut taken = BTreeSet::new();
+        let mut is_first = |entry: &Row| match rowid.and_then(|at| entry.get(at)) {
+            Some(Value::Integer(id)) => taken.insert(*id),
+            _ => true,
+        };
         let select = || {
-            let mut select = db.prepare_cached(&feed.select)?;
-            let rows = select.query_and_then(params_from_iter(&source.1), read_row)?;
-            let (mut entries, mut bytes, mut most) = (Vec::new(), 0, FREE_BYTES);
-            // A table is measured only once that matters.
-            let mut sizes = self.sizes[source.0 as usize].iter();
-            for entry in rows.take(ENTRIES_A_ROW) {
-                let entry = entry?;
-                bytes += bytes_in(&entry);
-                while bytes > most {
-                    let Some(size) = sizes.next() else {
-                        return Ok(Vec::new());
-                    };
-                    most += GROWTH * db.query_one(size, [], |row| row.get::<_, f64>(0))? as u64;
-                }
-                entries.push(entry);
-            }
-            Ok(entries)
+            db.prepare_cached(&feed.select)?
+                .query_and_then(params_from_iter(&source.1), read_row)?
+                .take(ENTRIES_A_ROW)
+                .filter(|entry| entry.as_ref().map_or(true, &mut is_first))
+                .collect()
         };
         self.steps.add(STEPS_A_ROW);
         Ok(unless_refused(self.steps.run(select))?.unwrap_or_default())
@@ -369,21 +358,6 @@ impl SearchIndex {
     fn feed(&self, (number, _): &FeedRow) -> Option<&Feed> {
         self.feeds.get(*number as usize)
     }
-}
-
-/// For each table that the feed reads, a query for the bytes of its stored values.
-fn sizes_sql(schema: &Schema, feed: &Feed) -> Vec<String> {
-    let tables = BTreeSet::from_iter(feed.table.iter().chain(&feed.also_reads));
-    let size_sql = |table: &Table| {
-        let columns = (table.sent_columns(LATEST)).filter(|&id| table.keeps(id, LATEST));
-        let totals = columns.map(|id| {
-            let name = quote(&table.columns[id].name);
-            format!(" + total(octet_length({name}))")
-        });
-        let totals: String = totals.collect();
-        format!("SELECT count(*){totals} FROM {}", quote(&table.name))
-    };
-    tables.iter().map(|id| size_sql(&schema[**id])).collect()
 }
 
 fn hash(entries: &Vec<Row>) -> i64 {

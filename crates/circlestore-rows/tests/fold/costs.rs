@@ -358,10 +358,13 @@ fn an_endless_view_stops_neither_a_query_nor_a_search_index_for_ever() {
     );
 }
 
-/// How many rows an index over this view gets. Each page has a megabyte.
-fn indexed_by_a_view(pages: usize, view: &str) -> Vec<String> {
-    let mut device = Device::new("CREATE TABLE page (id INTEGER PRIMARY KEY, body)", &[]);
-    for id in 1..=pages {
+/// The hash of all the entries that an index over this view has held in memory. Each of 8 pages has a megabyte.
+fn held_for_a_view(view: &str) -> i64 {
+    let folder = tempfile::tempdir().unwrap();
+    let connect = || rusqlite::Connection::open(folder.path().join("rows")).unwrap();
+    let schema = "CREATE TABLE page (id INTEGER PRIMARY KEY, body)";
+    let mut device = Device::on(connect(), schema, &[]);
+    for id in 1..=8 {
         device.write(&format!(
             "INSERT INTO page VALUES ({id}, zeroblob(1 << 20))"
         ));
@@ -371,17 +374,37 @@ fn indexed_by_a_view(pages: usize, view: &str) -> Vec<String> {
          CREATE VIRTUAL TABLE found USING fts5(body UNINDEXED, content = text, content_rowid = id)"
     ));
     device.commit();
-    device.read("SELECT count(*) FROM found")
+    assert_eq!(device.read("SELECT count(*) FROM found"), ["8"]);
+    drop(device);
+    let hash = "SELECT DISTINCT hash FROM circlestore__keys_of_found";
+    connect().query_one(hash, [], |row| row.get(0)).unwrap()
 }
 
-/// Its entries are held in memory, and a join that lacks its condition could fill that at every commit.
+/// Such a join could otherwise fill the memory at every commit.
 #[test]
-fn a_search_index_takes_no_text_that_is_out_of_all_proportion_to_its_tables() {
-    let cubed = "SELECT 1, a.body FROM page a, page b, page c";
-    assert_eq!(indexed_by_a_view(8, cubed), ["0"]);
-    // These 289 MB are more than any index may have whatever its tables.
-    let squared = "SELECT 1, a.body FROM page a, page b";
-    assert_eq!(indexed_by_a_view(17, squared), ["1"]);
+fn a_search_index_holds_no_more_text_if_its_join_lacks_a_condition() {
+    assert_eq!(
+        held_for_a_view("SELECT a.id, a.body FROM page a, page b, page c ORDER BY a.id"),
+        held_for_a_view("SELECT id, body FROM page ORDER BY id")
+    );
+}
+
+#[test]
+fn a_search_index_has_every_reply_although_each_repeats_a_long_page() {
+    let mut device = Device::new(
+        "CREATE TABLE page (id INTEGER PRIMARY KEY, body);
+         CREATE TABLE reply (id INTEGER PRIMARY KEY, page REFERENCES page, body);
+         CREATE VIEW text AS SELECT reply.id, reply.body, page.body AS context FROM reply JOIN page ON page.id = page;
+         CREATE VIRTUAL TABLE found USING fts5(body, context UNINDEXED, content = text, content_rowid = id)",
+        &[],
+    );
+    let replies = Vec::from_iter((1..=160).map(|id| format!("({id}, 1, 'agreed')")));
+    device.write(&format!(
+        "INSERT INTO page VALUES (1, zeroblob(2000000)); INSERT INTO reply VALUES {}",
+        replies.join(", ")
+    ));
+    device.commit();
+    assert_eq!(device.read("SELECT count(*) FROM found('agreed')"), ["160"]);
 }
 
 /// SQLite lets a value pass its limit on lengths if it lies within its page, and a buffer from an earlier row
