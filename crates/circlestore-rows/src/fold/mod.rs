@@ -61,7 +61,7 @@ pub use footprint::{Access, LaterWrites, ShownRows};
 pub(crate) use lagging::Replays;
 pub use permission::{NoRosters, RosterView};
 pub(crate) use rewriting::StoreEffects;
-pub(crate) use row_size::{is_beyond_a_refill, is_long};
+pub(crate) use row_size::{MigrationBound, is_beyond_a_refill, is_long};
 pub(crate) use shape::check_value;
 pub use tentative::Tentative;
 pub use undo::Undo;

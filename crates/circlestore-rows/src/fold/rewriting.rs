@@ -17,7 +17,8 @@ use circlestore_protocol::{Audience, CircleId, Position, StoreFormat};
 use rusqlite::Connection;
 
 use super::{
-    Folding, confirmed::Confirmed, erasure::ROWS_IN_A_SLICE, merge::Merged, row_size, verdict,
+    Folding, confirmed::Confirmed, erasure::ROWS_IN_A_SLICE, merge::Merged,
+    row_size::MigrationBound, verdict,
 };
 use crate::{
     Error, Loss, Result, Value,
@@ -51,8 +52,8 @@ pub(crate) struct StoreEffects<'a> {
     pub(crate) retires_keys: bool,
     /// Whether it may update the primary key of a table that nothing has ever referenced.
     pub(crate) updates_keys: bool,
-    /// Whether it loses if it makes a row too large for writes to carry.
-    pub(crate) bounds_rows: bool,
+    /// The bound on its rows' size, if it has one.
+    pub(crate) bound: Option<MigrationBound>,
 }
 
 impl Folding<'_> {
@@ -266,9 +267,9 @@ impl<'a> Rewriting<'a> {
             old,
             new,
         };
-        let bounded = |edit: RowEdit| match store.bounds_rows {
-            true => row_size::check_migrated(table, position, &edit).map(|()| edit),
-            false => Ok(edit),
+        let bounded = |edit: RowEdit| match store.bound {
+            Some(bound) => bound.check(table, position, &edit).map(|()| edit),
+            None => Ok(edit),
         };
         let mut effects = tables.catalog().schema().side_effects().iter();
         let may_change_keys = effects.any(|it| {

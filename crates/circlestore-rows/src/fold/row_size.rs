@@ -11,8 +11,8 @@ use circlestore_protocol::{Position, limits};
 use super::Fold;
 use crate::{
     Loss, Result, Value, WritePurpose,
-    schema::Table,
-    state::edit::RowEdit,
+    schema::{ColumnId, LATEST, Table, quote},
+    state::{edit::RowEdit, tables::Tables},
     value::{Row, bytes_in},
 };
 
@@ -23,8 +23,10 @@ const ROW_BYTES: u64 = 8 << 20;
 const JSON_BYTES: u64 = 6 * ROW_BYTES;
 /// The most that the values which are not long can add to that.
 const SHORT_VALUES_BYTES: u64 = 2 << 20;
-/// The most that a migration may leave in a value and its row's key. A write has room for that, and for its header.
+/// What any migration may leave in a value and its row's key. A write has room for that, and for its header.
 const VALUE_BYTES: u64 = limits::WRITE_BYTES as u64 - (4 << 10);
+/// So much of a key does not count towards that, so that a migration can give any row another key.
+const FREE_KEY_BYTES: u64 = 256;
 
 /// Whether writing this value to a row of the table can break the bound.
 pub(crate) fn is_long(table: &Table, position: Position, value: &Value) -> bool {
@@ -37,24 +39,59 @@ pub(crate) fn is_beyond_a_refill(table: &Table, position: Position, row: &Row) -
     json_weight(table, position, row) > JSON_BYTES
 }
 
-/// Refuses a migration's edit that makes a row too large for writes to carry. One that was so already may change, or it
-/// would stop every later migration of its table.
-pub(super) fn check_migrated(table: &Table, position: Position, edit: &RowEdit) -> Result<()> {
-    let is_too_large = |row: &Row| {
-        let key = bytes_in(table.sent_key().map(|id| &row[id]));
-        let values = table.changeable_columns(position);
-        let lengths = values.map(|id| bytes_in([&row[id]]));
-        let (longest, all) = lengths.fold((0, 0), |(most, all), it| (it.max(most), all + it));
-        // Only a large row is worth reading byte by byte.
-        key + longest > VALUE_BYTES || all > ROW_BYTES && is_beyond_a_refill(table, position, row)
-    };
-    if edit.new.iter().any(is_too_large) && !edit.old.iter().any(is_too_large) {
-        return Err(Loss::CheckFailed.because(format!(
-            "a row of {} would have a value of 2 MiB or more, or over 48 MiB as JSON, which no write can carry",
-            table.name_at(position)
-        )));
+/// How long a value may be that one migration leaves in the store, with its row's key.
+#[derive(Clone, Copy)]
+pub(crate) struct MigrationBound(u64);
+
+impl MigrationBound {
+    /// For a migration that has yet to run on these tables. It can always move or copy a value that a member has
+    /// written, even one that left less room in its write than [`VALUE_BYTES`] does.
+    pub(crate) fn before(tables: Tables<'_>) -> Result<Self> {
+        let mut longest = VALUE_BYTES;
+        let all = tables.catalog().schema().tables.iter();
+        for table in all.filter(|it| it.audience.is_none() && it.past.dropped.is_none()) {
+            let length = |id: ColumnId| format!("octet_length({})", quote(&table.columns[id].name));
+            let key = Vec::from_iter(table.sent_key().map(length)).join(" + ");
+            let key = format!("max({key} - {FREE_KEY_BYTES}, 0)");
+            let values = table.changeable_columns(LATEST).map(length);
+            let maxima: String = values.map(|it| format!(", max({key} + {it})")).collect();
+            let select = format!("SELECT max({key}){maxima} FROM {}", quote(&table.name));
+            tables.connection().query_one(&select, [], |row| {
+                for index in 0..row.as_ref().column_count() {
+                    let found: Option<i64> = row.get(index)?;
+                    longest = longest.max(found.unwrap_or(0).cast_unsigned());
+                }
+                Ok(())
+            })?;
+        }
+        Ok(Self(longest.min(limits::WRITE_BYTES as u64)))
     }
-    Ok(())
+
+    /// Refuses an edit that makes a row too large for writes to carry. One that was so already may change, or it
+    /// would stop every later migration of its table.
+    pub(super) fn check(self, table: &Table, position: Position, edit: &RowEdit) -> Result<()> {
+        let is_too_large = |row: &Row, position| {
+            let key = bytes_in(table.sent_key().map(|id| &row[id]));
+            let values = table.changeable_columns(position);
+            let lengths = values.map(|id| bytes_in([&row[id]]));
+            let (longest, all) = lengths.fold((0, 0), |(most, all), it| (it.max(most), all + it));
+            // Only a large row is worth reading byte by byte.
+            key.saturating_sub(FREE_KEY_BYTES) + longest > self.0
+                || all > ROW_BYTES && is_beyond_a_refill(table, position, row)
+        };
+        // The migration may have dropped the column that made it so, or added one with a default.
+        let was_too_large =
+            |old| is_too_large(old, Position(position.0 - 1)) || is_too_large(old, position);
+        if edit.new.iter().any(|new| is_too_large(new, position))
+            && !edit.old.iter().any(was_too_large)
+        {
+            return Err(Loss::CheckFailed.because(format!(
+                "a row of {} would have a value of 2 MiB or more, or over 48 MiB as JSON, which no write can carry",
+                table.name_at(position)
+            )));
+        }
+        Ok(())
+    }
 }
 
 fn json_weight(table: &Table, position: Position, row: &Row) -> u64 {

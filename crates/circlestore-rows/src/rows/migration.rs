@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use super::budget::{Budget, too_costly};
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
-    fold::{FoldSavepoint, StoreEffects, check_value},
+    fold::{FoldSavepoint, MigrationBound, StoreEffects, check_value},
     schema::{
         MigrationStep, Rewrite, Rowid, Rules, Schema, SchemaChecker, SchemaErrors, Table, edition,
         new_keys, quote, sorting,
@@ -279,6 +279,8 @@ impl Rows {
         let earlier = self.copy_earlier_rows(schema, |rewrite, table| {
             rewrite.may_change_rows && (table.audience.is_none() || table.since == rewrite.position)
         })?;
+        let is_bounded = rules.is_revised_four_times && !earlier.is_empty();
+        let bound = (is_bounded.then(|| MigrationBound::before(self.tables()))).transpose()?;
         let mut budget = Budget::new(
             &self.connection,
             self.sandbox.progress(),
@@ -308,7 +310,7 @@ impl Rows {
             ended,
             retires_keys: rules.is_revised_thrice,
             updates_keys: rules.is_revised_thrice,
-            bounds_rows: rules.is_revised_four_times,
+            bound,
         };
         self.folding()
             .migrate_store(schema.latest_position(), effects)?;

@@ -229,6 +229,11 @@ fn a_row_that_is_too_large_already_stops_no_later_migration_of_its_table() {
     migrate_unbounded(&mut device, "UPDATE patient SET a = a || a");
     device.migrate("UPDATE patient SET b = 1");
     device.migrate(&rebuild_with("upper(a)"));
+    device.migrate("UPDATE patient SET b = a; ALTER TABLE patient DROP COLUMN a");
+    // Nor does it let another row grow as large.
+    let ddl = "UPDATE patient SET c = substr(b, 1, 3000000), b = NULL; INSERT INTO patient (id, c) SELECT 3, c FROM patient WHERE id = 1";
+    let error = device.try_migrate(ddl).unwrap_err().to_string();
+    assert!(error.contains("no write can carry"), "{error}");
 }
 
 // Known issue mend-3.
@@ -333,4 +338,51 @@ fn a_deleted_row_that_is_too_long_for_a_checkpoint_does_not_stop_checkpoints() {
     joiner.load(&checkpoint, ImportMode::Install).unwrap();
     assert_eq!(joiner.undo(&delete, BEN).1, 1);
     assert_eq!(joiner.read("SELECT id FROM patient"), ["2"]);
+}
+
+/// A patient with a value that only just fits in a write.
+fn with_a_nearly_full_write() -> Device {
+    let mut device = with_two_patients();
+    device.write("UPDATE patient SET a = zeroblob((2 << 20) - 1000) WHERE id = 1");
+    device
+}
+
+#[test]
+fn a_value_that_a_member_has_written_stops_no_migration_that_only_moves_it() {
+    for (ddl, table, column) in [
+        (
+            "ALTER TABLE patient ADD COLUMN g BLOB; UPDATE patient SET g = a; ALTER TABLE patient DROP COLUMN a",
+            "patient",
+            "g",
+        ),
+        (
+            "CREATE TABLE scan (name TEXT PRIMARY KEY, body);
+             INSERT INTO scan SELECT 'scan of patient ' || id, a FROM patient; DROP TABLE patient",
+            "scan",
+            "body",
+        ),
+        ("UPDATE patient SET id = id + 10", "patient", "a"),
+    ] {
+        let mut device = with_a_nearly_full_write();
+        device.try_migrate(ddl).expect(ddl);
+        let delete = device.write(&format!("DELETE FROM {table}"));
+        assert_eq!(device.undo(&delete, BEN).1, 0, "{ddl}");
+        let length = device.read(&format!("SELECT max(length({column})) FROM {table}"));
+        assert_eq!(length, ["2096152"]);
+    }
+}
+
+#[test]
+fn a_migration_cannot_lengthen_a_value_that_only_just_fits_in_a_write() {
+    let ddl = "UPDATE patient SET a = hex(a)";
+    let error = with_a_nearly_full_write().try_migrate(ddl).expect_err(ddl);
+    assert!(error.to_string().contains("no write can carry"), "{error}");
+}
+
+#[test]
+fn a_table_that_a_migration_drops_again_may_have_had_longer_values() {
+    with_two_patients().migrate(
+        "CREATE TABLE scratch (id INTEGER PRIMARY KEY, a); INSERT INTO scratch SELECT id, a || a FROM patient;
+         DROP TABLE scratch",
+    );
 }
