@@ -33,3 +33,7 @@ A folder has one more record for each audience that the device writes to, and up
 
 **Attacked.** Three staged cases gave an honest device that was never copied a wrong `NoVerdict`. They are fixed as [phone-1](bug-phone-1-no-verdict-after-a-reset-or-a-restart.md).
 After that fix, about 400 random histories of unread writes, loads, reloads, removals and restarts gave no more. Forgotten receipts were only read.
+
+The rules for a first write after a restart, and for a copy with the expected count, were attacked with an honest relay. A device's connection broke after each message in turn, and it then caught up past its write, in the store and in a circle.
+Its lost write had come back before the restart's end, after it, or through an admin who had read it, with and without a receipt. A backup did the same, with and without a restart, while its original wrote to the same audience or to another.
+Every write ended `applied`, and no relay was accused. `with_an_honest_relay_that_write_gets_its_verdict_although_lost_ones_came_back_before_it` keeps four of those cases. Format 5, and a write that another member gives back after the end, were not staged.

@@ -14,3 +14,4 @@ Status: fixed.
 
 **Attacked.** Staged: the check passed if etcd did not answer, and the copy could then go ahead once it did. It now ends with `CopyFailed`.
 `a_cluster_whose_mark_cannot_be_read_takes_no_store_of_format_6` failed without that.
+After that change, the documented steps were run on real clusters: a move, with and without an early copy, a restore to a new cluster that is run twice, a restore from an old backup, and `restore --from-archive`. All worked. A restore during a change of PostgreSQL's primary was not staged.

@@ -36,8 +36,27 @@ fn ward() -> (Stage, Device, String) {
     (stage, ben, circle)
 }
 
-/// Ada fills both audiences, and publishes them. Ben is then told that his entries are all at
-/// `position`.
+/// Ada fills both audiences, and publishes them.
+fn publish(stage: &mut Stage, circle: &str) {
+    let ada = stage.ada.clone();
+    (0..20).for_each(|_| {
+        run(
+            &ada,
+            &format!("INSERT INTO note (audience) VALUES ('store'), ('{circle}')"),
+        )
+    });
+    let lazy = std::mem::replace(
+        &mut stage.rules,
+        CheckpointRules {
+            keeper: true,
+            ..eager()
+        },
+    );
+    stage.sync(&[&ada, &ada, &ada]);
+    stage.rules = lazy;
+}
+
+/// After that, Ben is told that his entries are all at `position`.
 fn load_past(
     stage: &mut Stage,
     ben: &Device,
@@ -57,23 +76,7 @@ fn load_past_with(
     route: Route,
     shows_the_copy: bool,
 ) -> Result<SyncStatus> {
-    let ada = stage.ada.clone();
-    (0..20).for_each(|_| {
-        run(
-            &ada,
-            &format!("INSERT INTO note (audience) VALUES ('store'), ('{circle}')"),
-        )
-    });
-    let lazy = std::mem::replace(
-        &mut stage.rules,
-        CheckpointRules {
-            keeper: true,
-            ..eager()
-        },
-    );
-    stage.sync(&[&ada, &ada, &ada]);
-    stage.rules = lazy;
-
+    publish(stage, circle);
     let receipts: Vec<_> = sent
         .iter()
         .map(|entry| EntryReceipt {
@@ -324,6 +327,39 @@ fn nor_does_the_first_write_to_an_audience_after_a_restart() {
         let _ = load_past(&mut stage, &ben, &circle, receipts, Route::BroughtAlong);
         let found = outcome(&ben, dropped);
         assert_eq!(found, "saved NoVerdict", "{in_store} {is_new}");
+    }
+}
+
+#[test]
+fn with_an_honest_relay_that_write_gets_its_verdict_although_lost_ones_came_back_before_it() {
+    for (in_store, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut stage, ben, circle) = ward();
+        let backup = stage.engine.backup();
+        let audience = if in_store { "store" } else { &circle };
+        let insert = format!("INSERT INTO note (audience) VALUES ('{audience}')");
+        run(&ben, &insert);
+        stage.sync(&[&ben]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        if !is_late {
+            stage.sync(&[&ben]);
+        }
+        end_restart(&mut stage);
+        let write = ben.execute(&insert, &[]).unwrap().write.unwrap();
+        // The connection breaks just after the receipt.
+        let mut is_broken = false;
+        stage.lie = Box::new(move |message| match message {
+            _ if is_broken => *message = ToDevice::Wait,
+            ToDevice::Saved(receipt) => is_broken = receipt.stamp.id == write,
+            _ => {}
+        });
+        stage.crash_after(&ben, 25, |_, _| {});
+        stage.lie = Box::new(|_| {});
+        assert_eq!(outcome(&ben, write), "saved");
+
+        publish(&mut stage, &circle);
+        stage.sync(&[&ben]);
+        assert_eq!(outcome(&ben, write), "applied", "{in_store} {is_late}");
     }
 }
 
