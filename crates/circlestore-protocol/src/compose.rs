@@ -795,6 +795,14 @@ impl Composer<'_> {
                     Change::Circle(CircleChange::Enter { proof, recipients }),
                 )
             }
+            Intent::Restart(RestartStep::Begin)
+                if self.rosters.store().format() >= StoreFormat::SIX =>
+            {
+                (
+                    store,
+                    Change::Store(StoreChange::Restart(RestartStep::BeginWithMarks)),
+                )
+            }
             Intent::Restart(step) => (store, Change::Store(StoreChange::Restart(step))),
             Intent::Open { audience, void } => (
                 audience,

@@ -28,33 +28,46 @@ pub enum RestartStep {
     Resume,
     /// No device may give back another's entries or restate rows any more.
     End,
+    /// A `Begin` after which every `Restated` write's id has the [restating mark](WriteId::has_restating_mark).
+    /// It needs format 6, and there a device sends it in the place of `Begin`.
+    BeginWithMarks,
 }
 
 impl RestartStep {
     /// The step's public name.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Begin => "begin",
+            Self::Begin | Self::BeginWithMarks => "begin",
             Self::Resume => "resume",
             Self::End => "end",
         }
     }
 }
 
+impl Change {
+    /// Whether it is the first step of a restart.
+    pub fn begins_a_restart(&self) -> bool {
+        use RestartStep::{Begin, BeginWithMarks};
+        matches!(
+            self,
+            Self::Store(StoreChange::Restart(Begin | BeginWithMarks))
+        )
+    }
+}
+
 /// The first bytes of the id of a `Restated` write. A row's version keeps only the id of the write that set a
-/// column, so this is all that tells a restated value from a new one. A restart's id has them too, to say that
-/// the restatings after it do.
-const RESTART_MARK: [u8; 2] = *b"rs";
+/// column, so this is all that tells a restated value from a new one. A device gives them to no other write.
+const RESTATING_MARK: [u8; 2] = *b"rs";
 
 impl WriteId {
-    /// Whether it starts like the ids of restarts and of restating writes.
-    pub fn has_restart_mark(self) -> bool {
-        self.0.starts_with(&RESTART_MARK)
+    /// Whether it starts like the ids of restating writes.
+    pub fn has_restating_mark(self) -> bool {
+        self.0.starts_with(&RESTATING_MARK)
     }
 
     /// The same id with that start.
-    pub fn with_restart_mark(mut self) -> Self {
-        self.0[..RESTART_MARK.len()].copy_from_slice(&RESTART_MARK);
+    pub fn with_restating_mark(mut self) -> Self {
+        self.0[..RESTATING_MARK.len()].copy_from_slice(&RESTATING_MARK);
         self
     }
 }

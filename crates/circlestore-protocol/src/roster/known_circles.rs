@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{CircleRoster, Rosters, RowKey, StoreRoster, snapshot::appointed_by};
 use crate::{
-    Audience, Change, CircleId, Denial, DeviceId, Hash, Position, Rejection, RestartStep,
-    SignerLink, StoreChange, StoreFormat, UserId, VerifiedEntry,
+    Audience, CircleId, Denial, DeviceId, Hash, Position, Rejection, SignerLink, StoreFormat,
+    UserId, VerifiedEntry,
     codec::{digest, prefix},
     denial::require,
 };
@@ -204,10 +204,12 @@ impl Rosters {
         let Some(known) = self.still_expected(audience) else {
             return Ok(());
         };
-        let restart = Change::Store(StoreChange::Restart(RestartStep::Begin));
         let is_news =
             !(self.expected.known.restarts).contains(&self.expected.hash(&entry.stamp.id));
-        if let Some(roster) = entry.roster().filter(|it| is_news && it.change == restart) {
+        if let Some(roster) = entry
+            .roster()
+            .filter(|it| is_news && it.change.begins_a_restart())
+        {
             // A code that names no admin knows of no former one.
             let is_admins = known.managers.is_empty()
                 || self.leads_from_named(known, &self.store, entry.author);

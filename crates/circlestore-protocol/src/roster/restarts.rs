@@ -18,10 +18,42 @@ pub struct Restart {
     pub author: DeviceId,
     /// Where it began.
     pub position: Position,
-    /// Whether that device has given back what it had.
-    pub has_resumed: bool,
+    stage: RestartStage,
     /// Where it ended.
     pub until: Option<Position>,
+}
+
+/// Which step began a restart, and whether it has resumed. The first two have the bytes of format 5's `bool`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum RestartStage {
+    Begun,
+    Resumed,
+    BegunWithMarks,
+    ResumedWithMarks,
+}
+
+impl Restart {
+    /// Whether its author's device has given back what it had.
+    pub fn has_resumed(&self) -> bool {
+        matches!(
+            self.stage,
+            RestartStage::Resumed | RestartStage::ResumedWithMarks
+        )
+    }
+
+    fn has_marks(&self) -> bool {
+        matches!(
+            self.stage,
+            RestartStage::BegunWithMarks | RestartStage::ResumedWithMarks
+        )
+    }
+
+    fn resume(&mut self) {
+        self.stage = match self.has_marks() {
+            true => RestartStage::ResumedWithMarks,
+            false => RestartStage::Resumed,
+        };
+    }
 }
 
 /// All the restarts of a store, oldest first.
@@ -45,35 +77,40 @@ impl Restarts {
         latest.filter(|it| it.until.is_none_or(|until| position < until))
     }
 
-    /// Whether a write that is given back at `position` may name this one as a restating. After a restart whose
-    /// id has no mark, restatings have none either, and the giver's word stands.
+    /// Whether a write that is given back at `position` may name this one as a restating. After a plain `Begin`,
+    /// restatings need not have the mark, and the giver's word stands.
     pub fn may_be_a_restating(&self, write: WriteId, position: Position) -> bool {
         let latest = self.0.iter().rfind(|it| it.position < position);
-        write.has_restart_mark() || latest.is_none_or(|it| !it.id.has_restart_mark())
+        write.has_restating_mark() || latest.is_none_or(|it| !it.has_marks())
     }
 
-    pub(super) fn decide(&self, step: RestartStep) -> Result<(), Denial> {
+    pub(super) fn decide(&self, step: RestartStep, format: StoreFormat) -> Result<(), Denial> {
         let open = self.open_at(Rosters::NOW);
         let changes_something = match step {
             RestartStep::Begin => true,
-            RestartStep::Resume => open.is_some_and(|it| !it.has_resumed),
+            RestartStep::BeginWithMarks => {
+                return require(format >= StoreFormat::SIX, Denial::Invalid);
+            }
+            RestartStep::Resume => open.is_some_and(|it| !it.has_resumed()),
             RestartStep::End => open.is_some(),
         };
         require(changes_something, Denial::Unchanged)
     }
 
     pub(super) fn enact(&mut self, entry: &VerifiedEntry, step: RestartStep, position: Position) {
+        let begun = |stage| Restart {
+            id: entry.stamp.id,
+            author: entry.author,
+            position,
+            stage,
+            until: None,
+        };
         match (step, self.0.last_mut()) {
-            (RestartStep::Begin, _) => self.0.push(Restart {
-                id: entry.stamp.id,
-                author: entry.author,
-                position,
-                has_resumed: false,
-                until: None,
-            }),
-            (RestartStep::Resume, Some(latest)) => latest.has_resumed = true,
+            (RestartStep::Begin, _) => self.0.push(begun(RestartStage::Begun)),
+            (RestartStep::BeginWithMarks, _) => self.0.push(begun(RestartStage::BegunWithMarks)),
+            (RestartStep::Resume, Some(latest)) => latest.resume(),
             (RestartStep::End, Some(latest)) => {
-                latest.has_resumed = true;
+                latest.resume();
                 latest.until = Some(position);
             }
             (RestartStep::Resume | RestartStep::End, None) => {}
@@ -116,7 +153,7 @@ impl Rosters {
             roster.change,
             Change::Key(KeyChange::Open(_)) | Change::Store(StoreChange::Anchor(_))
         );
-        let is_spared = roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin))
+        let is_spared = roster.change.begins_a_restart()
             || (is_upkeep && self.restarts().open_at(Self::NOW).is_some());
         let must_be_seen = self.store.format_at(position) >= crate::StoreFormat::SIX;
         (!is_spared).then(|| (entry.actor(), entry.first_stamp().number, must_be_seen))
@@ -331,21 +368,39 @@ impl Rosters {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec::encode;
 
     #[test]
-    fn only_a_restart_with_the_mark_asks_for_it_in_the_names_of_restatings() {
+    fn only_a_restart_that_says_so_asks_for_the_mark_in_the_names_of_restatings() {
         let plain = WriteId([1; 8]);
-        let restart = |id, position| Restart {
+        let marked = plain.with_restating_mark();
+        let restart = |id, stage, position| Restart {
             id,
             author: DeviceId([1; 8]),
             position: Position(position),
-            has_resumed: true,
+            stage,
             until: None,
         };
-        let marked = plain.with_restart_mark();
-        let restarts = Restarts(vec![restart(plain, 10), restart(marked, 20)]);
+        // The id of an earlier draft's restart can start with anything.
+        let restarts = Restarts(vec![
+            restart(marked, RestartStage::Resumed, 10),
+            restart(plain, RestartStage::ResumedWithMarks, 20),
+        ]);
         let takes = |write| [15, 25].map(|at| restarts.may_be_a_restating(write, Position(at)));
         assert_eq!(takes(plain), [true, false]);
         assert_eq!(takes(marked), [true, true]);
+    }
+
+    #[test]
+    fn a_plain_restart_has_the_bytes_that_it_had_in_format_5() {
+        assert_eq!(encode(&RestartStage::Begun), encode(&false));
+        assert_eq!(encode(&RestartStage::Resumed), encode(&true));
+    }
+
+    #[test]
+    fn a_store_of_format_5_has_no_restart_with_marks() {
+        let decide = |format| Restarts::default().decide(RestartStep::BeginWithMarks, format);
+        assert_eq!(decide(StoreFormat::FIRST), Err(Denial::Invalid));
+        assert_eq!(decide(StoreFormat::SIX), Ok(()));
     }
 }

@@ -160,8 +160,9 @@ fn each_format_is_as_it_was_when_it_got_its_version() {
 /// Where the previous version's types have been altered: their text then, and now. Each change keeps the bytes,
 /// or else the older ones are converted.
 #[rustfmt::skip]
-const ALTERED: [(&str, &str); 8] = [
+const ALTERED: [(&str, &str); 9] = [
     ("has_rows: bool", "start: Start"),
+    ("has_resumed: bool", "stage: RestartStage"),
     ("ddl: String, destroy: bool", "ddl: String, terms: MigrationTerms"),
     ("charged: u64, refilled_at_ms: u64", "ration: (u64, u64)"),
     ("unpublished_rows: Option<u64> }", "unpublished_rows: Option<u64>, wanted_format: StoreFormat }"),

@@ -47,7 +47,7 @@ struct Claim {
 impl Claim {
     /// Whether it holds up all that the device runs. One that has followed may have done so to restart the store.
     fn awaits_restart(&self, rosters: &Rosters) -> bool {
-        restart_after(rosters, self.at).map_or(!self.has_followed, |it| !it.has_resumed)
+        restart_after(rosters, self.at).map_or(!self.has_followed, |it| !it.has_resumed())
     }
 
     /// Whether the device may have more to give back. That counts during the first restart alone, so that
@@ -158,7 +158,7 @@ impl RestoreGate {
 
     fn awaits_restart(&self, rosters: &Rosters) -> bool {
         let waits = !self.unheard.is_empty() || !self.until_restart.is_empty();
-        waits && restart_after(rosters, self.since).is_none_or(|it| !it.has_resumed)
+        waits && restart_after(rosters, self.since).is_none_or(|it| !it.has_resumed())
     }
 
     /// Whether an entry must wait. Those that seal something new do, and those that may erase a circle.
@@ -168,7 +168,7 @@ impl RestoreGate {
         // Once it has read its restart, and until it is done, it cancels only the codes that it has seen end.
         let goes_first = |roster: &RosterChange| {
             restart_after(rosters, self.since).is_some_and(|it| {
-                it.author == entry.author && it.position <= roster.store_seen && !it.has_resumed
+                it.author == entry.author && it.position <= roster.store_seen && !it.has_resumed()
             })
         };
         let counts_on_the_lost_part = entry.roster().is_some_and(|roster| {

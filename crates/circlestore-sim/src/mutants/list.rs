@@ -411,7 +411,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/restart/writes.rs", "part.kept.previous <= reached", "false && part.kept.previous <= reached"),
     ]},
     Mutant { name: "nobody-waits-for-the-restarting-device", breaks: Order, edits: &[
-        edit("circlestore/src/sync/restart/giving.rs", "it.author != me && !it.has_resumed", "false && it.author != me && !it.has_resumed"),
+        edit("circlestore/src/sync/restart/giving.rs", "it.author != me && !it.has_resumed()", "false && it.author != me && !it.has_resumed()"),
     ]},
     Mutant { name: "restated-rows-cover-no-write", breaks: Order, edits: &[
         edit("circlestore-protocol/src/replay.rs", "Through(it.write_sequence, it.count)", "Through(0 * it.write_sequence, it.count)"),

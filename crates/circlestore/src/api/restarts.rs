@@ -24,10 +24,6 @@ impl Device {
     fn queue_restart(&self, step: RestartStep) -> Result<WriteId> {
         self.enqueue(|database, id| {
             membership::require_admin(database)?;
-            let id = match step {
-                RestartStep::Begin => database.with_restart_mark(id),
-                RestartStep::Resume | RestartStep::End => id,
-            };
             membership::push_change(database, id, Intent::Restart(step))
         })
     }

@@ -629,14 +629,6 @@ impl Database {
         ids.cipher.id_after(self.latest_time(), unix_ms, random)
     }
 
-    /// An id that can stand for one from [`Self::next_id`], and has the mark of a restart.
-    pub fn with_restart_mark(&self, id: WriteId) -> WriteId {
-        match self.progress.ids {
-            Some(ids) => ids.cipher.with_restart_mark(id),
-            None => id.with_restart_mark(),
-        }
-    }
-
     fn latest_time(&self) -> u64 {
         let queued = self.outbox.items().back();
         let queued = queued.map_or(0, |item| self.time_of(item));

@@ -63,19 +63,16 @@ impl IdCipher {
         (u64::from(right) << 32) | u64::from(left)
     }
 
-    /// The first id with the mark of a restart, counting on from this one's time and random bits. One in 65,536 has it.
-    pub(super) fn with_restart_mark(&self, id: WriteId) -> WriteId {
-        let plain = self.permute(u64::from_le_bytes(id.0), (0..ROUNDS).rev());
-        let mut ids = (plain..).map(|it| self.id(it >> RANDOM_BITS, it));
-        ids.find(|it| it.has_restart_mark()).unwrap_or(id)
-    }
-
-    /// A new id whose time follows the clock, and is later than `latest`.
-    pub(super) fn id_after(&self, latest: u64, unix_ms: u64, random: u64) -> WriteId {
-        self.id(
-            (unix_ms.min(LATEST_UNIX_MS) * TICKS_A_MS).max(latest + 1),
-            random,
-        )
+    /// A new id whose time follows the clock, and is later than `latest`. It cannot pass for a restating's.
+    pub(super) fn id_after(&self, latest: u64, unix_ms: u64, mut random: u64) -> WriteId {
+        let time = (unix_ms.min(LATEST_UNIX_MS) * TICKS_A_MS).max(latest + 1);
+        loop {
+            let id = self.id(time, random);
+            if !id.has_restating_mark() {
+                return id;
+            }
+            random = random.wrapping_add(1);
+        }
     }
 }
 
@@ -92,5 +89,17 @@ mod tests {
             assert_ne!(other.time(id), time);
             assert_ne!(own.id(time, 0), id);
         }
+    }
+
+    #[test]
+    fn no_item_gets_an_id_with_the_restating_mark() {
+        let cipher = IdCipher([1; 32]);
+        let marked = WriteId([1; 8]).with_restating_mark();
+        let plain = cipher.permute(u64::from_le_bytes(marked.0), (0..ROUNDS).rev());
+        let time = cipher.time(marked);
+        assert_eq!(cipher.id(time, plain), marked);
+        let id = cipher.id_after(time - 1, 0, plain);
+        assert!(!id.has_restating_mark());
+        assert_eq!(cipher.time(id), time);
     }
 }

@@ -507,7 +507,7 @@ fn a_member_cannot_pass_a_new_claim_off_as_a_restating() {
     let carers = give_back_over_a_new_claim(false, |(lost, key), new| {
         // A `Returned` body with no loss and nothing to resolve, inside a `ReturnedToRestated`.
         let returned = encode(&(3u8, lost, key, 0u8, 0u8));
-        encode(&(11u8, vec![new, new.with_restart_mark()], returned))
+        encode(&(11u8, vec![new, new.with_restating_mark()], returned))
     });
     assert_eq!(
         carers,

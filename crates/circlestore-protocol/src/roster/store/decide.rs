@@ -234,7 +234,7 @@ impl StoreRoster {
             StoreChange::Anchor(anchor) => self.decide_anchor(store, author, anchor),
             StoreChange::Restart(step) => {
                 acting_admin()?;
-                self.restarts.decide(*step)
+                self.restarts.decide(*step, self.format())
             }
             // If any admin could end a proposal, the one whom it would remove would always do so.
             StoreChange::Retract(position) => {

@@ -5,8 +5,8 @@
 //! these takes a connection.
 
 use circlestore_protocol::{
-    Audience, Change, CircleClaim, FirstSigned, Identity, Keyring, OfferTerms, Position,
-    RestartStep, Rosters, SnapshotCopy, StoreChange, StoreId, Versions,
+    Audience, Change, CircleClaim, FirstSigned, Identity, Keyring, OfferTerms, Position, Rosters,
+    SnapshotCopy, StoreChange, StoreId, Versions,
     message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -412,7 +412,7 @@ impl Invited {
                     sealed: schema.clone(),
                     has_rows: start.has_rows(),
                 });
-            } else if roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin)) {
+            } else if roster.change.begins_a_restart() {
                 self.last_restart = Some(entry.stamp.id);
             }
         }

@@ -147,7 +147,7 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     let is_owing = rewind.is_some_and(|it| !it.has_given);
     let is_done = matches!(syncer.session.giving.phase, GivingPhase::Done(held) if held == sync_state.held.len())
         && !syncer.session.giving.has_news;
-    let must_resume = restart.is_some_and(|it| it.author == me && !it.has_resumed);
+    let must_resume = restart.is_some_and(|it| it.author == me && !it.has_resumed());
     let has_absent =
         rewind.is_some_and(|it| !it.absent.removals(&sync_state.rosters, me).is_empty());
     let waits = if is_owing || has_absent {
@@ -170,7 +170,7 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         ))
     })?;
     // The device that began the restart goes first, alone.
-    let is_another_first = restart.is_some_and(|it| it.author != me && !it.has_resumed);
+    let is_another_first = restart.is_some_and(|it| it.author != me && !it.has_resumed());
     let is_held_back = is_another_first && (is_owing || has_absent || has_older_write);
     let waits = if is_held_back {
         NextToSend::Giving
@@ -198,7 +198,7 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         return Ok(waits);
     }
     // The items ahead of an end may be waiting for it.
-    let is_resumed = restart.is_some_and(|it| it.has_resumed && it.until.is_none());
+    let is_resumed = restart.is_some_and(|it| it.has_resumed() && it.until.is_none());
     let is_stuck = is_gated || (is_owing && is_done);
     if let Some((_, id)) = end.filter(|_| is_resumed && is_stuck) {
         return send_step(syncer, basis, id, RestartStep::End);
@@ -565,7 +565,7 @@ pub(super) fn send(
             break;
         }
         let id = match kind {
-            WriteKind::Restated(_) => context.new_id().with_restart_mark(),
+            WriteKind::Restated(_) => context.new_id().with_restating_mark(),
             _ => context.new_id(),
         };
         let stamp = sender.pipeline.next_stamp(basis.last, id);

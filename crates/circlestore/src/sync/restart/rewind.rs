@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Change, CoveredWrites, DeviceId, FirstSigned, Intent, Keyring, Position, Restart,
-    RestartStep, Rosters, StoreChange, UserId, WriteId,
+    Audience, CoveredWrites, DeviceId, FirstSigned, Intent, Keyring, Position, Restart,
+    RestartStep, Rosters, UserId, WriteId,
     message::{Mark, PositionedEntry, ToRelay},
 };
 use circlestore_rows::ReadThrough;
@@ -108,15 +108,12 @@ pub(in crate::sync) fn looks_at_restart_among(
         &syncer.sync_state.rosters,
         syncer.greeting.unchecked.changes.clone(),
     );
-    let (begin, mut unread) = (
-        Change::Store(StoreChange::Restart(RestartStep::Begin)),
-        None,
-    );
+    let mut unread = None;
     for PositionedEntry { position, entry } in entries {
         let Some(roster) = entry.roster() else {
             continue;
         };
-        if roster.change == begin && !has_read(rosters, entry.stamp.id) {
+        if roster.change.begins_a_restart() && !has_read(rosters, entry.stamp.id) {
             // On this log it would have been sent that before any later change.
             if last_changes(rosters).any(|(_, last)| last >= *position) {
                 return look_at_restored_log(syncer, Some(entry.stamp.id)).map(|()| true);

@@ -341,7 +341,7 @@ fn expired_codes(sync_state: &SyncState, me: DeviceId, now: u64) -> Option<Inten
         sync_state.rosters.restarts().latest(),
     );
     // A lost join may have used one, and a restored relay holds back no cancelling by a device that is restarting it.
-    if restart.is_some_and(|it| it.author == me && !it.has_resumed) {
+    if restart.is_some_and(|it| it.author == me && !it.has_resumed()) {
         return None;
     }
     let is_admin = store.is_admin(store.principal(me)?.user);
