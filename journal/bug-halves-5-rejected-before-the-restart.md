@@ -31,3 +31,7 @@ Two other ways were not built either:
 
 **Test.** `a_write_is_not_called_rejected_for_a_removal_that_is_made_before_the_restart`, in `attacks/restart_outcomes.rs`, is expected to fail.
 `a_removed_members_write_that_never_reached_the_relay_is_rejected` is the other history. `an_unanswered_write_ends_alike_whether_or_not_a_lost_log_had_it` stages both side by side, for a removal and for a revocation.
+
+**Attacked.** The argument was checked by reading, and holds. `unknown` is no way out, since P45 allows it only on a copy or after a restore, and the first history has neither.
+`lost` is no way out for a removed member. The givers would indeed withdraw a write whose store part has lost. But in the first history, which is the common one, the purge would erase the content of a write that is in no log. Only a `rejected` write keeps it (P6, P51).
+Her device does log a notice of the rejection, which only its copies can read. If the givers could read it, they could bring the write back as a conflict. It would still be in the log, against P24, and a manager's restating would bring its rows back.

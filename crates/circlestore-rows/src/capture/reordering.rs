@@ -12,7 +12,6 @@ use super::Draft;
 use crate::{
     OpenedPart, Result, RowChange, Value, WritePurpose,
     key::Key,
-    merge_rule::MergeRule,
     schema::{ColumnId, LATEST, Table},
     state::{edit::RowEdit, tables::Tables},
     value::Row,
@@ -33,9 +32,12 @@ struct UpdatedRow<'a> {
     /// Only its key is certain.
     like: Row,
     columns: BTreeMap<ColumnId, LostValues>,
+    /// What the other writes have set. Each may be later than all the lost ones, wherever it stands now.
+    chosen: Vec<(ColumnId, Value)>,
 }
 
-/// Follows the writes that have applied in the store, in the restored log's order.
+/// Follows the writes that have applied in the store, in the restored log's order, and then the pending ones. It must
+/// miss none after the first, since any may have chosen an older value again.
 pub struct Reorderer<'a> {
     tables: Tables<'a>,
     rows: BTreeMap<Key, UpdatedRow<'a>>,
@@ -53,10 +55,6 @@ impl<'a> Reorderer<'a> {
         if part.terms.rewrites_seen != self.tables.catalog().schema().rewrites_through(LATEST) {
             return self.rows.clear();
         }
-        // The device that has sent it may have read less far than this one.
-        if place.is_none() && part.is_a_reordering() {
-            return;
-        }
         for change in &part.changes {
             let Some((table, like)) = self.tables.row_named_by(Audience::Store, change) else {
                 continue;
@@ -71,9 +69,14 @@ impl<'a> Reorderer<'a> {
                 table,
                 like,
                 columns,
+                chosen: Vec::new(),
             });
             for (id, value) in values {
-                row.follow(*id, value, place);
+                match place {
+                    Some(place) => row.follow_lost(*id, value, place),
+                    None if part.is_a_reordering() => row.follow_put_back(*id, value),
+                    None => row.follow_other(*id, value),
+                }
             }
         }
     }
@@ -102,11 +105,10 @@ impl<'a> Reorderer<'a> {
 }
 
 impl UpdatedRow<'_> {
-    fn follow(&mut self, id: ColumnId, value: &Value, place: Option<usize>) {
-        match (place, self.columns.get_mut(&id)) {
-            (None, _) => drop(self.columns.remove(&id)),
-            (Some(place), Some(lost)) if place < lost.place => lost.older.push(value.clone()),
-            (Some(place), _) => {
+    fn follow_lost(&mut self, id: ColumnId, value: &Value, place: usize) {
+        match self.columns.get_mut(&id) {
+            Some(lost) if place < lost.place => lost.older.push(value.clone()),
+            _ => {
                 let (newest, older) = (value.clone(), Vec::new());
                 let lost = LostValues {
                     place,
@@ -116,6 +118,19 @@ impl UpdatedRow<'_> {
                 self.columns.insert(id, lost);
             }
         }
+    }
+
+    /// The device that has sent it may have read less far than this one, and is then corrected. But no value is put
+    /// back twice, so two devices that disagree do not take turns for ever.
+    fn follow_put_back(&mut self, id: ColumnId, value: &Value) {
+        if let Some(lost) = self.columns.get_mut(&id).filter(|it| it.newest == *value) {
+            lost.older.clear();
+        }
+    }
+
+    fn follow_other(&mut self, id: ColumnId, value: &Value) {
+        self.columns.remove(&id);
+        self.chosen.push((id, value.clone()));
     }
 
     /// A column with any other value than an older one has been set by a write that was not followed.
@@ -130,8 +145,9 @@ impl UpdatedRow<'_> {
         let mut new = old.clone();
         for id in table.changeable_columns(LATEST) {
             if let Some(lost) = self.columns.get(&id)
-                && table.columns[id].merge == MergeRule::Later
+                && table.columns[id].merge.goes_by_order_alone()
                 && lost.older.contains(&old[id])
+                && !self.chosen.contains(&(id, old[id].clone()))
             {
                 new[id] = lost.newest.clone();
             }

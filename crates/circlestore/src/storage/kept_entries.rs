@@ -196,15 +196,37 @@ impl<'a> KeptEntries<'a> {
         Ok(found.iter().any(|it| it.signed.entry.stamp.id == id))
     }
 
-    /// Visits the latest of the store's kept writes, context included, in the log's order.
+    /// The position after which none of the store's writes has been forgotten, whether or not it was context.
+    pub fn store_forgotten_through(&self) -> Result<Position> {
+        let table = KEPT_WRITES[0];
+        let first = format!(
+            "SELECT reached - length(body), position FROM {table} WHERE reached BETWEEN ? AND ? ORDER BY reached LIMIT 1"
+        );
+        let mut through = Position::START;
+        for (start, end) in [(CONTEXT_START, 0), (0, i64::MAX)] {
+            let first: Option<(i64, i64)> = self
+                .0
+                .select(&first, [start, end], |row| row.try_into())?
+                .pop();
+            if let Some((_, position)) = first.filter(|it| it.0 != start) {
+                through = through.max(Position(position.cast_unsigned().saturating_sub(1)));
+            }
+        }
+        Ok(through)
+    }
+
+    /// Visits the latest of the store's kept writes after a position, context included, in the log's order.
     pub fn visit_latest_in_store(
         &self,
+        after: Position,
         most: usize,
         mut visit: impl FnMut(&KeptWrite) -> Result<()>,
     ) -> Result<()> {
         let table = KEPT_WRITES[0];
-        let latest = format!("SELECT rowid FROM {table} ORDER BY position DESC LIMIT ?");
-        let latest: Vec<i64> = self.0.select(&latest, [most as i64], |row| row.get(0))?;
+        let latest =
+            format!("SELECT rowid FROM {table} WHERE position > ? ORDER BY position DESC LIMIT ?");
+        let bounds = [after.0.cast_signed(), most as i64];
+        let latest: Vec<i64> = self.0.select(&latest, bounds, |row| row.get(0))?;
         let select = format!("SELECT body FROM {table} WHERE rowid = ?");
         for rowid in latest.into_iter().rev() {
             (self.0.decode_all(&select, [rowid])?.iter()).try_for_each(&mut visit)?;

@@ -408,6 +408,90 @@ fn a_value_that_is_put_back_replaces_no_pending_write() {
 }
 
 #[test]
+fn an_older_value_stays_if_a_pending_write_has_chosen_it() {
+    let (mut stage, [_, ben, cleo, _]) = swap_unanswered(RENAMES);
+    assert_eq!(column(&cleo, NAME), ["newer".into()]);
+    run(&cleo, RENAMES[0]);
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, NAME), ["older".into()]);
+}
+
+#[test]
+fn an_older_value_stays_if_a_write_that_is_no_longer_kept_has_chosen_it() {
+    // Ben manages Cleo's circle, so he keeps her writes and his own for longer than Dan's.
+    let (mut stage, [_, ben, cleo], _) = with_team();
+    let (dan, spare) = (stage.hire("Dan"), stage.link(&ben));
+    stage.sync(&[&spare, &ben, &cleo, &spare]);
+    let backup = stage.engine.backup();
+    for sent in [
+        sign(&stage, &spare, RENAMES[0]),
+        sign(&stage, &cleo, RENAMES[1]),
+    ] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &spare, &dan]);
+    run(&dan, "UPDATE stock SET name = 'new'");
+    run(&dan, RENAMES[0]);
+    crowd_out_context(&mut stage, &dan);
+    stage.sync(&[&ben, &dan]);
+    assert_eq!(column(&dan, NAME), ["older".into()]);
+}
+
+#[test]
+fn an_older_value_stays_if_a_write_that_a_load_has_passed_over_has_chosen_it() {
+    // Cleo reads both writes in their new order, and is stopped before she has compared it with the first.
+    let (mut stage, [ada, ben, cleo, _]) = (1..)
+        .map(|steps| {
+            let (mut stage, devices) = swap_unanswered(RENAMES);
+            stage.crash_after(&devices[2], steps, |_, _| {});
+            assert!(steps < 20, "she never shows the older name");
+            (stage, devices)
+        })
+        .find(|(_, [_, _, cleo, _])| {
+            cleo.query(NAME, &[]).is_ok() && column(cleo, NAME) == ["older".into()]
+        })
+        .unwrap();
+    run(&ben, "UPDATE stock SET name = 'new'");
+    run(&ben, RENAMES[0]);
+    stage.sync(&[&ben]);
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    crowd_out_context(&mut stage, &ada);
+    let has_loaded = Rc::new(Cell::new(false));
+    let seen = has_loaded.clone();
+    stage.lie = Box::new(move |it| seen.set(seen.get() || matches!(it, ToDevice::Chunk { .. })));
+    stage.sync(&[&cleo]);
+    assert!(has_loaded.get());
+    assert_eq!(column(&cleo, NAME), ["older".into()]);
+}
+
+#[test]
+fn a_value_is_put_back_across_a_crash_and_outlasts_a_second_restore() {
+    for steps in 1..12 {
+        let (mut stage, [ada, ben, cleo, _]) = swap_unanswered([
+            "UPDATE stock SET name = 'older', count = count - 1",
+            "UPDATE stock SET name = 'newer', count = count - 2",
+        ]);
+        let backup = stage.engine.backup();
+        stage.crash_after(&cleo, steps, |_, _| {});
+        stage.sync(&[&cleo, &ben]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben, &cleo, &ada, &ben]);
+        for device in [&ada, &ben, &cleo] {
+            assert_eq!(column(device, NAME), ["newer".into()], "after {steps}");
+            assert_eq!(column(device, LEFT), [7.into()]);
+            assert_eq!(column(device, UNAPPLIED), []);
+        }
+    }
+}
+
+#[test]
 fn two_devices_that_put_a_value_back_at_once_list_no_lost_write() {
     for step in 0..24 {
         let (mut stage, [_, _, cleo, dan]) = swap_unanswered(RENAMES);
@@ -475,6 +559,34 @@ fn the_device_that_had_read_furthest_has_the_last_word_on_a_value() {
         });
         stage.sync(&[&ben]);
         assert_eq!(column(&ben, NAME), ["newest".into()]);
+    }
+}
+
+#[test]
+fn a_device_that_had_read_less_leaves_an_older_value_that_the_last_write_had_chosen_again() {
+    for has_read_all_first in [true, false] {
+        let (mut stage, [ada, ben, cleo], _) = with_team();
+        let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
+        stage.sync(&[&ben, &cleo, &dan]);
+        let backup = stage.engine.backup();
+        let last = sign(&stage, &ada, RENAMES[0]);
+        for sent in [
+            sign(&stage, &ben, RENAMES[0]),
+            sign(&stage, &eve, RENAMES[1]),
+        ] {
+            force(&mut stage, sent);
+        }
+        stage.sync(&[&cleo]);
+        force(&mut stage, last);
+        stage.sync(&[&dan]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&eve, &ben]);
+        match has_read_all_first {
+            true => stage.sync(&[&dan, &cleo, &dan]),
+            false => stage.sync(&[&cleo, &dan]),
+        }
+        assert_eq!(column(&dan, NAME), ["older".into()]);
     }
 }
 

@@ -21,9 +21,24 @@ pub(super) const FIRST_ORDER: &str = "first order";
 /// How many of the latest kept writes a device looks at, in either log.
 const MOST_WRITES: usize = 4096;
 
+/// Those writes, and the position to which a load has last taken the device in the restored log.
+type FirstOrder = (Vec<(DeviceId, WriteId)>, Position);
+
 /// Notes that order. The kept writes must not be owed yet.
 pub(super) fn note_rewind(database: &Database) -> Result<()> {
-    database.put(FIRST_ORDER, &applied_in_order(database)?)
+    let record: FirstOrder = (
+        applied_in_order(database, Position::START)?,
+        Position::START,
+    );
+    database.put(FIRST_ORDER, &record)
+}
+
+/// Notes that a load has passed over the store's writes up to `target`.
+pub(in crate::sync) fn note_load(database: &Database, target: Position) -> Result<()> {
+    match database.get::<FirstOrder>(FIRST_ORDER)? {
+        Some((writes, _)) => database.put(FIRST_ORDER, &(writes, target)),
+        None => Ok(()),
+    }
 }
 
 /// Queues the writes that put newer values back. The device must have read to the end of the log.
@@ -53,16 +68,17 @@ pub(in crate::sync) fn has_queued(batch: &ReceiveBatch<'_>, id: WriteId) -> Resu
     Ok((draft.parts.get(&Audience::Store)).is_some_and(|it| it.is_a_reordering()))
 }
 
-/// It goes by the rows with the pending writes on top, so it undoes none of those.
-fn plan(batch: &ReceiveBatch<'_>, first_order: Vec<(DeviceId, WriteId)>) -> Result<Vec<Draft>> {
+/// It goes by the rows with the pending writes on top, and by the end of the log of which the device has every write.
+fn plan(batch: &ReceiveBatch<'_>, (first_order, loaded_to): FirstOrder) -> Result<Vec<Draft>> {
     let database = &*batch.database;
     let places: BTreeMap<_, usize> = first_order.into_iter().zip(0..).collect();
-    let present_order = applied_in_order(database)?;
+    let last_gap = loaded_to.max(database.kept_entries().store_forgotten_through()?);
+    let present_order = applied_in_order(database, last_gap)?;
     if (present_order.iter().filter_map(|it| places.get(it))).is_sorted() {
         return Ok(Vec::new());
     }
     let mut reorderer = database.rows().reorderer();
-    visit_applied(database, |kept| {
+    visit_applied(database, last_gap, |kept| {
         let entry = &kept.signed.entry;
         let proof = entry.prove_sequence(batch.sync_state.rosters.id());
         let header = proof.map(|proof| ReturnedWrite {
@@ -74,6 +90,14 @@ fn plan(batch: &ReceiveBatch<'_>, first_order: Vec<(DeviceId, WriteId)>) -> Resu
             reorderer.follow(&part, places.get(&(entry.author, entry.stamp.id)).copied());
         }
     })?;
+    for item in (database.outbox().items().iter()).filter(|it| it.task.is_write()) {
+        if let Some(part) = outbox::draft_of(database, item)?
+            .parts
+            .get(&Audience::Store)
+        {
+            reorderer.follow(part, None);
+        }
+    }
     Ok(reorderer.drafts()?)
 }
 
@@ -100,18 +124,24 @@ fn queue(batch: &mut ReceiveBatch<'_>, mut draft: Draft) -> Result<()> {
     Ok(())
 }
 
-fn applied_in_order(database: &Database) -> Result<Vec<(DeviceId, WriteId)>> {
+fn applied_in_order(database: &Database, after: Position) -> Result<Vec<(DeviceId, WriteId)>> {
     let mut order = Vec::new();
-    visit_applied(database, |kept| {
+    visit_applied(database, after, |kept| {
         order.push((kept.signed.entry.author, kept.signed.entry.stamp.id));
     })?;
     Ok(order)
 }
 
-/// Visits the latest kept writes that have applied in the store, in the log's order.
-fn visit_applied(database: &Database, mut visit: impl FnMut(&KeptWrite)) -> Result<()> {
+/// Visits the latest kept writes that have applied in the store after a position, in the log's order.
+fn visit_applied(
+    database: &Database,
+    after: Position,
+    mut visit: impl FnMut(&KeptWrite),
+) -> Result<()> {
     let (losses, reached) = (database.rows().losses(), database.progress().data.position);
-    (database.kept_entries()).visit_latest_in_store(MOST_WRITES, |kept| {
+    // A write whose loss has been pruned would pass for one that has applied.
+    let after = after.max(losses.verdicts_start(Audience::Store)?);
+    (database.kept_entries()).visit_latest_in_store(after, MOST_WRITES, |kept| {
         let (entry, folded) = (&kept.signed.entry, Position::START..=reached);
         let loss = losses.loss_of(Audience::Store, entry.author, entry.stamp.id, folded)?;
         if loss.is_none() && entry.write().is_some_and(|it| !it.is_withdrawn()) {
