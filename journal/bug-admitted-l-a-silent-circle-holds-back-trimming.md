@@ -14,6 +14,10 @@ Keeping only the part of the history that the circle needs would take knowing wh
 A member who then came back had to load the store from a pruned checkpoint, could not bring her circle up to it, and was left with none of its rows. That is lost data in place of used space, so it was taken out.
 `a_circle_that_has_been_silent_for_many_retentions_keeps_its_rows`, in `crates/circlestore-sim/src/regressions/checkpoints.rs`, fails with that change.
 
+A second attempt let keepers prune past such a circle, but kept the true limit for the relay's trimming and for the offers to that circle's members (`horizon` and `cheapest` in `checkpoints/offer.rs`).
+The expected failure then passed, and the member who came back kept her rows. But no pruned checkpoint can be a trim point, so the relay stopped trimming the store's log, and `the_stores_log_is_trimmed_although_a_circles_members_have_all_stopped_syncing` failed.
+The relay would keep every write to the store for as long as the silence lasts, in place of a history of referenced values alone. That is worse, so it was taken out too.
+
 No rule of pruning can do better. Any store row that is deleted during the silence may be a parent of the circle's rows, and the circle's conflicts must then keep its content. Nobody who is awake may know which, so someone has to keep them all.
 They could be kept in another place, such as sealed chunks on the relay that only a returning member fetches. That would spare the devices, and needs a new kind of checkpoint. It was not built.
 
