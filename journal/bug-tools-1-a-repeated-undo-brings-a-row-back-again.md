@@ -17,10 +17,12 @@ That left an undo which is made on a device that has yet to read the first one f
 - A circle's checkpoint can falsely say that a row has come back. An undo then leaves the row out, and an unsent one is withdrawn. No loader can check such a record, since it is in no digest.
 - An undo stays unsent for longer than the retention, and its device then passes over the first one in a checkpoint that no longer records it. Withdrawing every such undo would destroy the last copy of its rows where there was no first one, so that was not done.
 - In format 5, two undos in the store cross on their way to the relay, and the row is also moved or deleted in that time.
-- By reading, a restart has restated the first undo's rows, and not given back its write.
+- A restart has restated the first undo's rows, and not given back its write. Noting every restated row would hold all of them twice, and was not tried.
+- An undo was lost with a relay, and is given back only after another has been made on the restored one. Withdrawing a write that had applied could lose its other rows, and was not tried.
+- A migration between the two has filled a column from one that it drops. The record has lost that value, and cannot be compared with the unsent write.
 
 **Tests.** `a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first`, in `rows/tests/fold/undeleting.rs`, failed without the fix. The next shows that a reused key hides no row.
-These are expected to fail: `an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back` and `an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records` in that file, and `in_format_5_an_undo_in_the_store_that_another_overtakes_on_its_way_loses_too` in `attacks/repeated_undos.rs`.
+These are expected to fail: `an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back` and `an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records` in that file, and the four in `attacks/repeated_undos.rs` that are marked as known issues.
 
 **Cost.** Devices and checkpoints hold an undone row a second time, for the retention. `circlestore_deletions` has two more kinds of record, from which an older reader inserts nothing. An app that lists deletes must leave those out, as the simulation and the promise check now do when they read that view. Planning an undo looks through the audience's later records.
 

@@ -136,6 +136,12 @@ impl<'a> UndoPlanner<'a> {
         })
     }
 
+    /// Where a delete is in the log, if this device still has its records.
+    pub fn position_of(&self, delete: WriteId) -> Result<Option<Position>> {
+        let found = deletions::find_deletions(self.tables.connection(), self.entropy, delete)?;
+        Ok(found.map(|(position, _)| position))
+    }
+
     /// Whether a write in the log after `made_at` has brought back something that this undecided part does. If the
     /// part applied as well, it would reverse whatever has been done to that since.
     pub fn is_overtaken(

@@ -28,6 +28,10 @@ use crate::{
     value::{Row, bytes_in},
 };
 
+/// An undo leaves out the largest values of a row that does not fit in a write. Even with 2,000 columns those take
+/// this much. Where a smaller value is missing, the row is taken for another with the same key.
+const LEAST_DEFERRED_BYTES: u64 = 1000;
+
 /// What has come back to an audience since one position, under today's schema and by primary key.
 #[derive(Default)]
 pub(crate) struct Returns {
@@ -60,7 +64,7 @@ impl Returns {
     }
 
     /// Whether any of what another undo's change would bring back has come back. That undo may have left out
-    /// references as well.
+    /// references as well, and large values.
     pub(crate) fn covers(
         &self,
         tables: Tables<'_>,
@@ -71,7 +75,9 @@ impl Returns {
             return false;
         };
         match change {
-            RowChange::Insert { .. } => self.has_row_like(table, &row, |id| row[id].is_null()),
+            RowChange::Insert { .. } => self.has_row_like(table, &row, |id, other| {
+                row[id].is_null() && may_be_nulled(table, id) || may_be_deferred(&row[id], other)
+            }),
             RowChange::Update { values, .. } => {
                 let key = Key::primary(table, &row);
                 values.iter().any(|it| self.has_value(&key, it))
@@ -82,21 +88,25 @@ impl Returns {
 
     /// Whether a deleted row has come back.
     pub(crate) fn has_row(&self, table: &Table, row: &Row) -> bool {
-        self.has_row_like(table, row, |_| false)
+        self.has_row_like(table, row, |_, _| false)
     }
 
     /// An undo may have left out the references that can be nulled, and may have filled in other values afterwards.
-    /// `may_lack` says which of such references the given row may be without.
-    fn has_row_like(&self, table: &Table, row: &Row, may_lack: impl Fn(ColumnId) -> bool) -> bool {
+    /// `may_lack` says which of its values the given row may be without.
+    fn has_row_like(
+        &self,
+        table: &Table,
+        row: &Row,
+        may_lack: impl Fn(ColumnId, &Value) -> bool,
+    ) -> bool {
         let key = Key::primary(table, row);
-        let may_be_nulled = |id: ColumnId| {
-            let mut references = table.references.iter();
-            references.any(|it| it.on_delete == OnDelete::SetNull && it.columns.contains(&id))
-        };
         let is_same = |other: &Row| {
             (table.sent_columns(LATEST)).all(|id| {
                 row[id] == other[id]
-                    || (other[id].is_null() || may_lack(id)) && may_be_nulled(id)
+                    // The records have lost such a value, and an unsent write has not.
+                    || table.columns[id].past.dropped.is_some()
+                    || other[id].is_null() && may_be_nulled(table, id)
+                    || may_lack(id, &other[id])
                     || self.has_value(&key, &(id, row[id].clone()))
             })
         };
@@ -154,6 +164,22 @@ impl Tables<'_> {
         }
         Ok(returns)
     }
+}
+
+fn may_be_nulled(table: &Table, column: ColumnId) -> bool {
+    let mut references = table.references.iter();
+    references.any(|it| it.on_delete == OnDelete::SetNull && it.columns.contains(&column))
+}
+
+/// Whether an undo may have inserted this in the place of a value that it fills in afterwards.
+fn may_be_deferred(inserted: &Value, value: &Value) -> bool {
+    let is_empty = match inserted {
+        Value::Null => true,
+        Value::Text(text) => text.is_empty(),
+        Value::Blob(blob) => blob.is_empty(),
+        Value::Integer(_) | Value::Real(_) => false,
+    };
+    is_empty && bytes_in([value]) >= LEAST_DEFERRED_BYTES
 }
 
 fn filling(table: &Table, old: &Row, new: &Row) -> RowChange {

@@ -9,7 +9,7 @@ use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, Va
 use super::transaction;
 use crate::{
     Device, Error, Result,
-    storage::{Database, outbox},
+    storage::{Database, Sql, outbox, undos},
 };
 
 /// What [`Device::undo_delete`] or [`Device::restore_voided_rows`] has done.
@@ -75,7 +75,7 @@ impl Device {
                     undo.note_undecided(outbox::draft_of(database, item)?);
                 }
             }
-            let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new() };
+            let mut queue = UndoQueue { device: self, database, delete: write, first: id, writes: Vec::new(), named: BTreeSet::new() };
             let mut left = 0;
             for &audience in undo.audiences() {
                 queue.undo_in(&undo, audience)?;
@@ -136,6 +136,7 @@ impl Device {
 struct UndoQueue<'a> {
     device: &'a Device,
     database: &'a mut Database,
+    delete: WriteId,
     first: WriteId,
     writes: Vec<WriteId>,
     /// The undecided writes that those depend on.
@@ -221,6 +222,9 @@ impl UndoQueue<'_> {
             _ => self.device.next_id(self.database),
         };
         transaction::queue_draft(self.database, self.device.id(), id, draft)?;
+        if let Some(item) = self.database.outbox().item(id) {
+            undos::keep(self.database.connection(), item.seq, self.delete)?;
+        }
         self.writes.push(id);
         Ok(())
     }

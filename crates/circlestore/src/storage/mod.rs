@@ -35,6 +35,7 @@ pub(crate) mod staging;
 mod stored_undo;
 pub(crate) mod traces;
 mod unapplied;
+pub(crate) mod undos;
 mod witnessed;
 mod write_ids;
 pub(crate) mod write_marks;

@@ -763,6 +763,9 @@ fn move_to_finished(
     if task.may_use_names() {
         super::names::forget(database.connection(), seq)?;
     }
+    if task.copies_rows() {
+        super::undos::forget(database.connection(), seq)?;
+    }
     database.run(
         "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied'",
         [seq - APPLIED_KEPT],

@@ -176,3 +176,43 @@ fn a_device_whose_rows_do_not_match_their_digest_publishes_no_checkpoint() {
     assert!(writes.all(|write| write.manifest().is_none()));
     assert!(heard.lock().unwrap()[0].starts_with("BadCheckpoint"));
 }
+
+#[test]
+fn undos_hold_up_no_write_while_a_circle_is_out_of_view() {
+    let (mut stage, ben, folder, circle) = plot();
+    let ada = stage.ada.clone();
+    run(
+        &ben,
+        &format!(
+            "INSERT INTO note VALUES ('{circle}', 'n', '', NULL); INSERT INTO patient VALUES ('p')"
+        ),
+    );
+    let deletes = ["note WHERE id = 'n'", "patient WHERE id = 'p'"].map(|it| {
+        ben.execute(&format!("DELETE FROM {it}"), &[])
+            .unwrap()
+            .write
+            .unwrap()
+    });
+    stage.sync(&[&ben, &ada]);
+    let fault = "CREATE UNIQUE INDEX fault ON note (coalesce(patient, ''))";
+    file_in(&folder).execute(fault, []).unwrap();
+    run(&ada, "DELETE FROM patient");
+    stage.sync(&[&ada]);
+
+    run(&ben, "UPDATE note SET body = 'edited'");
+    for delete in deletes {
+        ben.undo_delete(delete, None).unwrap();
+    }
+    run(&ben, "INSERT INTO patient VALUES ('later')");
+    let standing = stage.sync_with(&ben, |_, _| {}).unwrap();
+    assert_eq!(standing, SyncStatus::BadCheckpoint(circle.into()));
+    stage.sync(&[&ada]);
+    let patients = column(&ada, "SELECT id FROM patient ORDER BY id");
+    assert_eq!(patients, ["later".into(), "p".into()]);
+
+    file_in(&folder).execute("DROP INDEX fault", []).unwrap();
+    stage.sync(&[&ben]);
+    ben.undo_delete(deletes[0], None).unwrap();
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ada, "SELECT count(*) FROM note"), [3.into()]);
+}

@@ -1,7 +1,7 @@
 //! An undo that is made on a device which has not read an earlier undo of the same delete.
 
-use circlestore::{CheckpointRules, Device, Value};
-use circlestore_protocol::{Audience, StoreFormat, WriteId, message::ToRelay};
+use circlestore::{Allow, CheckpointRules, Device, SyncStatus, Value};
+use circlestore_protocol::{Audience, StoreFormat, WriteId, WriteKind, message::ToRelay};
 
 use crate::{
     restarts::{restart, restore},
@@ -250,4 +250,214 @@ fn an_undo_applies_whatever_else_is_written_and_undone_meanwhile() {
     assert_eq!(tries, 2);
     assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
     assert_eq!(column(&it.ben, "SELECT id FROM chart"), ["c".into()]);
+}
+
+#[test]
+fn a_member_who_keeps_undoing_cannot_hold_up_her_own_revocation_behind_an_undo() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
+    let (ada, ann) = (it.stage.ada.clone(), it.ann.clone());
+    let undo = it.undo_on(&ada);
+    ada.revoke(&[ann.user().unwrap()], &[]).unwrap();
+    let (mut rounds, mut is_in) = (0, true);
+    let overtake = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        if is_in && (messages.iter()).any(|it| matches!(it, ToRelay::Submit { .. })) {
+            run(&ann, "INSERT INTO claim VALUES ('again')");
+            let delete = ann.execute("DELETE FROM claim", &[]).unwrap().write;
+            is_in = matches!(stage.sync_with(&ann, |_, _| {}), Ok(SyncStatus::Current));
+            if is_in {
+                ann.undo_delete(delete.unwrap(), None).unwrap();
+                run(&ann, "DELETE FROM claim");
+                stage.sync(&[&ann]);
+            }
+            rounds += 1;
+            assert!(rounds < 40, "she is still a member");
+        }
+    };
+    it.stage.sync_with(&ada, overtake).unwrap();
+    assert_eq!(outcome(&ada, undo), ["applied".into()]);
+}
+
+#[test]
+fn a_withdrawn_undo_can_be_repeated_for_the_rest_and_the_edits_behind_it_are_kept() {
+    for is_in_the_store in [true, false] {
+        let mut it = Mistake::new(Stage::with_schema(SCHEMA), is_in_the_store, DELETE_THE_WARD);
+        let home = it.home;
+        run(
+            &it.ann,
+            &format!("INSERT INTO chart VALUES ('{home}', 'd', NULL)"),
+        );
+        it.delete = (it.ann.execute("DELETE FROM chart", &[]).unwrap().write).unwrap();
+        it.stage.sync(&[&it.ann, &it.ben]);
+        let late = it.undo_on(&it.ben);
+        run(&it.ben, "UPDATE chart SET ward = 'w' WHERE id = 'd'");
+        // Ann's undo passes over one row, since its key is in use just then.
+        run(
+            &it.ann,
+            &format!("INSERT INTO chart VALUES ('{home}', 'd', 'w')"),
+        );
+        it.undo_on(&it.ann);
+        run(&it.ann, "DELETE FROM chart");
+        it.stage.sync(&[&it.ann, &it.ben]);
+        assert_eq!(outcome(&it.ben, late), ["AlreadyResolved".into()]);
+
+        assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, 1);
+        let edit = column(&it.ben, "SELECT write FROM circlestore_conflicts");
+        let [Value::Text(edit)] = &edit[..] else {
+            panic!("{edit:?}");
+        };
+        it.ben
+            .restore_conflicts(edit.parse().unwrap(), None)
+            .unwrap();
+        it.stage.sync(&[&it.ben, &it.ann]);
+        let charts = column(&it.ann, "SELECT id, ward FROM chart");
+        assert_eq!(charts, ["d".into(), "w".into()]);
+    }
+}
+
+#[test]
+fn an_undo_whose_answer_was_lost_is_not_withdrawn_for_its_own_rows() {
+    for is_in_the_store in [true, false] {
+        for steps in 1..8 {
+            let mut it = Mistake::new(
+                Stage::with_schema(SCHEMA),
+                is_in_the_store,
+                DELETE_THE_CHART,
+            );
+            let undo = it.undo_on(&it.ben);
+            it.stage.crash_after(&it.ben, steps, |_, _| {});
+            it.stage.sync(&[&it.ben, &it.ann]);
+            assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
+            assert_eq!(column(&it.ann, "SELECT id FROM chart"), ["c".into()]);
+        }
+    }
+}
+
+#[test]
+fn an_undo_that_waits_through_a_restart_applies_although_an_earlier_delete_of_its_row_was_undone() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
+    it.undo_on(&it.ben);
+    it.delete = (it.ben.execute(DELETE_THE_CHART, &[]).unwrap().write).unwrap();
+    let ada = it.stage.ada.clone();
+    it.stage.sync(&[&it.ben, &ada]);
+    let backup = it.stage.engine.backup();
+    run(&it.ben, "INSERT INTO claim VALUES ('lost with the relay')");
+    it.stage.sync(&[&it.ben]);
+    let undo = it.undo_on(&it.ben);
+    restore(&mut it.stage, &backup);
+    restart(&mut it.stage);
+    it.stage.sync(&[&it.ben]);
+    assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "two audiences")]
+fn an_undo_that_is_given_back_behind_another_does_not_copy_a_row_that_has_moved() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
+    let backup = it.stage.engine.backup();
+    it.undo_on(&it.ben);
+    it.stage.sync(&[&it.ben]);
+    restore(&mut it.stage, &backup);
+    restart(&mut it.stage);
+    let expected = it.ann_undoes_and_goes_on(Sequel::Move);
+    it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
+    assert_eq!(charts(&it.ann), expected, "it is in two audiences");
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "come back twice")]
+fn an_undo_loses_to_one_whose_rows_a_restart_has_restated() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
+    let ada = it.stage.ada.clone();
+    let keeper = it.stage.link(&ada);
+    it.stage.sync(&[&keeper, &ada]);
+    let backup = it.stage.engine.backup();
+    it.undo_on(&it.ben);
+    it.undo_on(&it.ann);
+    it.stage.sync(&[&it.ann]);
+    // Ada loads a checkpoint, and so has the row without the write.
+    let rules = it.stage.rules;
+    it.stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    it.stage.sync(&[&keeper]);
+    it.stage.rules = rules;
+    it.stage.sync(&[&ada]);
+    restore(&mut it.stage, &backup);
+    restart(&mut it.stage);
+    let log = it.stage.engine.full_records(ada.store());
+    let mut writes = log.iter().filter_map(|it| it.record.entry.write());
+    assert!(writes.any(|it| matches!(it.kind, WriteKind::Restated(_))));
+    assert_eq!(column(&ada, "SELECT id FROM chart"), ["c".into()]);
+    run(&ada, DELETE_THE_CHART);
+    it.stage.sync(&[&ada, &it.ben, &ada]);
+    assert_eq!(charts(&ada), [], "it has come back twice");
+}
+
+#[test]
+fn an_undo_of_a_large_row_loses_to_one_that_has_carried_the_row_whole() {
+    let mut stage =
+        Stage::with_schema("CREATE TABLE scan (id TEXT PRIMARY KEY, front TEXT, back TEXT)");
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    run(
+        &ada,
+        "INSERT INTO scan (id, front) VALUES ('s', printf('%.*c', 1500000, 'a'))",
+    );
+    run(&ada, "UPDATE scan SET back = printf('%.*c', 1000000, 'b')");
+    let delete = ada.execute("DELETE FROM scan", &[]).unwrap().write.unwrap();
+    stage.sync(&[&ada, &ben]);
+    assert_eq!(ben.undo_delete(delete, None).unwrap().writes.len(), 2);
+    (ada.migrate_with("ALTER TABLE scan DROP COLUMN back", Allow { destroy: true })).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(ada.undo_delete(delete, None).unwrap().writes.len(), 1);
+    run(&ada, "DELETE FROM scan");
+    stage.sync(&[&ada, &ben, &ada]);
+    assert_eq!(column(&ada, "SELECT id FROM scan"), []);
+}
+
+/// Ben's undo waits while Ada undoes the same delete, deletes the row again, and migrates before or after that.
+fn undo_twice_across(ddl: &str, migrates_first: bool) {
+    let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    run(&ada, "INSERT INTO bed VALUES ('b', 'first')");
+    let delete = ada.execute("DELETE FROM bed", &[]).unwrap().write.unwrap();
+    stage.sync(&[&ada, &ben]);
+    ben.undo_delete(delete, None).unwrap();
+    for migrates in [migrates_first, !migrates_first] {
+        if migrates {
+            ada.migrate_with(ddl, Allow { destroy: true }).unwrap();
+        } else {
+            ada.undo_delete(delete, None).unwrap();
+            run(&ada, "DELETE FROM bed");
+        }
+        stage.sync(&[&ada]);
+    }
+    stage.sync(&[&ben, &ada]);
+    let beds = column(&ada, "SELECT id FROM bed");
+    assert_eq!(beds, [], "it has come back twice across {ddl}");
+}
+
+#[test]
+fn an_undo_loses_to_another_across_a_migration() {
+    for ddl in [
+        "ALTER TABLE bed DROP COLUMN name",
+        "ALTER TABLE bed ADD COLUMN size INTEGER NOT NULL DEFAULT 2",
+        "ALTER TABLE bed ADD COLUMN size TEXT DEFAULT 2; UPDATE bed SET name = upper(name)",
+        "ALTER TABLE bed RENAME COLUMN name TO label",
+        "UPDATE bed SET name = name || '!'",
+    ] {
+        undo_twice_across(ddl, true);
+        undo_twice_across(ddl, false);
+    }
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "come back twice")]
+fn an_undo_loses_to_another_whose_record_a_migration_cannot_convert() {
+    let ddl = "ALTER TABLE bed ADD COLUMN label TEXT; UPDATE bed SET label = name;
+        ALTER TABLE bed DROP COLUMN name";
+    undo_twice_across(ddl, false);
 }

@@ -94,13 +94,10 @@ impl Recovery {
         self.lapses.seen_by(item, audience)
     }
 
-    /// A position up to which the device had certainly read this log's writes when it made an item. After a rewind,
-    /// the item's own `made_at` is past writes that it may never have seen.
-    pub fn folded_before(&self, item: &Item) -> Position {
-        match self.lapses.predates_a_rewind(item) {
-            true => Position::START,
-            false => item.made_at,
-        }
+    /// Whether an item was queued before the device last rewound. Its `made_at` is then past writes that it may
+    /// never have seen.
+    pub fn predates_a_rewind(&self, item: &Item) -> bool {
+        self.lapses.predates_a_rewind(item)
     }
 
     pub(super) fn with_former_rows(&self) -> Vec<Audience> {

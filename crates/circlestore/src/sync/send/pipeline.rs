@@ -27,7 +27,7 @@ const OUTDATED_RELAYS_RETRY_MS: u64 = 10_000;
 const OVER_BUDGET_PAUSE_MS: u64 = 20;
 /// While a restored relay takes nothing new, the pause doubles from this to about ten seconds.
 const RESTORED_RETRY_MS: u64 = 40;
-/// So many openings, stale entries and refused turns, with no item saved between them, are
+/// So many openings, stale entries, failed guards and refused turns, with no item saved between them, are
 /// somebody's doing.
 const DELAYS_OF_A_STALL: u32 = 16;
 /// How often the pause doubles while refusals come with nothing new to read.
@@ -81,7 +81,7 @@ pub(in crate::sync) struct Pipeline {
     withheld_flights: usize,
     /// Whether this connection has saved an entry.
     has_saved: bool,
-    /// How often the epochs have held it up since an outbox item was last saved.
+    /// How often epochs and failed guards have held it up since an outbox item was last saved.
     delays: u32,
     flights: VecDeque<Flight>,
     bytes: usize,
@@ -228,7 +228,7 @@ impl Pipeline {
         self.hold.0
     }
 
-    /// Whether epochs keep ending before anything can be sent in them.
+    /// Whether epochs keep ending, or guards keep failing, before anything can be saved.
     pub fn is_stalled(&self) -> bool {
         self.delays >= DELAYS_OF_A_STALL
     }
@@ -427,9 +427,9 @@ impl Pipeline {
         if attempt != self.attempt {
             return false;
         }
-        self.delays = self
-            .delays
-            .saturating_add((refusal == Denial::Stale.into()).into());
+        if let Refusal::Denied(Denial::Stale | Denial::GuardFailed) = refusal {
+            self.count_delay();
+        }
         if refusal == Denial::GuardFailed.into() {
             self.guard_failed_at = at;
             self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;

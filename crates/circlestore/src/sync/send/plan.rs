@@ -18,7 +18,7 @@ use crate::{
     storage::{
         Database, Item, NewCode, QueuedWrite, Sql, Task,
         names::{self, NameOf},
-        outbox, overtaken,
+        outbox, overtaken, undos,
     },
     sync::{
         body::{PartBody, may_be_tagged_as_an_undo},
@@ -337,7 +337,7 @@ impl SendPlanner<'_> {
         Ok(plan.map(|plan| (write.seq, write.id, plan)))
     }
 
-    /// A member who keeps ending epochs holds up every write and add. Her removal needs no epoch,
+    /// A member who keeps ending epochs or failing guards holds up writes and adds. Her removal needs neither,
     /// and must not wait behind them. It does not pass an add of the same user, and this device
     /// never puts its own end first.
     fn waiting_removal(&self, pipeline: &Pipeline) -> Option<(WriteId, &Intent)> {
@@ -632,8 +632,7 @@ impl SendPlanner<'_> {
             return self.withdrawn(item, &[]).map(Some);
         }
         let planner = self.database.rows().undo_planner();
-        let made_at = self.sync_state.recovery.folded_before(item);
-        if planner.is_overtaken((audience, part), made_at)? {
+        if planner.is_overtaken((audience, part), self.may_be_overtaken_after(item)?)? {
             let losses = [item.showing.losses(), &[(audience, Loss::AlreadyResolved)]].concat();
             return self.withdrawn(item, &losses).map(Some);
         }
@@ -642,6 +641,18 @@ impl SendPlanner<'_> {
             ..self.summarised(audience, part)
         };
         Ok(Some(SendPlan::as_it_is(item, vec![guarded])))
+    }
+
+    /// The position after which another undo may be one that this item's device had not read. After a rewind that
+    /// is where its delete is now. An undo before that has reversed an earlier delete.
+    fn may_be_overtaken_after(&self, item: &Item) -> Result<Position> {
+        if !self.sync_state.recovery.predates_a_rewind(item) {
+            return Ok(item.made_at);
+        }
+        let delete = undos::delete_undone_by(self.database.connection(), item.seq)?;
+        let planner = self.database.rows().undo_planner();
+        let position = delete.map(|it| planner.position_of(it)).transpose()?;
+        Ok(position.flatten().unwrap_or(Position::START))
     }
 
     /// The first item that is not saved, if it is a write that can be rejected now, with no notice.
