@@ -186,6 +186,18 @@ impl Checker {
             && states.iter().any(|(_, it)| takes_over(it))
     }
 
+    /// Whether it is the custodian's, for a circle in which she was alone then and has since had company. Whoever
+    /// she adds takes over, so here too she has lost a right although nobody has left.
+    pub(super) fn follows_a_refilling(&self, request: &Request) -> bool {
+        let states = self.states_since(request.made_at);
+        let may_admit = |state: &Members| {
+            state.custodian == Some(request.author)
+                && (request.circle()).is_some_and(|it| state.user_may_admit(request.author, it))
+        };
+        states.first().is_some_and(|(_, it)| may_admit(it))
+            && states.iter().any(|(_, it)| !may_admit(it))
+    }
+
     fn is_superseded(&self, request: &Request, is_entitled: bool) -> bool {
         let (circle, states) = (request.circle(), self.states_since(request.made_at));
         let seen = match circle {

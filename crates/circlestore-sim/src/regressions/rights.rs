@@ -5,10 +5,12 @@ use circlestore_protocol::Identity;
 
 use super::{
     NURSE,
-    scene::{FOUNDER, stage, stage_before_an_upgrade},
+    scene::{FOUNDER, play_freely, stage, stage_before_an_upgrade},
 };
 use crate::{
-    actions::{membership::join_with, upgrades},
+    actions::{membership::join_with, recovery::name_custodian, upgrades},
+    mix::Mix,
+    story::conclude,
     violation::Checked,
     world::World,
 };
@@ -119,6 +121,34 @@ fn a_returning_managers_add_applies_if_she_was_confirmed_just_before_she_heard_o
         world.settle()?;
         assert_eq!(world.state_of(returned, add), ItemState::Applied);
         Ok(())
+    });
+}
+
+/// Whoever she adds takes the circle over, so she loses her right although nobody leaves.
+#[test]
+fn a_custodians_removal_is_rejected_if_it_is_queued_behind_her_add() {
+    play_freely(Mix::calm(), |world| {
+        name_custodian(world)?;
+        world.settle()?;
+        let (code, custodian) = (world.codes.remove(0), world.phones.len());
+        join_with(world, &code)?;
+        world.settle()?;
+        let founder = [world.user(FOUNDER)];
+        let circle = world.phones[FOUNDER].device().create_circle("Own")?;
+        world.change(FOUNDER, |it| {
+            it.remove_members_with(circle, &founder, circlestore::Allow::DESTROY)
+        })?;
+        world.settle()?;
+
+        world.take_offline(custodian);
+        let add = world.queue(custodian, |it| it.add_members(circle, &founder, false))?;
+        let removal = world.queue(custodian, |it| it.remove_members(circle, &founder))?;
+        world.heal()?;
+        assert_eq!(
+            [add, removal].map(|id| world.state_of(custodian, id)),
+            [ItemState::Applied, ItemState::Rejected]
+        );
+        conclude(world)
     });
 }
 
