@@ -38,3 +38,7 @@ Every reader of the audience opens the same times, no digest has them, and outsi
 
 **Cost.** Format 6 has one more kind of body, which was `Malformed` and changes no row, so existing logs replay as before. It takes about 7 bytes for each author whom a restating covers.
 A write whose receipt was lost, and that an earlier program has restated in format 6, ends as `unknown` where it ended with `NoVerdict`. An original can call a write `unknown` that is restated later, or behind a checkpoint.
+
+**Attacked.** The third fix, by someone who had not written it. Staged: a second restore, from a newer backup, at each step of the first restart, with marks and without. Without them a write applied twice, which is [lastcopy-4](bug-lastcopy-4-a-write-is-followed-twice.md).
+Only read: a mark's `previous` is the reader's own count at that position, so no author or giver chooses it. A checkpoint with false numbers could lower it, but could already have old writes followed again.
+A folder from an older build lacks the marks of the entries that it has forgotten, and those writes are told apart by their times, as before.

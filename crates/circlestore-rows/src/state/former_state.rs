@@ -241,8 +241,9 @@ impl<'a> FormerState<'a> {
             count: count + 1,
         };
         self.put_author(audience, covered, latest)?;
-        // It may be read again, and says nothing of the numbers that the lost log had used.
-        let previous = write_sequence.saturating_sub(1);
+        // It may be read again. It says nothing of the numbers that the lost log had used, not even of its own:
+        // the rows may hold the original's write of that number too, with no mark.
+        let previous = write_sequence - u64::from(write_sequence > reached);
         self.note_held(audience, author, NumberedWrite { previous, ..write })?;
         let insert = "INSERT OR IGNORE INTO circlestore__former_news VALUES (?, ?)";
         self.tables

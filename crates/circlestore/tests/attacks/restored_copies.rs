@@ -1,14 +1,16 @@
 //! A device and its relay are both restored from backups. The device's new write has the sequence number of a
 //! write that its original had made in the lost log.
 
-use circlestore::{CheckpointRules, CircleId, Device, ItemState, Value, WriteId};
+use std::collections::BTreeSet;
+
+use circlestore::{CheckpointRules, CircleId, Device, Invitation, ItemState, Value, WriteId};
 use circlestore_protocol::message::ToDevice;
 use circlestore_relay::testing::Memory;
 
 use crate::{
     backups::{Ward, outcome, take},
     restart_gaps::send_without_a_receipt,
-    restarts::{failure, restart, restore},
+    restarts::{failure, restart, restore, with_code},
     restore_gate::restore_by_command,
     stage::{Stage, column, eager, run},
 };
@@ -292,6 +294,48 @@ fn nor_does_it_if_the_copy_had_written_first_and_the_original_had_used_that_numb
     ward.stage.sync(&[&copy]);
     restart(&mut ward.stage);
     assert_eq!(ward.taken(&[&copy]), 12);
+}
+
+/// Ada stops so many steps into a restart beside a copy's write. The relay is then restored from a newer backup, which
+/// has the original's write of that number. Returns how many masks are taken in the end.
+fn restore_a_newer_backup_after(steps: u64, has_marks: bool) -> i64 {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let code = ada.invite("Dan", true, Invitation::WEEK).unwrap().code;
+    take(&ben, 100);
+    ward.stage.sync(&[&ada, &ben]);
+    let dan = with_code(&code);
+    ward.stage.sync(&[&dan]);
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "backup"));
+    if !has_marks {
+        restart(&mut ward.stage);
+    }
+    take(&ben, 1);
+    ward.stage.sync(&[&ben, &ada, &dan]);
+    let newer = ward.stage.engine.backup();
+    take(&ben, 1000);
+    ward.stage.sync(&[&ben, &ada]);
+    forget_kept_writes(&mut ward.stage, &ada);
+    restore(&mut ward.stage, &backup);
+    take(&copy, 10);
+    ward.stage.sync(&[&copy]);
+    ada.restart_store().unwrap();
+    ward.stage.crash_after(&ada, steps, |_, _| {});
+    restore(&mut ward.stage, &newer);
+    dan.restart_store().unwrap();
+    ward.stage.sync(&[&dan, &ada]);
+    // Only the admin who restarts the store restates its rows.
+    restart(&mut ward.stage);
+    ward.taken(&[&dan])
+}
+
+#[test]
+fn a_write_does_not_apply_twice_when_a_newer_backup_turns_up_after_the_copys_write() {
+    for has_marks in [true, false] {
+        let taken = (5..8).map(|steps| restore_a_newer_backup_after(steps, has_marks));
+        // If she had not read the copy's write, no device that returns has it.
+        assert_eq!(BTreeSet::from_iter(taken), [1101, 1111].into());
+    }
 }
 
 #[test]
