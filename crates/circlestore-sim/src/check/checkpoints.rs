@@ -114,10 +114,16 @@ impl Checker {
             WriteKind::Vouch(_) | WriteKind::AskFullCheckpoint if is_false => {}
             WriteKind::Vouch(vouch) => self.follow_vouch(position, user, vouch.manifest.0)?,
             WriteKind::AskFullCheckpoint => self.follow_request(entry.author, audience)?,
+            // Restarts have a story of their own.
+            WriteKind::Handover => {
+                return Err(violation!(
+                    Secrecy,
+                    "the handover at {position} follows no restart"
+                ));
+            }
             WriteKind::Changes
             | WriteKind::Withdrawn
             | WriteKind::Returned(_)
-            | WriteKind::Handover
             | WriteKind::Restated(_) => {}
         }
         Ok(())
