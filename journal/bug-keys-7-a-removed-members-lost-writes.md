@@ -38,7 +38,7 @@ The tests are those in `attacks/restart_handovers.rs`. `another_users_lost_write
 
 This makes draft 603, and adds a few records to the folder. Every device downloads each handover, which holds at most what the removed device had kept of the circle. The store's users see that she has handed something over, how much, and how many wraps it has.
 A member's device cannot tell whether another member has entered the listed changes already.
-One way for a new write into the list is known from reading the code. Its author needs a dishonest relay or an earlier restart to get its store part before an admin, and then a restore that loses that part.
+One way for a removed member's new write into the list is [lastcopy-1](bug-lastcopy-1-a-forged-write-is-handed-over.md).
 
 **What is left.**
 
@@ -48,8 +48,24 @@ One way for a new write into the list is known from reading the code. Its author
   An undo or a restore can be made again. A move loses its row if a member of the circle that it left gives back that half (`a_row_that_a_removed_member_had_moved_between_circles_is_kept` is expected to fail).
   Such an author can sign a write under the old key at any time, and the destination's members have nothing to tell it from a lost one by. To list it would let her put new content before them.
 - A handover is missed by a member who passes over it with a checkpoint, and none is made in format 5, by a revoked device, or for writes over 1,024 positions before the restart. These were not staged.
+- So is one that a second restore loses before any member has read it, since its sender forgets it once it is logged. A member remembers only the latest 1,024 writes that an admin has witnessed. Both were only read.
 - A write that the device has had no room to keep is erased too. That was not staged.
 
 **Attacked.** By someone who had not written the fix. Staged: her lost move, undo, restore and delete of another user's row, and her write to a table that lost migrations had made and dropped.
 The move and the undo left her with his row, which is [final-1](bug-final-1-a-removed-member-keeps-copied-rows.md), since fixed. The restore and the delete left none of his values but the key, and the dropped table's change was listed.
 Only read: an update is listed without the values that it replaced, and cascaded rows are in no write. The listing passes over a part that it cannot open, and fails only if storage does or the former schema is damaged.
+
+**Attacked.** The second fix, by someone who had not written it. That found [lastcopy-1](bug-lastcopy-1-a-forged-write-is-handed-over.md), [lastcopy-2](bug-lastcopy-2-handovers-slow-every-sync.md) and [lastcopy-3](bug-lastcopy-3-half-of-a-removed-members-move.md). These were staged, and held:
+
+- malformed bodies, false lengths, 10,000 wraps, and entries that are no writes or do not parse;
+- a write of the largest size, with another waiting in the removed member's outbox;
+- a crash at each step around the purge, after which her files had neither the row nor its key, and the write was listed once;
+- a second restore that loses the handover or keeps it, before and after a member has listed it;
+- an outsider's audit of the store, and checkpoints and a newcomer after the handover.
+
+Only read: sealing and erasing are one transaction. A wrap goes only to a device that had the circle at the end of the lost log and has it now. No relay or engine looks inside the entry. It was not staged on a cluster.
+A handover is admitted at any time after a restart, and a member who may write can have anything that she signs listed. The security pages did not say so, and now do.
+
+**The changed test and checker were checked** by the same person. The old test accepted one copy in a member's rows or in the removed member's list, and the second would have broken P51.
+The new one wants exactly that note in the member's list and nothing on either outsider, in three orders. It is stricter in all but time, since it first ends the restart. A list is not what P81 promises, so this bug stays open.
+The simulation's checker passed over a `Handover`, although its runs have no restart. It now reports one as a violation.

@@ -1,8 +1,15 @@
 //! Lost writes that only a removed member's device has, and what she could make of handing them over.
 
-use circlestore::{Audience, CircleId, Device, Value, WriteId};
+use circlestore::{
+    Audience, Audit, CheckpointRules, CircleId, Device, Invitation, LogQuery, Position, Subject,
+    Value, WriteId,
+};
 use circlestore_protocol::{
-    AudienceKey, Denial, Entry, Rejection, SealPurpose, WriteKind, codec::encode, message::Refusal,
+    AudienceKey, Body, Denial, Entry, Epoch, PartSlot, Rejection, ReturnedWrite, Rosters,
+    SealPurpose, WriteKind,
+    codec::{decode, encode},
+    limits,
+    message::Refusal,
 };
 use circlestore_rows::{Loss, OpenedPart, RowChange, schema::TableId};
 
@@ -10,9 +17,9 @@ use crate::{
     backups::Ward,
     mallory::Mallory,
     restart_gaps::{VOIDED_NOTES, end_restart},
-    restarts::{NOTES, note, restart, restore, with_team},
+    restarts::{LEFT, NOTES, TAKE, note, restart, restore, with_code, with_team},
     restore_gate::restore_by_command,
-    stage::{Stage, column, run},
+    stage::{Stage, column, eager, run},
 };
 
 const ERRORS: &str = "SELECT error FROM circlestore_voided_rows";
@@ -217,13 +224,27 @@ fn hand_over(
     let key = AudienceKey::from_slice(&key).unwrap();
     let seal = |plain: &[u8]| key.seal(SealPurpose::Handover, plain, &mut rand::rng());
     let writes = Vec::from_iter(entries.iter().map(|it| (it, None::<Loss>)));
-    let body = encode(&(
-        seal(&encode(&circle)),
-        seal(&encode(&writes)),
-        [0u8; 0].as_slice(),
-    ));
+    let rosters = sender.rosters(stage);
+    let members = (rosters.store().principals())
+        .filter(|(id, it)| it.is_device() && rosters.runs(*id, circle, Rosters::NOW));
+    let wrap = |keys| key.wrap(Audience::Store, Epoch(u32::MAX), keys, &mut rand::rng());
+    let wraps = Vec::from_iter(members.map(|(_, it)| wrap(&it.keys).bytes));
+    let body = encode(&(seal(&encode(&circle)), seal(&encode(&writes)), wraps));
     let submission = sender.notice(stage, Audience::Store, WriteKind::Handover, body);
     sender.submit(stage, submission).map(drop)
+}
+
+fn give_back_store_part(stage: &mut Stage, author: &mut Mallory, spanning: &Entry) {
+    let header = ReturnedWrite {
+        author: spanning.author,
+        proof: spanning.prove_sequence(stage.ada.store()).unwrap(),
+        withdrawn: false,
+    };
+    let part = (spanning.clone(), author.key_of(spanning));
+    let body = encode(&(3u8, part, None::<Loss>, Vec::<u64>::new()));
+    let kind = WriteKind::Returned(header.into());
+    let submission = author.notice(stage, Audience::Store, kind, body);
+    author.submit(stage, submission).unwrap();
 }
 
 #[test]
@@ -254,16 +275,7 @@ fn a_handover_shows_no_write_that_its_author_could_not_make() {
 
     restart(stage);
     // She gives back the store's part herself, as if an admin had read it.
-    let header = circlestore_protocol::ReturnedWrite {
-        author: spanning.author,
-        proof: spanning.prove_sequence(ada.store()).unwrap(),
-        withdrawn: false,
-    };
-    let part = (spanning.clone(), removed.key_of(&spanning));
-    let body = encode(&(3u8, part, None::<Loss>, Vec::<u64>::new()));
-    let kind = WriteKind::Returned(header.into());
-    let submission = removed.notice(stage, Audience::Store, kind, body);
-    removed.submit(stage, submission).unwrap();
+    give_back_store_part(stage, removed, &spanning);
     hand_over(stage, removed, key, &entries).unwrap();
     end_restart(stage);
     stage.sync(&[&ben]);
@@ -274,4 +286,283 @@ fn a_handover_shows_no_write_that_its_author_could_not_make() {
         stage.sync(&[&ben]);
         assert_eq!(column(&ben, ERRORS), [Value::from("AccessLost")]);
     }
+}
+
+/// After one restart, Mallory signs a write to the store and to a circle that she is not in, under a key of her own.
+/// She gives its store part back herself. A restore loses that, so Ada gives it back. Returns what Ben then lists.
+fn forge_before_a_second_restart(was_a_member: bool) -> Vec<Value> {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let [mut mallory, mut sender] = [(); 2].map(|()| Mallory::hired(&mut stage));
+    let stage = &mut stage;
+    restart(stage);
+    end_restart(stage);
+    stage.sync(&[&ben]);
+    if was_a_member {
+        (ben.add_members(circle, &[mallory.device.user().unwrap()], false)).unwrap();
+        remove(stage, &ben, circle, &mallory.device);
+    }
+    let backup = stage.engine.backup();
+    let mut entry = signed(stage, &mut mallory, &[Audience::Store], "forged");
+    let (body, id) = (mallory.open(&entry), (entry.author, entry.stamp.id));
+    let Body::Write(write) = &mut entry.body else {
+        panic!("it is a write");
+    };
+    let (mut part, key) = (write.parts().next().unwrap().clone(), [7; 32]);
+    part.audience = circle.into();
+    part.sealed = (AudienceKey::from_slice(&key).unwrap()).seal_part(id, &write.format.pad(&body));
+    write.slots.push(PartSlot::Shown(part));
+    mallory.sign(&mut entry);
+    give_back_store_part(stage, &mut mallory, &entry);
+    stage.sync(&[&ada]);
+    restore_by_command(stage, &backup);
+    restart(stage);
+    end_restart(stage);
+    hand_over(stage, &mut sender, (circle.into(), key), &[entry]).unwrap();
+    stage.sync(&[&ben]);
+    column(&ben, VOIDED_NOTES)
+}
+
+#[test]
+fn an_admins_witness_does_not_list_the_write_of_a_user_who_was_never_in_the_circle() {
+    assert_eq!(forge_before_a_second_restart(false), []);
+}
+
+// Known issue lastcopy-1.
+#[test]
+#[should_panic(expected = "her new write is listed")]
+fn nor_one_that_a_former_member_has_signed_since_her_removal() {
+    let listed = forge_before_a_second_restart(true);
+    assert_eq!(listed, [], "her new write is listed");
+}
+
+#[test]
+fn malformed_handovers_stop_nobody() {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let (mut mallory, stage) = (Mallory::hired(&mut stage), &mut stage);
+    restart(stage);
+    end_restart(stage);
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[mallory.device.user().unwrap()], false)).unwrap();
+    stage.sync(&[&ben]);
+    let audience = Audience::from(circle);
+    let genuine = signed(stage, &mut mallory, &[audience], "genuine");
+    let key = AudienceKey::from_slice(&mallory.key_of(&genuine)).unwrap();
+    let seal = |plain: &[u8]| key.seal(SealPurpose::Handover, plain, &mut rand::rng());
+    let (label, endless) = (seal(&encode(&audience)), encode(&u64::MAX));
+    let (no_wraps, many_wraps) = (Vec::<Vec<u8>>::new(), vec![vec![1u8; 80]; 10_000]);
+    let bodies = [
+        Vec::new(),
+        vec![0xff; 1 << 20],
+        [encode(&(&label, &label)), endless.clone()].concat(),
+        encode(&(&label, seal(&endless), &no_wraps)),
+        encode(&(seal(&[0; 100_000]), &label, &no_wraps)),
+        encode(&(seal(&[]), &label, &many_wraps)),
+    ];
+    for body in bodies {
+        let submission = mallory.notice(stage, Audience::Store, WriteKind::Handover, body);
+        mallory.submit(stage, submission).unwrap();
+    }
+    let log = stage.engine.full_records(ada.store());
+    let mut entries = Vec::from_iter(log.iter().take(12).map(|it| it.record.entry.clone()));
+    let mut unreadable = signed(stage, &mut mallory, &[audience], "");
+    mallory.reseal(&mut unreadable, |body| body.truncate(2));
+    mallory.sign(&mut unreadable);
+    entries.extend([unreadable, genuine]);
+    for audience in [Audience::Store, CircleId::default().into(), audience] {
+        hand_over(stage, &mut mallory, (audience, *key.as_bytes()), &entries).unwrap();
+    }
+    run(&ben, &note(circle, "later"));
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ben, VOIDED_NOTES), [Value::from("genuine")]);
+    assert_eq!(column(&ada, ERRORS), []);
+}
+
+#[test]
+fn a_flood_of_writes_leaves_no_record_that_grows_with_it() {
+    let (mut ward, ben) = Ward::new(false);
+    let (mut mallory, stage) = (Mallory::hired(&mut ward.stage), &mut ward.stage);
+    restart(stage);
+    end_restart(stage);
+    stage.sync(&[&ben]);
+    let circle = stage.circle(&ben, &[&mallory.device]);
+    let write = |_| signed(stage, &mut mallory, &[circle.into()], "");
+    let entries = Vec::from_iter((0..1000).map(write));
+    let key = (circle.into(), mallory.key_of(&entries[0]));
+    hand_over(stage, &mut mallory, key, &entries).unwrap();
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, ERRORS).len(), entries.len());
+    ward.open("ben", |connection| {
+        let largest = "SELECT max(length(value)) FROM circlestore__meta";
+        let largest: i64 = connection.query_row(largest, [], |row| row.get(0)).unwrap();
+        assert!(
+            largest < 10_000,
+            "each step of a sync reads {largest} bytes"
+        );
+    });
+}
+
+#[test]
+fn a_removed_members_files_have_no_row_and_no_key_and_a_crash_at_any_step_loses_nothing() {
+    for steps in 5..12 {
+        let (mut stage, [ada, ben, _], circle) = with_team();
+        let (folder, phone) = (tempfile::TempDir::new().unwrap(), stage.link(&ben));
+        let code = ada.invite("Dan", false, Invitation::WEEK).unwrap().code;
+        stage.sync(&[&ada]);
+        let mut dan = Mallory::hired_by(|entropy| {
+            let connection = rusqlite::Connection::open(folder.path().join("dan")).unwrap();
+            Device::join_in(connection, entropy, &code).unwrap()
+        });
+        let device = dan.device.clone();
+        stage.sync(&[&device, &ben]);
+        (ben.add_members(circle, &[device.user().unwrap()], false)).unwrap();
+        stage.sync(&[&ben, &phone]);
+        let backup = stage.engine.backup();
+        run(&phone, &note(circle, "a diagnosis"));
+        stage.sync(&[&phone, &device]);
+        let entry = signed(&stage, &mut dan, &[circle.into()], "");
+        let key = dan.key_of(&entry);
+        let traces = || {
+            let files = std::fs::read_dir(folder.path()).unwrap();
+            let files = Vec::from_iter(files.map(|it| std::fs::read(it.unwrap().path()).unwrap()));
+            let has = |file: &Vec<u8>, it: &[u8]| file.windows(it.len()).any(|bytes| bytes == it);
+            [&b"a diagnosis"[..], &key].map(|it| files.iter().any(|file| has(file, it)))
+        };
+        assert_eq!(traces(), [true; 2]);
+        remove(&mut stage, &ada, circle, &device);
+        restore_by_command(&mut stage, &backup);
+        restart(&mut stage);
+        // What it sends in its last step never arrives.
+        let mut turns = 0;
+        stage.crash_after(&device, steps, |_, messages| {
+            turns += 1;
+            messages.retain(|_| turns < 2 * steps);
+        });
+        stage.sync(&[&device]);
+        assert_eq!(traces(), [false; 2], "after {steps} steps");
+        assert_eq!(count_handovers(&stage), 1);
+        stage.sync(&[&ben]);
+        end_restart(&mut stage);
+        stage.sync(&[&ben]);
+        assert_eq!(column(&ben, VOIDED_NOTES), [Value::from("a diagnosis")]);
+    }
+}
+
+#[test]
+fn the_largest_write_is_handed_over_and_holds_up_no_outbox() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let phone = stage.link(&ben);
+    stage.sync(&[&phone]);
+    let backup = stage.engine.backup();
+    run(
+        &phone,
+        &note(circle, &"x".repeat(limits::WRITE_BYTES - 200)),
+    );
+    stage.sync(&[&phone, &cleo]);
+    remove(&mut stage, &ada, circle, &cleo);
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    end_restart(&mut stage);
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, LEFT), [Value::from(9)]);
+    assert_eq!(column(&ben, ERRORS).len(), 1);
+}
+
+#[test]
+fn a_write_that_was_handed_over_is_listed_once_after_a_second_restore() {
+    for is_handover_lost in [false, true] {
+        for is_listed_before in [false, true] {
+            let (mut stage, [ben, cleo, _], _) = lose_a_note(true);
+            let mut backup = stage.engine.backup();
+            stage.sync(&[&cleo, &ben]);
+            if !is_handover_lost {
+                backup = stage.engine.backup();
+            }
+            if is_listed_before {
+                end_restart(&mut stage);
+            }
+            run(&ben, TAKE);
+            stage.sync(&[&ben, &cleo]);
+            restore_by_command(&mut stage, &backup);
+            restart(&mut stage);
+            stage.sync(&[&ben, &cleo]);
+            end_restart(&mut stage);
+            stage.sync(&[&ben, &cleo]);
+            assert_eq!(column(&ben, VOIDED_NOTES), [Value::from("saved")]);
+        }
+    }
+}
+
+#[test]
+fn a_moved_row_is_kept_although_no_admin_had_read_the_move() {
+    // Ben has not read it, returns before her, or returns after her.
+    for (has_ben_read, is_ben_first) in [(false, false), (true, true), (true, false)] {
+        for is_admin in [false, true] {
+            let (mut ward, ben) = Ward::new(false);
+            let stage = &mut ward.stage;
+            let code = stage.ada.invite("Cleo", is_admin, Invitation::WEEK);
+            let cleo = with_code(&code.unwrap().code);
+            let ada = stage.ada.clone();
+            stage.sync(&[&ada, &cleo, &ben]);
+            let circle = stage.circle(&ben, &[&cleo]);
+            run(&ben, "UPDATE stock SET taken = 7");
+            stage.sync(&[&ben, &cleo, &ada]);
+            let backup = stage.engine.backup();
+            let moved = cleo.move_row("stock", &["masks".into()], Audience::Store, circle.into());
+            let write = moved.unwrap();
+            stage.sync(&[&cleo]);
+            if has_ben_read {
+                stage.sync(&[&ben]);
+            }
+            restore_by_command(stage, &backup);
+            restart(stage);
+            remove(stage, if is_ben_first { &ben } else { &ada }, circle, &cleo);
+            stage.sync(&[&cleo, &ben]);
+            end_restart(stage);
+            stage.sync(&[&cleo, &ben]);
+            let copies = column(&ben, "SELECT taken FROM stock");
+            assert_eq!(
+                copies,
+                [Value::from(7)],
+                "the row is gone, or is there twice"
+            );
+            let in_store = column(&cleo, "SELECT taken FROM stock");
+            assert_eq!(in_store.is_empty(), is_ben_first);
+            let outcome = cleo.outbox_item(write).unwrap().unwrap().state.name();
+            assert_eq!(outcome, if is_ben_first { "applied" } else { "lost" });
+        }
+    }
+}
+
+#[test]
+fn checkpoints_and_audits_go_past_a_handover() {
+    let (mut stage, [ben, cleo, _], _) = lose_a_note(true);
+    let ada = stage.ada.clone();
+    stage.sync(&[&cleo, &ben]);
+    end_restart(&mut stage);
+    assert_ne!(count_handovers(&stage), 0);
+    let query = LogQuery {
+        audience: Audience::Store,
+        subject: Subject::Writes,
+        after: Position::START,
+        limit: 100,
+    };
+    let mut audit = Audit::new(&ada, "", &query).unwrap();
+    let connection = stage.relay.connect();
+    while !audit.is_done() {
+        let frame = stage.relay.receive(connection).expect("the relay answers");
+        if let Some(next) = audit.handle(decode(&frame).unwrap()).unwrap() {
+            stage.relay.send(connection, encode(&next));
+        }
+    }
+    assert!(audit.finish().unwrap().is_proven_whole);
+
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    run(&ada, TAKE);
+    stage.sync(&[&ada, &ben, &cleo, &ada, &ben]);
+    let dan = stage.hire("Dan");
+    assert_eq!(column(&dan, LEFT), [Value::from(9)]);
 }

@@ -5,7 +5,7 @@
 
 use circlestore_protocol::{
     Audience, Chain, DeviceId, Head, Intent, Rejection, RestartStep, Rosters, SchemaStanding,
-    Unready, UnsealedPart, Versions, WriteId, WriteKind, message::ToRelay,
+    Unready, UnsealedPart, UserId, Versions, WriteId, WriteKind, message::ToRelay,
 };
 
 use super::{
@@ -510,11 +510,8 @@ pub(super) fn purge_circles_left(
         else {
             continue;
         };
-        let (user, roster) = (
-            batch.database.user()?,
-            batch.sync_state.rosters.circle(circle),
-        );
-        let has_left = roster.is_some_and(|it| it.former_members().any(|left| left == user));
+        let user = batch.database.user()?;
+        let has_left = has_left(&batch.sync_state.rosters, user, audience);
         // The lost part may have let her in again after that removal.
         if has_left && !(may_wait && changes::lacks_an_add(batch, audience, user)?) {
             circles::purge(batch, circle)?;
@@ -523,6 +520,12 @@ pub(super) fn purge_circles_left(
         }
     }
     Ok(awaited)
+}
+
+/// Whether a circle has let a user in and then removed her, as far as its roster remembers.
+pub(super) fn has_left(rosters: &Rosters, user: UserId, circle: Audience) -> bool {
+    let roster = circle.circle().and_then(|it| rosters.circle(it));
+    roster.is_some_and(|it| it.former_members().any(|left| left == user))
 }
 
 /// Whether the device has an audience in view.

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use circlestore_protocol::{
     Audience, AudienceKey, DeviceId, Entry, Epoch, Hash, Position, Rejection, ReturnedWrite, Role,
-    Rosters, SealPurpose, Sealed, StoreFormat, VerifiedEntry, Wrap, WriteId, WriteKind,
+    Rosters, SealPurpose, Sealed, StoreFormat, VerifiedEntry, Wrap, WriteKind,
     codec::{decode, digest, encode},
     limits,
 };
@@ -41,7 +41,8 @@ use crate::{
 
 /// The record of the numbers of the handovers that the device has yet to log. Each has a record of its own.
 const UNSENT: &str = "unsent handovers";
-/// The record of the writes that have been handed over to the device, in order.
+/// The record of the circles of which writes have been handed over to the device. It is read at every step, and any
+/// member can hand over many writes, so those have records of their own.
 const RECEIVED: &str = "writes handed over";
 /// The record of the hashes of the latest spanning writes whose store part an admin has given back for another user.
 const WITNESSED: &str = "witnessed writes";
@@ -79,19 +80,17 @@ struct HandedWrite {
     loss: Option<Loss>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// The writes of a circle that wait to be listed, or found in the log.
+#[derive(Default, Serialize, Deserialize)]
 struct Received {
-    circle: Audience,
-    author: DeviceId,
-    id: WriteId,
-    /// When it came, until it has been listed or found in the log. Meanwhile the write has a record of its own.
-    waits_since: Option<u64>,
+    count: u64,
+    /// When the first came.
+    since: u64,
 }
 
-impl Received {
-    fn record(&self) -> String {
-        format!("{RECEIVED} {} {} {}", self.circle, self.author, self.id)
-    }
+/// The record of a waiting write, by its number, or the one that shows by its author and id that it has come.
+fn record_of(circle: Audience, write: impl std::fmt::Display) -> String {
+    format!("{RECEIVED} {circle} {write}")
 }
 
 fn unsent_record(number: u32) -> String {
@@ -102,7 +101,7 @@ fn unsent(database: &Database) -> Result<Vec<u32>> {
     Ok(database.get(UNSENT)?.unwrap_or_default())
 }
 
-fn received(database: &Database) -> Result<Vec<Received>> {
+fn received(database: &Database) -> Result<BTreeMap<Audience, Received>> {
     Ok(database.get(RECEIVED)?.unwrap_or_default())
 }
 
@@ -207,8 +206,8 @@ pub(super) fn take_step(syncer: &mut Syncer, basis: Basis) -> Result<GivingStep>
         && !pipeline.is_refused_in_vain();
     let (has_due, next) = syncer.device.lock().read(|database| {
         let mut has_due = false;
-        for write in received(database)? {
-            has_due |= is_due(database, &syncer.sync_state, &write)?;
+        for (circle, writes) in received(database)? {
+            has_due |= is_due(database, &syncer.sync_state, circle, &writes)?;
         }
         let next = unsent(database)?.first().copied();
         Ok((has_due, next.filter(|_| can_be_logged)))
@@ -262,7 +261,7 @@ pub(in crate::sync) fn read(
     let witnessed: Vec<Hash> = database.get(WITNESSED)?.unwrap_or_default();
     let mut all = received(database)?;
     for HandedWrite { entry, loss } in writes.unwrap_or_default() {
-        let (author, id) = (entry.author, entry.stamp.id);
+        let known = record_of(circle, format_args!("{} {}", entry.author, entry.stamp.id));
         let kept = KeptWrite {
             signed: SignedPart {
                 entry,
@@ -272,16 +271,16 @@ pub(in crate::sync) fn read(
             resolves: Vec::new(),
             loss,
         };
-        let is_known = |it: &Received| (it.circle, it.author, it.id) == (circle, author, id);
-        if !all.iter().any(is_known) && is_genuine(batch, (circle, position), &kept, &witnessed) {
-            let write = Received {
-                circle,
-                author,
-                id,
-                waits_since: Some(database.unix_ms()),
-            };
-            database.put(&write.record(), &kept)?;
-            all.push(write);
+        if database.get::<()>(&known)?.is_none()
+            && is_genuine(batch, (circle, position), &kept, &witnessed)
+        {
+            let waiting = all.entry(circle).or_default();
+            if waiting.count == 0 {
+                waiting.since = database.unix_ms();
+            }
+            database.put(&known, &())?;
+            database.put(&record_of(circle, waiting.count), &kept)?;
+            waiting.count += 1;
         }
     }
     database.put(RECEIVED, &all)
@@ -351,6 +350,7 @@ pub(super) fn note_given_back(
 
 /// Whether a write opens, and was signed by a device that may write to the circle at the handover's position.
 /// Any other device can sign a new write at any time, and only an admin's witness tells a lost one from that.
+/// The admin sees no circle's part, so her witness does not show that its author was ever in the circle.
 fn is_genuine(
     batch: &ReceiveBatch<'_>,
     (circle, position): (Audience, Position),
@@ -367,8 +367,12 @@ fn is_genuine(
     let role = rosters.role(author.user, circle, position);
     let may_write = rosters.access(header.author, circle, position).is_some()
         && matches!(role, Some(Role::Member | Role::Manager));
+    let is_witnessed = || {
+        witnessed.contains(&digest("witnessed write", &header.proof))
+            && (role.is_some() || giving::has_left(rosters, author.user, circle))
+    };
     author.is_device()
-        && (may_write || witnessed.contains(&digest("witnessed write", &header.proof)))
+        && (may_write || is_witnessed())
         && header.proof.is_signed_by(rosters.id(), &author.keys)
         && first_changes(batch, &header, circle, kept).is_some()
 }
@@ -382,47 +386,55 @@ fn header_of(rosters: &Rosters, kept: &KeptWrite) -> Option<ReturnedWrite> {
     })
 }
 
-/// While the restart is open another device may give the write back, so it waits, for the retention at most.
-fn is_due(database: &Database, sync_state: &SyncState, write: &Received) -> Result<bool> {
-    let Some(since) = (write.waits_since).filter(|_| giving::is_ready(sync_state, write.circle))
-    else {
+/// While the restart is open another device may give the writes back, so they wait, for the retention at most.
+fn is_due(
+    database: &Database,
+    sync_state: &SyncState,
+    circle: Audience,
+    writes: &Received,
+) -> Result<bool> {
+    if writes.count == 0 || !giving::is_ready(sync_state, circle) {
         return Ok(false);
-    };
-    let age = database.unix_ms().saturating_sub(since).cast_signed();
-    Ok(sync_state
-        .rosters
-        .restarts()
-        .open_at(Rosters::NOW)
-        .is_none()
-        || age > database.rows().retention_ms()?)
+    }
+    let age = database.unix_ms().saturating_sub(writes.since);
+    let restart = sync_state.rosters.restarts().open_at(Rosters::NOW);
+    Ok(restart.is_none() || age.cast_signed() > database.rows().retention_ms()?)
 }
 
 /// Lists the changes of the writes that are due, unless the log has them.
 fn list_due(batch: &ReceiveBatch<'_>) -> Result<()> {
-    let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
-    let (rows, now) = (database.rows(), database.progress().data.position);
+    let database = &*batch.database;
     let mut all = received(database)?;
-    for write in &mut all {
-        if !is_due(database, batch.sync_state, write)? {
+    for (&circle, writes) in &mut all {
+        if !is_due(database, batch.sync_state, circle, writes)? {
             continue;
         }
-        let author = rosters.enrolment(write.author);
-        let logged = rows.sequences().sequence_numbers(write.circle, author)?;
-        if let Some(kept) = database.get::<KeptWrite>(&write.record())?
-            && let Some(header) = header_of(rosters, &kept)
-            && logged.write < header.proof.write_sequence
-            && let Some(part) = first_changes(batch, &header, write.circle, &kept)
-        {
-            tracing::warn!(write = %write.id, "only a former member had this lost write, so it is listed as voided");
-            let error = (kept.loss).map_or(Rejection::AccessLost.name(), |it| it.name());
-            for change in rows.loose_rows().of_former_part(write.circle, now, &part)? {
-                held_over::keep_change(database, &change, error)?;
+        for record in (0..std::mem::take(&mut writes.count)).map(|it| record_of(circle, it)) {
+            if let Some(kept) = database.get(&record)? {
+                list_if_lacking(batch, circle, &kept)?;
             }
+            database.forget(&record)?;
         }
-        database.forget(&write.record())?;
-        write.waits_since = None;
     }
     database.put(RECEIVED, &all)
+}
+
+fn list_if_lacking(batch: &ReceiveBatch<'_>, circle: Audience, kept: &KeptWrite) -> Result<()> {
+    let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
+    let (rows, now) = (database.rows(), database.progress().data.position);
+    let author = rosters.enrolment(kept.signed.entry.author);
+    let logged = rows.sequences().sequence_numbers(circle, author)?;
+    if let Some(header) = header_of(rosters, kept)
+        && logged.write < header.proof.write_sequence
+        && let Some(part) = first_changes(batch, &header, circle, kept)
+    {
+        tracing::warn!(write = %header.proof.id, "only a former member had this lost write, so it is listed as voided");
+        let error = (kept.loss).map_or(Rejection::AccessLost.name(), |it| it.name());
+        for change in rows.loose_rows().of_former_part(circle, now, &part)? {
+            held_over::keep_change(database, &change, error)?;
+        }
+    }
+    Ok(())
 }
 
 /// Erases what has been handed over of these circles. Its records have held their keys.
@@ -430,12 +442,15 @@ pub(super) fn forget_received(
     batch: &mut ReceiveBatch<'_>,
     is_gone: impl Fn(Audience) -> bool,
 ) -> Result<()> {
-    let (gone, left): (Vec<_>, Vec<_>) =
-        (received(batch.database)?.into_iter()).partition(|it| is_gone(it.circle));
+    let (gone, left): (BTreeMap<_, _>, BTreeMap<_, _>) =
+        (received(batch.database)?.into_iter()).partition(|it| is_gone(it.0));
     if gone.is_empty() {
         return Ok(());
     }
-    (gone.iter()).try_for_each(|it| batch.database.forget(&it.record()))?;
+    for circle in gone.into_keys() {
+        let delete = "DELETE FROM circlestore__meta WHERE instr(name, ?) = 1";
+        batch.database.run(delete, [record_of(circle, "")])?;
+    }
     batch.database.put(RECEIVED, &left)?;
     traces::owe_scrubbing(batch.database, vec!["circlestore__meta".into()])
 }
