@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** Five queries of `no_spelling_of_a_number_or_a_star_sorts_by_a_column_that_has_moved`, in `rows/tests/fold/sandbox.rs`, failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** Only read. Whatever follows the table's name and is not in the list counts as its alias, so a word that the list lacks can only get a query refused, unless the query has given that very word to another table.

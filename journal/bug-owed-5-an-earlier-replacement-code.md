@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_snapshot_keeps_a_used_replacement_code_unless_the_roster_then_shows_that_it_is_forgotten`, in the protocol's `snapshot_attacks.rs`, failed without the fix.
 
 **Cost.** A roster can keep an ended code for longer.
+
+**Attacked.** Only read. An ended code that stays for another reason holds back only those of the same user that ended with it. The sponsors of all that stay are kept afterwards, so the proposal is still valid.

@@ -19,3 +19,5 @@ The third rule does nothing while another process reads an older snapshot, or if
 
 **Attacked.** Each write, sync, truncation, rename and unlink of a commit failed in turn: alone, with the next, with all of its kind or with all that followed, or the process was killed there. That was done in plain and encrypted folders, with and without a follower that was then killed, and for a sync too.
 No commit that failed under another name than `CommitInDoubt` took effect, and none that succeeded was lost. The exception was a disk that stores all of the last write, reports it as failed, and then fails every later call. The error was `StorageFailed`, and the commit counted. It is now `CommitInDoubt`, and the fourth test has that disk. No power cut was simulated.
+
+A second reader found the name in the reference, the guide, TypeScript's type and the one list for Python, Swift and Kotlin. That was only read.

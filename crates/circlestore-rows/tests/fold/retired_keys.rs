@@ -750,3 +750,33 @@ fn a_late_delete_reaches_no_new_row_after_its_text_key_has_become_a_number() {
     member.fold(&late);
     assert_eq!(names(&member.device), ["masks"]);
 }
+
+/// SQLite's FAQ and some frameworks rebuild a table by copying it out and back.
+#[test]
+fn a_parent_may_be_rebuilt_by_way_of_a_backup_in_one_migration() {
+    let back = format!(
+        "DROP TABLE supply; CREATE TABLE supply ({COLUMNS}, note TEXT);
+         INSERT INTO supply (id, name) SELECT id, name FROM backup; DROP TABLE backup"
+    );
+    let mut refused = Vec::new();
+    for out in [
+        format!("CREATE TABLE backup ({COLUMNS}); INSERT INTO backup SELECT * FROM supply"),
+        format!("CREATE TEMP TABLE backup ({COLUMNS}); INSERT INTO backup SELECT * FROM supply"),
+        "CREATE TABLE backup AS SELECT * FROM supply".to_owned(),
+        "CREATE TABLE backup AS SELECT * FROM supply WHERE name != ''".to_owned(),
+        "CREATE TABLE backup AS SELECT min(id) AS id, name FROM supply GROUP BY name".to_owned(),
+    ] {
+        let (mut member, ddl) = (Member::new(SUPPLIES), format!("{out}; {back}"));
+        member.migrate(GLOVES);
+        let late = member.device.make("INSERT INTO purchase VALUES ('a', 1)");
+        member.write(NO_GLOVES);
+        if is_refused_for_a_copy(&mut member.device, &[], &ddl) {
+            refused.push(out);
+            continue;
+        }
+        member.migrate(&ddl);
+        member.migrate(MASKS);
+        assert!(member.fold(&late).is_some(), "{out}");
+    }
+    assert_eq!(refused, [""; 0]);
+}

@@ -1,7 +1,8 @@
 //! An app cannot get around the rules.
 
-use circlestore_rows::Value;
+use circlestore_protocol::Audience;
 use circlestore_rows::schema::Schema;
+use circlestore_rows::{ImportMode, Value};
 
 use crate::device::{A, Device, larkspur};
 
@@ -701,6 +702,22 @@ fn a_circle_table_does_not_show_more_under_the_name_of_a_view_that_it_has_replac
              CREATE VIEW IF NOT EXISTS main.\"SHARED\" AS SELECT * FROM some",
             false,
         ),
+        (
+            "CREATE VIEW shared AS SELECT circle, id, label, topic, x FROM note",
+            false,
+        ),
+        (
+            "CREATE VIEW shared AS SELECT circle, id, topic, label, x, y FROM note",
+            false,
+        ),
+        (
+            "CREATE VIEW shared AS SELECT circle, id, label, 'topic', x, y FROM note",
+            false,
+        ),
+        (
+            "CREATE VIEW shared AS SELECT circle, id, label, topic, x, y FROM note LIMIT 1",
+            false,
+        ),
         ("CREATE VIEW shared AS SELECT * FROM note", true),
     ] {
         for ddl in [take.to_owned(), take.replace(';', "\n")] {
@@ -797,4 +814,117 @@ fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_reb
     ] {
         assert!(device.draft(query).is_ok(), "{query}");
     }
+}
+
+/// As a modified program would. Returns whether `migrate` would have refused it, unless the fold does.
+fn force_migration(device: &mut Device, ddl: &str) -> Option<bool> {
+    let (prepared, position) = (Schema::prepare_migration(ddl, 0), device.position.next());
+    let is_refused = (device.rows.preview_migration(&[], &prepared, position)).is_err();
+    device.try_migrate(ddl).ok().map(|()| is_refused)
+}
+
+#[test]
+fn no_detour_brings_an_apps_notes_under_the_name_of_a_view_that_hid_them() {
+    let create = |name: &str| {
+        format!(
+            "CREATE TABLE {name} (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, label TEXT, \
+             topic TEXT, x TEXT, y TEXT, PRIMARY KEY (circle, id));"
+        )
+    };
+    let rename = |from: &str, to: &str| format!("ALTER TABLE {from} RENAME TO {to};");
+    let (new, copy) = (create("shared"), "INSERT INTO shared SELECT * FROM note;");
+    let (take, back) = (rename("note", "shared"), rename("shared", "note"));
+    let (away, stand_in) = (
+        rename("note", "old"),
+        "CREATE VIEW shared AS SELECT * FROM note;",
+    );
+    let rebuild = rebuild_of_note("label, topic, x, y").replace('\n', " ");
+    let mut leaks = Vec::new();
+    // Each line is a migration. The app writes a note after each, if it can.
+    for ddl in [
+        format!("{new} {copy}"),
+        format!("{new} {copy} DROP TABLE note"),
+        format!("{new}\n{copy}"),
+        format!("{new}\n{copy} DROP TABLE note"),
+        format!("{new}\nDROP TABLE shared; {take}"),
+        format!("{new}\n{away} {back}\n{take}"),
+        format!("{new}\n{away} {back}\n{stand_in}"),
+        format!("{new} {away} {back}\n{take}"),
+        format!("{new}\n{}\n{stand_in}", rename("shared", "old")),
+        format!("{away} {}\n{take}", create("note")),
+        format!("{take} {back} {stand_in}"),
+        format!("{take}\n{back}\n{stand_in}"),
+        format!("{take}\n{back}\n{take}"),
+        format!("{take}\n{}", rebuild.replace("note", "shared")),
+        format!("{rebuild}\n{take}"),
+        format!("{stand_in}\nDROP VIEW shared; {take}"),
+        format!("{stand_in} DROP VIEW shared; {take}"),
+        format!("CREATE VIEW shared AS SELECT 0 AS label\nDROP VIEW shared; {take}"),
+        format!("{take}\n{back}\nCREATE VIRTUAL TABLE shared USING fts5(label, content = note)"),
+    ] {
+        let mut device = with_two_notes("CREATE VIEW shared AS SELECT * FROM note WHERE topic = 1");
+        for (id, migration) in format!("DROP VIEW shared; {ddl}").lines().enumerate() {
+            if force_migration(&mut device, migration).is_none() {
+                break;
+            }
+            let insert = format!("INSERT INTO note VALUES ($A, '{id}', 1, 2, NULL, NULL)");
+            if device.draft(&insert).is_ok() {
+                device.write(&insert);
+            }
+            let query = "SELECT label FROM shared";
+            if device.draft(query).is_ok() && device.read(query).contains(&"1".into()) {
+                leaks.push(ddl.clone());
+            }
+        }
+    }
+    assert_eq!(leaks, [""; 0]);
+}
+
+#[test]
+fn a_table_may_replace_a_view_that_has_hidden_nothing_of_it() {
+    let take = "DROP VIEW shared; ALTER TABLE note RENAME TO shared";
+    let all = "SELECT circle, id, label, topic, x, y FROM note";
+    let rebuild = rebuild_of_note("label, topic, x, y").replace('\n', " ");
+    let new = "DROP VIEW shared; CREATE TABLE shared (circle TEXT NOT NULL REFERENCES circlestore_circles, \
+        id TEXT, label TEXT, topic TEXT, x TEXT, y TEXT, PRIMARY KEY (circle, id))";
+    let mut refused = Vec::new();
+    // Each line is a migration.
+    for (view, ddl) in [
+        (all, take.to_owned()),
+        ("SELECT * FROM main.note", take.to_owned()),
+        (
+            all,
+            format!("DROP VIEW shared\n{rebuild}\nALTER TABLE note RENAME TO shared"),
+        ),
+        (
+            "SELECT * FROM note",
+            format!("ALTER TABLE note ADD z TEXT\n{take}"),
+        ),
+        (
+            "SELECT label FROM note",
+            format!("{new}\n{}", rebuild.replace("note", "shared")),
+        ),
+        (
+            "SELECT plate AS label FROM van",
+            "DROP VIEW shared; CREATE TABLE shared (id TEXT PRIMARY KEY, label TEXT)".to_owned(),
+        ),
+    ] {
+        let mut device = with_two_notes(&format!("CREATE VIEW shared AS {view}"));
+        let applies = (ddl.lines()).all(|it| force_migration(&mut device, it) == Some(false));
+        if !applies || device.draft("SELECT label FROM shared").is_err() {
+            refused.push((view, ddl));
+        }
+    }
+    assert_eq!(refused, []);
+}
+
+#[test]
+fn a_device_that_starts_from_a_checkpoint_refuses_a_replaced_views_name_too() {
+    let mut device = with_two_notes("CREATE VIEW shared AS SELECT * FROM note WHERE topic = 1");
+    device.migrate("DROP VIEW shared");
+    device.migrate("ALTER TABLE note RENAME TO shared");
+    let (mut newcomer, plan) = (Device::blank(&[A]), device.publish(Audience::Store, None));
+    newcomer.load(&plan, ImportMode::Install).unwrap();
+    let error = newcomer.rows.query("SELECT label FROM shared", &[]);
+    assert_eq!(error.unwrap_err().name(), "SqlNotAllowed");
 }

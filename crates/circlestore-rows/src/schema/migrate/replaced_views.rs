@@ -11,7 +11,7 @@ use sqlite3_parser::lexer::sql::TokenType::*;
 
 use super::reseeding::has_name;
 use crate::schema::{
-    Schema, SchemaErrors, Table,
+    Column, Schema, SchemaErrors, Table,
     parse::{source::SchemaSource, statement::Statement},
     problem::Problem,
     report::ProblemReport,
@@ -74,7 +74,7 @@ fn has_replaced_a_view(schema: &Schema, table: &Table, name: &str) -> bool {
         })
     };
     let may_show_less = |at: Position, view: Statement| {
-        at < table.since || !selects_all_of(view, &table.name_at(at))
+        at < table.since || !selects_all_of(view, table, at, history[taken].0)
     };
     // If the table has been renamed again, a view may stand in for it.
     has_a_view(&history[..taken], &may_show_less)
@@ -88,9 +88,32 @@ fn definition_of_view<'a>(statement: Statement<'a>, name: &str) -> Option<Statem
     (statement.name(at).eq_ignore_ascii_case(name)).then(|| statement.after(at))
 }
 
-fn selects_all_of(definition: Statement, table: &str) -> bool {
-    let mut start = [TK_AS, TK_SELECT, TK_STAR, TK_FROM].into_iter().enumerate();
-    start.all(|(at, kind)| definition.is(at, kind))
-        && definition.tokens.len() == 5
-        && definition.name(4).eq_ignore_ascii_case(table)
+/// Whether a view that was defined `at` one position has shown every row and column until the table has `taken` its name.
+fn selects_all_of(definition: Statement, table: &Table, at: Position, taken: Position) -> bool {
+    let Some(from) = definition.find(TK_FROM) else {
+        return false;
+    };
+    let name = definition.skip_schema(from + 1);
+    let is_plain = definition.is(0, TK_AS)
+        && definition.is(1, TK_SELECT)
+        && definition.tokens.len() == name + 1
+        && (definition.name(name)).eq_ignore_ascii_case(&table.name_at(at));
+
+    let columns = table.columns.iter().enumerate().filter(|(id, it)| {
+        it.since < taken
+            && it.past.dropped.is_none_or(|dropped| dropped > at)
+            && Some(*id) != table.hidden_key()
+    });
+    let columns = Vec::from_iter(columns.map(|(_, it)| it));
+    let is_named = |(item, column): (&Statement, &&Column)| {
+        item.tokens.len() == 1
+            && item.is_column(0)
+            && !item.is(0, TK_CTIME_KW)
+            && column.since <= at
+            && item.name(0).eq_ignore_ascii_case(&column.name_at(at))
+    };
+    let listed = definition.slice(2..from).items();
+    let is_a_star = from == 3 && definition.is(2, TK_STAR);
+    is_plain
+        && (is_a_star || listed.len() == columns.len() && listed.iter().zip(&columns).all(is_named))
 }
