@@ -130,16 +130,67 @@ fn a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_mig
     }
 }
 
-/// Ben has yet to read a delete that reaches the damaged rows.
-fn with_a_damaged_audience() -> (Stage, Device, TempDir) {
+fn damage(folder: &TempDir, sql: &str) {
+    let sql = format!("PRAGMA foreign_keys = OFF; {sql}");
+    file_in(folder).execute_batch(&sql).unwrap();
+}
+
+/// The second circle is whole, and stays in view.
+#[test]
+fn a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store() {
+    let delete = "DELETE FROM patient";
+    let convert = "UPDATE note SET body = body || '!'";
+    for value in ["CAST(x'ff' AS TEXT)", "'nobody'", "CAST(circle AS BLOB)"] {
+        for (sql, is_a_migration) in [(delete, false), (convert, true)] {
+            // A delete passes over such a row.
+            if value == "'nobody'" && !is_a_migration {
+                continue;
+            }
+            let (mut stage, ben, folder, circle) = plot();
+            let ada = stage.ada.clone();
+            let other = stage.circle(&ada, &[&ben]);
+            run(
+                &ada,
+                &format!("INSERT INTO note VALUES ('{other}', 'c', '', 'a')"),
+            );
+            stage.sync(&[&ada, &ben]);
+            damage(
+                &folder,
+                &format!("UPDATE note SET circle = {value} WHERE id = 'a'"),
+            );
+            if is_a_migration {
+                ada.migrate_with(sql, Allow { destroy: true }).unwrap();
+            } else {
+                run(&ada, sql);
+            }
+            stage.sync(&[&ada]);
+
+            let (heard, _listening) = troubles(&ben);
+            run(&ben, "INSERT INTO patient VALUES ('queued')");
+            stage.sync_with(&ben, |_, _| {}).unwrap();
+            stage.sync(&[&ben, &ada]);
+            for query in [
+                "SELECT id FROM patient ORDER BY id",
+                "SELECT circle || id || body || ifnull(patient, '') FROM note ORDER BY id",
+            ] {
+                assert_eq!(column(&ben, query), column(&ada, query), "{value} {sql}");
+            }
+            assert_eq!(ben.damaged_audiences().unwrap(), []);
+            let heard = heard.lock().unwrap();
+            assert!(
+                heard.len() == 1 && heard[0].contains(&circle.to_string()),
+                "{heard:?}"
+            );
+        }
+    }
+}
+
+/// Ben has a queued write to a row whose key is then damaged, and has yet to read a delete that reaches it.
+fn with_a_write_to_a_damaged_row() -> (Stage, Device, TempDir) {
     let (mut stage, ben, folder, _) = plot();
     let ada = stage.ada.clone();
-    let (file, damage) = (
-        file_in(&folder),
-        "UPDATE note SET circle = CAST(x'ff' AS TEXT)",
-    );
-    file.execute_batch(&format!("PRAGMA foreign_keys = OFF; {damage}"))
-        .unwrap();
+    run(&ben, "UPDATE note SET body = 'queued'");
+    damage(&folder, "UPDATE note SET circle = CAST(x'ff' AS TEXT)");
     run(&ada, "DELETE FROM patient");
     stage.sync(&[&ada]);
     (stage, ben, folder)
@@ -147,7 +198,12 @@ fn with_a_damaged_audience() -> (Stage, Device, TempDir) {
 
 #[test]
 fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk() {
-    let (mut stage, ben, _folder) = with_a_damaged_audience();
+    let (mut stage, ben, _folder) = with_a_write_to_a_damaged_row();
+    let error = ben
+        .execute("DELETE FROM patient", &[])
+        .map(drop)
+        .unwrap_err();
+    assert_eq!(error.name(), "DatabaseDamaged");
     let error = stage.sync_with(&ben, |_, _| {}).unwrap_err();
     assert_eq!(error.name(), "DatabaseDamaged");
 }
@@ -155,8 +211,8 @@ fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failin
 // Known issue probe-10.
 #[test]
 #[should_panic(expected = "the store has stopped")]
-fn a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store() {
-    let (mut stage, ben, _folder) = with_a_damaged_audience();
+fn a_queued_write_to_a_circles_row_whose_key_is_damaged_does_not_stop_the_store() {
+    let (mut stage, ben, _folder) = with_a_write_to_a_damaged_row();
     let _ = stage.sync_with(&ben, |_, _| {});
     let patients = column(&ben, "SELECT id FROM patient");
     assert_eq!(patients, [], "the store has stopped");
