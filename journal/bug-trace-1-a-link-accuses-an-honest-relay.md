@@ -9,12 +9,17 @@ In a circle from before format 6 it can leave the appointment out. In any circle
 
 **Fix.** It still refuses the snapshot, since a removed manager could have signed the very same. But it accuses nobody: the join fails with `InviteEnded`, which tells the user to make another link. That one works.
 
+In format 6 a relay also keeps the add that has let in each present manager of an older circle, with the line to it (`keep_only_lines_to_signers`). Her snapshot's line then goes through that add, and the first link works. What a device accepts has not changed.
+
 **Test.** `a_link_that_cannot_vouch_for_a_true_snapshot_is_out_of_date_and_accuses_no_relay`, in `crates/circlestore/tests/attacks/access.rs`. It fails without the fix.
+So does `a_link_works_although_a_manager_who_was_appointed_after_it_has_signed_an_older_circles_snapshot` there. In the protocol's `snapshot_attacks.rs`, `a_link_takes_an_older_circles_snapshot_from_later_managers_and_not_from_a_removed_one` has three managers in turn.
 
-**Cost.** A relay that does pass on a removed manager's snapshot is refused under the same name.
+**Cost.** A relay that does pass on a removed manager's snapshot is refused under the same name. A relay keeps a few more entries for each manager of an older circle.
 
-**Limits.** A device can also meet such a snapshot after it has joined, if it had not yet got that circle's roster. Its user may have left the circle before she used the link, and have been added again.
+**What is left.** The link is still refused if the signer's appointment was on its way when it was made. In an older circle it also is if she became a manager after it, as a plain member or an heir, or if the relay has already dropped her add.
+`so_it_does_if_she_was_a_plain_member_first`, in `access.rs`, is expected to fail. A line of such a circle has one entry for each signer, which must be the one that names her membership. After a restart, a device relies on that to tell who is welcome.
+
+A device can also meet such a snapshot after it has joined, if it had not yet got that circle's roster. Its user may have left the circle before she used the link, and have been added again.
 It then stops with the same error, and must be linked again.
-`a_link_works_although_a_manager_who_was_appointed_after_it_has_signed_an_older_circles_snapshot`, in the same file, is expected to fail. The device cannot take that snapshot without also taking a removed manager's.
 
-**Attacked.** Only read. The same snapshots are refused as before, and only the error differs.
+**Attacked.** The change of the error was only read: the same snapshots are refused as before. Only its author has tried what the relay now keeps.

@@ -832,3 +832,98 @@ fn a_snapshot_keeps_a_used_replacement_code_unless_the_roster_then_shows_that_it
         assert_eq!(is_kept, has_the_circle_changed);
     }
 }
+
+/// The circle is older than format 6. Each manager adds the next and is removed by her, and both sign a snapshot.
+#[test]
+fn a_link_takes_an_older_circles_snapshot_from_later_managers_and_not_from_a_removed_one() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::SIX)))
+        .unwrap();
+    churn(&mut log, circle, bob, cy);
+    let (mut linked, mut manager) = (Vec::new(), bob);
+    for next in [dee, log.enrol(false), bob] {
+        linked.push(linked_by(&log, cy));
+        log.change(manager, log.add(circle, next, true)).unwrap();
+        log.snapshot(manager, circle).unwrap();
+        let mut fork = log.clone();
+        log.change(next, log.remove(circle, manager)).unwrap();
+        log.snapshot(next, circle).unwrap();
+        for mut rosters in linked.clone() {
+            log.catch_up(cy, &mut rosters).unwrap();
+            rosters.drop_those_cut_short();
+            assert_eq!(encode(&rosters), encode(&log.rosters));
+        }
+
+        for _ in 0..5 {
+            fork.change(manager, open(circle)).unwrap();
+        }
+        fork.snapshot(manager, circle).unwrap();
+        let outcome = fork.catch_up(cy, &mut linked_by(&log, cy));
+        assert_eq!(outcome, rejected(Rejection::InviteEnded));
+        manager = next;
+    }
+}
+
+/// Whether a new device takes the snapshot of a thief who has Eve's phone. `between` follows the end of that phone,
+/// and makes the code if that is to be older than her appointment.
+fn takes_a_thiefs_snapshot(
+    is_replaced: bool,
+    between: impl Fn(&mut Log, usize) -> Option<Rosters>,
+) -> bool {
+    let (mut log, [_, cy, _], _) = Log::with_circle_in_format_6();
+    let eve = log.enrol(false);
+    let code = log.link(eve);
+    let stolen = log.join(code).unwrap();
+    let mut fork = log.clone();
+    if is_replaced {
+        let code = log.replacement(ADA, eve).unwrap();
+        log.join(code).unwrap();
+    } else {
+        log.change(eve, log.revoke_device(stolen)).unwrap();
+    }
+    let user = fork.user(eve);
+    let early = between(&mut log, cy);
+    let (right, granted) = (Right::Admin, true);
+    let appointment = (log.compose(
+        ADA,
+        Intent::Grant {
+            user,
+            right,
+            granted,
+        },
+    ))
+    .unwrap();
+    log.admit(appointment.clone()).unwrap();
+
+    for _ in 0..135 {
+        fork.change(stolen, open(STORE)).unwrap();
+    }
+    let is_signed = fork.admit(appointment).is_ok() && fork.snapshot(stolen, STORE).is_ok();
+    let mut victim = early.unwrap_or_else(|| linked_by(&log, cy));
+    is_signed && fork.catch_up(cy, &mut victim).is_ok() && !victim.is_store_cut_short()
+}
+
+#[test]
+fn nor_can_a_phone_that_was_replaced_or_that_several_snapshots_have_passed_over() {
+    for (is_replaced, snapshots) in [(true, 0), (true, 1), (true, 3), (false, 3)] {
+        let between = |log: &mut Log, _| {
+            for _ in 0..snapshots {
+                log.change(ADA, open(STORE)).unwrap();
+                log.snapshot(ADA, STORE).unwrap();
+            }
+            None
+        };
+        assert!(!takes_a_thiefs_snapshot(is_replaced, between));
+    }
+}
+
+// Known issue owed-4.
+#[test]
+#[should_panic(expected = "the new device takes it")]
+fn nor_can_a_revoked_phone_whose_user_becomes_an_admin_after_the_code_was_made() {
+    let make_the_code = |log: &mut Log, maker| Some(linked_by(log, maker));
+    assert!(
+        !takes_a_thiefs_snapshot(false, make_the_code),
+        "the new device takes it"
+    );
+}

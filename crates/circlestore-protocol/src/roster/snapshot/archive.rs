@@ -13,7 +13,7 @@ use super::{NO_KEYS, adds_managers, lets_any_member_sign, passes_in, users_named
 use crate::{
     Audience, Change, CircleChange, CircleId, CodeKind, Denial, DeviceId, Entry, FirstSigned,
     Invitee, MemberTag, Period, Position, Principal, PrincipalKind, PublicKeys, RosterChange,
-    Rosters, SignerLink, SnapshotCopy, StoreChange, UserId, VerifiedEntry,
+    Rosters, SignerLink, SnapshotCopy, StoreChange, StoreFormat, UserId, VerifiedEntry,
     codec::{decode, encode},
     limits,
 };
@@ -91,7 +91,7 @@ impl SnapshotArchive {
             archived.links.extend(link);
         } else {
             archived.links.extend(link);
-            archived.keep_only_the_line(audience);
+            archived.keep_only_lines_to_signers(rosters, audience);
         }
         archived.links.shrink_to_fit();
         Ok(())
@@ -159,10 +159,13 @@ impl SnapshotArchive {
                 entry: decode(&kept.entry).ok()?,
             })
         };
+        let line = match audience == Audience::Store || self.of_appointments(audience).is_some() {
+            true => (0..=end).collect(),
+            false => archived.lines_to([end], audience),
+        };
         Some(SnapshotCopy {
-            line: archived.links[..=end]
-                .iter()
-                .map(link)
+            line: (line.into_iter())
+                .map(|index| link(&archived.links[index]))
                 .collect::<Option<_>>()?,
             roster: archived.roster.clone(),
         })
@@ -280,30 +283,54 @@ impl Archived {
         self.links.retain(|link| kept.contains(&link.position));
     }
 
-    /// Keeps only the shortest line that leads to the last link.
+    /// In a circle that lets any member sign: keeps the line to the last link, and to each add that has let in a
+    /// present manager as one. A link that was made before such an add needs it, if she signs the next snapshot.
+    fn keep_only_lines_to_signers(&mut self, rosters: &Rosters, audience: Audience) {
+        let mut ends = Vec::from_iter(self.links.len().checked_sub(1));
+        // No link names a circle in format 5.
+        if rosters.store.format() >= StoreFormat::SIX
+            && let Some(circle) = audience.circle().and_then(|it| rosters.circle(it))
+        {
+            for user in circle.listed(Rosters::NOW) {
+                let since = circle.period_at(user, Rosters::NOW).map(|it| it.from);
+                if circle.managing_since(user, Rosters::NOW) == since {
+                    ends.extend(self.links.iter().position(|it| Some(it.position) == since));
+                }
+            }
+        }
+        let kept = self.lines_to(ends, audience).into_iter();
+        self.links = kept.map(|index| self.links[index].clone()).collect();
+    }
+
+    /// The indexes of the links in the shortest line to each of these.
     ///
     /// Each signer in it is named by an entry of the same membership period as the one in which she
     /// signed. So a device that has followed the roster up to any position finds one of the members
     /// that it knows there.
-    fn keep_only_the_line(&mut self, audience: Audience) {
-        let mut line = Vec::new();
-        while let Some(link) = self.links.pop() {
+    fn lines_to(
+        &self,
+        ends: impl IntoIterator<Item = usize>,
+        audience: Audience,
+    ) -> BTreeSet<usize> {
+        let (mut needed, mut found) = (Vec::from_iter(ends), BTreeSet::new());
+        while let Some(index) = needed.pop() {
+            if !found.insert(index) {
+                continue;
+            }
+            let (link, mut before) = (&self.links[index], self.links[..index].iter());
             let names_its_author = |earlier: &KeptLink| {
                 earlier.position == link.since
                     || earlier.is_snapshot && earlier.position > link.since
             };
-            let index = match &link.pass {
-                None => self.links.iter().position(names_its_author),
+            needed.extend(match &link.pass {
+                None => before.position(names_its_author),
                 Some(pass) => {
                     let tag = MemberTag::of_pass(audience, pass.0, &pass.1);
-                    self.links.iter().rposition(|earlier| earlier.names(tag))
+                    before.rposition(|earlier| earlier.names(tag))
                 }
-            };
-            self.links.truncate(index.map_or(0, |index| index + 1));
-            line.push(link);
+            });
         }
-        line.reverse();
-        self.links = line;
+        found
     }
 }
 
