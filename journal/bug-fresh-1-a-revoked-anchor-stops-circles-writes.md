@@ -13,6 +13,6 @@ Like any write under a link that is not settled, it carries a hash of its migrat
 
 **Tests.** `he_does_so_too_if_the_revoked_device_had_only_anchored_a_migration_of_format_5` and `an_admin_gains_nothing_by_revoking_her_anchor_of_a_migration_of_format_5`, in `crates/circlestore/tests/attacks/migration_chain.rs`.
 Both fail without the fix. In the second she gets a twin with a spying trigger onto the member's other device, which then takes no row from his write.
-The seed runs as before up to that write, sends it, and holds.
+The seed runs as before up to that write, sends it, and holds. So does seed 33830, which failed in the same way.
 
 **Cost.** None.

@@ -481,12 +481,12 @@ It asks the checker about every error, before the raise and after it, for that r
 
 ## Seeds from 20,000 on
 
-These had never run. Seeds 20,000 to 30,999 all ran at 8173b129. **Four of those 11,000 failed, and one of them still does.**
+These had never run. Seeds 20,000 to 33,999 all ran at 8173b129. **Five of those 14,000 failed, and one of them still does.**
 
 | seed | at fault | cause |
 | --- | --- | --- |
 | 24110 | the system | [What remains of seeds-3](bug-seeds-3-copy-gives-up-a-new-write.md), reached by a false checkpoint and not by a missing key. It is open. |
-| 25298 | the system | [Writes to circles waited for a witness that no member could be](bug-fresh-1-a-revoked-anchor-stops-circles-writes.md). It is fixed. |
+| 25298, 33830 | the system | [Writes to circles waited for a witness that no member could be](bug-fresh-1-a-revoked-anchor-stops-circles-writes.md). It is fixed. |
 | 26883 | the checker | As in 13350, a circle was beyond repair although the custodian's device had its rows. The last check then failed that device for showing them. |
 | 28351 | the checker | A custodian who was alone in a circle queued an add and then a removal. The add ended her right to remove, and the checker knew no such way to lose a right. |
 
@@ -495,4 +495,4 @@ The checker now notes which devices show a circle when it is written off. They m
 It also takes a custodian's having had company since as a way to lose a right. The rejection must still name a right that she then lacked.
 `a_custodians_removal_is_rejected_if_it_is_queued_behind_her_add`, in `regressions/rights.rs`, fails without that correction.
 
-With those changes 25298, 26883 and 28351 held. Seeds 0 to 249 held with all but the last correction.
+With those changes 25298, 26883, 28351 and 33830 held. Seeds 0 to 249 held with all but the last correction.
