@@ -25,7 +25,27 @@ A device that had read further corrects one that had read less, whichever return
 - Only updates are put right. Two inserts or two claims that change places get each other's verdicts, and the loser is a conflict. An update that comes back ahead of its row's insert is a conflict too.
   The promise check's seed 7911 showed this, as P82. A member's insert had applied at position 436, and her outbox said so. The restarting admin had read up to 432, and her unanswered insert of the same key had lost at 469.
   After the restart the admin's applied, and the member's lost as `DuplicateKey`, with its part in a circle. `an_insert_that_had_lost_loses_again_although_its_author_had_no_receipt` shows it, and is expected to fail.
+  There her insert reaches a copied-back relay ahead of her restart. `an_unanswered_insert_that_is_sent_after_the_restart_loses_again` has it follow the restart, and is expected to fail too.
 - While the write is on its way, new writes can change the column and change it back to the older value. In a table without versions it then applies, like any strict write.
+
+**An attempt at prevention, which was taken out.** While a restart was open, a device held back a pending write that may have reached the lost log, so that a device which had read it could give it back in its place.
+The wait began once the restarting device was done, and lasted 15 s, which is three of a running device's longest pauses between connections. It could not last as long as the restart, since no device may have read the write, and the outbox waits behind it.
+Removals and revocations passed it.
+
+With that, the insert lost again if the member was back within the wait, whether it was the admin's or another member's. The other tests in `attacks` passed, as did 250 seeds of the simulation, and one run of seed 7911 broke no promise.
+It did nothing for a member who returns later, as in the guide's order of commands, or for a write that goes ahead of the restart.
+
+But the device cannot tell whether its write had come before the others or after them. The wait puts it behind both kinds, and so broke three cases that are right without it:
+
+- A member had updated the same column after the admin, and had not kept her write, since the store was busy. His came back first, and her older value landed on it. No conflict showed that, and no device had both writes to put it right.
+- If he had updated a row that her write inserted, his update lost as `RowDeleted`.
+- Her insert had applied, and a member had read it. Another member's insert, made offline after the restore, went out during the wait and took the key.
+
+A second step made a device wait 20 s before it gave back any write, if it had read writes to the store that the log lacked and that it had not kept. That mended the first two cases, but only if the admin's device was connected when its own wait ended.
+It did not mend the third. That would take holding back every new write in the store, for devices that may never return.
+
+So the attempt exchanged a conflict, which keeps its content, for other conflicts and a wrong value that nothing shows. It also cost 15 s on every device that had tried to send a write during the outage.
+The three cases are now tests, whose names begin with `the_restarting_admins_unanswered`.
 
 **Tests.** `the_restarting_admins_own_write_stays_behind_one_that_she_had_not_read`, in `attacks/restart_order.rs`, failed without the fix. The tests after it have a third device as the only witness, new and pending writes in the way,
 two devices at once, a later write that has lost, and devices that had read to different places. `a_newer_value_is_put_back_although_only_a_user_who_may_not_write_it_had_read_both` is expected to fail.

@@ -650,6 +650,99 @@ fn an_insert_that_had_lost_loses_again_although_its_author_had_no_receipt() {
     assert_eq!(names, ["earlier".into()], "{message}");
 }
 
+const MASKS: &str = "SELECT name FROM stock WHERE id = 'masks'";
+
+fn insert_masks(name: &str) -> String {
+    format!("INSERT INTO stock VALUES ('masks', '{name}', 1)")
+}
+
+/// Ada reads further than the backup, so that she sends nothing to the restored relay ahead of her restart.
+fn pass_the_backup(stage: &mut Stage) {
+    let ada = stage.ada.clone();
+    run(&ada, "UPDATE stock SET count = 9");
+    stage.sync(&[&ada]);
+}
+
+/// Ada restarts the store, and stays connected for five seconds, whether or not her outbox is empty by then.
+fn restart_briefly(stage: &mut Stage) {
+    let ada = stage.ada.clone();
+    ada.restart_store().unwrap();
+    stage.follow(&ada, 250, |_, _| {});
+}
+
+// Known issue last-3.
+#[test]
+#[should_panic(expected = "the insert that had lost has taken the key")]
+fn an_unanswered_insert_that_is_sent_after_the_restart_loses_again() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let backup = stage.engine.backup();
+    pass_the_backup(&mut stage);
+    let unanswered = sign(&stage, &ada, &insert_masks("later"));
+    run(&ben, &insert_masks("earlier"));
+    stage.sync(&[&ben]);
+    force(&mut stage, unanswered);
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+
+    restart_briefly(&mut stage);
+    stage.sync(&[&ben, &ada, &ben]);
+    let names = column(&ben, MASKS);
+    assert_eq!(names.len(), 1);
+    let message = "the insert that had lost has taken the key";
+    assert_eq!(names, ["earlier".into()], "{message}");
+}
+
+/// Ada's write is logged without a receipt, and Ben's long after it. She restarts the store, and he is back within
+/// seconds. He has not kept her write, so only she can put it ahead of his. Returns the names and the conflicts.
+fn build_on_an_unanswered_write([first, second]: [&str; 2]) -> Vec<Value> {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let eve = stage.hire("Eve");
+    let backup = stage.engine.backup();
+    pass_the_backup(&mut stage);
+    let unanswered = sign(&stage, &ada, first);
+    force(&mut stage, unanswered);
+    crowd_out_context(&mut stage, &eve);
+    stage.sync(&[&ben]);
+    run(&ben, second);
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+
+    restart_briefly(&mut stage);
+    stage.sync(&[&ben, &eve, &ada, &ben, &eve, &ada, &ben]);
+    let sql = "SELECT name FROM stock UNION ALL SELECT error FROM circlestore_conflicts ORDER BY 1";
+    column(&ben, sql)
+}
+
+#[test]
+fn the_restarting_admins_unanswered_update_stays_ahead_of_one_whose_author_has_not_kept_it() {
+    assert_eq!(build_on_an_unanswered_write(RENAMES), ["newer".into()]);
+}
+
+#[test]
+fn the_restarting_admins_unanswered_insert_stays_ahead_of_an_update_whose_author_has_not_kept_it() {
+    let names = build_on_an_unanswered_write([
+        &insert_masks("older"),
+        "UPDATE stock SET name = 'newer' WHERE id = 'masks'",
+    ]);
+    assert_eq!(names, ["Gloves".into(), "newer".into()]);
+}
+
+#[test]
+fn the_restarting_admins_unanswered_insert_keeps_its_key_from_a_write_that_was_made_offline() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let backup = stage.engine.backup();
+    pass_the_backup(&mut stage);
+    let unanswered = sign(&stage, &ada, &insert_masks("earlier"));
+    force(&mut stage, unanswered);
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    run(&cleo, &insert_masks("later"));
+
+    restart_briefly(&mut stage);
+    stage.sync(&[&cleo, &ben, &ada, &ben]);
+    assert_eq!(column(&ben, MASKS), ["earlier".into()]);
+}
+
 #[test]
 fn a_member_who_had_not_read_an_undo_does_not_set_its_rows_aside_again() {
     for has_read_the_delete in [false, true] {
