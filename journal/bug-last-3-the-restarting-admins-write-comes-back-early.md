@@ -21,6 +21,7 @@ A device that had read further corrects one that had read less, whichever return
 
 - The older value stays unless a device returns that has kept both writes, and whose user may write the row. In a table that only admins write, that is an admin's.
 - It stays if that device has missed a write to the store since the two came back, since that could have chosen it.
+- It stays if a migration that changes rows has followed the two. `a_value_is_put_back_although_a_lost_migration_has_converted_it` shows that, and is expected to fail.
 - It also stays if a new write changes another column of the row just before the value is put back. Nothing is tried twice once all the lost writes are in.
 - Only updates are put right. Two inserts or two claims that change places get each other's verdicts, and the loser is a conflict. An update that comes back ahead of its row's insert is a conflict too.
   The promise check's seed 7911 showed this, as P82. A member's insert had applied at position 436, and her outbox said so. The restarting admin had read up to 432, and her unanswered insert of the same key had lost at 469.
@@ -54,4 +55,4 @@ two devices at once, a later write that has lost, and devices that had read to d
 
 **Attacked.** Staged: a later write that had chosen the older value again, which showed [order-1](bug-order-1-a-value-that-is-put-back-replaces-a-later-one.md) in four ways. A crash at each step, followed by a second restore, held, with a `sum` in the same row.
 The rest was only read. The device opens only the store's parts, and takes only a value that has applied there, so no circle's value gets out and no member gains a right. It runs no SQL, so no trigger fires.
-It leaves alone what was written before a migration that rewrites a table. It does not follow restating writes, which are not kept. A device whose first order is itself a swapped one, from between two restores, can put the older value back.
+It leaves alone what was written before a migration that rewrites a table. Restating writes and a second restore were staged later, as [large-3](bug-large-3-a-value-that-is-put-back-and-a-restating.md) and [large-4](bug-large-4-the-older-value-is-put-back-after-two-restores.md).

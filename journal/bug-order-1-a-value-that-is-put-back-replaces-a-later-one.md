@@ -13,8 +13,12 @@ But a third write had chosen the older value again, as is common in a column wit
 **Cause.** The device took a column that showed the older value for one that the older write had set last. It checked that only against the writes that it had kept, and only against those behind the two.
 
 **Fix.** The device follows its pending writes too, and never replaces a value that any write outside its first order has set. It goes only by the end of the log of which it has every write.
-Two more rules come from reading the code, and have no test. A write whose loss may have been pruned does not count as applied. And no value is put back twice, so devices that have followed different logs cannot take turns for ever.
+Two more rules come from reading the code. A write whose loss may have been pruned does not count as applied, which has no test. And no value is put back twice, so devices that have followed different logs cannot take turns for ever.
 
 **Tests.** In `attacks/restart_order.rs`, `an_older_value_stays_if_a_pending_write_has_chosen_it`, the two tests after it, and `a_device_that_had_read_less_leaves_an_older_value_that_the_last_write_had_chosen_again`. Each failed without the fix.
 
 **Cost.** The older value stays, as it did before last-3 was mended, if the device has missed a write to the store since the two came back. It also stays if a write from before the first order's start had set that same value.
+
+**Attacked.** Staged: a restating showed [large-3](bug-large-3-a-value-that-is-put-back-and-a-restating.md), and a second restore [large-4](bug-large-4-the-older-value-is-put-back-after-two-restores.md).
+These held: a write that spans the store and a circle, mended by an outsider; a trigger, which did not fire again; and a lost migration that renames the column and adds another. After one that converts the column, the older value stays.
+`two_devices_that_had_read_opposite_orders_do_not_take_turns_for_ever`, in `crates/circlestore-rows/tests/fold/reordering.rs`, fails without the rule that no value is put back twice. The rule on pruned losses was only read.

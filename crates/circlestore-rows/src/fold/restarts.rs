@@ -213,6 +213,9 @@ impl Confirmed<'_> {
         edits: &[RowEdit],
     ) -> Result<()> {
         let tables = self.fold.tables;
+        if audience == Audience::Store && part.is_a_reordering() {
+            return FormerState::new(tables).follow_reordering(self.origin.position, edits);
+        }
         if let Some(correction) = &part.terms.correction {
             return match FormerCircle::new(tables, audience).defers_to(correction.read)? {
                 true => self.defer_to(audience, part, edits),

@@ -296,6 +296,23 @@ impl<'a> FormerState<'a> {
         Ok(())
     }
 
+    /// [Follows](Self::follow) a write that [puts newer values back](crate::Reorderer), but only where the former rows
+    /// have the value that it replaces. Any other is from a later write, which its author had not read.
+    pub(crate) fn follow_reordering(&self, position: Position, edits: &[RowEdit]) -> Result<()> {
+        let mut edits = edits.to_vec();
+        for edit in &mut edits {
+            let table = &self.tables.catalog().schema()[edit.table];
+            if let (Some(old), Some(new)) = (&edit.old, &mut edit.new)
+                && let Some(former) = self.row(Audience::Store, table, old)?
+            {
+                for id in (0..old.len()).filter(|&id| former.get(id) != Some(&old[id])) {
+                    new[id] = old[id].clone();
+                }
+            }
+        }
+        self.follow(Audience::Store, position, &edits)
+    }
+
     /// The schema that an audience's former rows were copied in. A folder of format 5 did not keep it.
     pub(crate) fn schema(&self, audience: Audience) -> Result<Option<Schema>> {
         let select = "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ?";

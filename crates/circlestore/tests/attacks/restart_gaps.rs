@@ -45,13 +45,18 @@ pub fn crowd_out_context(stage: &mut Stage, writer: &Device) {
 
 /// Makes a device forget the writes that it has kept, as it does once the retention has passed.
 pub fn let_the_retention_pass(stage: &mut Stage, device: &Device) {
+    let_the_retention_pass_at(stage, device, "UPDATE stock SET name = name || '!'");
+}
+
+/// The same, where this is the write that the device makes meanwhile.
+pub fn let_the_retention_pass_at(stage: &mut Stage, device: &Device, sql: &str) {
     std::thread::sleep(std::time::Duration::from_millis(2));
     stage.lie = Box::new(|message| {
         if let ToDevice::Welcome { retention_s, .. } = message {
             *retention_s = 0;
         }
     });
-    run(device, "UPDATE stock SET name = name || '!'");
+    run(device, sql);
     stage.sync(&[device]);
     stage.lie = Box::new(|_| {});
 }

@@ -6,8 +6,8 @@ use circlestore::{CheckpointRules, CircleId, Device, Invitation, Value};
 use circlestore_protocol::{Entry, message::ToDevice};
 
 use crate::{
-    restart_gaps::{crowd_out_context, let_the_retention_pass},
-    restarts::{LEFT, NOTES, note, restart, restore, with_code, with_team},
+    restart_gaps::{crowd_out_context, let_the_retention_pass, let_the_retention_pass_at},
+    restarts::{LEFT, NOTES, TAKE, note, restart, restore, with_code, with_team},
     script::{Script, force},
     stage::{Stage, column, eager, run},
 };
@@ -588,6 +588,188 @@ fn a_device_that_had_read_less_leaves_an_older_value_that_the_last_write_had_cho
         }
         assert_eq!(column(&dan, NAME), ["older".into()]);
     }
+}
+
+/// Dan sets the name behind the two writes that will change places. Only Ada's spare device has read that, and it has
+/// not kept it. So it restates the rows when it restarts the store again. Cleo has read the first two.
+fn restate_a_third_name(name: &str, is_restated_first: bool) -> Vec<Value> {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let (dan, spare) = (stage.hire("Dan"), stage.link(&ada));
+    stage.sync(&[&spare, &ada, &spare, &ben, &cleo, &dan]);
+    let backup = stage.engine.backup();
+    for sent in [
+        sign(&stage, &ben, RENAMES[0]),
+        sign(&stage, &ada, RENAMES[1]),
+    ] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&cleo, &dan]);
+    run(&dan, &format!("UPDATE stock SET name = '{name}'"));
+    stage.sync(&[&dan, &spare]);
+    let_the_retention_pass_at(&mut stage, &spare, TAKE);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    if !is_restated_first {
+        stage.sync(&[&cleo]);
+    }
+    spare.restart_store().unwrap();
+    stage.sync(&[&spare, &cleo, &dan]);
+    assert_eq!(column(&dan, LEFT), [9.into()]);
+    column(&dan, NAME)
+}
+
+#[test]
+fn an_older_value_stays_if_a_restated_write_has_chosen_it() {
+    assert_eq!(restate_a_third_name("older", true), ["older".into()]);
+}
+
+#[test]
+fn a_value_that_is_put_back_keeps_no_later_one_from_being_restated() {
+    assert_eq!(restate_a_third_name("third", false), ["third".into()]);
+}
+
+// Known issue large-3.
+#[test]
+#[should_panic(expected = "the last write's name is gone")]
+fn an_older_value_is_restated_although_a_newer_one_has_been_put_back() {
+    let (names, message) = (
+        restate_a_third_name("older", false),
+        "the last write's name is gone",
+    );
+    assert_eq!(names, ["older".into()], "{message}");
+}
+
+/// The two writes change places, and Cleo puts the newer name back. The relay is then restored again, and Dan, who has
+/// read only the first log, gives them back in their first order. Ben and Cleo then return, who have read the second.
+fn swap_and_swap_back(is_ben_first: bool, has_ben_read_all: bool) -> Vec<Value> {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let (dan, spare) = (stage.hire("Dan"), stage.link(&ada));
+    stage.sync(&[&spare, &ada, &spare, &ben, &cleo, &dan]);
+    let backup = stage.engine.backup();
+    for sent in [
+        sign(&stage, &ben, RENAMES[0]),
+        sign(&stage, &ada, RENAMES[1]),
+    ] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&cleo, &dan]);
+    run(&dan, TAKE);
+    stage.sync(&[&dan]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&cleo, NAME), ["newer".into()]);
+    if has_ben_read_all {
+        stage.sync(&[&ben]);
+    }
+    restore(&mut stage, &backup);
+    spare.restart_store().unwrap();
+    stage.sync(&[&spare, &dan]);
+    assert_eq!(column(&dan, NAME), ["newer".into()]);
+    if is_ben_first {
+        stage.sync(&[&ben]);
+    }
+    stage.sync(&[&cleo, &ben, &cleo, &dan]);
+    column(&dan, NAME)
+}
+
+#[test]
+fn a_newer_value_stays_if_its_writes_change_places_again_after_a_second_restore() {
+    for is_ben_first in [true, false] {
+        assert_eq!(swap_and_swap_back(is_ben_first, true), ["newer".into()]);
+    }
+}
+
+// Known issue large-4.
+#[test]
+#[should_panic(expected = "the older name has been put back")]
+fn a_newer_value_stays_although_a_device_had_seen_only_the_older_one_between_two_restores() {
+    let (names, message) = (
+        swap_and_swap_back(false, false),
+        "the older name has been put back",
+    );
+    assert_eq!(names, ["newer".into()], "{message}");
+}
+
+#[test]
+fn an_outsider_puts_back_the_stores_value_and_nothing_of_a_circles() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    run(&ben, &note(circle, "order"));
+    run(&ben, "INSERT INTO note VALUES ('store', 'order', NULL)");
+    stage.sync(&[&ben, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    let link = format!("UPDATE note SET stock = 'gloves' WHERE audience = '{circle}'");
+    for sent in [
+        sign(&stage, &ben, &format!("{}; {link}", RENAMES[0])),
+        sign(&stage, &ada, RENAMES[1]),
+    ] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&dan]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, NAME), ["older".into()]);
+    stage.sync(&[&dan, &ben, &cleo]);
+    let linked = "SELECT audience FROM note WHERE stock NOT NULL";
+    assert_eq!(column(&cleo, NAME), ["newer".into()]);
+    assert_eq!(column(&cleo, linked), [circle.to_string().into()]);
+    assert_eq!(column(&dan, linked), []);
+}
+
+/// Swaps the two renames, each of which fires a trigger. The lost part has this migration behind them.
+fn swap_ahead_of_a_migration(ddl: &str) -> Device {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE stock (id TEXT PRIMARY KEY, name TEXT, count INTEGER /* merge: sum */);
+         CREATE TABLE renaming (id TEXT PRIMARY KEY DEFAULT (uuid7()), name TEXT);
+         CREATE TRIGGER renamed AFTER UPDATE OF name ON stock BEGIN
+             INSERT INTO renaming (name) VALUES (new.name);
+             UPDATE stock SET count = count + 1 WHERE id = new.id;
+         END",
+    );
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    let spare = stage.link(&ada);
+    run(&ada, "INSERT INTO stock VALUES ('gloves', 'Gloves', 10)");
+    stage.sync(&[&spare, &ada, &spare, &ben, &cleo]);
+    let backup = stage.engine.backup();
+    for sent in [
+        sign(&stage, &ben, RENAMES[0]),
+        sign(&stage, &ada, RENAMES[1]),
+    ] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&spare]);
+    spare.migrate(ddl).unwrap();
+    stage.sync(&[&spare, &cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, NAME), ["older".into()]);
+    stage.sync(&[&spare, &cleo, &spare, &ben]);
+    assert_eq!(column(&ben, UNAPPLIED), []);
+    ben
+}
+
+#[test]
+fn a_value_is_put_back_under_its_columns_new_name_and_fires_no_trigger() {
+    let ben = swap_ahead_of_a_migration(
+        "ALTER TABLE stock RENAME COLUMN name TO label; ALTER TABLE stock ADD COLUMN unit",
+    );
+    assert_eq!(column(&ben, "SELECT label FROM stock"), ["newer".into()]);
+    assert_eq!(column(&ben, LEFT), [12.into()]);
+    assert_eq!(column(&ben, "SELECT count(*) FROM renaming"), [2.into()]);
+}
+
+// Known issue last-3.
+#[test]
+#[should_panic(expected = "the older name has landed on the newer")]
+fn a_value_is_put_back_although_a_lost_migration_has_converted_it() {
+    let ben = swap_ahead_of_a_migration("UPDATE stock SET name = upper(name) /* triggers: skip */");
+    let message = "the older name has landed on the newer";
+    assert_eq!(column(&ben, NAME), ["NEWER".into()], "{message}");
 }
 
 /// Two devices of Ada's set a price in the lost part, and its writes come back in the other order. Only Ben, who may

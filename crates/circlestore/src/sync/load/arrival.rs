@@ -119,7 +119,7 @@ fn move_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.sync_state.retry_states.remove(&Audience::Store);
     transfer::take_transfer(batch, Audience::Store)?;
 
-    reordering::note_load(batch.database, target.position)?;
+    reordering::note_gap(batch.database, target.position)?;
     verdicts::learn_loaded_verdicts(batch, target.position)?;
     batch.report_progress(Audience::Store, target.position);
     batch.session.end(EndReason::StoreLoaded);

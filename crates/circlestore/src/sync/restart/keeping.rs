@@ -7,7 +7,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::{displaced, giving, handover, own_writes, unreturned, waiting};
+use super::{displaced, giving, handover, own_writes, reordering, unreturned, waiting};
 use crate::{
     Result,
     storage::{
@@ -49,6 +49,9 @@ pub(in crate::sync) fn note_write(
         }
     }
     displaced::note_restated(batch, entry, part)?;
+    if audience == Audience::Store && matches!(write.kind, WriteKind::Restated(_)) {
+        reordering::note_gap(database, position)?;
+    }
     let Some(proof) = write
         .returned()
         .map(|it| it.proof)

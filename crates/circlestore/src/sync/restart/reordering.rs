@@ -21,7 +21,7 @@ pub(super) const FIRST_ORDER: &str = "first order";
 /// How many of the latest kept writes a device looks at, in either log.
 const MOST_WRITES: usize = 4096;
 
-/// Those writes, and the position to which a load has last taken the device in the restored log.
+/// Those writes, and the last position in the restored log at which the device has missed any.
 type FirstOrder = (Vec<(DeviceId, WriteId)>, Position);
 
 /// Notes that order. The kept writes must not be owed yet.
@@ -33,8 +33,9 @@ pub(super) fn note_rewind(database: &Database) -> Result<()> {
     database.put(FIRST_ORDER, &record)
 }
 
-/// Notes that a load has passed over the store's writes up to `target`.
-pub(in crate::sync) fn note_load(database: &Database, target: Position) -> Result<()> {
+/// Notes that the device lacks some of the store's writes up to `target`. A load has passed over them, or a
+/// restating stands for them.
+pub(in crate::sync) fn note_gap(database: &Database, target: Position) -> Result<()> {
     match database.get::<FirstOrder>(FIRST_ORDER)? {
         Some((writes, _)) => database.put(FIRST_ORDER, &(writes, target)),
         None => Ok(()),
@@ -69,16 +70,16 @@ pub(in crate::sync) fn has_queued(batch: &ReceiveBatch<'_>, id: WriteId) -> Resu
 }
 
 /// It goes by the rows with the pending writes on top, and by the end of the log of which the device has every write.
-fn plan(batch: &ReceiveBatch<'_>, (first_order, loaded_to): FirstOrder) -> Result<Vec<Draft>> {
+fn plan(batch: &ReceiveBatch<'_>, (first_order, missed_to): FirstOrder) -> Result<Vec<Draft>> {
     let database = &*batch.database;
     let places: BTreeMap<_, usize> = first_order.into_iter().zip(0..).collect();
-    let last_gap = loaded_to.max(database.kept_entries().store_forgotten_through()?);
+    let last_gap = missed_to.max(database.kept_entries().store_forgotten_through()?);
     let present_order = applied_in_order(database, last_gap)?;
     if (present_order.iter().filter_map(|it| places.get(it))).is_sorted() {
         return Ok(Vec::new());
     }
     let mut reorderer = database.rows().reorderer();
-    visit_applied(database, last_gap, |kept| {
+    visit_kept(database, last_gap, |kept, has_applied| {
         let entry = &kept.signed.entry;
         let proof = entry.prove_sequence(batch.sync_state.rosters.id());
         let header = proof.map(|proof| ReturnedWrite {
@@ -86,8 +87,13 @@ fn plan(batch: &ReceiveBatch<'_>, (first_order, loaded_to): FirstOrder) -> Resul
             proof,
             withdrawn: false,
         });
-        if let Some(part) = header.and_then(|it| first_changes(batch, &it, Audience::Store, kept)) {
-            reorderer.follow(&part, places.get(&(entry.author, entry.stamp.id)).copied());
+        let place = places.get(&(entry.author, entry.stamp.id)).copied();
+        // A value that had been put back shows that the first order was itself a swapped one. That write loses
+        // after a second restore, if the two have changed places again.
+        if let Some(part) = header.and_then(|it| first_changes(batch, &it, Audience::Store, kept))
+            && (has_applied || place.is_some() && part.is_a_reordering())
+        {
+            reorderer.follow(&part, place);
         }
     })?;
     for item in (database.outbox().items().iter()).filter(|it| it.task.is_write()) {
@@ -126,17 +132,17 @@ fn queue(batch: &mut ReceiveBatch<'_>, mut draft: Draft) -> Result<()> {
 
 fn applied_in_order(database: &Database, after: Position) -> Result<Vec<(DeviceId, WriteId)>> {
     let mut order = Vec::new();
-    visit_applied(database, after, |kept| {
-        order.push((kept.signed.entry.author, kept.signed.entry.stamp.id));
+    visit_kept(database, after, |kept, has_applied| {
+        order.extend(has_applied.then_some((kept.signed.entry.author, kept.signed.entry.stamp.id)));
     })?;
     Ok(order)
 }
 
-/// Visits the latest kept writes that have applied in the store after a position, in the log's order.
-fn visit_applied(
+/// Visits the store's latest kept writes after a position, in the log's order, and says whether each has applied.
+fn visit_kept(
     database: &Database,
     after: Position,
-    mut visit: impl FnMut(&KeptWrite),
+    mut visit: impl FnMut(&KeptWrite, bool),
 ) -> Result<()> {
     let (losses, reached) = (database.rows().losses(), database.progress().data.position);
     // A write whose loss has been pruned would pass for one that has applied.
@@ -144,9 +150,8 @@ fn visit_applied(
     (database.kept_entries()).visit_latest_in_store(after, MOST_WRITES, |kept| {
         let (entry, folded) = (&kept.signed.entry, Position::START..=reached);
         let loss = losses.loss_of(Audience::Store, entry.author, entry.stamp.id, folded)?;
-        if loss.is_none() && entry.write().is_some_and(|it| !it.is_withdrawn()) {
-            visit(kept);
-        }
+        let is_whole = entry.write().is_some_and(|it| !it.is_withdrawn());
+        visit(kept, is_whole && loss.is_none());
         Ok(())
     })
 }

@@ -1,0 +1,18 @@
+# large-4: after a second restore, the older value is put back
+
+Status: partly fixed.
+
+**How it showed.** Two lost writes had changed places, and a device had put the newer value back. The relay was restored again, and this time the two came back in their first order.
+A device that had read the second log then put the older value back. Even the device that had mended it did so. Both lost logs had ended with the newer value.
+
+**Cause.** It came with the fix of [last-3](bug-last-3-the-restarting-admins-write-comes-back-early.md). A device takes the order of the log that it last left for the first. The write that had mended that order is strict, so it lost when it came back, and was not looked at.
+
+**Fix.** A write that put a value back, and had applied in the log that the device has left, counts whether or not it applies again (`plan` in `sync/restart/reordering.rs`).
+
+**What remains.** A device that had read the two writes in the second log, and not the one that mended them, still puts the older value back. That is the value which it had last shown.
+Nothing tells it that this order was not the first: a write that is sent again looks like a new one. The device that had put the newer value back lists that write as lost in its outbox, with `ChangedSinceRead`.
+
+**Tests.** `a_newer_value_stays_if_its_writes_change_places_again_after_a_second_restore`, in `attacks/restart_order.rs`, failed without the fix.
+`a_newer_value_stays_although_a_device_had_seen_only_the_older_one_between_two_restores` is expected to fail.
+
+**Cost.** None. No format and no verdict has changed.
