@@ -29,3 +29,11 @@ The restatings in a log of draft 602 have no mark, and that log must replay to t
 
 **Attacked.** At first the restart's own id had the mark, to say that the rule held. One restart in 65,536 of draft 602 has that by chance, and its log would have replayed to other rows. As many new claims had it too.
 Both were found by reading, and the step and the choice of ids above replace them. The two unit tests stage an id of each kind. Nothing else was tried.
+
+`BeginWithMarks` was then attacked by another reader. Staged with the programs of both drafts: a restart that draft 602 had begun was followed under 603, by a device with a lost claim and a pending write, and replayed by new devices.
+A second restore then had a restart with marks. All digests agreed. The rest was only read. Every rule that looked for `Begin` takes both steps, and a roster forgets no restart, so a late reader judges alike.
+If a store is restarted again after draft 602 has restated it, a lost claim of a restated row can lose, as in [watch-1](bug-watch-1-a-claim-loses-on-a-restated-row.md). Those restatings have no mark.
+
+**The changed tests were checked,** by the same reader. The rewritten unit test asserts what it did, and gives the plain restart a marked id, which the first rule would fail.
+`ALTERED`, in `formats.rs`, lets `has_resumed` become `stage`. The two old values keep their bytes, which `a_plain_restart_has_the_bytes_that_it_had_in_format_5` holds.
+Two mutants' texts follow the source: `nobody-waits-for-the-restarting-device` and `a-rewind-forgets-who-was-out`. Each still matches one place, and takes out the same rule. They were not run.

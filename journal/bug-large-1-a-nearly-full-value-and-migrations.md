@@ -14,3 +14,7 @@ Whether a row was too large already is also judged by the columns that it had be
 
 **Cost.** A migration that changes rows first reads the lengths of the values in all the store's tables. The rule is part of draft 603.
 If the store has a value within a few hundred bytes of a write's size, or beyond it, a migration can make a row that is too large for an undo by that little.
+
+**Attacked.** It held. Staged: a circle's member, an outsider and a device that had loaded a checkpoint found the same bound, to the byte. The circle had a longer value than the store, and a longer one still had been deleted.
+A pending long value did not raise the bound. A table of 500 columns, and names that need quotes, were measured. A log of draft 602, whose migration makes a value of 3 MB, replayed to the same digests.
+No 32-bit build was run. By the code, all sums are of 64 bits, and the scan reads no generated column.

@@ -14,3 +14,9 @@ The bound's own test required an empty index. `a_search_index_holds_no_more_text
 
 **Cost.** As before the bound, an index over a view is held in memory whole, and a join without its condition is read to its end or to the limit on steps. So a member who writes many replies to long pages can make such an index too large for a device's memory.
 That stops its commits, but gives no wrong answer.
+
+**Attacked.** It held. Staged: of several entries with one rowid the first is indexed, the next takes its place after a delete, and entries with no rowid are all kept. An index with repeats, in a folder of draft 602, kept its entry.
+By the code, only integers are compared. So repeats of a rowid that is text or a real number are still held in memory, and the index refuses them as before.
+
+**The replaced test was checked,** by a reader who had not written it. The old one required an empty index, which is the wrong answer above. On repeats the new one is stricter: it allows not one more entry than the right join has, where the old allowed 256 MiB.
+Both views of the old test had one rowid. Neither test covers large entries with rowids of their own, which the bound did stop. [admitted-5](bug-admitted-5-migrations-that-never-end.md) lists those as open.

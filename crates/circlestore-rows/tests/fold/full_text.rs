@@ -445,3 +445,23 @@ fn a_migration_numbers_an_indexs_entries_alike_on_every_device() {
     assert_eq!((&entries[0], entries[0].len()), (&entries[1], 3));
     first.assert_agrees(&second, Audience::Store);
 }
+
+#[test]
+fn an_index_over_a_view_has_each_rowids_first_entry_and_all_that_have_none() {
+    let mut device = Device::new(
+        "CREATE TABLE page (id INTEGER PRIMARY KEY, number, body);
+         CREATE VIEW text AS SELECT number, body FROM page ORDER BY id;
+         CREATE VIRTUAL TABLE found USING fts5(body, content = text, content_rowid = number)",
+        &[],
+    );
+    let bodies = "SELECT body FROM found('word') ORDER BY body";
+    device.write(
+        "INSERT INTO page VALUES (1, 7, 'word a'), (2, 7, 'word b'), (3, '7', 'word c'),
+             (4, NULL, 'word d'), (5, NULL, 'word e')",
+    );
+    device.commit();
+    assert_eq!(device.read(bodies), ["word a", "word d", "word e"]);
+    device.write("DELETE FROM page WHERE id = 1");
+    device.commit();
+    assert_eq!(device.read(bodies), ["word b", "word d", "word e"]);
+}

@@ -386,3 +386,51 @@ fn a_table_that_a_migration_drops_again_may_have_had_longer_values() {
          DROP TABLE scratch",
     );
 }
+
+/// The circle's value is the longest of all, and only its member has it. The store's longest is in another table.
+#[test]
+fn a_migrations_bound_is_the_same_for_a_member_an_outsider_and_a_device_that_has_loaded() {
+    let schema = format!("{SCHEMA}; CREATE TABLE scan (id INTEGER PRIMARY KEY, body)");
+    let (mut member, mut outsider) = (Device::new(&schema, &[A]), Device::new(&schema, &[]));
+    let (longest, mut joiner) = ((2 << 20) - 2000, Device::new(&schema, &[]));
+    for sql in [
+        FIRST_ROWS,
+        &fill('a', longest + 1000),
+        &format!("INSERT INTO scan VALUES (1, zeroblob({longest}))"),
+        &format!("INSERT INTO scan VALUES (2, zeroblob({longest} + 500))"),
+        "DELETE FROM scan WHERE id = 2",
+    ] {
+        assert_eq!(outsider.loss(&member.write(sql)), None);
+    }
+    let checkpoint = member.publish(Audience::Store, None);
+    joiner.load(&checkpoint, ImportMode::Install).unwrap();
+    joiner.position = member.position;
+    let add = |bytes| {
+        format!(
+            "ALTER TABLE patient ADD COLUMN photo; UPDATE patient SET photo = zeroblob({bytes})"
+        )
+    };
+    for device in [&mut member, &mut outsider, &mut joiner] {
+        let error = device.try_migrate(&add(longest + 1)).unwrap_err();
+        assert!(error.to_string().contains("no write can carry"), "{error}");
+        device.migrate(&add(longest));
+    }
+    member.assert_agrees(&outsider, Audience::Store);
+    member.assert_agrees(&joiner, Audience::Store);
+}
+
+#[test]
+fn a_migration_can_measure_the_widest_table_and_one_with_odd_names() {
+    let columns = Vec::from_iter((0..500).map(|it| format!("c{it}")));
+    let (all, key) = (columns.join(", "), columns[..250].join(", "));
+    let mut device = Device::new(
+        &format!(
+            r#"CREATE TABLE wide ({all}, PRIMARY KEY ({key}));
+               CREATE TABLE "a ""b" (id REAL PRIMARY KEY, "max(" TEXT, twice AS (id * 2), gone)"#
+        ),
+        &[],
+    );
+    device.write(r#"INSERT INTO "a ""b" (id) VALUES (0.1)"#);
+    device.migrate(r#"ALTER TABLE "a ""b" DROP COLUMN gone"#);
+    device.migrate(r#"UPDATE "a ""b" SET "max(" = twice"#);
+}

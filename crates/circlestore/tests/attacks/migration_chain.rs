@@ -1232,3 +1232,20 @@ fn a_write_names_a_migration_that_has_dropped_a_trigger() {
     stage.sync(&[&ada]);
     assert_eq!(first_byte(&mut stage, "tuesday"), 16, "it has no mark");
 }
+
+#[test]
+fn a_pending_long_value_does_not_raise_the_bound_on_a_migrations_rows() {
+    let mut stage = Stage::with_schema("CREATE TABLE scan (id INTEGER PRIMARY KEY, body)");
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let id = ada.migrate("INSERT INTO scan VALUES (1, zeroblob((2 << 20) - 2000))");
+    run(
+        &ben,
+        "INSERT INTO scan VALUES (2, zeroblob((2 << 20) - 1000))",
+    );
+    stage.sync(&[&ada, &ben, &ada]);
+    let item = ada.outbox_item(id.unwrap()).unwrap().unwrap();
+    assert_eq!(item.state.name(), "lost");
+    for device in [&ada, &ben] {
+        assert_eq!(column(device, "SELECT id FROM scan"), [2.into()]);
+    }
+}
