@@ -14,7 +14,7 @@ To recognise them by the undo's first write was tried, and failed: a device has 
 **Tests.** In `attacks/restart_gaps.rs`: `a_removed_member_keeps_no_row_that_her_lost_write_had_only_copied` and `a_removed_member_keeps_no_value_that_her_lost_undo_had_filled_in`.
 Both failed without the fix.
 
-**Cost.** Her lost moves, undos and restores are not listed, even if the rows were her own. They are erased, as they were before the fix of keys-7.
+**Cost.** Her lost moves, undos and restores are not listed, even if the rows were her own. They are erased, as they were before the fix of keys-7. A move out of the store [is listed again](bug-lastcopy-5-another-device-deletes-the-moved-row.md), since every user could read its rows.
 A rejected refill keeps no values in the outbox, like any rejected restore. That now holds for rows of 2 to 8 MiB too. No format changes.
 
 **Limits.** These were read, and not staged. Rows that her app copies by SQL, or writes back by `voided restore`, are plain edits and count as hers, as they do in a rejected write.

@@ -69,3 +69,10 @@ A handover is admitted at any time after a restart, and a member who may write c
 **The changed test and checker were checked** by the same person. The old test accepted one copy in a member's rows or in the removed member's list, and the second would have broken P51.
 The new one wants exactly that note in the member's list and nothing on either outsider, in three orders. It is stricter in all but time, since it first ends the restart. A list is not what P81 promises, so this bug stays open.
 The simulation's checker passed over a `Handover`, although its runs have no restart. It now reports one as a violation.
+
+**Attacked.** The second fix again, by a third person. That found [lastcopy-5](bug-lastcopy-5-another-device-deletes-the-moved-row.md) and [lastcopy-7](bug-lastcopy-7-a-sync-ends-before-its-handover.md). These were staged, and held:
+
+- no wrap is made for an outsider, or for a user or a device that the lost part had removed or revoked, whether or not the sender had read that (`a_key_is_wrapped_only_for_devices_that_were_in_the_circle_and_still_are`);
+- a member lists a handover that has been through the commands `backup` and `restore` (`a_handover_outlasts_a_backup_and_a_restore`).
+
+The change to the simulation's checker was read, and is only stricter. Every handover reaches that check, and the only story with a restart has a checker of its own.

@@ -19,3 +19,9 @@ She needs an earlier restart or a dishonest relay, and then a restore that loses
 
 - The admin could say that she had read the write first-hand. That needs another kind of body and a mark on each kept entry, and a dishonest relay could still show her such a write.
 - Only a removal from after the restart could count. A moved row would then be lost if its mover was removed between the restore and the restart.
+
+**Attacked.** By someone who had not written the fix. The outsider's forgery stays unlisted, and no other way in was found by reading `is_genuine`.
+
+One way to close the rest was built and taken out: no admin's witness counts, and [the mover's own device](bug-lastcopy-5-another-device-deletes-the-moved-row.md) lists a moved row. The former member's forgery was then not listed.
+But a moved row was lost if its mover was out and never returned, and only another removed member had the move. That is worse than a false line in a list.
+`an_admins_witness_keeps_a_moved_row_although_its_mover_never_returns` failed with it.

@@ -7,11 +7,12 @@ It [handed over](bug-keys-7-a-removed-members-lost-writes.md) the circle's part,
 
 **Cause.** Her device gave back one part of a move although it could never give back the other.
 
-**Fix.** It gives the store's part back as withdrawn (`is_a_stranded_move`, in `sync/restart/halves.rs`). The row stays in the store, and her move ends as `lost`.
+**First fix, since undone.** Her device gave the store's part back as withdrawn, so that the row stayed in the store.
 
-**Test.** `a_moved_row_is_kept_although_no_admin_had_read_the_move`, in `attacks/restart_handovers.rs`. It failed without the fix. It also has a member who holds the whole move return before her, and after her.
+**Fix.** That of [lastcopy-5](bug-lastcopy-5-another-device-deletes-the-moved-row.md): her device lists the row.
 
-**Cost.** Her device cannot tell whether a member has the whole move. If one has, and returns after her, the move now loses where it used to come back. The row is then in the store again, as it was in the backup.
+**Test.** `a_moved_row_is_kept_although_no_admin_had_read_the_move`, in `attacks/restart_handovers.rs`. It used to want the row in the store. It now wants exactly one copy, there or in her list.
+Its cases in which a member has the move are now in `a_removed_members_move_comes_back_whole_if_a_member_has_it`, which wants the move to apply in either order.
 
-**Limits.** These were read, and not staged. They belong to keys-7. A manager who restates the circle's rows afterwards can bring the row into the circle as well.
-A device that has erased the circle before it gives back its writes no longer knows where the move went, and gives back the store's part as before. That takes a removal while it is catching up with the restored log.
+**Attacked.** The first fix, by someone who had not written it. That found lastcopy-5 and [lastcopy-6](bug-lastcopy-6-a-withdrawn-move-makes-a-row-public-again.md).
+Also staged: a later private edit by a manager and by a member, which became a conflict of the circle and never reached the store; a mover who is made read-only, whose device lists the row; and a second restore.

@@ -62,6 +62,37 @@ fn a_circles_row_that_a_delete_took_does_not_come_back_under_a_later_parent() {
 }
 
 #[test]
+fn a_handover_outlasts_a_backup_and_a_restore() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, SCHEMA);
+    let [ben, cleo, dan] = ["ben", "cleo", "dan"].map(|name| ada.invite(name));
+    ben.sync();
+    let team = ben.circle("team", &["cleo", "dan"]);
+    transfer("backup", &site, &relay);
+
+    dan.sync();
+    dan.write(&format!(
+        "INSERT INTO medication VALUES ('{team}', 'warfarin', NULL)"
+    ));
+    sync(&[&dan, &cleo, &ada]);
+    assert_eq!(ada.change(&["circle", "remove", &team, "cleo"]), "applied");
+    restore_and_restart(&site, &mut relay, &ada);
+    sync(&[&ada, &cleo]);
+    assert!(!cleo.has_on_disk("warfarin"));
+
+    fs::remove_dir_all(site.path("backup")).unwrap();
+    transfer("backup", &site, &relay);
+    ada.write("INSERT INTO bed VALUES ('b1', 'Rosa')");
+    ada.sync();
+    restore_and_restart(&site, &mut relay, &ada);
+    assert_eq!(ada.change(&["restart", "--end"]), "applied");
+    ben.sync();
+    let listed = ben.rows("SELECT content ->> 'id' FROM circlestore_voided_rows");
+    assert_eq!(listed, ["warfarin"]);
+}
+
+#[test]
 fn an_add_by_a_manager_who_entered_by_a_pass_in_the_lost_part_comes_back() {
     let site = Site::new();
     let mut relay = site.relay();

@@ -25,7 +25,7 @@ use crate::{
     stage::{Stage, column, eager, run},
 };
 
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE stock (
         audience TEXT NOT NULL DEFAULT 'store' REFERENCES circlestore_audiences,
         id TEXT NOT NULL,

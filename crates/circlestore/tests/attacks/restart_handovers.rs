@@ -6,11 +6,12 @@ use circlestore::{
 };
 use circlestore_protocol::{
     AudienceKey, Body, Denial, Entry, Epoch, PartSlot, Rejection, ReturnedWrite, Rosters,
-    SealPurpose, WriteKind,
+    SealPurpose, Sealed, WriteKind,
     codec::{decode, encode},
     limits,
-    message::Refusal,
+    message::{Refusal, ToRelay},
 };
+use circlestore_relay::testing::Memory;
 use circlestore_rows::{Loss, OpenedPart, RowChange, schema::TableId};
 
 use crate::{
@@ -19,6 +20,7 @@ use crate::{
     restart_gaps::{VOIDED_NOTES, end_restart},
     restarts::{LEFT, NOTES, TAKE, note, restart, restore, with_code, with_team},
     restore_gate::restore_by_command,
+    restored_copies::forget_kept_writes,
     stage::{Stage, column, eager, run},
 };
 
@@ -493,45 +495,142 @@ fn a_write_that_was_handed_over_is_listed_once_after_a_second_restore() {
     }
 }
 
+const MASKS: &str = "SELECT taken FROM stock WHERE id = 'masks'";
+const LISTED_MASKS: &str =
+    "SELECT content ->> 'taken' FROM circlestore_voided_rows WHERE content ->> 'id' = 'masks'";
+
+/// After a backup, Cleo has moved a row from the store to Ben's circle. Nobody else has read that yet.
+struct LostMove {
+    stage: Stage,
+    backup: Memory,
+    circle: CircleId,
+    write: WriteId,
+}
+
+impl LostMove {
+    /// With Ada, Ben, Cleo, and Dan, who is not in the circle.
+    fn new(is_cleo_an_admin: bool) -> (Self, [Device; 4]) {
+        let mut stage = Stage::with_schema(crate::backups::SCHEMA);
+        let (ada, ben, dan) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Dan"));
+        let code = ada.invite("Cleo", is_cleo_an_admin, Invitation::WEEK);
+        let cleo = with_code(&code.unwrap().code);
+        stage.sync(&[&ada, &cleo, &ben]);
+        let circle = stage.circle(&ben, &[&cleo]);
+        run(&ben, "UPDATE stock SET taken = 7");
+        stage.sync(&[&ben, &cleo, &ada, &dan]);
+        let backup = stage.engine.backup();
+        let moved = cleo.move_row("stock", &["masks".into()], Audience::Store, circle.into());
+        let write = moved.unwrap();
+        stage.sync(&[&cleo]);
+        let lost = Self {
+            stage,
+            backup,
+            circle,
+            write,
+        };
+        (lost, [ada, ben, cleo, dan])
+    }
+
+    /// Restores and restarts the store, and removes these members. The devices then return in this order.
+    fn restart(&mut self, removed: &[&Device], returning: &[&Device]) {
+        let (ada, stage) = (self.stage.ada.clone(), &mut self.stage);
+        restore_by_command(stage, &self.backup);
+        restart(stage);
+        for member in removed {
+            remove(stage, &ada, self.circle, member);
+        }
+        stage.sync(returning);
+        end_restart(stage);
+        stage.sync(returning);
+    }
+}
+
 #[test]
 fn a_moved_row_is_kept_although_no_admin_had_read_the_move() {
-    // Ben has not read it, returns before her, or returns after her.
-    for (has_ben_read, is_ben_first) in [(false, false), (true, true), (true, false)] {
-        for is_admin in [false, true] {
-            let (mut ward, ben) = Ward::new(false);
-            let stage = &mut ward.stage;
-            let code = stage.ada.invite("Cleo", is_admin, Invitation::WEEK);
-            let cleo = with_code(&code.unwrap().code);
-            let ada = stage.ada.clone();
-            stage.sync(&[&ada, &cleo, &ben]);
-            let circle = stage.circle(&ben, &[&cleo]);
-            run(&ben, "UPDATE stock SET taken = 7");
-            stage.sync(&[&ben, &cleo, &ada]);
-            let backup = stage.engine.backup();
-            let moved = cleo.move_row("stock", &["masks".into()], Audience::Store, circle.into());
-            let write = moved.unwrap();
-            stage.sync(&[&cleo]);
-            if has_ben_read {
-                stage.sync(&[&ben]);
+    for is_admin in [false, true] {
+        let (mut lost, [_, ben, cleo, _]) = LostMove::new(is_admin);
+        lost.restart(&[&cleo], &[&cleo, &ben]);
+        let copies = [column(&ben, MASKS), column(&cleo, LISTED_MASKS)].concat();
+        assert_eq!(
+            copies,
+            [Value::from(7)],
+            "the row is gone, or is there twice"
+        );
+    }
+}
+
+#[test]
+fn a_moved_row_is_kept_although_an_outsider_has_taken_it_out_of_the_store_again() {
+    for is_restated in [false, true] {
+        let (mut lost, [ada, ben, cleo, dan]) = LostMove::new(false);
+        let outsider = if is_restated { &ada } else { &dan };
+        lost.stage.sync(&[outsider]);
+        if is_restated {
+            forget_kept_writes(&mut lost.stage, &ada);
+        }
+        lost.restart(&[&cleo], &[outsider, &cleo, &ben]);
+        let listed = column(&cleo, LISTED_MASKS);
+        assert_eq!(listed, [Value::from(7)], "the row is gone");
+    }
+}
+
+#[test]
+fn a_removed_members_move_comes_back_whole_if_a_member_has_it() {
+    for is_restated in [false, true] {
+        for is_ben_first in [false, true] {
+            let (mut lost, [_, ben, cleo, dan]) = LostMove::new(false);
+            lost.stage.sync(&[&ben]);
+            run(&ben, "UPDATE stock SET taken = taken + 100");
+            lost.stage.sync(&[&ben]);
+            if is_restated {
+                forget_kept_writes(&mut lost.stage, &ben);
             }
-            restore_by_command(stage, &backup);
-            restart(stage);
-            remove(stage, if is_ben_first { &ben } else { &ada }, circle, &cleo);
-            stage.sync(&[&cleo, &ben]);
-            end_restart(stage);
-            stage.sync(&[&cleo, &ben]);
-            let copies = column(&ben, "SELECT taken FROM stock");
-            assert_eq!(
-                copies,
-                [Value::from(7)],
-                "the row is gone, or is there twice"
-            );
-            let in_store = column(&cleo, "SELECT taken FROM stock");
-            assert_eq!(in_store.is_empty(), is_ben_first);
-            let outcome = cleo.outbox_item(write).unwrap().unwrap().state.name();
-            assert_eq!(outcome, if is_ben_first { "applied" } else { "lost" });
+            let first = if is_ben_first { &ben } else { &cleo };
+            lost.restart(&[&cleo], &[first, &cleo, &ben, &dan]);
+            assert_eq!(column(&dan, MASKS), [], "the row is in the store again");
+            assert_eq!(column(&ben, MASKS), [Value::from(107)]);
+            let item = cleo.outbox_item(lost.write).unwrap().unwrap();
+            assert_eq!(item.state.name(), "applied");
+            // She has what the store had shown to everyone, and not Ben's edit.
+            assert_eq!(column(&cleo, LISTED_MASKS), [Value::from(7)]);
         }
     }
+}
+
+#[test]
+fn a_removed_member_lists_no_row_that_has_stayed_in_the_store_or_that_came_from_the_circle() {
+    let (mut lost, [ada, ben, cleo, _]) = LostMove::new(false);
+    let (stage, circle) = (&mut lost.stage, lost.circle);
+    run(
+        &ben,
+        &format!("INSERT INTO stock VALUES ('{circle}', 'gloves', 1)"),
+    );
+    stage.sync(&[&ben, &cleo]);
+    (cleo.move_row("stock", &["gloves".into()], circle.into(), Audience::Store)).unwrap();
+    stage.sync(&[&cleo]);
+    restore_by_command(stage, &lost.backup);
+    restart(stage);
+    // Her move loses to this.
+    run(&ada, "UPDATE stock SET taken = 8");
+    remove(stage, &ada, circle, &cleo);
+    stage.sync(&[&cleo, &cleo]);
+    assert_eq!(column(&cleo, MASKS), [Value::from(8)]);
+    assert_eq!(column(&cleo, ERRORS), []);
+}
+
+#[test]
+fn an_admins_witness_keeps_a_moved_row_although_its_mover_never_returns() {
+    let (mut lost, [ada, ben, cleo, dan]) = LostMove::new(false);
+    let (stage, circle) = (&mut lost.stage, lost.circle);
+    (ben.add_members(circle, &[dan.user().unwrap()], false)).unwrap();
+    run(&ben, "INSERT INTO stock (id, taken) VALUES ('gloves', 3)");
+    stage.sync(&[&ben, &cleo, &dan]);
+    lost.backup = stage.engine.backup();
+    (dan.move_row("stock", &["gloves".into()], Audience::Store, circle.into())).unwrap();
+    stage.sync(&[&dan, &cleo, &ada]);
+    lost.restart(&[&cleo, &dan], &[&cleo, &ben]);
+    let listed = "SELECT content ->> 'taken' FROM circlestore_voided_rows";
+    assert_eq!(column(&ben, listed), [Value::from(3)], "the row is gone");
 }
 
 #[test]
@@ -565,4 +664,75 @@ fn checkpoints_and_audits_go_past_a_handover() {
     stage.sync(&[&ada, &ben, &cleo, &ada, &ben]);
     let dan = stage.hire("Dan");
     assert_eq!(column(&dan, LEFT), [Value::from(9)]);
+}
+
+#[test]
+fn a_sync_does_not_end_while_a_handover_waits_for_the_stores_next_key() {
+    for is_another_first in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let (phone, [dan, eve]) = (stage.link(&ben), ["Dan", "Eve"].map(|it| stage.hire(it)));
+        stage.sync(&[&phone, &ada]);
+        let backup = stage.engine.backup();
+        run(&phone, &note(circle, "saved"));
+        stage.sync(&[&phone, &cleo]);
+        // It comes back without the epoch that followed it.
+        ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
+        remove(&mut stage, &ada, circle, &cleo);
+        restore_by_command(&mut stage, &backup);
+        restart(&mut stage);
+        if is_another_first {
+            // His turn to open the epoch has to run out.
+            run(&dan, TAKE);
+            let mut has_asked = false;
+            stage.crash_after(&dan, 20, |_, messages| {
+                messages.retain(|_| !has_asked);
+                has_asked |= messages
+                    .iter()
+                    .any(|it| matches!(it, ToRelay::AskReservation));
+            });
+            assert!(has_asked);
+        }
+        stage.sync(&[&cleo]);
+        end_restart(&mut stage);
+        stage.sync(&[&ben]);
+        let listed = column(&ben, VOIDED_NOTES);
+        assert_eq!(listed, [Value::from("saved")], "no device shows the note");
+    }
+}
+
+#[test]
+fn a_key_is_wrapped_only_for_devices_that_were_in_the_circle_and_still_are() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let (phone, tablet) = (stage.link(&ben), stage.link(&ben));
+    let [mut outsider, removed, removed_later, revoked] =
+        [(); 4].map(|()| Mallory::hired(&mut stage));
+    let users = [&removed, &removed_later, &revoked].map(|it| it.device.user().unwrap());
+    let stage = &mut stage;
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &users, false).unwrap();
+    stage.sync(&[&ben, &phone, &tablet]);
+    let backup = stage.engine.backup();
+    remove(stage, &phone, circle, &removed.device);
+    run(&phone, &note(circle, "saved"));
+    stage.sync(&[&phone, &cleo]);
+    // Cleo reads none of these before the restore.
+    remove(stage, &ada, circle, &removed_later.device);
+    ada.revoke(&users[2..], &[tablet.id()]).unwrap();
+    remove(stage, &ada, circle, &cleo);
+    restore_by_command(stage, &backup);
+    restart(stage);
+    stage.sync(&[&cleo]);
+    let log = stage.engine.full_records(ada.store());
+    let entries = log.iter().map(|it| &it.record.entry);
+    let is_handover = |it: &&Entry| it.write().is_some_and(|it| it.kind == WriteKind::Handover);
+    let handover = entries.rev().find(is_handover).unwrap();
+    outsider.rosters(stage);
+    let (_, _, wraps): (Sealed, Sealed, Vec<Vec<u8>>) = decode(&outsider.open(handover)).unwrap();
+    assert_eq!(wraps.len(), [&ben, &phone].len());
+    end_restart(stage);
+    stage.sync(&[&ben, &removed.device, &removed_later.device]);
+    assert_eq!(column(&ben, VOIDED_NOTES), [Value::from("saved")]);
+    for out in [&ada, &removed.device, &removed_later.device] {
+        assert_eq!(column(out, ERRORS), []);
+    }
 }

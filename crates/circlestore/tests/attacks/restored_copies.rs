@@ -141,7 +141,7 @@ fn a_device_that_was_never_copied_is_not_taken_for_a_copy_because_its_clock_was_
 }
 
 /// The device no longer keeps the writes that it has read.
-fn forget_kept_writes(stage: &mut Stage, device: &Device) {
+pub fn forget_kept_writes(stage: &mut Stage, device: &Device) {
     std::thread::sleep(std::time::Duration::from_millis(2));
     stage.lie = Box::new(|message| {
         if let ToDevice::Welcome { retention_s, .. } = message {
@@ -335,6 +335,31 @@ fn a_write_does_not_apply_twice_when_a_newer_backup_turns_up_after_the_copys_wri
         let taken = (5..8).map(|steps| restore_a_newer_backup_after(steps, has_marks));
         // If she had not read the copy's write, no device that returns has it.
         assert_eq!(BTreeSet::from_iter(taken), [1101, 1111].into());
+    }
+}
+
+#[test]
+fn no_write_applies_twice_if_an_older_program_has_kept_no_marks_of_the_earlier_ones() {
+    for writes_in_the_backup in 0..4 {
+        let (mut ward, admin) = Ward::new(true);
+        let dan = ward.stage.hire("Dan");
+        let mut backups = Vec::new();
+        for amount in [1, 10, 100, 1000] {
+            backups.push(ward.stage.engine.backup());
+            take(&dan, amount);
+            ward.stage.sync(&[&dan, &admin]);
+            if amount == 10 {
+                forget_kept_writes(&mut ward.stage, &admin);
+                ward.open("ben", |connection| {
+                    let delete = "DELETE FROM circlestore__meta WHERE name LIKE 'write marks%'";
+                    assert_ne!(connection.execute(delete, []).unwrap(), 0);
+                });
+            }
+        }
+        restore_by_command(&mut ward.stage, &backups[writes_in_the_backup]);
+        admin.restart_store().unwrap();
+        ward.stage.sync(&[&admin]);
+        assert_eq!(ward.taken(&[&admin, &dan]), 1111);
     }
 }
 

@@ -94,6 +94,11 @@ impl Giving {
         self.is_busy
     }
 
+    /// Keeps a sync from ending before the next step. It holds up no outbox.
+    pub(super) fn stay_busy(&mut self) {
+        self.is_busy = true;
+    }
+
     pub fn note_restated(&mut self) {
         self.unclaimed_in = None;
     }

@@ -4,17 +4,13 @@
 //! therefore does what its author did: it tries the write on the present rows, and withdraws it if it would lose.
 //! That is not possible once another device has given back one of the parts.
 
-use circlestore_protocol::{Audience, ReturnedWrite, Rosters, SequenceProof, WriteKind};
-use circlestore_rows::{FoldInput, Loss, RowChange, WritePurpose};
+use circlestore_protocol::{Audience, Rosters, WriteKind};
+use circlestore_rows::{FoldInput, Loss};
 
-use super::{
-    giving::{self, UnsealedWrite},
-    unreturned,
-    writes::{AT_ONCE, first_changes},
-};
+use super::{giving::UnsealedWrite, unreturned, writes::AT_ONCE};
 use crate::{
     Result, Syncer,
-    storage::kept_entries::{KeptWrite, Owed, OwedPlace},
+    storage::kept_entries::{KeptWrite, OwedPlace},
     sync::{body::ReturnedPart, receive::batch::ReceiveBatch},
 };
 
@@ -38,31 +34,6 @@ pub(super) fn could_split(
         }
     }
     Ok(false)
-}
-
-/// Whether the parts that are `going` would take rows out of the store, for a move of the user's to a circle that she
-/// has left. Its members cannot trust her other part, and may not have it, so the move must be withdrawn.
-pub(super) fn is_a_stranded_move(
-    batch: &ReceiveBatch<'_>,
-    proof: SequenceProof,
-    owed: &[Owed<KeptWrite>],
-    going: &[&Owed<KeptWrite>],
-) -> bool {
-    let ([store], Some(user)) = (going, batch.database.progress().user) else {
-        return false;
-    };
-    let header = ReturnedWrite {
-        author: store.kept.signed.entry.author,
-        proof,
-        withdrawn: false,
-    };
-    let deletes = |it: &RowChange| matches!(it, RowChange::Delete { .. });
-    store.audience == Audience::Store
-        && batch.sync_state.user_of(header.author) == Some(user)
-        && (owed.iter()).any(|it| giving::has_left(&batch.sync_state.rosters, user, it.audience))
-        && first_changes(batch, &header, Audience::Store, &store.kept).is_some_and(|it| {
-            it.terms.purpose == WritePurpose::Move && it.changes.iter().any(deletes)
-        })
 }
 
 /// Whether the log lacks a part of a spanning write that this device has, in a circle that its user manages.

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use circlestore_protocol::{
     Audience, AudienceKey, DeviceId, Entry, Epoch, Hash, Position, Rejection, ReturnedWrite, Role,
-    Rosters, SealPurpose, Sealed, StoreFormat, VerifiedEntry, Wrap, WriteKind,
+    Rosters, SealPurpose, Sealed, SequenceProof, StoreFormat, VerifiedEntry, Wrap, WriteKind,
     codec::{decode, digest, encode},
     limits,
 };
@@ -230,6 +230,11 @@ pub(super) fn take_step(syncer: &mut Syncer, basis: Basis) -> Result<GivingStep>
         }
         Ok(())
     })?;
+    // Nothing is in flight while the device waits for its turn to open the store's next epoch.
+    let epoch = (syncer.sync_state.rosters).open_epoch(Audience::Store, Rosters::NOW);
+    if !writes.is_empty() && epoch.is_none() {
+        syncer.session.giving.stay_busy();
+    }
     let (sender, mut context) = outbound::sender_of(syncer);
     giving::send(sender, &mut context, basis, writes);
     Ok(match sender.pipeline.is_empty() {
@@ -346,6 +351,15 @@ pub(super) fn note_given_back(
         batch.database.put(WITNESSED, &witnessed)?;
     }
     Ok(())
+}
+
+/// Whether the members will take a write of a former member's from a handover.
+pub(super) fn will_count(batch: &ReceiveBatch<'_>, proof: &SequenceProof) -> Result<bool> {
+    let witnessed: Vec<Hash> = batch.database.get(WITNESSED)?.unwrap_or_default();
+    Ok(
+        batch.sync_state.rosters.store().format() >= StoreFormat::SIX
+            && witnessed.contains(&digest("witnessed write", proof)),
+    )
 }
 
 /// Whether a write opens, and was signed by a device that may write to the circle at the handover's position.

@@ -2,14 +2,18 @@
 //!
 //! She is sent none of the circle's writes that come back, so her device cannot tell whether anyone else had
 //! hers. It lists their changes in `circlestore_voided_rows`, much as it keeps those of a rejected write. It keeps
-//! no more of what other users wrote than it would of that.
+//! no more of what other users wrote than it would of that, except the rows that she had moved out of the store.
+//! Every user could read those, and the store's half of her move can come back alone and delete them.
 
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position, Rejection, ReturnedWrite, Rosters};
-use circlestore_rows::{Loss, OpenedPart, WritePurpose};
+use circlestore_rows::{Loss, OpenedPart, RowChange, WritePurpose};
 
-use super::writes::{AT_ONCE, first_changes};
+use super::{
+    handover,
+    writes::{AT_ONCE, first_changes},
+};
 use crate::{
     ItemState, Result,
     storage::{
@@ -114,10 +118,15 @@ pub(super) fn list(batch: &ReceiveBatch<'_>, circle: Audience) -> Result<()> {
             if (is_past(&lost_from) || (is_this_devices && is_past(&own_lost_from)))
                 && let Some(part) = own_changes(batch, owed)?
             {
-                for change in
-                    (database.rows().loose_rows()).of_former_part(circle, position, &part)?
-                {
-                    held_over::keep_change(database, &change, Rejection::AccessLost.name())?;
+                let rows =
+                    (database.rows().loose_rows()).of_former_part(circle, position, &part)?;
+                for (change, row) in part.changes.iter().zip(rows) {
+                    // A move also updates those of the circle's own rows that refer to a moved one.
+                    if part.terms.purpose == WritePurpose::Edit
+                        || matches!(change, RowChange::Insert { .. })
+                    {
+                        held_over::keep_change(database, &row, Rejection::AccessLost.name())?;
+                    }
                 }
             }
         }
@@ -144,7 +153,34 @@ fn own_changes(batch: &ReceiveBatch<'_>, owed: &Owed<KeptWrite>) -> Result<Optio
         proof,
         withdrawn: false,
     };
-    // A move, an undo or a restore copies others' rows. So does what she has restated in an earlier restart.
-    let part = first_changes(batch, &header, owed.audience, &owed.kept);
-    Ok(part.filter(|it| it.terms.purpose == WritePurpose::Edit && !it.terms.restates))
+    let Some(part) = first_changes(batch, &header, owed.audience, &owed.kept) else {
+        return Ok(None);
+    };
+    // Any other move, an undo or a restore copies the rows of a circle. So does what she has restated earlier.
+    let is_listed = match part.terms.purpose {
+        WritePurpose::Edit => true,
+        WritePurpose::Move => may_be_the_last_copy(batch, &header, &owed.kept, &part)?,
+        _ => false,
+    };
+    Ok((is_listed && !part.terms.restates).then_some(part))
+}
+
+/// Whether a move's part inserts only rows of the store, which the store may no longer have and no member will list.
+fn may_be_the_last_copy(
+    batch: &ReceiveBatch<'_>,
+    header: &ReturnedWrite,
+    kept: &KeptWrite,
+    part: &OpenedPart,
+) -> Result<bool> {
+    let database = &*batch.database;
+    let write = kept.signed.entry.write();
+    // After a delete, an insert may be one of the circle's own rows under a new key.
+    let is_from_the_store = write.is_some_and(|it| it.in_store && it.slots.len() == 2)
+        && !(part.changes.iter()).any(|it| matches!(it, RowChange::Delete { .. }));
+    let folded = Position::START..=database.progress().data.position;
+    let losses = database.rows().losses();
+    let loss = losses.loss_of(Audience::Store, header.author, header.proof.id, folded)?;
+    Ok(is_from_the_store
+        && kept.loss.or(loss).is_none()
+        && !handover::will_count(batch, &header.proof)?)
 }

@@ -122,7 +122,6 @@ impl WriteGiver {
                     .filter(|it| it.1 == proof)
                     .map(|it| it.0)
                     .collect();
-                let is_stranded = halves::is_a_stranded_move(batch, proof, parts, &lacking);
                 let parts: Vec<_> = lacking.iter().map(|it| (it.audience, &it.kept)).collect();
                 let could_split = halves::could_split(batch, &parts)?;
                 let goes_first = looks_back || could_split;
@@ -152,9 +151,6 @@ impl WriteGiver {
                 let mut write = returning(batch, proof, &parts, since, |it| will_correct[&it])?;
                 if position.is_some() {
                     claims::name_restatings(batch, &mut write)?;
-                }
-                if is_stranded && let WriteKind::Returned(header) = &mut write.kind {
-                    header.withdrawn = true;
                 }
                 if could_split {
                     halves::keep_whole(batch, &mut write)?;
