@@ -13,4 +13,6 @@ An add that is given back does not claim to have seen a new removal of its user.
 
 **Tests.** The first five in `crates/circlestore/tests/attacks/restart_old_adds.rs`. Each fails without this fix.
 
+**Attacked.** An add that was given back still passed some removals: [forgot-3](bug-forgot-3-a-given-back-add-passes-a-later-removal.md), whose rule replaces the second one here. The rule for queued adds was only read.
+
 **Cost.** A roster does not tell a removal that was given back from a new one. So an add that was pending at the restore is also rejected if it was meant to undo another device's lost removal. It must be made again.

@@ -27,5 +27,6 @@ Only the marks had been added. Both failed at their last assertion, since the ne
 
 **Attacked.** A revoked and forgotten device whose enrolment is given back is revoked again, also behind a snapshot. Only read: a device that claims a newer first form for its own join is still put out by way of its forgotten code.
 A second attack staged an add that is sent again for lack of a receipt, and found late-2.
+A third only read the lists of forgotten members, and found no way to pass a removed member off as a newcomer. A rewind or a purge empties a list, and the old rule then holds until the list is whole again.
 
 **Cost.** A device keeps up to 4,096 ids, and those of one more snapshot. The circles' lists are counted under late-2.

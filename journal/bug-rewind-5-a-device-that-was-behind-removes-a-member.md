@@ -28,6 +28,9 @@ That fix also counted a pass from the start of the place that it ends. A second 
 - A removal is not lost if both logs have one later epoch of the circle, with the same commitment, and she was out when that opened. An opening has a new key, and is never given back.
 - Nothing of a roster is lost if its chain in the restored log remembers the device's head. A pass that was shown meanwhile counts if that holds for the circle and for the store.
 
+**Attacked again.** Staged: a removed manager leaves the restored circle at the position of his lost removal, which then does not count as lost. Behind a snapshot, that kept in someone whom he had added ([forgot-4](bug-forgot-4-a-snapshot-hides-that-a-manager-was-back.md)).
+Only read: he can fake the two proofs as well. An accomplice can copy an opening while he is out, and a snapshot that he signs can claim any recent head. Neither makes anyone welcome, and the fix of forgot-4 relies on neither.
+
 **What remains.** She is still removed if a snapshot has forgotten her removal, and the two logs remember no common epoch after it. The fix does not help there: a circle opens one only for its next write or add, and a later removal has it forgotten.
 The rosters can then be the same as if her first add and her removal had been lost, and only the add had come back. To keep her in would seal rows for a removed member.
 A member who has shown her pass is still removed if either roster has since had a snapshot, or 128 changes. She can then be added once more.

@@ -10,6 +10,8 @@ He made a replacement code for her, used it himself, and confirmed the new keys.
 **Fix.** Only the keys that used her invite are, unless a manager who is welcome has confirmed others (`Welcome::has`).
 
 **Tests.** `nor_does_he_confirm_his_own_keys_for_someone_who_has_joined_since`, in `crates/circlestore/tests/attacks/restart_invited.rs`, failed without the fix.
-`so_does_one_whose_new_keys_a_remaining_manager_has_confirmed` holds the other side. Only its author has tried it.
+`so_does_one_whose_new_keys_a_remaining_manager_has_confirmed` holds the other side.
+
+**Attacked.** Staged: after a second restore, a snapshot hides that he has confirmed his keys for a newcomer whom the device had welcomed. That got through, and is fixed as part of [forgot-4](bug-forgot-4-a-snapshot-hides-that-a-manager-was-back.md).
 
 **Cost.** None.

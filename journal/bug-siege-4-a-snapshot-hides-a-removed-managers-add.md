@@ -11,9 +11,11 @@ The remover's device started from that. It put the manager out again, but not th
 That is a manager whose removal was lost, a manager's device whose revocation was, or a manager whom one of those may have added.
 
 **Tests.** In `crates/circlestore/tests/attacks/restart_lost_removals.rs`. `someone_whom_a_removed_manager_has_added_is_put_out_although_a_snapshot_hides_the_add` and `so_is_someone_whom_a_managers_revoked_phone_has_added` failed without the fix.
-`she_stays_in_if_nobody_who_was_out_could_have_added_her` holds the other side. Only its author has tried it.
+`she_stays_in_if_nobody_who_was_out_could_have_added_her` holds the other side.
 
 **Cost.** Someone whom an honest manager has added in that time is put out too, if a snapshot hides the add. She must be added again.
 
-**Limits.** These were read, and not staged. A snapshot that has forgotten the removed manager shows nothing of him. An honest signer makes one only after he has been gone for the retention.
-And a member whom he has made a manager stays one, and is trusted as one. She could read the circle anyway.
+**Attacked.** Staged: he leaves at the position of his lost removal, and a snapshot forgets him or the phone. Each got through: [forgot-4](bug-forgot-4-a-snapshot-hides-that-a-manager-was-back.md).
+Only read: an heir counts as a manager here, since each change to a circle first makes her one.
+
+**Limits.** This was read, and not staged. A member whom he has made a manager stays one, and is trusted as one, so she can add him again. She could read the circle, and hand him its key, anyway.

@@ -421,7 +421,7 @@ pub const MUTANTS: &[Mutant] = &[
             "if false && table.columns[id].merge.is_kept_as_amount()"),
     ]},
     Mutant { name: "a-rewind-forgets-who-was-out", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/restart/rewind.rs", "absent.extend(former, restored, head, (&ages.too_new, &forgotten), me);", ""),
+        edit("circlestore/src/sync/restart/rewind.rs", "absent.extend(former, restored, span, (&ages.too_new, &forgotten), me);", ""),
     ]},
     Mutant { name: "an-invite-needs-no-pass", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/passes.rs", "maker.is_some_and(|maker| self.has_member(store, maker, position))", "maker.is_some()"),

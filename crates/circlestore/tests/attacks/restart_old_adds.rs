@@ -215,9 +215,7 @@ fn a_forgotten_removal_holds_although_the_restored_log_has_forgotten_further() {
     assert_eq!(column(&eve, NOTES), [], "the removed member reads it");
 }
 
-// Known issue late-2.
 #[test]
-#[should_panic(expected = "the removed member reads it")]
 fn a_forgotten_removal_holds_although_only_a_plain_member_who_had_read_it_has_returned() {
     let (mut stage, mut signer, [ben, cleo, dan, eve, _], circle) = with_managers();
     let (backup, eves) = (stage.engine.backup(), [eve.user().unwrap()]);

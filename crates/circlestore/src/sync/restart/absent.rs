@@ -20,7 +20,7 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::forgotten_members::ForgottenMembers;
+use super::{forgotten_members::ForgottenMembers, former_managers::FormerManagers};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Absent {
@@ -39,9 +39,13 @@ pub(super) struct Absent {
     /// Set if nobody has to be put out, and no roster has changed since that was found.
     #[serde(skip)]
     found_clear: OnceLock<()>,
-    /// Those of `members` whose removal had been forgotten, so that nobody gives it back. This has a record of its own.
+    /// Those who had been removed, each with a position in the restored log. An old add can let her in until a
+    /// removal after that supersedes it. This has a record of its own.
     #[serde(skip)]
     pub kept_out: Vec<(CircleId, UserId, Position)>,
+    /// So has this.
+    #[serde(skip)]
+    pub former_managers: FormerManagers,
 }
 
 /// Who has reason to be in a circle.
@@ -66,13 +70,13 @@ impl Welcome {
 }
 
 impl Absent {
-    /// Adds those who are out in `former`, which `reader` has followed. `restored` ends at `head`, and
-    /// `former` cannot have forgotten its changes at the positions in `too_new`.
+    /// Adds those who are out in `former`, which `reader` has followed. `restored` is restarted at `restart`
+    /// and ends at `head`, and `former` cannot have forgotten its changes at the positions in `too_new`.
     pub fn extend(
         &mut self,
         former: &Rosters,
         restored: &Rosters,
-        head: Position,
+        (restart, head): (Position, Position),
         (too_new, lists): (&BTreeSet<Position>, &BTreeMap<CircleId, ForgottenMembers>),
         reader: DeviceId,
     ) {
@@ -100,7 +104,7 @@ impl Absent {
             !(former.circle(circle)).is_some_and(|it| it.left_since(user, since))
         });
 
-        self.kept_out.retain(|it| self.members.contains(it));
+        (self.kept_out).retain(|out| self.members.iter().any(|it| (it.0, it.1) == (out.0, out.1)));
 
         let no_list = ForgottenMembers::default();
         for (id, circle) in former.circles() {
@@ -128,14 +132,19 @@ impl Absent {
                     self.members.push((id, user, since));
                 }
             }
+            let mut removed = Vec::from_iter(last_removals(circle));
             // The backup may be so old that the removal has been forgotten.
             let list = lists.get(&id).unwrap_or(&no_list);
             for (user, last) in list.still_out(circle) {
                 if !has_removal(former, restored, (id, user), last) {
                     self.members.push((id, user, head));
-                    self.kept_out.push((id, user, head));
+                    removed.extend(last.until.map(|at| (user, at)));
                 }
             }
+            // An old add had not seen her last removal, so one at that position or later supersedes it.
+            let before = |at: Position| Position(at.0.saturating_sub(1));
+            (self.kept_out).extend(removed.into_iter().map(|(user, at)| (id, user, before(at))));
+            self.former_managers.extend(former, restored, id, list);
             // The list may lack some.
             if let Some(now) = restored.circle(id) {
                 let is_forgotten = |user: &UserId| {
@@ -159,6 +168,10 @@ impl Absent {
                 let listed: Vec<_> = listed.collect();
                 self.circles.entry(id).or_default().former.extend(listed);
             }
+        }
+        // So does any since the restart, since the add's sender then holds it back.
+        for (.., since) in &mut self.kept_out {
+            *since = restart.min(*since);
         }
         self.found_clear.take();
     }
@@ -246,8 +259,9 @@ impl Absent {
             }
         }
         let added = &mut self.circles.entry(id).or_default().added;
-        // It may stand for an add that has changed their passes.
+        // It may stand for an add that has changed their passes, or for a confirmation of other keys.
         added.retain(|user| self.barred.iter().all(|it| (it.0, it.1) != (id, *user)));
+        added.retain(came_in_safely);
         if let Some(circle) = trusted.and(rosters.circle(id)) {
             added.retain(|user| circle.listed(Rosters::NOW).any(|it| it == *user));
             added.extend(circle.listed(Rosters::NOW).filter(came_in_safely));
@@ -272,7 +286,8 @@ impl Absent {
                 && self.stems_from_the_ended(rosters, *device)
         });
         let spans = removed.chain(revoked.map(|it| &it.1.span));
-        let mut until = spans.map(end).max().unwrap_or(Position::START);
+        let gone_at = self.former_managers.gone_at(rosters, id);
+        let mut until = spans.map(end).fold(gone_at, Position::max);
         // So could the managers whom they may have let in.
         let others = (circle.listed(Rosters::NOW).chain(circle.former_members()))
             .filter(|it| circle.has_managed(*it) && !welcome.has(rosters, circle, *it));
@@ -476,21 +491,34 @@ fn continues(former: &Rosters, restored: &Rosters, audience: Audience) -> bool {
         .is_some_and(|(is, was)| is.continues(was))
 }
 
-/// Whether `manager` should remove a user although she is not in. That supersedes an old add of her which is sent
-/// again or given back. To remove her only afterwards would be too late, since an add comes with the key.
+/// Those who are not in a circle, each with the last removal of her that it remembers.
+fn last_removals(circle: &CircleRoster) -> impl Iterator<Item = (UserId, Position)> {
+    let out = circle.named().filter(|it| !is_listed(circle, *it));
+    out.filter_map(|user| Some((user, circle.removals(user).iter().map(|it| it.1).max()?)))
+}
+
+fn is_listed(circle: &CircleRoster, user: UserId) -> bool {
+    (circle.periods(user).last()).is_some_and(|it| it.until.is_none())
+}
+
+/// Whether a user must be removed although she is not in, before `writer` writes. That supersedes an old add of her
+/// which is sent again or given back. To remove her only afterwards would be too late, since an add comes with the key.
 fn is_open_to_an_old_add(
     rosters: &Rosters,
     &(circle, user, since): &(CircleId, UserId, Position),
-    manager: DeviceId,
+    writer: DeviceId,
 ) -> bool {
     let is_unopposed = |it: &CircleRoster| {
-        it.periods(user).is_empty()
-            && it.removals(user).is_empty()
+        !is_listed(it, user)
+            && it.removals(user).iter().all(|(_, at)| *at <= since)
             && it.forgotten_removal() <= since
     };
+    let can_be_added =
+        rosters.role(user, Audience::Store, Rosters::NOW).is_some() || rosters.is_invited(user);
     rosters.circle(circle).is_some_and(is_unopposed)
-        && rosters.role(user, Audience::Store, Rosters::NOW).is_some()
-        && rosters.runs(manager, circle.into(), Rosters::NOW)
+        && can_be_added
+        && (rosters.access(writer, circle.into(), Rosters::NOW)).is_some()
+        && !rosters.is_read_only(writer, circle.into())
 }
 
 /// Where a restored roster has made up for a user's last removal in the `former` one. An earlier removal will not do,

@@ -28,6 +28,8 @@ pub(super) struct ChangeGiver {
     after: OwedPlace,
     /// The circles in which the changes so far include a removal.
     had_a_removal: BTreeSet<Audience>,
+    /// The ids of those removals.
+    removals: BTreeSet<WriteId>,
     /// The circles whose next change only a member may give back. The later ones must not pass it.
     left_to_members: BTreeSet<Audience>,
     /// The change that went out last, and the id of the entry that carried it.
@@ -39,6 +41,7 @@ impl Default for ChangeGiver {
         Self {
             after: OwedPlace::START,
             had_a_removal: BTreeSet::new(),
+            removals: BTreeSet::new(),
             left_to_members: BTreeSet::new(),
             last_sent: None,
         }
@@ -78,6 +81,7 @@ impl ChangeGiver {
                 ) = change.kept.first.change
                 {
                     self.had_a_removal.insert(change.audience);
+                    self.removals.insert(change.kept.first.stamp.id);
                 }
             }
         }
@@ -118,11 +122,17 @@ impl ChangeGiver {
         if !is_member && !rosters.store().is_admin(user) && !is_own_way_in {
             return Ok(GivingStep::Nothing);
         }
+        let change = (audience, &first.change);
+        if (syncer.device.lock())
+            .read(|it| old_adds::meets_a_later_removal(it, rosters, change, &self.removals))?
+        {
+            // A member may have kept more of what stood before it.
+            self.left_to_members
+                .extend((!is_member).then_some(audience));
+            return Ok(GivingStep::Nothing);
+        }
         let name = name_of(syncer, owed)?;
-        let follows_a_removal = is_member
-            && self.had_a_removal.contains(&audience)
-            && !(syncer.device.lock())
-                .read(|it| old_adds::meets_a_new_removal(it, rosters, (audience, &first.change)))?;
+        let follows_a_removal = is_member && self.had_a_removal.contains(&audience);
         let lost = LostChange {
             audience,
             first,

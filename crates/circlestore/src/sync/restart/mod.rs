@@ -13,6 +13,7 @@
 //! | `absent` | makes sure that nobody who had been removed or revoked is back in |
 //! | `forgotten` | tells a newcomer from a revoked device that the roster has forgotten |
 //! | `forgotten_members` | does the same for a circle's former members |
+//! | `former_managers` | tells how long a removed manager can have been back, where a snapshot hides what he did |
 //! | `old_adds` | keeps an add of the lost log from undoing a removal that it had not seen |
 //! | `giving` | the order of the third step |
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
@@ -38,6 +39,7 @@ pub(super) mod covered;
 mod displaced;
 pub(super) mod forgotten;
 pub(super) mod forgotten_members;
+mod former_managers;
 pub(super) mod giving;
 mod halves;
 pub(super) mod handover;

@@ -3,10 +3,10 @@
 //! A removal supersedes an add that had not seen it, and the rosters tell that by position. But such an add has a
 //! position of the lost log, which can be later than any in the restored one. So its sender must hold it back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, DeviceId, Entry, Intent, Position, Rosters, UserId,
+    Audience, Change, CircleChange, DeviceId, Entry, Intent, Position, Rosters, UserId, WriteId,
 };
 
 use super::absent::shares_history;
@@ -15,9 +15,10 @@ use crate::{
     storage::{Database, Item, Sql, Task, overtaken},
 };
 
-/// The record of the removals that were made during a restart, and not given back.
-const NEW_REMOVALS: &str = "new removals";
-type NewRemovals = BTreeMap<(Audience, UserId), Position>;
+/// The record of the removals that were logged during a restart, each with the id that it first had. To make a member
+/// read-only counts as one.
+const REMOVALS: &str = "removals in a restart";
+type Removals = BTreeMap<(Audience, UserId), BTreeMap<Position, WriteId>>;
 
 /// Follows a change that the rosters have just taken, on a device that has rewound.
 pub(super) fn follow_change(
@@ -25,33 +26,60 @@ pub(super) fn follow_change(
     rosters: &Rosters,
     (position, entry): (Position, &Entry),
 ) -> Result<()> {
-    if let Some(roster) = entry.roster().filter(|it| it.returned.is_none())
-        && let Change::Circle(CircleChange::Remove { users, .. }) = &roster.change
+    if let Some(roster) = entry.roster()
+        && let Change::Circle(CircleChange::Remove { users, .. } | CircleChange::Add { users, .. }) =
+            &roster.change
+        && let Some(circle) = roster.audience.circle().and_then(|it| rosters.circle(it))
         && rosters.restarts().open_at(position).is_some()
     {
-        let mut removals: NewRemovals = database.get(NEW_REMOVALS)?.unwrap_or_default();
-        removals.extend(users.iter().map(|it| ((roster.audience, *it), position)));
-        database.put(NEW_REMOVALS, &removals)?;
+        let first = roster.returned.as_ref().map_or(entry.stamp, |it| it.stamp);
+        let is_removed = |user: &&UserId| circle.removals(**user).iter().any(|it| it.1 == position);
+        let removed = Vec::from_iter(users.iter().filter(is_removed));
+        if !removed.is_empty() {
+            let mut removals: Removals = database.get(REMOVALS)?.unwrap_or_default();
+            for user in removed {
+                let hers = removals.entry((roster.audience, *user)).or_default();
+                hers.insert(position, first.id);
+            }
+            database.put(REMOVALS, &removals)?;
+        }
     }
     Ok(())
 }
 
-/// Whether a lost change adds someone whom a new change has removed since the latest restart. It cannot have seen that.
-pub(super) fn meets_a_new_removal(
+/// Whether a lost change adds someone whom the restored log may have removed since, by any change but those that stood
+/// `before` it in the lost log. A roster would let that pass if one device had made both.
+pub(super) fn meets_a_later_removal(
     database: &Database,
     rosters: &Rosters,
     (audience, change): (Audience, &Change),
+    before: &BTreeSet<WriteId>,
 ) -> Result<bool> {
-    let Change::Circle(CircleChange::Add { users, .. }) = change else {
+    let Change::Circle(CircleChange::Add {
+        users, decided_at, ..
+    }) = change
+    else {
         return Ok(false);
     };
-    let removals: NewRemovals = database.get(NEW_REMOVALS)?.unwrap_or_default();
-    let restart = rosters.restarts().latest().map(|it| it.position);
-    Ok((users.iter()).any(|it| removals.get(&(audience, *it)).copied() > restart))
+    let circle = audience.circle().and_then(|it| rosters.circle(it));
+    let Some((circle, restart)) = circle.zip(rosters.restarts().latest()) else {
+        return Ok(false);
+    };
+    let seen = restart.position.min(*decided_at);
+    let removals: Removals = database.get(REMOVALS)?.unwrap_or_default();
+    let is_removed_later = |user: &UserId| {
+        let read = removals.get(&(audience, *user));
+        // A snapshot can stand for some, and the roster has only each device's latest.
+        let listed = circle.removals(*user).iter().map(|(_, at)| at);
+        let all = listed.chain(read.into_iter().flat_map(BTreeMap::keys));
+        all.filter(|at| **at > seen)
+            .any(|at| !(read.and_then(|it| it.get(at))).is_some_and(|id| before.contains(id)))
+    };
+    Ok(circle.forgotten_removal() > seen || users.iter().any(is_removed_later))
 }
 
 pub(super) fn forget(database: &Database) -> Result<()> {
-    database.forget(NEW_REMOVALS)
+    database.forget(REMOVALS)
 }
 
 /// Gives up the queued adds that a removal in `restored` supersedes. One that was given back counts too, since a

@@ -20,6 +20,8 @@ pub(super) const FORMER_DELETES: &str = "former deletes";
 const NO_ADMIN: &str = "rewound as no admin";
 /// The record of [`Absent::kept_out`].
 const KEPT_OUT: &str = "kept out";
+/// The record of [`Absent::former_managers`].
+const FORMER_MANAGERS: &str = "former managers";
 
 /// It is stored by each method that changes it, in the caller's transaction.
 #[derive(Default, Serialize, Deserialize)]
@@ -75,6 +77,7 @@ impl Recovery {
         recovery.lapses = Lapses::load(database)?;
         if let Some(rewind) = &mut recovery.latest {
             rewind.absent.kept_out = database.get(KEPT_OUT)?.unwrap_or_default();
+            rewind.absent.former_managers = database.get(FORMER_MANAGERS)?.unwrap_or_default();
         }
         recovery.list_former_rows(database)?;
         Ok(recovery)
@@ -188,6 +191,7 @@ impl Recovery {
         self.rewinds += 1;
         self.lapses.note_rewind(database, self.rewinds)?;
         database.put(KEPT_OUT, &rewind.absent.kept_out)?;
+        database.put(FORMER_MANAGERS, &rewind.absent.former_managers)?;
         self.latest = Some(rewind);
         self.list_former_rows(database)?;
         database.put(RECORD, self).map(|()| self.rewinds)
@@ -223,6 +227,7 @@ impl Recovery {
         database.forget(FORMER_DELETES)?;
         database.forget(super::reordering::FIRST_ORDER)?;
         database.forget(KEPT_OUT)?;
+        database.forget(FORMER_MANAGERS)?;
         super::old_adds::forget(database)?;
         database.forget(super::last_copy::OUTLIVED)?;
         database.forget(super::handover::READERS)?;

@@ -405,7 +405,9 @@ fn set_aside(
     let earlier = sync_state.recovery.latest();
     let mut absent = earlier.map(|it| it.absent.clone()).unwrap_or_default();
     let (forgotten, me) = (ForgottenMembers::load(database)?, batch.identity.id());
-    absent.extend(former, restored, head, (&ages.too_new, &forgotten), me);
+    let restart = Some(ages.restart).filter(|it| *it > Position::START);
+    let span = (restart.unwrap_or(head), head);
+    absent.extend(former, restored, span, (&ages.too_new, &forgotten), me);
     old_adds::note_rewind(database, (former, restored), me)?;
     let mut circle_tables = (earlier.map(|it| it.circle_tables.clone())).unwrap_or_default();
     for (table, origin) in rows.originals().of_circle_tables() {
