@@ -1,6 +1,6 @@
 # again-2: an undo passed over a row that had never come back, and still repeated others
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** In three attacks on the fix of [tools-1](bug-tools-1-a-repeated-undo-brings-a-row-back-again.md). Each breaks P10.
 
@@ -17,5 +17,9 @@ Status: fixed.
 
 **Cost.** A large row's values are held a second time for the retention, as a small row's are.
 
-**Limits.** These were read, and not staged. Renewal compares the records' text, so past the retention it misses a row that came back in pieces, without a reference, or under other names.
+**Limits.** Renewal compares the records' text, so past the retention it misses a row that came back in pieces, without a reference, or under other names.
 In format 5 the values are filled in by plain edits, which are not noted. In both cases a repeated undo acts as it did before tools-1.
+Two tests are expected to fail: `a_reference_that_came_back_under_another_name_stays_null_beyond_the_retention` in that file, and `in_format_5_a_row_that_was_too_large_for_one_write_comes_back_only_once` in `attacks/repeated_undos.rs`.
+No fix of these has been built.
+
+**Attacked.** By someone who had not written the fix. Those two limits were staged, and are real. A row that came back in pieces or without a reference was not staged past the retention.

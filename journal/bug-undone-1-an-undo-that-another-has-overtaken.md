@@ -29,7 +29,7 @@ A first version compared only keys. Seed 646 of the simulation showed that it wi
 
 **Limits.** They are listed in tools-1. See also [undone-4](bug-undone-4-a-migration-hid-the-first-undo.md).
 
-**Attacked.** By someone who had not written the fix. It broke in three ways, which are undone-2, undone-3 and undone-4, and are fixed. Three more cases are staged as expected failures of tools-1: restated rows, an undo that is given back behind another, and a record that cannot be converted.
+**Attacked.** By someone who had not written the fix. It broke in three ways, which are undone-2, undone-3 and undone-4, and are fixed. Three more cases are staged as expected failures of tools-1: restated rows, an undo that is given back behind another, and a record that cannot be converted. They became undone-6, undone-7 and undone-5.
 Staged, and held: an undo that is withdrawn whole can be repeated for its other rows, and an edit that built on it is kept as a conflict and can be restored. A device that is killed at each of the first seven steps of a sync does not withdraw its undo for its own rows.
 While a circle cannot be loaded, an undo in the store and the writes behind it go out. The circle's own undo loses as `AnotherPartLost`, which the docs did not say, and can be repeated.
 Only read: a circle that waits for a key takes that same path. The tag is only on the store's part, whose purpose every member reads anyway, and an undo's guard names only its own audience. So outsiders learn nothing new of a circle.

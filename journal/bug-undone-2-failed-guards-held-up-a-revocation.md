@@ -11,4 +11,7 @@ By reading, a spanning write whose guard in the store kept failing held up a rem
 
 **Test.** `a_member_who_keeps_undoing_cannot_hold_up_her_own_revocation_behind_an_undo`, in `attacks/repeated_undos.rs`, failed without the fix.
 
-**Cost.** After 16 failed guards with nothing saved between them, a device acts as in any stall: a removal goes ahead of earlier writes, and an item that is rejected then gets no notice in the log.
+**Cost.** After 16 failed guards with nothing saved between them, a removal goes ahead of earlier writes, as in any stall.
+
+**Attacked.** By someone who had not written the fix. It broke once: a write that was rejected after 16 failed guards got no notice, which is [undone-8](bug-undone-8-failed-guards-dropped-a-rejection-notice.md), and is fixed.
+Only read: a removal that passes in this way obeys the same limits as in a stall of epochs.

@@ -144,14 +144,52 @@ impl<'a> UndoPlanner<'a> {
 
     /// Whether a write in the log after `made_at` has brought back something that this undecided part does. If the
     /// part applied as well, it would reverse whatever has been done to that since.
+    ///
+    /// An insert may lack values that later writes fill in. The records of its `delete` have them, if that is known.
     pub fn is_overtaken(
         &self,
         (audience, part): (Audience, &OpenedPart),
         made_at: Position,
+        delete: Option<Position>,
     ) -> Result<bool> {
         let returns = self.tables.returns_after(audience, made_at)?;
-        let changes = converted_changes(self.tables, audience, part)?;
+        let mut changes = converted_changes(self.tables, audience, part)?;
+        if let Some(delete) = delete.filter(|_| returns.has_rows()) {
+            let inserted = |it: &RowChange| {
+                let key = self.tables.key_named_by(audience, it);
+                key.filter(|_| matches!(it, RowChange::Insert { .. }))
+            };
+            let keys: BTreeSet<_> = changes.iter().filter_map(inserted).collect();
+            let deleted = deletions::reversals(self.tables, audience, delete)?;
+            let whole = deleted.into_iter().flatten();
+            changes.extend(whole.filter(|it| inserted(it).is_some_and(|key| keys.contains(&key))));
+        }
         Ok((changes.iter()).any(|it| returns.covers(self.tables, audience, it)))
+    }
+
+    /// Whether the writes from `first` on have brought back all that a lost part did, and some of it has gone again.
+    pub fn is_repeated_from(
+        &self,
+        (audience, part): (Audience, &OpenedPart),
+        first: Position,
+    ) -> Result<bool> {
+        let tables = self.tables;
+        let returns = tables.returns_after(audience, Position(first.0.saturating_sub(1)))?;
+        let mut is_gone_again = false;
+        for change in converted_changes(tables, audience, part)? {
+            let named = tables.row_named_by(audience, &change);
+            let Some((table, like)) = named.filter(|_| returns.covers(tables, audience, &change))
+            else {
+                return Ok(false);
+            };
+            is_gone_again |= match (tables.row(table, &like)?, &change) {
+                (Some(row), RowChange::Update { values, .. }) => {
+                    values.iter().any(|(id, value)| row.get(*id) != Some(value))
+                }
+                (shown, _) => shown.is_none(),
+            };
+        }
+        Ok(is_gone_again)
     }
 
     /// The writes that insert the audience's deleted rows again, to be queued in this order. A row

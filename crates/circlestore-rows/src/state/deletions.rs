@@ -48,7 +48,7 @@ const TOO_LONG: &str = "too long";
 pub(crate) const OF_THE_STORE: &str = "circlestore__store_deletions";
 pub(crate) const OF_CIRCLES: &str = "circlestore__circle_deletions";
 
-const DAMAGED: Error = Error::Damaged("record of deleted rows");
+pub(super) const DAMAGED: Error = Error::Damaged("record of deleted rows");
 
 pub(crate) fn table_for(audience: Audience) -> &'static str {
     match audience {
@@ -446,7 +446,7 @@ pub(super) fn reversals_within(
             reversals.push(None);
             continue;
         }
-        let is_a_whole_row = [DELETE, CLAIMED, RETURNED].contains(&&*kind);
+        let is_a_whole_row = [DELETE, CLAIMED].contains(&&*kind);
         let content = Content {
             audience,
             position,

@@ -15,9 +15,11 @@ use circlestore_protocol::{Audience, Position};
 use super::{
     conflicts::Origin,
     deletions::{
-        LARGEST_ROW_BYTES, RELINKED, RETURNED, reinsertion, relinking, reversals_within, table_for,
+        DAMAGED, DELETE, LARGEST_ROW_BYTES, RELINKED, RETURNED, Record, UPDATE, reinsertion,
+        relinking, table_for, text_of,
     },
     edit::RowEdit,
+    kept::{Content, Redoing},
     position_at, sql,
     tables::Tables,
 };
@@ -29,13 +31,14 @@ use crate::{
 };
 
 /// An undo leaves out the largest values of a row that does not fit in a write. Even with 2,000 columns those take
-/// this much. Where a smaller value is missing, the row is taken for another with the same key.
+/// this much. Where a smaller value is missing, only the record of the delete shows that it is the same row.
 const LEAST_DEFERRED_BYTES: u64 = 1000;
 
 /// What has come back to an audience since one position, under today's schema and by primary key.
 #[derive(Default)]
 pub(crate) struct Returns {
-    rows: BTreeMap<Key, Vec<Row>>,
+    /// Each has the values that are known. A migration may have made the others from one that it has erased.
+    rows: BTreeMap<Key, Vec<BTreeMap<ColumnId, Value>>>,
     /// The references that have been set again, and the values that were filled in after their rows.
     values: BTreeMap<Key, Vec<(ColumnId, Value)>>,
 }
@@ -54,13 +57,32 @@ impl Returns {
             };
             let key = Key::primary(table, &row);
             match change {
-                RowChange::Insert { .. } => self.rows.entry(key).or_default().push(row),
+                RowChange::Insert { .. } => {
+                    let values = table.sent_columns(LATEST).map(|id| (id, row[id].clone()));
+                    self.rows.entry(key).or_default().push(values.collect())
+                }
                 RowChange::Update { values, .. } => {
                     self.values.entry(key).or_default().extend(values)
                 }
                 RowChange::Delete { .. } => {}
             }
         }
+    }
+
+    /// Counts a row whose record cannot be converted to today's schema, unless its key may have changed.
+    fn add_unconverted(&mut self, tables: Tables<'_>, record: &Content<'_>) -> Option<()> {
+        let (table, values) = record.unchanged_values(tables)?;
+        let mut row = tables.catalog().blank_row(table, record.audience);
+        for id in table.sent_key() {
+            row[id] = values.get(&id)?.clone();
+        }
+        let key = Key::primary(table, &row);
+        self.rows.entry(key).or_default().push(values);
+        Some(())
+    }
+
+    pub(crate) fn has_rows(&self) -> bool {
+        !self.rows.is_empty()
     }
 
     /// Whether any of what another undo's change would bring back has come back. That undo may have left out
@@ -100,13 +122,13 @@ impl Returns {
         may_lack: impl Fn(ColumnId, &Value) -> bool,
     ) -> bool {
         let key = Key::primary(table, row);
-        let is_same = |other: &Row| {
-            (table.sent_columns(LATEST)).all(|id| {
-                row[id] == other[id]
+        let is_same = |other: &BTreeMap<ColumnId, Value>| {
+            other.iter().all(|(&id, other)| {
+                row[id] == *other
                     // The records have lost such a value, and an unsent write has not.
                     || table.columns[id].past.dropped.is_some()
-                    || other[id].is_null() && may_be_nulled(table, id)
-                    || may_lack(id, &other[id])
+                    || other.is_null() && may_be_nulled(table, id)
+                    || may_lack(id, other)
                     || self.has_value(&key, &(id, row[id].clone()))
             })
         };
@@ -120,6 +142,7 @@ impl Returns {
 
 impl Tables<'_> {
     /// Notes the edits of a part, if it belongs to an undo or brings back the parents that a restore needs.
+    /// Restated rows may stand for an undo that was lost with a relay.
     pub(crate) fn note_returns(
         &self,
         audience: Audience,
@@ -129,7 +152,7 @@ impl Tables<'_> {
         unix_ms: impl Fn() -> u64,
     ) -> Result<()> {
         let fills_in = terms.purpose == WritePurpose::Refill;
-        if terms.restates || !(fills_in || terms.purpose == WritePurpose::Restore(None)) {
+        if !(terms.restates || fills_in || terms.purpose == WritePurpose::Restore(None)) {
             return Ok(());
         }
         let records = edits.iter().filter_map(|edit| {
@@ -141,26 +164,66 @@ impl Tables<'_> {
                 Some(old) => Some((relinking(table, new, old)?, RELINKED)),
             }
         });
+        if terms.restates {
+            let records = self.reversing_a_delete(audience, origin.position, records)?;
+            return self.note_records(audience, origin, records, None, unix_ms);
+        }
         self.note_records(audience, origin, records, None, unix_ms)
+    }
+
+    /// Those of these records that repeat what a delete has noted. Noting any other would keep its content
+    /// for the retention, and show it to those who join after it has been overwritten.
+    fn reversing_a_delete(
+        &self,
+        audience: Audience,
+        position: Position,
+        records: impl Iterator<Item = Record>,
+    ) -> Result<Vec<Record>> {
+        let mut unmatched = BTreeMap::new();
+        for record in records {
+            let table = &self.catalog().schema()[record.0.table()];
+            if let Some(content) = text_of(table, position, &record.0)? {
+                unmatched.insert((table.name_at(position).to_string(), content), record);
+            }
+        }
+        let mut select = self.connection().prepare_cached(&format!(
+            "SELECT table_name, content FROM {} WHERE audience = ? AND position < ? AND change IN ('{DELETE}', '{UPDATE}')",
+            table_for(audience)
+        ))?;
+        let mut deleted = select.query((audience.to_string(), sql(position)))?;
+        let mut matched = Vec::new();
+        while !unmatched.is_empty()
+            && let Some(row) = deleted.next()?
+        {
+            matched.extend(unmatched.remove(&<(String, String)>::try_from(row)?));
+        }
+        Ok(matched)
     }
 
     pub(crate) fn returns_after(&self, audience: Audience, position: Position) -> Result<Returns> {
         let mut select = self.connection().prepare_cached(&format!(
-            "SELECT DISTINCT position FROM {} WHERE audience = ? AND position > ? AND change IN ('{RETURNED}', '{RELINKED}')",
+            "SELECT table_name, change, content, position FROM {} \
+             WHERE audience = ? AND position > ? AND change IN ('{RETURNED}', '{RELINKED}')",
             table_for(audience)
         ))?;
+        let mut records = select.query((audience.to_string(), sql(position)))?;
         let mut returns = Returns::default();
-        for at in select.query_map((audience.to_string(), sql(position)), |row| {
-            position_at(row, 0)
-        })? {
-            let changes = reversals_within(
-                *self,
+        while let Some(record) = records.next()? {
+            let (table, kind, columns): (String, String, String) = record.try_into()?;
+            let is_a_whole_row = kind == RETURNED;
+            let content = Content {
                 audience,
-                at?,
-                i64::MIN..=i64::MAX,
-                &[RETURNED, RELINKED],
-            )?;
-            returns.add(*self, audience, changes.into_iter().flatten());
+                position: position_at(record, 3)?,
+                table: &table,
+                columns: &serde_json::from_str(&columns).map_err(|_| DAMAGED)?,
+                is_a_whole_row,
+            };
+            let kind = if is_a_whole_row { "insert" } else { "update" };
+            match content.redo(kind, *self, Redoing::Drafting)? {
+                Ok(redo) => returns.add(*self, audience, redo.map(|it| it.change)),
+                Err(_) if is_a_whole_row => _ = returns.add_unconverted(*self, &content),
+                Err(_) => {}
+            }
         }
         Ok(returns)
     }

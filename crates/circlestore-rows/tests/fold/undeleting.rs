@@ -242,6 +242,23 @@ fn a_reference_that_is_nulled_after_an_undo_stays_null_beyond_the_retention() {
     assert_eq!(device.read("SELECT 1 FROM circlestore_deletions"), [""; 0]);
 }
 
+// Known issue again-2.
+#[test]
+#[should_panic(expected = "set twice")]
+fn a_reference_that_came_back_under_another_name_stays_null_beyond_the_retention() {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by(clock.clone());
+    device.write(ROWS);
+    let delete = device.write(DELETE);
+    device.migrate("ALTER TABLE chart RENAME COLUMN home TO base");
+    device.undo(&delete, BEN);
+    device.write("UPDATE chart SET base = NULL WHERE id = 'out'");
+    assert_eq!(device.undo(&delete, BEN), (0, 1));
+    clock.0.store(20_008, Relaxed);
+    device.rows.forget_old_deletions().unwrap();
+    assert_eq!(device.undo(&delete, BEN), (0, 1), "it is set twice");
+}
+
 #[test]
 fn a_row_that_was_too_large_for_one_write_comes_back_only_once() {
     let mut device = with_rows();
@@ -277,7 +294,9 @@ fn an_unsent_undo_is_overtaken_only_by_a_later_one_that_brings_back_its_row() {
     let (part, made_at) = unsent_undo(A.into(), &device, &delete);
     let is_overtaken = |device: &Device| {
         let planner = device.rows.undo_planner();
-        planner.is_overtaken((A.into(), &part), made_at).unwrap()
+        planner
+            .is_overtaken((A.into(), &part), made_at, None)
+            .unwrap()
     };
     device.undo(&other, BEN);
     assert!(!is_overtaken(&device));
@@ -298,7 +317,11 @@ fn an_unsent_undo_that_leaves_out_a_reference_is_overtaken_by_one_that_has_it() 
     device.undo(&parent, BEN);
     device.undo(&delete, BEN);
     let planner = device.rows.undo_planner();
-    assert!(planner.is_overtaken((A.into(), &part), made_at).unwrap());
+    assert!(
+        planner
+            .is_overtaken((A.into(), &part), made_at, None)
+            .unwrap()
+    );
 }
 
 #[test]
@@ -312,7 +335,8 @@ fn an_unsent_undo_of_a_row_that_is_too_large_for_one_write_is_overtaken_too() {
     let delete = device.write("DELETE FROM ward WHERE id = 'x'");
     let (part, made_at) = unsent_undo(Audience::Store, &device, &delete);
     device.undo(&delete, BEN);
-    let is_overtaken = (device.rows.undo_planner()).is_overtaken((Audience::Store, &part), made_at);
+    let is_overtaken =
+        (device.rows.undo_planner()).is_overtaken((Audience::Store, &part), made_at, None);
     assert!(is_overtaken.unwrap());
 }
 
@@ -332,7 +356,11 @@ fn a_device_that_passes_over_an_undo_in_a_table_with_a_write_rule_does_not_repea
     member.write(sql);
     catch_up_by_checkpoints(&mut loader, &mut member);
     let planner = loader.rows.undo_planner();
-    assert!(planner.is_overtaken((A.into(), &part), made_at).unwrap());
+    assert!(
+        planner
+            .is_overtaken((A.into(), &part), made_at, None)
+            .unwrap()
+    );
     assert_eq!(loader.undo(&delete, BEN), (0, 1));
 }
 
@@ -355,7 +383,7 @@ fn an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records() {
     clock.0.fetch_add(8, Relaxed);
     member.rows.forget_old_deletions().unwrap();
     catch_up_by_checkpoints(&mut away, &mut member);
-    let is_overtaken = (away.rows.undo_planner()).is_overtaken((A.into(), &part), made_at);
+    let is_overtaken = (away.rows.undo_planner()).is_overtaken((A.into(), &part), made_at, None);
     assert!(is_overtaken.unwrap(), "it would be sent");
 }
 

@@ -426,6 +426,7 @@ impl<'a> KeptEntries<'a> {
 
     /// Erases all that is kept or owed of a circle's writes, with its former keys.
     pub fn forget_circle(&self, circle: Audience) -> Result<()> {
+        super::undos::forget_new_in(self.0, circle)?;
         for table in [KEPT_WRITES[1], OWED_WRITES, FORMER_KEYS] {
             self.0.run(
                 &format!("DELETE FROM {table} WHERE audience = ?"),
@@ -445,6 +446,7 @@ impl<'a> KeptEntries<'a> {
 
     /// Erases what is owed, and the former keys.
     pub fn forget_owed(&self) -> Result<()> {
+        super::undos::forget_all_new(self.0)?;
         self.empty([OWED_WRITES, OWED_CHANGES, FORMER_KEYS])
     }
 
@@ -460,6 +462,7 @@ impl<'a> KeptEntries<'a> {
         rewinds: u32,
         loss_of: impl Fn(Audience, &Entry) -> Result<Option<Loss>>,
     ) -> Result<()> {
+        super::undos::forget_all_new(self.0)?;
         let era = -i64::from(rewinds);
         for table in KEPT_WRITES {
             let select = format!("SELECT audience, position, body FROM {table} ORDER BY rowid");

@@ -1,6 +1,8 @@
 //! An undo that is made on a device which has not read an earlier undo of the same delete.
 
-use circlestore::{Allow, CheckpointRules, Device, SyncStatus, Value};
+use std::sync::Arc;
+
+use circlestore::{Allow, CheckpointRules, Device, Invitation, SyncStatus, SystemEntropy, Value};
 use circlestore_protocol::{Audience, StoreFormat, WriteId, WriteKind, message::ToRelay};
 
 use crate::{
@@ -349,32 +351,82 @@ fn an_undo_that_waits_through_a_restart_applies_although_an_earlier_delete_of_it
     assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
 }
 
-// Known issue tools-1.
+impl Mistake {
+    /// Ben's undo applies, with what he queues behind it, and the relay then loses all that.
+    fn lose_bens_undo(&mut self, then: impl FnOnce(&Device)) -> WriteId {
+        let (backup, undo) = (self.stage.engine.backup(), self.undo_on(&self.ben));
+        then(&self.ben);
+        self.stage.sync(&[&self.ben]);
+        restore(&mut self.stage, &backup);
+        restart(&mut self.stage);
+        undo
+    }
+}
+
 #[test]
-#[should_panic(expected = "two audiences")]
 fn an_undo_that_is_given_back_behind_another_does_not_copy_a_row_that_has_moved() {
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
-    let backup = it.stage.engine.backup();
-    it.undo_on(&it.ben);
-    it.stage.sync(&[&it.ben]);
-    restore(&mut it.stage, &backup);
-    restart(&mut it.stage);
-    let expected = it.ann_undoes_and_goes_on(Sequel::Move);
+    for (mut it, sequel) in Mistake::all_in(StoreFormat::SIX) {
+        let lost = it.lose_bens_undo(|_| {});
+        let expected = it.ann_undoes_and_goes_on(sequel);
+        it.stage.sync(&[&it.ann]);
+        it.assert_that_bens_undo_has_lost(lost, &expected);
+    }
+}
+
+#[test]
+fn an_undo_that_is_given_back_keeps_the_edits_behind_it_if_the_newer_one_still_holds() {
+    for is_in_the_store in [true, false] {
+        let mut it = Mistake::new(Stage::with_schema(SCHEMA), is_in_the_store, DELETE_THE_WARD);
+        let lost = it.lose_bens_undo(|ben| run(ben, "UPDATE chart SET ward = NULL"));
+        it.undo_on(&it.ann);
+        it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
+        assert_eq!(outcome(&it.ben, lost), ["applied".into()]);
+        let lost = "SELECT id FROM circlestore_outbox WHERE state != 'applied'";
+        assert_eq!(column(&it.ben, lost), []);
+    }
+}
+
+#[test]
+fn an_undo_that_is_given_back_is_not_withdrawn_for_a_newer_one_of_only_some_of_its_rows() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
+    let other = "INSERT INTO chart VALUES ('store', 'd', NULL)";
+    run(&it.ann, other);
+    it.delete = (it.ann.execute("DELETE FROM chart", &[]).unwrap().write).unwrap();
+    let ada = it.stage.ada.clone();
+    it.stage.sync(&[&it.ann, &it.ben, &ada]);
+    let lost = it.lose_bens_undo(|_| {});
+    run(&it.ann, other);
+    it.undo_on(&it.ann);
+    run(&it.ann, "DELETE FROM chart");
     it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
-    assert_eq!(charts(&it.ann), expected, "it is in two audiences");
+    assert_eq!(outcome(&it.ben, lost), ["applied".into()]);
 }
 
 // Known issue tools-1.
 #[test]
-#[should_panic(expected = "come back twice")]
-fn an_undo_loses_to_one_whose_rows_a_restart_has_restated() {
+#[should_panic(expected = "two audiences")]
+fn an_undo_that_is_given_back_to_the_store_loses_to_one_that_overtakes_it_on_its_way() {
     let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
+    it.lose_bens_undo(|_| {});
+    let expected = it.ann_undoes_and_goes_on(Sequel::Move);
+    it.sync_ben_behind_ann(|_| {});
+    assert_eq!(charts(&it.ben), expected, "it is in two audiences");
+}
+
+/// Ben's undo waits while Ann's is lost with a relay. Ada restates the rows as they were after Ann's `sql`.
+fn undo_behind_restated_rows(sequel: Sequel, sql: &str) {
+    let delete = match sequel {
+        Sequel::Unlink => DELETE_THE_WARD,
+        Sequel::Move | Sequel::Delete => DELETE_THE_CHART,
+    };
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, delete);
     let ada = it.stage.ada.clone();
     let keeper = it.stage.link(&ada);
     it.stage.sync(&[&keeper, &ada]);
     let backup = it.stage.engine.backup();
-    it.undo_on(&it.ben);
+    let late = it.undo_on(&it.ben);
     it.undo_on(&it.ann);
+    run(&it.ann, sql);
     it.stage.sync(&[&it.ann]);
     // Ada loads a checkpoint, and so has the row without the write.
     let rules = it.stage.rules;
@@ -390,10 +442,130 @@ fn an_undo_loses_to_one_whose_rows_a_restart_has_restated() {
     let log = it.stage.engine.full_records(ada.store());
     let mut writes = log.iter().filter_map(|it| it.record.entry.write());
     assert!(writes.any(|it| matches!(it.kind, WriteKind::Restated(_))));
-    assert_eq!(column(&ada, "SELECT id FROM chart"), ["c".into()]);
-    run(&ada, DELETE_THE_CHART);
+    match sequel {
+        Sequel::Unlink => run(&ada, "UPDATE chart SET ward = NULL"),
+        Sequel::Move | Sequel::Delete => run(&ada, DELETE_THE_CHART),
+    }
+    let expected = charts(&ada);
     it.stage.sync(&[&ada, &it.ben, &ada]);
-    assert_eq!(charts(&ada), [], "it has come back twice");
+    assert_eq!(charts(&ada), expected, "it has come back twice");
+    assert_eq!(outcome(&it.ben, late), ["AlreadyResolved".into()]);
+    assert_eq!(
+        ada.undo_delete(it.delete, None).unwrap_err().name(),
+        "NothingToUndo"
+    );
+    let noted = "SELECT 1 FROM circlestore_deletions WHERE table_name = 'claim'";
+    assert_eq!(column(&ada, noted), []);
+}
+
+#[test]
+fn an_undo_loses_to_one_whose_rows_a_restart_has_restated() {
+    for sequel in [Sequel::Delete, Sequel::Unlink] {
+        undo_behind_restated_rows(sequel, "INSERT INTO claim VALUES ('never deleted')");
+    }
+}
+
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "come back twice")]
+fn an_undo_loses_to_one_whose_row_was_deleted_again_before_a_restart_restated_the_rest() {
+    let sql = "DELETE FROM chart; INSERT INTO claim VALUES ('never deleted')";
+    undo_behind_restated_rows(Sequel::Delete, sql);
+}
+
+#[test]
+fn an_undo_that_has_left_out_a_small_value_loses_to_one_that_has_carried_the_row_whole() {
+    // Values that no constraint reads are left out first, however small.
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE scan (id TEXT PRIMARY KEY, name TEXT, front TEXT CHECK (front != 'x'), back TEXT CHECK (back != 'x'))",
+    );
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    run(
+        &ada,
+        "INSERT INTO scan VALUES ('s', 'knee', printf('%.*c', 1500000, 'a'), NULL)",
+    );
+    run(&ada, "UPDATE scan SET back = printf('%.*c', 1000000, 'b')");
+    let delete = ada.execute("DELETE FROM scan", &[]).unwrap().write.unwrap();
+    stage.sync(&[&ada, &ben]);
+    assert!(ben.undo_delete(delete, None).unwrap().writes.len() > 1);
+    (ada.migrate_with("ALTER TABLE scan DROP COLUMN back", Allow { destroy: true })).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(ada.undo_delete(delete, None).unwrap().writes.len(), 1);
+    run(&ada, "DELETE FROM scan");
+    stage.sync(&[&ada, &ben, &ada]);
+    assert_eq!(column(&ada, "SELECT id FROM scan"), []);
+}
+
+#[test]
+fn a_write_that_is_rejected_after_many_failed_guards_gets_its_notice() {
+    let stage = Stage::with_schema(&SCHEMA.replace("SET NULL", "CASCADE"));
+    let mut it = Mistake::new(stage, true, DELETE_THE_CHART);
+    it.undo_on(&it.ben);
+    it.stage.sync(&[&it.ben]);
+    let (team, ben) = (it.away, it.ben.user().unwrap());
+    let write = (it.ben.move_row("chart", &["c".into()], it.home, team)).unwrap();
+    let mut tries = 0;
+    it.sync_ben_behind_ann(|ann| {
+        tries += 1;
+        if tries < 20 {
+            run(ann, "INSERT INTO ward VALUES ('x')");
+            run(ann, "DELETE FROM ward WHERE id = 'x'");
+        } else if tries == 20 {
+            ann.add_read_only(team.circle().unwrap(), &[ben]).unwrap();
+        }
+    });
+    assert!(tries >= 20);
+    assert_eq!(outcome(&it.ben, write), ["NotPermitted".into()]);
+    let log = it.stage.engine.full_records(it.ben.store());
+    let mut writes = log.iter().filter_map(|it| it.record.entry.write());
+    assert!(writes.any(|it| it.kind == WriteKind::RejectionNotice));
+}
+
+#[test]
+fn an_undo_with_no_note_of_its_delete_can_be_repeated_if_a_restart_withdraws_it() {
+    let (mut stage, folder) = (Stage::with_schema(SCHEMA), tempfile::tempdir().unwrap());
+    let file = || rusqlite::Connection::open(folder.path().join("device")).unwrap();
+    let ada = stage.ada.clone();
+    let code = ada.invite("Ben", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    let ben = Device::join_in(file(), Arc::new(SystemEntropy), &code).unwrap();
+    stage.sync(&[&ben, &ada]);
+    run(&ben, "INSERT INTO ward VALUES ('w')");
+    let delete = || ben.execute(DELETE_THE_WARD, &[]).unwrap().write.unwrap();
+    let first = delete();
+    stage.sync(&[&ben]);
+    ben.undo_delete(first, None).unwrap();
+    let second = delete();
+    stage.sync(&[&ben, &ada]);
+    let backup = stage.engine.backup();
+    run(&ben, "INSERT INTO claim VALUES ('lost with the relay')");
+    stage.sync(&[&ben]);
+    let undo = ben.undo_delete(second, None).unwrap().writes[0];
+    let forget = "DELETE FROM circlestore__meta WHERE name LIKE 'delete undone by item %'";
+    assert_eq!(file().execute(forget, []).unwrap(), 1);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    assert_eq!(outcome(&ben, undo), ["AlreadyResolved".into()]);
+    ben.undo_delete(second, None).unwrap();
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ada, "SELECT id FROM ward"), ["w".into()]);
+}
+
+#[test]
+fn lost_undos_of_two_deletes_leave_their_row_in_place_behind_a_newer_undo() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
+    let backup = it.stage.engine.backup();
+    it.undo_on(&it.ben);
+    let second = it.ben.execute(DELETE_THE_CHART, &[]).unwrap().write;
+    it.stage.sync(&[&it.ben]);
+    it.ben.undo_delete(second.unwrap(), None).unwrap();
+    it.stage.sync(&[&it.ben]);
+    restore(&mut it.stage, &backup);
+    restart(&mut it.stage);
+    it.undo_on(&it.ann);
+    it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
+    assert_eq!(column(&it.ann, "SELECT id FROM chart"), ["c".into()]);
 }
 
 #[test]
@@ -415,6 +587,29 @@ fn an_undo_of_a_large_row_loses_to_one_that_has_carried_the_row_whole() {
     run(&ada, "DELETE FROM scan");
     stage.sync(&[&ada, &ben, &ada]);
     assert_eq!(column(&ada, "SELECT id FROM scan"), []);
+}
+
+// Known issue again-2.
+#[test]
+#[should_panic(expected = "come back twice")]
+fn in_format_5_a_row_that_was_too_large_for_one_write_comes_back_only_once() {
+    let schema = "CREATE TABLE scan (id TEXT PRIMARY KEY, front TEXT, back TEXT)";
+    let mut stage = Stage::in_format(StoreFormat::FIRST, schema);
+    let ada = stage.ada.clone();
+    run(
+        &ada,
+        "INSERT INTO scan (id, front) VALUES ('s', printf('%.*c', 1500000, 'a'))",
+    );
+    run(&ada, "UPDATE scan SET back = printf('%.*c', 1000000, 'b')");
+    let delete = ada.execute("DELETE FROM scan", &[]).unwrap().write.unwrap();
+    stage.sync(&[&ada]);
+    ada.undo_delete(delete, None).unwrap();
+    run(&ada, "DELETE FROM scan");
+    stage.sync(&[&ada]);
+    assert!(
+        ada.undo_delete(delete, None).is_err(),
+        "it has come back twice"
+    );
 }
 
 /// Ben's undo waits while Ada undoes the same delete, deletes the row again, and migrates before or after that.
@@ -453,11 +648,38 @@ fn an_undo_loses_to_another_across_a_migration() {
     }
 }
 
-// Known issue tools-1.
+const RELABEL: &str = "ALTER TABLE bed ADD COLUMN label TEXT; UPDATE bed SET label = name; ALTER TABLE bed DROP COLUMN name";
+
 #[test]
-#[should_panic(expected = "come back twice")]
 fn an_undo_loses_to_another_whose_record_a_migration_cannot_convert() {
-    let ddl = "ALTER TABLE bed ADD COLUMN label TEXT; UPDATE bed SET label = name;
-        ALTER TABLE bed DROP COLUMN name";
-    undo_twice_across(ddl, false);
+    undo_twice_across(RELABEL, false);
+    undo_twice_across(
+        "CREATE TABLE new (id TEXT PRIMARY KEY, label TEXT NOT NULL); INSERT INTO new SELECT id, upper(name) FROM bed;
+         DROP TABLE bed; ALTER TABLE new RENAME TO bed",
+        false,
+    );
+}
+
+#[test]
+fn an_undo_applies_behind_one_of_another_row_whose_record_cannot_be_converted() {
+    let mut stage =
+        Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT, size INTEGER)");
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let [first, second] = [1, 2].map(|size| {
+        run(
+            &ada,
+            &format!("INSERT INTO bed VALUES ('b', 'east', {size})"),
+        );
+        ada.execute("DELETE FROM bed", &[]).unwrap().write.unwrap()
+    });
+    stage.sync(&[&ada, &ben]);
+    ben.undo_delete(second, None).unwrap();
+    ada.undo_delete(first, None).unwrap();
+    run(&ada, "DELETE FROM bed");
+    ada.migrate_with(RELABEL, Allow { destroy: true }).unwrap();
+    stage.sync(&[&ada, &ben, &ada]);
+    assert_eq!(
+        column(&ada, "SELECT label, size FROM bed"),
+        ["east".into(), 2.into()]
+    );
 }

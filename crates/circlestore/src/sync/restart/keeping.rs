@@ -52,6 +52,9 @@ pub(in crate::sync) fn note_write(
     if audience == Audience::Store && matches!(write.kind, WriteKind::Restated(_)) {
         reordering::note_gap(database, position)?;
     }
+    if let Some(changes) = body.changes() {
+        super::new_undos::note_write(batch, position, write, (audience, changes))?;
+    }
     let Some(proof) = write
         .returned()
         .map(|it| it.proof)

@@ -47,6 +47,7 @@ pub(super) mod keeping;
 mod lapses;
 pub(super) mod last_copy;
 mod meanings;
+mod new_undos;
 pub(super) mod old_adds;
 mod own_writes;
 pub(super) mod recovery;

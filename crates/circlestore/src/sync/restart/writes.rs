@@ -15,7 +15,7 @@ use super::{
     claims, correcting,
     displaced::Displaced,
     giving::{self, GivingStep, UnsealedWrite},
-    halves, meanings, own_writes,
+    halves, meanings, new_undos, own_writes,
     recovery::FORMER_DELETES,
     waiting,
 };
@@ -124,7 +124,8 @@ impl WriteGiver {
                     .collect();
                 let parts: Vec<_> = lacking.iter().map(|it| (it.audience, &it.kept)).collect();
                 let could_split = halves::could_split(batch, &parts)?;
-                let goes_first = looks_back || could_split;
+                let has_a_rival = new_undos::is_repeated(batch, proof, &parts)?.is_some();
+                let goes_first = looks_back || could_split || has_a_rival;
                 if !writes.is_empty() && (goes_first || bytes >= limits::IN_FLIGHT_BYTES) {
                     break;
                 }
@@ -349,7 +350,7 @@ fn guard_circles(batch: &ReceiveBatch<'_>, writes: &mut [UnsealedWrite]) {
 }
 
 /// The write that gives back these parts of one write. It is withdrawn if that had lost, if its store part
-/// has come back and lost, or if it [has lost its meaning](meanings).
+/// has come back and lost, if it [has lost its meaning](meanings), or if [a new undo](new_undos) has repeated it.
 /// `since` is given if its position in the lost log is known. `will_correct` says whether this device expects
 /// to correct a circle afterwards.
 pub(super) fn returning(
@@ -375,7 +376,10 @@ pub(super) fn returning(
     let position = since.as_ref().map(|it| it.position);
     let is_meaningless =
         !withdrawn && meanings::has_lost_its_meaning(batch, &header, parts, position)?;
-    header.withdrawn |= is_meaningless;
+    let is_repeated = !withdrawn && new_undos::is_repeated(batch, proof, parts)? == Some(true);
+    let new_loss = (is_meaningless.then_some(Loss::SchemaChanged))
+        .or(is_repeated.then_some(Loss::AlreadyResolved));
+    header.withdrawn |= new_loss.is_some();
     let (store, format) = (
         batch.sync_state.rosters.id(),
         batch.sync_state.rosters.store().format(),
@@ -395,7 +399,7 @@ pub(super) fn returning(
         let loss = kept.loss.filter(|it| *it != Loss::AnotherPartLost);
         let mut body = ReturnedPart {
             signed: kept.signed.clone(),
-            loss: loss.or(is_meaningless.then_some(Loss::SchemaChanged)),
+            loss: loss.or(new_loss),
             resolves,
             replaced: (audience != Audience::Store && format >= StoreFormat::SIX)
                 .then(ReplacedParents::default),

@@ -81,8 +81,10 @@ pub(in crate::sync) struct Pipeline {
     withheld_flights: usize,
     /// Whether this connection has saved an entry.
     has_saved: bool,
-    /// How often epochs and failed guards have held it up since an outbox item was last saved.
+    /// How often the epochs have held it up since an outbox item was last saved.
     delays: u32,
+    /// How many guards have failed in that time.
+    failed_guards: u32,
     flights: VecDeque<Flight>,
     bytes: usize,
     /// The roster cursor when the oldest flight was built.
@@ -117,6 +119,7 @@ impl Pipeline {
     pub fn for_next_session(&self) -> Self {
         Self {
             delays: self.delays,
+            failed_guards: self.failed_guards,
             lacks_receipts: self.lacks_receipts,
             ..Self::default()
         }
@@ -162,6 +165,7 @@ impl Pipeline {
 
     pub fn note_item_saved(&mut self) {
         self.delays = 0;
+        self.failed_guards = 0;
     }
 
     pub fn count_delay(&mut self) {
@@ -230,6 +234,11 @@ impl Pipeline {
 
     /// Whether epochs keep ending, or guards keep failing, before anything can be saved.
     pub fn is_stalled(&self) -> bool {
+        self.delays.saturating_add(self.failed_guards) >= DELAYS_OF_A_STALL
+    }
+
+    /// Whether that holds up even a write that has no guard.
+    pub fn is_stalled_without_guards(&self) -> bool {
         self.delays >= DELAYS_OF_A_STALL
     }
 
@@ -427,10 +436,11 @@ impl Pipeline {
         if attempt != self.attempt {
             return false;
         }
-        if let Refusal::Denied(Denial::Stale | Denial::GuardFailed) = refusal {
+        if refusal == Denial::Stale.into() {
             self.count_delay();
         }
         if refusal == Denial::GuardFailed.into() {
+            self.failed_guards = self.failed_guards.saturating_add(1);
             self.guard_failed_at = at;
             self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
         }

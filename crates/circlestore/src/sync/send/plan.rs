@@ -632,7 +632,18 @@ impl SendPlanner<'_> {
             return self.withdrawn(item, &[]).map(Some);
         }
         let planner = self.database.rows().undo_planner();
-        if planner.is_overtaken((audience, part), self.may_be_overtaken_after(item)?)? {
+        let delete = undos::delete_undone_by(self.database.connection(), item.seq)?;
+        let delete = delete
+            .map(|it| planner.position_of(it))
+            .transpose()?
+            .flatten();
+        // After a rewind the item's own position says nothing of what its device had read. An undo before its
+        // delete has reversed an earlier one.
+        let read_through = match self.sync_state.recovery.predates_a_rewind(item) {
+            true => delete.unwrap_or(Position::START),
+            false => item.made_at,
+        };
+        if planner.is_overtaken((audience, part), read_through, delete)? {
             let losses = [item.showing.losses(), &[(audience, Loss::AlreadyResolved)]].concat();
             return self.withdrawn(item, &losses).map(Some);
         }
@@ -641,18 +652,6 @@ impl SendPlanner<'_> {
             ..self.summarised(audience, part)
         };
         Ok(Some(SendPlan::as_it_is(item, vec![guarded])))
-    }
-
-    /// The position after which another undo may be one that this item's device had not read. After a rewind that
-    /// is where its delete is now. An undo before that has reversed an earlier delete.
-    fn may_be_overtaken_after(&self, item: &Item) -> Result<Position> {
-        if !self.sync_state.recovery.predates_a_rewind(item) {
-            return Ok(item.made_at);
-        }
-        let delete = undos::delete_undone_by(self.database.connection(), item.seq)?;
-        let planner = self.database.rows().undo_planner();
-        let position = delete.map(|it| planner.position_of(it)).transpose()?;
-        Ok(position.flatten().unwrap_or(Position::START))
     }
 
     /// The first item that is not saved, if it is a write that can be rejected now, with no notice.

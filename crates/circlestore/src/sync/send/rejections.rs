@@ -44,7 +44,7 @@ pub(super) fn send_notice(
     let (identity, sync_state) = (&*syncer.identity, &syncer.sync_state);
     let pipeline = &syncer.session.sender.pipeline;
     // What waits behind the item may be the removal that ends a stall.
-    let can_be_logged = !pipeline.is_stalled() && !pipeline.is_refused_in_vain();
+    let can_be_logged = !pipeline.is_stalled_without_guards() && !pipeline.is_refused_in_vain();
     let Some(rejection) = rejection_for(denial).filter(|_| can_be_logged) else {
         return Ok(false);
     };

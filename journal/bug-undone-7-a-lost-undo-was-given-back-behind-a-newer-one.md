@@ -1,0 +1,21 @@
+# undone-7: a lost undo was given back behind a newer one
+
+Status: partly fixed.
+
+**How it showed.** An undo was lost with a relay. Another member undid the same delete on the restored one, and moved the row. The lost undo was then given back, and the row was in both audiences. That breaks P10 and P33. It is a case of [tools-1](bug-tools-1-a-repeated-undo-brings-a-row-back-again.md).
+
+**Cause.** A write that had applied was given back whatever had come back meanwhile.
+
+**Fix.** A device that owes writes notes where each audience has its first new undo (`sync/restart/new_undos.rs`). It gives a lost undo back as withdrawn if all that it did has come back since then, and some of that has gone again. So no row is lost that only the lost undo had.
+The note ends when a delete is given back, since the next lost undo may be of that delete. Readers judge as before, and nobody is sent anything more.
+
+**Tests.** `an_undo_that_is_given_back_behind_another_does_not_copy_a_row_that_has_moved`, in `attacks/repeated_undos.rs`, failed without the fix. It has a move, a delete and a nulling, each in the store and in a circle.
+Three more show an undo that must not be withdrawn: the newer one still holds, has only some of its rows, or is of an earlier delete.
+
+**Cost.** Such an undo changes from applied to lost, as `AlreadyResolved`, and lost writes that built on it can become conflicts. Behind a new undo, each lost one waits for the verdicts on the writes before it.
+
+**What is left.** The lost undo still applies in these cases. The first is staged as `an_undo_that_is_given_back_to_the_store_loses_to_one_that_overtakes_it_on_its_way`, which is expected to fail.
+
+- The two cross on their way to the relay, in the store. A guard there would fail on every write without a summary, and so let one member hold up the others' recovery. That was not built. In a circle the existing guard holds.
+- The newer undo has only some of the lost write's rows.
+- Any delete was given back between the two, or the device has passed over the newer undo in a checkpoint.
