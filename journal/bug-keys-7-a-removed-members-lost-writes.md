@@ -73,6 +73,7 @@ The simulation's checker passed over a `Handover`, although its runs have no res
 **Attacked.** The second fix again, by a third person. That found [lastcopy-5](bug-lastcopy-5-another-device-deletes-the-moved-row.md) and [lastcopy-7](bug-lastcopy-7-a-sync-ends-before-its-handover.md). These were staged, and held:
 
 - no wrap is made for an outsider, or for a user or a device that the lost part had removed or revoked, whether or not the sender had read that (`a_key_is_wrapped_only_for_devices_that_were_in_the_circle_and_still_are`);
-- a member lists a handover that has been through the commands `backup` and `restore` (`a_handover_outlasts_a_backup_and_a_restore`).
+- a member lists a handover that has been through the commands `backup` and `restore` (`a_handover_outlasts_a_backup_and_a_restore`);
+- a member lists one that was logged on a cluster, restored from the backup of another. That took a minute, and is not kept as a test.
 
 The change to the simulation's checker was read, and is only stricter. Every handover reaches that check, and the only story with a restart has a checker of its own.
