@@ -134,6 +134,11 @@ impl History {
             &[],
         )?;
         let mut ben_sent = sync(&ben, relay)?.to_relay.split_off(1);
+        // The delete cascades into the circle, so its undo has a write for each audience.
+        let delete = ben.execute("DELETE FROM t", &[])?.write;
+        ben_sent.extend(sync(&ben, relay)?.to_relay.split_off(1));
+        ben.undo_delete(delete.expect("there was a row"), None)?;
+        ben_sent.extend(sync(&ben, relay)?.to_relay.split_off(1));
         ben.add_members(team, &[cleo.user()?], true)?;
         ben.create_circle("another")?;
         noted(ben.link(Invitation::WEEK)?);
@@ -152,7 +157,7 @@ impl History {
             ada.store(),
             Identity::from_seed(*identities[&ben.id()].seed()),
         );
-        let keys = all_keys(&earlier, store, &identities);
+        let (_, keys) = rosters_and_keys(&earlier, store, &identities);
         Ok(Self {
             store,
             earlier,
@@ -184,6 +189,11 @@ impl History {
             &self.spare_codes[1],
         )
         .unwrap()
+    }
+
+    /// The rosters at the end of a log, and all its keys that were wrapped for the recorded devices.
+    pub fn rosters_and_keys(&self, engine: &Memory) -> (Rosters, Keyring) {
+        rosters_and_keys(engine, self.store, &self.identities)
     }
 
     /// Puts each part's body in the clear, where a mutation can reach it.
@@ -220,7 +230,11 @@ impl History {
     }
 }
 
-fn all_keys(engine: &Memory, store: StoreId, identities: &BTreeMap<DeviceId, Identity>) -> Keyring {
+fn rosters_and_keys(
+    engine: &Memory,
+    store: StoreId,
+    identities: &BTreeMap<DeviceId, Identity>,
+) -> (Rosters, Keyring) {
     let (mut rosters, mut keys) = (Rosters::new(store), Keyring::default());
     for full_record in engine
         .full_records(store)
@@ -234,10 +248,12 @@ fn all_keys(engine: &Memory, store: StoreId, identities: &BTreeMap<DeviceId, Ide
             )
             .unwrap();
         for wrap in full_record.wraps.iter().map(|filed| &filed.wrap) {
-            keys.accept(&identities[&wrap.recipient], &rosters, wrap);
+            if let Some(recipient) = identities.get(&wrap.recipient) {
+                keys.accept(recipient, &rosters, wrap);
+            }
         }
     }
-    keys
+    (rosters, keys)
 }
 
 /// It offers a checkpoint whenever it has one.

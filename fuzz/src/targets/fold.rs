@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 
 use circlestore_protocol::{Audience, Position};
-use circlestore_rows::{Draft, FoldInput, OpenedPart, Rows};
+use circlestore_rows::{Draft, FoldInput, OpenedPart, Rows, WritePurpose};
 
 use crate::{
     frames,
@@ -119,7 +119,11 @@ const DANGLING: &str = "
     UNION SELECT 'typed.other' FROM typed AS child WHERE other NOT NULL
         AND NOT EXISTS (SELECT 1 FROM typed WHERE id = child.other)";
 
-/// Honest writes made from one state, alone and then all in a row, where they conflict.
+const EMPTYING: &str =
+    "DELETE FROM item; DELETE FROM list; DELETE FROM stock; DELETE FROM t; DELETE FROM typed";
+
+/// Honest writes made from one state, alone and then all in a row, where they conflict. Then
+/// a delete of every row, and its undo.
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut rows = tables::reader(true);
     rows.begin().unwrap();
@@ -141,9 +145,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 .unwrap_or_default()
         })
     });
+    let mut first = first_write().parts;
+    let undo = [Audience::Store, CIRCLE].map(|audience| {
+        let mut part = first.remove(&audience).unwrap();
+        part.terms.purpose = WritePurpose::Restore(None);
+        part.encode()
+    });
+    let emptying = tables::draft(&mut rows, EMPTYING).parts;
+    let emptying = [Audience::Store, CIRCLE].map(|audience| emptying[&audience].encode());
+    let undone = [emptying, undo];
     pairs
         .iter()
         .map(|pair| frames::join(pair))
-        .chain([frames::join(pairs.as_flattened())])
+        .chain([&pairs[..], &undone].map(|it| frames::join(it.as_flattened())))
         .collect()
 }

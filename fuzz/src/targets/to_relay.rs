@@ -8,7 +8,7 @@ use circlestore_protocol::{
     codec::{decode, encode},
     message::{Hello, Mark, ToDevice, ToRelay, Trail},
 };
-use circlestore_relay::testing::{ConnectionId, Stepped};
+use circlestore_relay::testing::{ConnectionId, Memory, Stepped};
 
 use crate::{
     frames,
@@ -17,7 +17,10 @@ use crate::{
 
 /// If the first frame is empty, the others come from Ben, once he has been welcomed.
 pub fn run(input: &[u8]) {
-    let engine = HISTORY.earlier.backup();
+    play(input, &HISTORY.earlier.backup());
+}
+
+fn play(input: &[u8], engine: &Memory) {
     let (mut relay, mut frames) = (relay_on(engine.clone()), frames::split(input).peekable());
     let connection = relay.connect();
     if frames.next_if(|frame| frame.is_empty()).is_some() {
@@ -66,7 +69,7 @@ fn bens_entry(message: &mut ToRelay) -> Option<&mut Entry> {
     Some(&mut submission.entry).filter(|entry| entry.author == HISTORY.ben.id())
 }
 
-fn greet(relay: &mut Stepped, connection: ConnectionId) {
+pub(super) fn greet(relay: &mut Stepped, connection: ConnectionId) {
     let Some(Ok(ToDevice::Challenge { nonce, .. })) =
         relay.receive(connection).map(|frame| decode(&frame))
     else {
@@ -131,4 +134,27 @@ pub fn seeds() -> Vec<Vec<u8>> {
         .chain(joining.chunks(1).map(as_ben))
         .chain(joining.clone())
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use circlestore_protocol::Tag;
+
+    use super::*;
+
+    #[test]
+    fn a_seed_logs_an_undo_with_its_guard_and_its_summary() {
+        let engine = HISTORY.earlier.backup();
+        play(&seeds()[HISTORY.ben_sent.len() - 1], &engine);
+        let log = engine.full_records(HISTORY.store);
+        let writes = log.iter().filter_map(|it| it.record.entry.write());
+        let mut parts = writes.filter_map(|it| it.part(Audience::Store));
+        assert!(parts.any(|part| {
+            let guarded = part.guard.as_ref().and_then(|it| it.tags.as_ref());
+            let summarised = part.summary.as_ref().map(|it| &it.tags);
+            [guarded, summarised]
+                .iter()
+                .all(|tags| tags.is_some_and(|it| it.contains(&Tag::UNDO)))
+        }));
+    }
 }
