@@ -4,7 +4,7 @@ use circlestore_protocol::{Rejection::*, *};
 
 use crate::log::*;
 
-fn confirm(log: &Log, circle: CircleId, whom: usize) -> Intent {
+pub fn confirm(log: &Log, circle: CircleId, whom: usize) -> Intent {
     let user = log.user(whom);
     let keys_changed = log
         .rosters

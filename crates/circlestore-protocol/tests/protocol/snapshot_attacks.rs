@@ -5,7 +5,11 @@
 
 use circlestore_protocol::{codec::*, *};
 
-use crate::{log::*, recovery::enter, snapshots::*};
+use crate::{
+    log::*,
+    recovery::{confirm, enter},
+    snapshots::*,
+};
 
 fn snapshot_of(log: &mut Log, who: usize, audience: Audience) -> Submission {
     let terms = log.terms(audience, log.head());
@@ -926,4 +930,82 @@ fn nor_can_a_revoked_phone_whose_user_becomes_an_admin_after_the_code_was_made()
         !takes_a_thiefs_snapshot(false, make_the_code),
         "the new device takes it"
     );
+}
+
+/// The circle is older than format 6. Its members are added, promoted, removed and given new keys in a drawn order.
+#[test]
+fn every_reader_follows_an_older_circles_line_whatever_has_become_of_its_managers() {
+    for seed in 0..8u8 {
+        let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+        log.change(ADA, Intent::Set(Setting::Format(StoreFormat::SIX)))
+            .unwrap();
+        let mut people = [bob, dee, log.enrol(false), log.enrol(false)];
+        let mut earlier = vec![Rosters::new(log.rosters.id())];
+        for step in 0..60 {
+            let drawn = *blake3::hash(&[seed, step]).as_bytes();
+            let is_manager = |it: &usize| log.role(*it, circle) == Some(Role::Manager);
+            let managers = Vec::from_iter(people.into_iter().filter(is_manager));
+            let Some(&manager) = managers.get(usize::from(drawn[0]) % managers.len().max(1)) else {
+                break;
+            };
+            let other = &mut people[usize::from(drawn[1] % 4)];
+            match drawn[2] % 10 {
+                0..6 if *other == manager => {}
+                0..3 => {
+                    _ = log.change(manager, open(circle));
+                    _ = log.change(manager, log.add(circle, *other, drawn[3] > 60));
+                }
+                3 => _ = log.change(manager, log.remove(circle, *other)),
+                4 => {
+                    _ = log.change(ADA, open(STORE));
+                    let code = log.replacement(ADA, *other).unwrap();
+                    *other = log.join(code).unwrap();
+                    _ = log.change(manager, confirm(&log, circle, *other));
+                }
+                5 => {
+                    _ = log.change(manager, log.remove(circle, *other));
+                    _ = log.change(ADA, open(STORE));
+                    let code = log.invite(ADA, false).unwrap();
+                    _ = log.change(manager, open(circle));
+                    log.change(manager, log.add(circle, code, true)).unwrap();
+                    if drawn[3] > 127 {
+                        log.snapshot(manager, circle).unwrap();
+                    }
+                    *other = log.join(code).unwrap();
+                    log.change(*other, enter(&log, circle, manager, *other))
+                        .unwrap();
+                }
+                6 => _ = log.snapshot(ADA, STORE),
+                _ if log.snapshot(manager, circle).is_ok() => {
+                    for mut rosters in earlier.clone() {
+                        assert_eq!(log.catch_up(cy, &mut rosters), Ok(()), "{seed} {step}");
+                    }
+                    earlier.push(log.rosters.clone());
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_relay_keeps_no_more_of_an_older_circle_for_managers_who_come_and_go() {
+    let (mut log, [bob, _, dee], circle) = Log::with_circle();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::SIX)))
+        .unwrap();
+    let (eve, mut sizes) = (log.enrol(false), Vec::new());
+    for _ in 0..12 {
+        for (manager, next) in [(bob, dee), (dee, eve)] {
+            log.change(manager, log.add(circle, next, true)).unwrap();
+            log.snapshot(next, circle).unwrap();
+        }
+        for leaver in [dee, eve] {
+            log.change(bob, log.remove(circle, leaver)).unwrap();
+        }
+        log.change(bob, open(circle)).unwrap();
+        log.snapshot(bob, circle).unwrap();
+        sizes.push(encode(&log.archive).len());
+    }
+    // Only the numbers in it get longer.
+    assert!(sizes[11] < sizes[1] + 64, "{sizes:?}");
 }
