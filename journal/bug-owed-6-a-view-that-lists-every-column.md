@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_table_may_replace_a_view_that_has_hidden_nothing_of_it`, in `rows/tests/fold/sandbox.rs`, failed without the fix. The test of owed-1 has four more lists that must not pass.
 
 **Cost.** None. A list with an alias or a qualified name, or in another order, still counts as showing less.
+
+**Attacked.** Over twenty views were staged, with columns that are added, dropped, renamed or swapped, keywords and quoted names in the list, and clauses after it. The fold refuses some of those migrations anyway.
+Two showed a hidden column, which is [owed-8](bug-owed-8-a-listed-name-that-is-a-string.md). None showed a hidden row.

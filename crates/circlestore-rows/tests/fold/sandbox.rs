@@ -928,3 +928,56 @@ fn a_device_that_starts_from_a_checkpoint_refuses_a_replaced_views_name_too() {
     let error = newcomer.rows.query("SELECT label FROM shared", &[]);
     assert_eq!(error.unwrap_err().name(), "SqlNotAllowed");
 }
+
+#[test]
+fn a_list_of_columns_that_hid_one_does_not_pass_for_all_of_them() {
+    let view = |list: &str| format!("CREATE VIEW shared AS SELECT circle, id, {list} FROM note;");
+    let (all, add) = (view("label, topic, x, y"), "ALTER TABLE note ADD z TEXT;");
+    let rename = |from: &str, to: &str| format!("ALTER TABLE note RENAME {from} TO {to};");
+    let swap = [("label", "t"), ("topic", "label"), ("t", "topic")].map(|it| rename(it.0, it.1));
+    let (swap, with_z) = (swap.concat(), view(r#"label, topic, x, y, "z""#));
+    let mut passed = Vec::new();
+    // Each line is a migration.
+    for ddl in [
+        format!("{all}\n{add}"),
+        format!("{all} {add}"),
+        format!("{all}\nALTER TABLE note ADD z TEXT AS (label)"),
+        format!("{with_z}\n{add}"),
+        format!("{}\n{}", view("label, topic, x"), rename("y", "z")),
+        format!("{} {swap}", view("topic, label, x, y")),
+        format!("{}\n{}", view(r#"label, topic, x, "z""#), rename("y", "z")),
+        format!("{}\n{}", rename("y", "'null'"), view("label, topic, x, null")),
+        format!("{}\n{}", rename("y", "'current_date'"), view("label, topic, x, current_date")),
+        format!("{}\n{}", rename("y", "'true'"), view("label, topic, x, true")),
+        format!("{} {}", view("label, topic, x, true"), rename("y", "'true'")),
+        format!("{} {}", view(r#"label, topic, x, "z""#), rename("y", "z")),
+        format!("{} {} {}", rename("y", "t"), all.replace(" y ", r#" "y" "#), rename("t", "y")),
+        format!("ALTER TABLE note ADD t TEXT; {with_z} ALTER TABLE note DROP t; {add}"),
+        format!("CREATE TABLE t (id TEXT PRIMARY KEY, u TEXT); {with_z} ALTER TABLE t DROP u; {add}"),
+        "CREATE TABLE memo (id TEXT PRIMARY KEY, label TEXT); CREATE VIEW shared AS SELECT * FROM memo; \
+         ALTER TABLE memo RENAME TO old; ALTER TABLE note RENAME TO memo\nALTER TABLE memo RENAME TO note".to_owned(),
+        "CREATE VIEW memo AS SELECT * FROM note WHERE topic = 1; CREATE VIEW shared AS SELECT * FROM memo; \
+         DROP VIEW memo; ALTER TABLE note RENAME TO memo\nALTER TABLE memo RENAME TO note".to_owned(),
+        format!("{all} {swap}"),
+        format!("{all}\n{swap}"),
+        all.replace("shared", "shared (circle, id, topic, label, x, y)"),
+        all.replace("SELECT", "SELECT DISTINCT"),
+        all.replace("note;", "note WHERE topic = 1;"),
+        all.replace("note;", "main.note GROUP BY circle;"),
+    ] {
+        let mut device = with_two_notes("");
+        device.write("UPDATE note SET y = 'secret'");
+        if !(ddl.lines()).all(|it| force_migration(&mut device, it).is_some()) {
+            continue;
+        }
+        let queries = ["SELECT * FROM shared ORDER BY id", "SELECT label FROM shared ORDER BY id"];
+        let read = |device: &mut Device| queries.map(|it| device.draft(it).is_ok().then(|| device.read(it)));
+        let before = read(&mut device);
+        force_migration(&mut device, "DROP VIEW shared; ALTER TABLE note RENAME TO shared");
+        let after = read(&mut device);
+        if after.iter().zip(before).any(|(after, before)| after.is_some() && *after != before) {
+            passed.push(ddl);
+        }
+    }
+    assert_eq!(passed, [""; 0]);
+}

@@ -65,20 +65,24 @@ fn has_replaced_a_view(schema: &Schema, table: &Table, name: &str) -> bool {
     else {
         return false;
     };
-    let has_a_view = |texts: &[(Position, String)],
-                      counts: &dyn Fn(Position, Statement) -> bool| {
-        texts.iter().any(|(at, text)| {
-            let source = SchemaSource::new(text);
-            let statements = source.statements().into_iter();
-            (statements.filter_map(|it| definition_of_view(it, name))).any(|it| counts(*at, it))
-        })
-    };
-    let may_show_less = |at: Position, view: Statement| {
-        at < table.since || !selects_all_of(view, table, at, history[taken].0)
+    let has_a_view =
+        |texts: &[(Position, String)],
+         counts: &dyn Fn(Position, Statement, &[Statement]) -> bool| {
+            texts.iter().any(|(at, text)| {
+                let source = SchemaSource::new(text);
+                let statements = source.statements();
+                statements.iter().enumerate().any(|(index, it)| {
+                    let later = &statements[index + 1..];
+                    definition_of_view(*it, name).is_some_and(|view| counts(*at, view, later))
+                })
+            })
+        };
+    let may_show_less = |at: Position, view: Statement, later: &[Statement]| {
+        at < table.since || !selects_all_of(view, later, table, at, history[taken].0)
     };
     // If the table has been renamed again, a view may stand in for it.
     has_a_view(&history[..taken], &may_show_less)
-        && (table.name.eq_ignore_ascii_case(name) || has_a_view(&history[taken..], &|_, _| true))
+        && (table.name.eq_ignore_ascii_case(name) || has_a_view(&history[taken..], &|_, _, _| true))
 }
 
 /// What follows the name, if the statement creates a view of that name.
@@ -89,7 +93,14 @@ fn definition_of_view<'a>(statement: Statement<'a>, name: &str) -> Option<Statem
 }
 
 /// Whether a view that was defined `at` one position has shown every row and column until the table has `taken` its name.
-fn selects_all_of(definition: Statement, table: &Table, at: Position, taken: Position) -> bool {
+/// `later` is the rest of the view's migration.
+fn selects_all_of(
+    definition: Statement,
+    later: &[Statement],
+    table: &Table,
+    at: Position,
+    taken: Position,
+) -> bool {
     let Some(from) = definition.find(TK_FROM) else {
         return false;
     };
@@ -114,6 +125,10 @@ fn selects_all_of(definition: Statement, table: &Table, at: Position, taken: Pos
     };
     let listed = definition.slice(2..from).items();
     let is_a_star = from == 3 && definition.is(2, TK_STAR);
-    is_plain
-        && (is_a_star || listed.len() == columns.len() && listed.iter().zip(&columns).all(is_named))
+    // The columns' names are known only as of the migration's end. Before an ALTER, a name in double
+    // quotes may have been no column's, and SQLite then turns it into a string for good.
+    let is_a_whole_list = !later.iter().any(|it| it.is(0, TK_ALTER))
+        && listed.len() == columns.len()
+        && listed.iter().zip(&columns).all(is_named);
+    is_plain && (is_a_star || is_a_whole_list)
 }
