@@ -8,14 +8,19 @@ Status: partly fixed.
 
 **Fix.** A stored value that cannot be read counts as a failure of its circle, which is then loaded again. The copy has replacement characters for invalid text.
 
-A row whose audience is damaged does not say which circle to load again. When the fold meets one, the device deletes all such rows. It then loads again each circle whose rows no longer match their digest (`reload_those_with_unreadable_rows`).
+**Test.** `a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_migration`, in `crates/circlestore/tests/attacks/failed_circles.rs`, failed without the fix.
 
-**Test.** `a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_migration`, in `crates/circlestore/tests/attacks/failed_circles.rs`, failed without the fix. So did `a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store` there, which now has five cases and a second circle that stays in view.
-
-**Cost.** Finding those circles reads every row once. What the deleted rows held comes back only from the relay.
-
-**What is left.** A queued write cannot be taken off a row whose key or audience is damaged, so the device stops as `DatabaseDamaged`. `a_queued_write_to_a_circles_row_whose_key_is_damaged_does_not_stop_the_store` is expected to fail.
-It also stops if the store's own rows do not match their digest, or if it meets such a row during a load.
+**Cost.** None.
 
 **Attacked.** A circle row's text, key, reference or audience was damaged before each of six kinds of change, with and without a queued write to that row. Damage to a text or a reference never stopped the store, nor to a key with nothing queued.
-A damaged audience stopped the device, and was called `StorageFailed`. Both are fixed. Only their author has tried the fix for that stop.
+A damaged audience names no circle, and a queued write cannot be taken off a row whose key has changed. Both can still stop the device, as `DatabaseDamaged`. The first was called `StorageFailed`, which is fixed, with a test in the same file.
+`a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store` there is expected to fail. The row does not say which circle to load again.
+
+**A fix that was taken out.** When the fold met such a row, the device deleted all of them, and loaded again each circle whose rows then differed from their digest. The store went on in five staged cases.
+But the copy that a device keeps of a circle while it loads it again lacked the deleted row. When a reset voided that row's write before the load, the row was nowhere, and the sync ended as `Current`.
+`a_device_keeps_a_damaged_row_that_may_become_the_last_copy` shows that, and passes now. A copy of the row would have to go when its user leaves the circle, and nothing says which circle that is.
+
+The same attack found that a restart dropped such a row, which is [owed-7](bug-owed-7-a-restart-drops-a-row-that-names-no-audience.md).
+
+**Review of a changed test.** That fix had moved `a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk` to a row with a queued write. It was then less strict: the sync could fail while it took that write off, before the fold met the row.
+The test is back as it was, and the case with a queued write has a test of its own. An app's delete that meets such a row is still refused as `DatabaseDamaged`, as that fix had it.

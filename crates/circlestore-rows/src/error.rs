@@ -165,11 +165,6 @@ pub enum Error {
         "this device's {0} is damaged; run `circlestore doctor`, and if that cannot mend it, join the store again in a new folder"
     )]
     Damaged(&'static str),
-    /// A row's audience column has been damaged, so that it names no audience.
-    #[error(
-        "a row on this device names no audience, since its file is damaged; sync, and if that cannot mend it, join the store again in a new folder"
-    )]
-    UnreadableAudience,
     /// One circle's fold cannot go on. The store and the other circles can, without it.
     #[error(
         "this device cannot follow circle {circle}, which is out of view until it can be loaded again"
@@ -216,9 +211,7 @@ impl Error {
             Self::RowTooLarge(_) => "WriteTooLarge",
             Self::SourceMismatch(_) => "UnsupportedSchema",
             Self::UnreadableSource(_) => "StorageFailed",
-            Self::Damaged(_) | Self::UnreadableAudience | Self::CircleFailed { .. } => {
-                "DatabaseDamaged"
-            }
+            Self::Damaged(_) | Self::CircleFailed { .. } => "DatabaseDamaged",
             Self::Storage(error) => storage_name_and_advice(error).0,
         }
     }

@@ -175,11 +175,11 @@ fn next_audience(connection: &Connection, table: &Table, after: &str) -> Result<
         "SELECT min({column}) FROM {} WHERE {column} > ?",
         quote(&table.name)
     );
-    let mut select = connection.prepare_cached(&select)?;
-    select.query_row([after], |row| {
-        let next = Some(row.get_ref(0)?).filter(|it| *it != rusqlite::types::ValueRef::Null);
-        Ok(next.map(crate::state::tables::read_audience).transpose())
-    })?
+    let next: Option<String> = connection
+        .prepare_cached(&select)?
+        .query_row([after], |row| row.get(0))?;
+    next.map(|text| text.parse().map_err(|_| Error::Damaged("audience column")))
+        .transpose()
 }
 
 /// A referenced value that a row no longer has.

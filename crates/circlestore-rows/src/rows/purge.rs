@@ -8,11 +8,7 @@ use circlestore_protocol::{Audience, CircleId, Position};
 use crate::{
     Result, Rows,
     schema::quote,
-    state::{
-        deletions,
-        reference_history::ReferenceHistory,
-        tables::{in_audience, read_audience},
-    },
+    state::{deletions, reference_history::ReferenceHistory, tables::in_audience},
 };
 
 /// This crate's tables that hold something for each audience, and the column that says which.
@@ -39,41 +35,8 @@ impl Rows {
     /// Forgets everything about a circle. Tentative writes must be undone.
     pub fn purge(&mut self, circle: CircleId) -> Result<()> {
         self.fold.forget_replay(circle);
-        self.delete_from(
-            "circlestore__tracked",
-            "audience = ?",
-            Audience::from(circle),
-        )?;
+        self.delete_from("circlestore__tracked", "audience = ?", circle.into())?;
         self.clear(circle.into())
-    }
-
-    /// Deletes the rows whose audience cannot be read. The digests then show which audiences lack rows.
-    /// Tentative writes must be undone.
-    pub fn purge_rows_of_no_audience(&mut self) -> Result<()> {
-        for table in &self.catalog.clone().schema().tables {
-            let Some(audience) = table.audience else {
-                continue;
-            };
-            let (name, column) = (
-                quote(&table.name),
-                quote(&table.columns[audience.column].name),
-            );
-            // A damaged text cannot be bound as a parameter.
-            let spelling = format!("typeof({column}) || hex({column})");
-            let select = format!("SELECT DISTINCT {column}, {spelling} FROM {name}");
-            let mut unreadable: Vec<String> = Vec::new();
-            let mut select = self.connection.prepare(&select)?;
-            let mut rows = select.query([])?;
-            while let Some(row) = rows.next()? {
-                if read_audience(row.get_ref(0)?).is_err() {
-                    unreadable.push(row.get(1)?);
-                }
-            }
-            for it in unreadable {
-                self.delete_from(&name, &format!("{spelling} = ?"), it)?;
-            }
-        }
-        Ok(())
     }
 
     /// Forgets every audience, the store too, and tentative writes with them. The schema stays, so
@@ -154,7 +117,7 @@ impl Rows {
             .try_for_each(|table| self.truncate(table))
     }
 
-    fn delete_from(&self, table: &str, condition: &str, audience: impl ToString) -> Result<()> {
+    fn delete_from(&self, table: &str, condition: &str, audience: Audience) -> Result<()> {
         let sql = format!("DELETE FROM {table} WHERE {condition}");
         // Noting each row's rowid, in case it comes back, would take memory without a bound.
         let rowids = self.sandbox.state().replace_rowids(Default::default());

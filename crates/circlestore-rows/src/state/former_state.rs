@@ -23,7 +23,7 @@ use crate::{
     Error, LatestWrite, OpenedPart, ReadThrough, Result, RowChange, Value, WritePurpose,
     key::Key,
     order::SortKey,
-    schema::{LATEST, Schema, Table},
+    schema::{LATEST, Schema, Table, quote},
     value::{Row, pack},
 };
 
@@ -79,6 +79,31 @@ pub struct FormerState<'a> {
 impl<'a> FormerState<'a> {
     pub(crate) fn new(tables: Tables<'a>) -> Self {
         Self { tables }
+    }
+
+    /// Fails if damage has left a row that names no audience, since [`Self::keep`] would pass over it.
+    /// Tentative writes must be undone.
+    pub fn check_audiences(&self) -> Result<()> {
+        let catalog = self.tables.catalog();
+        if catalog.installing() {
+            return Ok(());
+        }
+        for table in (catalog.schema().tables.iter()).filter(|it| it.past.dropped.is_none()) {
+            let Some(audience) = table.audience else {
+                continue;
+            };
+            let column = quote(&table.columns[audience.column].name);
+            let select = format!("SELECT DISTINCT {column} FROM {}", quote(&table.name));
+            let mut select = self.tables.connection().prepare(&select)?;
+            let mut rows = select.query([])?;
+            while let Some(row) = rows.next()? {
+                let text = row.get_ref(0)?.as_str();
+                if !text.is_ok_and(|it| it.parse::<Audience>().is_ok()) {
+                    return Err(Error::Damaged("audience column"));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Copies an audience's rows, which hold the writes of these authors. Tentative writes must be

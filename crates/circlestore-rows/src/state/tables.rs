@@ -141,7 +141,7 @@ impl<'a> Tables<'a> {
             .prepare_cached(&self.reference(id).audiences_of_children)?;
         let audiences = statement.query_and_then(params_from_iter(values), |row| {
             // An app's open transaction can have any text there.
-            let text = (row.get_ref(0)?.as_str()).or(Err(Error::UnreadableAudience))?;
+            let text = (row.get_ref(0)?.as_str()).or(Err(Error::Damaged("audience column")))?;
             Ok(text.parse::<CircleId>().ok())
         })?;
         audiences.filter_map(Result::transpose).collect()
@@ -327,12 +327,6 @@ pub(crate) fn stored_values<'r>(
         .zip(&table.columns)
         .filter(|(_, column)| column.is_stored())
         .map(|(value, _)| value)
-}
-
-/// What an audience column holds.
-pub(crate) fn read_audience(value: rusqlite::types::ValueRef<'_>) -> Result<Audience> {
-    let audience = value.as_str().ok().and_then(|it| it.parse().ok());
-    audience.ok_or(Error::UnreadableAudience)
 }
 
 pub(crate) fn read_row(row: &rusqlite::Row<'_>) -> Result<Row> {

@@ -544,11 +544,6 @@ impl Syncer {
                     receive::circles::reload_after_failure(batch, circle, error)
                 });
             }
-            if let Err(crate::Error::Rows(circlestore_rows::Error::UnreadableAudience)) = outcome {
-                self.session.end(connection::phase::EndReason::CircleFailed);
-                self.recover()?;
-                return self.transact(receive::circles::reload_those_with_unreadable_rows);
-            }
             outcome?;
             self.with_loader(|loader, syncer| loader.load_due_circles(syncer))?;
         }

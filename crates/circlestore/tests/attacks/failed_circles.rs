@@ -3,10 +3,15 @@
 use std::sync::{Arc, Mutex};
 
 use circlestore::{Allow, Device, Event, Invitation, Subscription, SyncStatus, SystemEntropy};
+use circlestore_protocol::{Epoch, Intent};
 use rusqlite::Connection;
 use tempfile::TempDir;
 
-use crate::stage::{Stage, column, eager, run};
+use crate::{
+    mallory::Mallory,
+    restarts::{failure, restart, restore},
+    stage::{Stage, column, eager, run},
+};
 
 const SCHEMA: &str = "
     CREATE TABLE patient (id TEXT PRIMARY KEY);
@@ -130,67 +135,16 @@ fn a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_mig
     }
 }
 
-fn damage(folder: &TempDir, sql: &str) {
-    let sql = format!("PRAGMA foreign_keys = OFF; {sql}");
-    file_in(folder).execute_batch(&sql).unwrap();
-}
-
-/// The second circle is whole, and stays in view.
-#[test]
-fn a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store() {
-    let delete = "DELETE FROM patient";
-    let convert = "UPDATE note SET body = body || '!'";
-    for value in ["CAST(x'ff' AS TEXT)", "'nobody'", "CAST(circle AS BLOB)"] {
-        for (sql, is_a_migration) in [(delete, false), (convert, true)] {
-            // A delete passes over such a row.
-            if value == "'nobody'" && !is_a_migration {
-                continue;
-            }
-            let (mut stage, ben, folder, circle) = plot();
-            let ada = stage.ada.clone();
-            let other = stage.circle(&ada, &[&ben]);
-            run(
-                &ada,
-                &format!("INSERT INTO note VALUES ('{other}', 'c', '', 'a')"),
-            );
-            stage.sync(&[&ada, &ben]);
-            damage(
-                &folder,
-                &format!("UPDATE note SET circle = {value} WHERE id = 'a'"),
-            );
-            if is_a_migration {
-                ada.migrate_with(sql, Allow { destroy: true }).unwrap();
-            } else {
-                run(&ada, sql);
-            }
-            stage.sync(&[&ada]);
-
-            let (heard, _listening) = troubles(&ben);
-            run(&ben, "INSERT INTO patient VALUES ('queued')");
-            stage.sync_with(&ben, |_, _| {}).unwrap();
-            stage.sync(&[&ben, &ada]);
-            for query in [
-                "SELECT id FROM patient ORDER BY id",
-                "SELECT circle || id || body || ifnull(patient, '') FROM note ORDER BY id",
-            ] {
-                assert_eq!(column(&ben, query), column(&ada, query), "{value} {sql}");
-            }
-            assert_eq!(ben.damaged_audiences().unwrap(), []);
-            let heard = heard.lock().unwrap();
-            assert!(
-                heard.len() == 1 && heard[0].contains(&circle.to_string()),
-                "{heard:?}"
-            );
-        }
-    }
-}
-
-/// Ben has a queued write to a row whose key is then damaged, and has yet to read a delete that reaches it.
-fn with_a_write_to_a_damaged_row() -> (Stage, Device, TempDir) {
+/// Ben has yet to read a delete that reaches the damaged rows.
+fn with_a_damaged_audience() -> (Stage, Device, TempDir) {
     let (mut stage, ben, folder, _) = plot();
     let ada = stage.ada.clone();
-    run(&ben, "UPDATE note SET body = 'queued'");
-    damage(&folder, "UPDATE note SET circle = CAST(x'ff' AS TEXT)");
+    let (file, damage) = (
+        file_in(&folder),
+        "UPDATE note SET circle = CAST(x'ff' AS TEXT)",
+    );
+    file.execute_batch(&format!("PRAGMA foreign_keys = OFF; {damage}"))
+        .unwrap();
     run(&ada, "DELETE FROM patient");
     stage.sync(&[&ada]);
     (stage, ben, folder)
@@ -198,12 +152,7 @@ fn with_a_write_to_a_damaged_row() -> (Stage, Device, TempDir) {
 
 #[test]
 fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk() {
-    let (mut stage, ben, _folder) = with_a_write_to_a_damaged_row();
-    let error = ben
-        .execute("DELETE FROM patient", &[])
-        .map(drop)
-        .unwrap_err();
-    assert_eq!(error.name(), "DatabaseDamaged");
+    let (mut stage, ben, _folder) = with_a_damaged_audience();
     let error = stage.sync_with(&ben, |_, _| {}).unwrap_err();
     assert_eq!(error.name(), "DatabaseDamaged");
 }
@@ -211,8 +160,8 @@ fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failin
 // Known issue probe-10.
 #[test]
 #[should_panic(expected = "the store has stopped")]
-fn a_queued_write_to_a_circles_row_whose_key_is_damaged_does_not_stop_the_store() {
-    let (mut stage, ben, _folder) = with_a_write_to_a_damaged_row();
+fn a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store() {
+    let (mut stage, ben, _folder) = with_a_damaged_audience();
     let _ = stage.sync_with(&ben, |_, _| {});
     let patients = column(&ben, "SELECT id FROM patient");
     assert_eq!(patients, [], "the store has stopped");
@@ -271,4 +220,92 @@ fn undos_hold_up_no_write_while_a_circle_is_out_of_view() {
     ben.undo_delete(deletes[0], None).unwrap();
     stage.sync(&[&ben, &ada]);
     assert_eq!(column(&ada, "SELECT count(*) FROM note"), [3.into()]);
+}
+
+fn damage(folder: &TempDir, sql: &str) {
+    let sql = format!("PRAGMA foreign_keys = OFF; {sql}");
+    file_in(folder).execute_batch(&sql).unwrap();
+}
+
+#[test]
+fn a_queued_write_to_a_row_whose_key_is_damaged_is_reported_as_damage() {
+    let (mut stage, ben, folder, _) = plot();
+    let ada = stage.ada.clone();
+    run(&ben, "UPDATE note SET body = 'queued'");
+    damage(&folder, "UPDATE note SET circle = CAST(x'ff' AS TEXT)");
+    run(&ada, "DELETE FROM patient");
+    stage.sync(&[&ada]);
+    let refused = ben.execute("DELETE FROM patient", &[]).map(drop);
+    assert_eq!(refused.unwrap_err().name(), "DatabaseDamaged");
+    assert_eq!(failure(&mut stage, &ben), "DatabaseDamaged");
+}
+
+/// Ben's sync meets the damaged row and is cut off. A reset then voids the write that made that row.
+#[test]
+fn a_device_keeps_a_damaged_row_that_may_become_the_last_copy() {
+    for change in [
+        "body = body || CAST(x'ff' AS TEXT)",
+        "circle = CAST(x'ff' AS TEXT)",
+    ] {
+        let (mut stage, ben, folder, _) = plot();
+        let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+        let circle = stage.circle(&mallory.device, &[&ben]);
+        let open = |void| Intent::Open {
+            audience: circle.into(),
+            void,
+        };
+        mallory.make(&mut stage, &open(Vec::new()));
+        stage.sync(&[&ben]);
+        let insert = format!("INSERT INTO note VALUES ('{circle}', 'x', 'only', 'a')");
+        run(&ben, &insert);
+        stage.sync(&[&ben]);
+        damage(&folder, &format!("UPDATE note SET {change} WHERE id = 'x'"));
+        run(&ada, "DELETE FROM patient");
+        stage.sync(&[&ada]);
+
+        let mut has_connected = false;
+        let _ = stage.sync_with(&ben, |_, sent| {
+            if has_connected {
+                sent.clear();
+            }
+            has_connected |= !sent.is_empty();
+        });
+        mallory.make(&mut stage, &open(vec![Epoch(1)]));
+        let outcome = stage.sync_with(&ben, |_, _| {});
+
+        let copies = "SELECT (SELECT count(*) FROM note WHERE id = 'x')
+            + (SELECT count(*) FROM circlestore_voided_rows WHERE content ->> 'id' = 'x')";
+        assert_eq!(column(&ben, copies), [1.into()], "{change}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_restart_does_not_drop_a_row_whose_audience_cannot_be_read() {
+    let (mut stage, ben, folder, _) = plot();
+    let (ada, own) = (stage.ada.clone(), stage.circle(&ben, &[]));
+    let backup = stage.engine.backup();
+    let insert = format!("INSERT INTO note VALUES ('{own}', 'x', 'only', NULL)");
+    run(&ben, &insert);
+    stage.sync(&[&ben, &ada]);
+    damage(
+        &folder,
+        "UPDATE note SET circle = CAST(x'ff' AS TEXT) WHERE id = 'x'",
+    );
+
+    restore(&mut stage, &backup);
+    failure(&mut stage, &ada);
+    restart(&mut stage);
+    let outcome = stage.sync_with(&ben, |_, _| {});
+    let only = "SELECT body FROM note WHERE id = 'x'";
+    assert_eq!(column(&ben, only), ["only".into()], "{outcome:?}");
+    assert_eq!(outcome.unwrap_err().name(), "DatabaseDamaged");
+
+    damage(
+        &folder,
+        &format!("UPDATE note SET circle = '{own}' WHERE id = 'x'"),
+    );
+    stage.sync(&[&ben]);
+    let tablet = stage.link(&ben);
+    stage.sync(&[&tablet]);
+    assert_eq!(column(&tablet, only), ["only".into()]);
 }

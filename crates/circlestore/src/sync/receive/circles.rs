@@ -185,38 +185,6 @@ pub(in crate::sync) fn reload_after_failure(
     reload(batch, circle, None)
 }
 
-/// The same, after a fold has met a row that does not say whose it is. A circle's digest does, once the row is gone.
-pub(in crate::sync) fn reload_those_with_unreadable_rows(
-    batch: &mut ReceiveBatch<'_>,
-) -> Result<()> {
-    let unreadable = || circlestore_rows::Error::UnreadableAudience;
-    batch.take_writes_off()?;
-    batch.database.rows_mut().purge_rows_of_no_audience()?;
-    let rows = batch.database.rows();
-    let is_whole = |audience| -> Result<bool> {
-        Ok(rows.recompute_digest(audience)? == rows.digest(audience)?)
-    };
-    // Nothing can go on without the store's rows.
-    if !is_whole(Audience::Store)? {
-        return Err(unreadable().into());
-    }
-    let mut damaged = Vec::new();
-    for (&circle, state) in &batch.sync_state.held {
-        if state.load.is_none() && !is_whole(circle.into())? {
-            damaged.push(circle);
-        }
-    }
-    // The error would come back at every try if it had another cause.
-    if damaged.is_empty() {
-        return Err(unreadable().into());
-    }
-    damaged.into_iter().try_for_each(|circle| {
-        let cause = unreadable().into();
-        let error = circlestore_rows::Error::CircleFailed { circle, cause };
-        reload_after_failure(batch, circle, error.into())
-    })
-}
-
 /// The relay, or this device's reference history, no longer has what a replay needs.
 pub(in crate::sync) fn reload_from_checkpoint(
     batch: &mut ReceiveBatch<'_>,

@@ -432,6 +432,7 @@ fn set_aside(
         restarts: former.restarts().all().len().try_into().unwrap_or(u32::MAX),
         position: reached,
     };
+    rows.former_state().check_audiences()?;
     rows.former_state().keep_again(read)?;
     let own_times = outbox::times_of_items(database)?;
     let mut marks = database.kept_entries().take_marks()?;
