@@ -496,3 +496,10 @@ It also takes a custodian's having had company since as a way to lose a right. T
 `a_custodians_removal_is_rejected_if_it_is_queued_behind_her_add`, in `regressions/rights.rs`, fails without that correction.
 
 With those changes 25298, 26883, 28351 and 33830 held. Seeds 0 to 249 held with all but the last correction.
+
+Someone who had written neither then checked both corrections.
+
+- **26883.** The checker was wrong: P7 and the custodian's guide give her device no reason to hide rows that it has. A circle is written off only if no other user's device shows it, so only hers can be noted. Their rows are still compared with the oracle's, and every other device is judged as before. Nothing was changed.
+- **28351.** The checker was wrong: the custodian may add and remove only while she is alone. But the correction accepted any end of that right, and now asks for another member in the circle.
+  `company_is_a_cause_to_reject_only_the_custodians_earlier_changes_to_that_circle`, in `regressions/rights.rs`, asks the checker about every error, before that member comes and after.
+  It accepts only `NotPermitted`, and not for her change to another circle or for the newcomer's own. As with every cause, the member may have come at any time between the item's making and the check.

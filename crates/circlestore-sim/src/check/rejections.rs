@@ -190,12 +190,13 @@ impl Checker {
     /// she adds takes over, so here too she has lost a right although nobody has left.
     pub(super) fn follows_a_refilling(&self, request: &Request) -> bool {
         let states = self.states_since(request.made_at);
-        let may_admit = |state: &Members| {
-            state.custodian == Some(request.author)
-                && (request.circle()).is_some_and(|it| state.user_may_admit(request.author, it))
+        let others = |state: &Members| {
+            let members = state.circles.get(&request.circle()?)?;
+            let others = members.iter().filter(|(user, _)| *user != request.author);
+            (state.custodian == Some(request.author)).then(|| others.count())
         };
-        states.first().is_some_and(|(_, it)| may_admit(it))
-            && states.iter().any(|(_, it)| !may_admit(it))
+        states.first().is_some_and(|(_, it)| others(it) == Some(0))
+            && states.iter().any(|(_, it)| others(it) > Some(0))
     }
 
     fn is_superseded(&self, request: &Request, is_entitled: bool) -> bool {

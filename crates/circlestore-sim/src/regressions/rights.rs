@@ -152,6 +152,55 @@ fn a_custodians_removal_is_rejected_if_it_is_queued_behind_her_add() {
     });
 }
 
+/// She is alone in two circles, and her other device adds a member to one of them.
+#[test]
+fn company_is_a_cause_to_reject_only_the_custodians_earlier_changes_to_that_circle() {
+    play_freely(Mix::calm(), |world| {
+        name_custodian(world)?;
+        world.settle()?;
+        let (code, custodian) = (world.codes.remove(0), world.phones.len());
+        join_with(world, &code)?;
+        world.settle()?;
+        let other_device = world.link_to(custodian)?;
+        world.settle()?;
+        let hired = world.hire()?;
+        let (founder, nurse) = ([world.user(FOUNDER)], [world.user(hired)]);
+        let mut abandon = |name| -> Checked<_> {
+            let circle = world.phones[FOUNDER].device().create_circle(name)?;
+            world.change(FOUNDER, |it| {
+                it.remove_members_with(circle, &founder, circlestore::Allow::DESTROY)
+            })?;
+            world.settle().map(|()| circle)
+        };
+        let (refilled, empty) = (abandon("Refilled")?, abandon("Empty")?);
+
+        world.take_offline(custodian);
+        let items = [
+            world.queue(custodian, |it| it.remove_members(refilled, &founder))?,
+            world.queue(custodian, |it| it.add_members(refilled, &nurse, false))?,
+            world.queue(custodian, |it| it.add_members(empty, &nurse, false))?,
+        ];
+        let causes = |world: &World| items.map(|it| world.checker.causes_to_reject(custodian, it));
+        assert_eq!(causes(world), [[""; 0]; 3]);
+
+        world.change(other_device, |it| it.add_members(refilled, &founder, false))?;
+        world.settle()?;
+        let lost_right = &["NotPermitted"][..];
+        assert_eq!(causes(world), [lost_right, lost_right, &[]]);
+        let heirs = world.queue(FOUNDER, |it| it.add_members(refilled, &nurse, false))?;
+        assert_eq!(world.checker.causes_to_reject(FOUNDER, heirs), [""; 0]);
+        world.take_offline(FOUNDER);
+        world.phones[custodian].offline_until = 0;
+        world.settle()?;
+        assert_eq!(
+            items.map(|id| world.state_of(custodian, id)),
+            [ItemState::Rejected, ItemState::Rejected, ItemState::Applied]
+        );
+        world.heal()?;
+        conclude(world)
+    });
+}
+
 /// A debug build checks that each id's time is later than the one before. Random ones would pass that
 /// check in one of 720 runs at most.
 #[test]
