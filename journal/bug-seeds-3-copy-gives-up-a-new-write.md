@@ -32,6 +32,7 @@ but a withdrawal is final only if every part names the other ids' writes. Nothin
 One member could so stop another's writes to every audience, and it was taken out.
 
 `a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_that_it_can_read`, in `unreadable_circles.rs`, is expected to fail.
+So is `a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint`, in the simulation's `regressions/checkpoints.rs`, which stages a sole writer's false checkpoint and a write that spans the store and her circle.
 
 **Attacked.** By reading only, and before checkpoints and restarts were counted. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
 A relay cannot get that by hiding, adding or reordering entries, since the hash covers each write's id in order. Nothing was found.

@@ -371,6 +371,30 @@ fn the_custodian_keeps_the_rows_of_a_circle_that_her_new_device_cannot_load() {
     });
 }
 
+// Known issue seeds-3.
+#[test]
+#[should_panic(expected = "which no other copy had")]
+fn a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint() {
+    play_freely(with_checkpoints(SOON), |world| {
+        let circle = world.phones[FOUNDER].device().create_circle("Own")?;
+        world.insert(FOUNDER, &[circle.into()])?;
+        world.settle()?;
+        world.back_up(FOUNDER);
+        world.misleader = Some(Misleader::of_chunk_keys(FOUNDER));
+        world.fill(circle.into())?;
+        world.misleader = None;
+        world.set_rules(FOUNDER, |rules| rules.keeper = true);
+        (0..3).try_for_each(|_| world.fill(Store))?;
+        // A relay that has been running could still have the trimmed writes in memory.
+        world.restart_relays(world.relays.limits.clone());
+
+        faults::restore(world)?;
+        world.insert(FOUNDER, &[Store, circle.into()])?;
+        world.heal()?;
+        conclude(world)
+    });
+}
+
 #[test]
 fn a_checkpoint_with_a_false_chain_is_refused_and_not_taken_for_tampering() {
     stage_with_checkpoints(1, SOON, |world, circle| {
