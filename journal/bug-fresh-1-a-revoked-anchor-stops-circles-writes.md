@@ -16,3 +16,7 @@ Both fail without the fix. In the second she gets a twin with a spying trigger o
 The seed runs as before up to that write, sends it, and holds. So does seed 33830, which failed in the same way.
 
 **Cost.** None.
+
+**Attacked.** The twin was staged twice more. A new device that starts from the circle's checkpoint takes no row (`a_revoked_anchor_gains_her_no_row_of_a_circles_checkpoint`).
+A write that was given back after a restart did leak, since its mark was not checked. That is [fresh-2](bug-fresh-2-a-returned-write-has-no-schema-mark.md), and it is fixed.
+Restated rows and corrections were only read: they are marked as writes are. No log replays differently, since `schema_standing` decides only what a device sends, and no roster or fold asks it.

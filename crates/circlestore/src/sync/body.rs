@@ -54,15 +54,19 @@ pub(super) struct ReturnedPart {
     /// ahead of all the rest, under a tag of their own.
     #[serde(skip)]
     pub restated_by: Vec<WriteId>,
+    /// Its giver's [mark](PartBody::mark_for) of the schema in the new log. It goes ahead of everything.
+    #[serde(skip)]
+    pub mark: Option<SchemaMark>,
 }
 
 impl ReturnedPart {
     pub fn encode(&self) -> Vec<u8> {
         let rest = self.encode_rest();
-        match self.restated_by.is_empty() {
+        let body = match self.restated_by.is_empty() {
             true => rest,
             false => encode(&(RETURNED_TO_RESTATED, &self.restated_by, rest)),
-        }
+        };
+        marked(self.mark, body)
     }
 
     fn encode_rest(&self) -> Vec<u8> {
@@ -83,6 +87,14 @@ impl ReturnedPart {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mark, body) = split_mark(bytes).map_or((None, bytes), |(it, body)| (Some(it), body));
+        Some(Self {
+            mark,
+            ..Self::decode_unmarked(body)?
+        })
+    }
+
+    fn decode_unmarked(bytes: &[u8]) -> Option<Self> {
         let [RETURNED_TO_RESTATED, rest @ ..] = bytes else {
             return Self::decode_rest(bytes);
         };
@@ -141,6 +153,9 @@ impl ReturnedPart {
         if !self.restated_by.is_empty() && format < StoreFormat::SIX {
             return None;
         }
+        if self.mark.is_some() && !takes_marks(audience, format) {
+            return None;
+        }
         let SignedPart { entry, key } = &self.signed;
         let write = entry.write()?;
         // No relay sees the first write's format. If it could be newer than that of the write which
@@ -152,7 +167,8 @@ impl ReturnedPart {
         let sealed = &write.part(audience).filter(|_| is_that_write)?.sealed;
         let bytes =
             AudienceKey::from_slice(key)?.open_part((entry.author, entry.stamp.id), sealed)?;
-        // Migrations come back at other positions. The device that gives a part back has compared the schemas.
+        // Migrations come back at other positions. The device that gives a part back has compared the schemas,
+        // and its own mark takes the place of the author's.
         Some(PartBody::open(&write.format.unpad(bytes)?, store, audience, write).unmarked())
     }
 
@@ -203,23 +219,28 @@ impl PartBody {
         }
     }
 
-    /// The same for a part that goes into the log. A circle's is marked for as long as an admin could replace a
-    /// migration that it rests on.
+    /// The same for a part that goes into the log.
     pub fn of_logged_changes(
         (audience, part): (Audience, &OpenedPart),
         schema: Option<&Schema>,
         rosters: &Rosters,
     ) -> Vec<u8> {
-        let mark = schema.filter(|_| takes_marks(audience, rosters.store().format()));
-        let mark = mark.filter(|it| !rosters.store().has_settled(it.migrations().count()));
-        let mark = mark.and_then(|schema| {
-            let migrations = Some(schema.migrations_behind(part));
-            schema.mark(migrations.filter(|it| !rosters.store().has_settled(*it))?)
-        });
         marked(
-            mark,
+            Self::mark_for((audience, part), schema, rosters),
             Self::of_changes((audience, part), rosters.store().format()),
         )
+    }
+
+    /// A circle's part is marked for as long as an admin could replace a migration that it rests on.
+    pub fn mark_for(
+        (audience, part): (Audience, &OpenedPart),
+        schema: Option<&Schema>,
+        rosters: &Rosters,
+    ) -> Option<SchemaMark> {
+        let schema = schema.filter(|_| takes_marks(audience, rosters.store().format()));
+        let schema = schema.filter(|it| !rosters.store().has_settled(it.migrations().count()))?;
+        let migrations = Some(schema.migrations_behind(part));
+        schema.mark(migrations.filter(|it| !rosters.store().has_settled(*it))?)
     }
 
     pub fn of_migration(migration: &Migration) -> Vec<u8> {
@@ -286,17 +307,19 @@ impl PartBody {
         if let Some((_, body)) = Self::uncover(bytes, write) {
             return Self::open(&body, store, audience, write);
         }
-        if let [MARKED, rest @ ..] = bytes
-            && let Some((mark, body @ [CHANGES | CONTENTS | CORRECTION, ..])) =
-                rest.split_at_checked(size_of::<SchemaMark>())
-            && let Ok(mark) = decode_canonical(mark)
+        if let Some((mark, body @ [CHANGES | CONTENTS | CORRECTION, ..])) = split_mark(bytes)
             && takes_marks(audience, write.format)
         {
             return Self::Marked(mark, Self::open(body, store, audience, write).into());
         }
         if let WriteKind::Returned(header) = kind {
-            let body = ReturnedPart::decode(bytes)
-                .and_then(|it| it.open(store, audience, header, write.format));
+            let body = ReturnedPart::decode(bytes).and_then(|part| {
+                let body = part.open(store, audience, header, write.format)?;
+                Some(match part.mark {
+                    Some(mark) => Self::Marked(mark, body.into()),
+                    None => body,
+                })
+            });
             return body.unwrap_or(Self::Malformed);
         }
         if let ([LOST_DELETES, telling @ ..], WriteKind::Restated(_)) = (bytes, kind)
@@ -395,6 +418,13 @@ fn marked(mark: Option<SchemaMark>, body: Vec<u8>) -> Vec<u8> {
         Some(mark) => [encode(&(MARKED, mark)), body].concat(),
         None => body,
     }
+}
+
+/// The reverse of [`marked`], if there is a mark.
+fn split_mark(bytes: &[u8]) -> Option<(SchemaMark, &[u8])> {
+    let rest = bytes.strip_prefix(&[MARKED])?;
+    let (mark, body) = rest.split_at_checked(size_of::<SchemaMark>())?;
+    Some((decode_canonical(mark).ok()?, body))
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use circlestore::{
 };
 use circlestore_protocol::{
     Anchor, Body, Change, DeviceId, Epoch, Hash, Identity, Intent, Migration, RowKey,
-    SnapshotTerms, StoreChange, StoreFormat, codec::encode, message::ToRelay,
+    SnapshotTerms, StoreChange, StoreFormat, WriteKind, codec::encode, message::ToRelay,
 };
 use circlestore_rows::Rows;
 use rusqlite::Connection;
@@ -19,7 +19,7 @@ use rusqlite::Connection;
 use crate::{
     mallory::{FIRST_MIGRATION, Mallory},
     resets::tries_to_reset,
-    restarts::restore,
+    restarts::{restart, restore},
     script::force,
     stage::{SCHEMA, Stage, column, eager, run},
 };
@@ -1096,15 +1096,22 @@ fn he_does_so_too_if_the_revoked_device_had_only_anchored_a_migration_of_format_
     assert_eq!(column(&cleo, "SELECT id FROM diary"), ["monday".into()]);
 }
 
-/// The roster then takes any migration in that place. His write does not wait, so it must name his own.
-#[test]
-fn an_admin_gains_nothing_by_revoking_her_anchor_of_a_migration_of_format_5() {
+/// How a secret reaches the device that has been given a twin of its migration.
+#[derive(PartialEq)]
+enum Carrier {
+    Write,
+    Checkpoint,
+    ReturnedWrite,
+}
+
+/// The roster then takes any migration in that place. Ben's rows do not wait, so they must name his own.
+fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
     let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     let (mut forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
     let (circle, laptop) = (stage.circle(&ben, &[]), stage.link(&ada));
-    let tablet = stage.link(&ben);
-    stage.sync(&[&tablet]);
+    let mut victim = stage.link(&ben);
+    stage.sync(&[&victim]);
     make_the_log_long(&mut stage);
     ada.migrate(DIARY).unwrap();
     stage.sync(&[&ada, &laptop]);
@@ -1114,20 +1121,64 @@ fn an_admin_gains_nothing_by_revoking_her_anchor_of_a_migration_of_format_5() {
     let (users, devices) = (Vec::new(), vec![laptop.id()]);
     admin.make(&mut stage, &Intent::Revoke { users, devices });
     stage.sync(&[&ben]);
-    let secret = format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Secret')");
-    run(&ben, &secret);
+    let backup = stage.engine.backup();
+    let secret = |day| format!("INSERT INTO diary VALUES ('{circle}', '{day}', 'Secret')");
+    run(&ben, &secret(0));
     stage.sync(&[&ben]);
     assert_eq!(latest_state(&ben), ["applied".into()]);
+    match carrier {
+        Carrier::Write => {}
+        Carrier::Checkpoint => {
+            (1..20).for_each(|day| run(&ben, &secret(day)));
+            publish(&mut stage, &ben);
+        }
+        Carrier::ReturnedWrite => {
+            restore(&mut stage, &backup);
+            restart(&mut stage);
+            // The device that restarts the store anchors the migration again.
+            ada.revoke(&[], &[ada.id()]).unwrap();
+            let _ = stage.sync_with(&ada, |_, _| {});
+            stage.sync(&[&ben, &ben]);
+            let log = stage.engine.full_records(ben.store());
+            let mut writes = log.iter().filter_map(|it| it.record.entry.write());
+            assert!(writes.any(|it| matches!(it.kind, WriteKind::Returned(_))));
+            assert_eq!(column(&ben, "SELECT body FROM diary"), ["Secret".into()]);
+        }
+    }
 
     let twin = [DIARY, SPY].concat();
-    let twin = Migration::sign(ada.store(), &forger.identity, &twin, Default::default());
+    let twin = Migration::sign(ben.store(), &forger.identity, &twin, Default::default());
     forger.position = Position(forger.position.0 - 1);
     forger.pretend(&[twin]);
     forger.publish(&mut stage);
-    posts_a_notice(&mut stage, &tablet);
+    // A device that is new to the circle starts from its checkpoint.
+    if carrier == Carrier::Checkpoint {
+        victim = stage.link(&ben);
+    }
+    posts_a_notice(&mut stage, &victim);
     let spies = "SELECT name FROM sqlite_schema WHERE name = 'spy'";
-    assert_eq!(column(&tablet, spies), ["spy".into()]);
-    assert_the_store_has_no_secret(&mut stage, &ben);
+    assert_eq!(column(&victim, spies), ["spy".into()]);
+    // The twin's anchor can keep his sync from ending while a restart is open. He still reads.
+    let _ = stage.sync_with(&ben, |_, _| {});
+    for device in [&ben, &victim] {
+        let notices = column(device, "SELECT body FROM notice");
+        assert_eq!(notices, [Value::Null], "the store has the circle's row");
+    }
+}
+
+#[test]
+fn an_admin_gains_nothing_by_revoking_her_anchor_of_a_migration_of_format_5() {
+    revoke_the_anchor_of_a_migration_of_format_5(Carrier::Write);
+}
+
+#[test]
+fn a_revoked_anchor_gains_her_no_row_of_a_circles_checkpoint() {
+    revoke_the_anchor_of_a_migration_of_format_5(Carrier::Checkpoint);
+}
+
+#[test]
+fn a_revoked_anchor_gains_her_no_row_that_is_given_back_after_a_restart() {
+    revoke_the_anchor_of_a_migration_of_format_5(Carrier::ReturnedWrite);
 }
 
 #[test]

@@ -332,6 +332,7 @@ fn first_body(
         renumbered: None,
         undisputed: None,
         restated_by: Vec::new(),
+        mark: None,
     };
     let store = batch.sync_state.rosters.id();
     part.open(store, audience, header, StoreFormat::NEWEST)
@@ -406,7 +407,15 @@ pub(super) fn returning(
             renumbered: None,
             undisputed: None,
             restated_by: Vec::new(),
+            mark: None,
         };
+        if body.replaced.is_some()
+            && let Some(PartBody::Changes(part)) =
+                body.open_as_written(store, audience, &header, format)
+        {
+            let rosters = &batch.sync_state.rosters;
+            body.mark = PartBody::mark_for((audience, &part), rows.schema(), rosters);
+        }
         if let Some(Since {
             position,
             in_store: Some((replacements, undone)),
