@@ -13,3 +13,5 @@ If she had edited it and moved it back, the store kept the value from before her
 **Test.** `a_removed_members_move_comes_back_whole_if_a_member_has_it`, in `attacks/restart_handovers.rs`. It failed without the fix.
 
 **Cost.** If no other device had read the move, the row is now in her list, and not in the store.
+
+**Attacked.** By someone who had not written the fix. Staged: a mover who is an admin, in both orders, and a manager who gives the move back before he removes her. The move applied each time, and the row was not in the store.

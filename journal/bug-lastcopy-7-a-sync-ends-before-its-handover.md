@@ -12,3 +12,6 @@ The removed member's device erased the circle and reported `Current`, with its h
 **Test.** `a_sync_does_not_end_while_a_handover_waits_for_the_stores_next_key`, in `attacks/restart_handovers.rs`. It failed without the fix.
 
 **Cost.** That sync waits for its turn, as it would for a write.
+
+**Attacked.** By someone who had not written the fix. Staged: the device is revoked as it asks for its turn. Its sync ends as `Revoked`, it has no rows, and it logs no handover (`a_device_that_is_revoked_while_its_handover_waits_for_a_turn_ends_and_erases`).
+Only read: the flag is worked out again at each step, is cleared for a device that is out of the store, and ends with its connection. No erasing waits for it. A device that is over its budget does not set it.

@@ -550,6 +550,11 @@ fn a_moved_row_is_kept_although_no_admin_had_read_the_move() {
     for is_admin in [false, true] {
         let (mut lost, [_, ben, cleo, _]) = LostMove::new(is_admin);
         lost.restart(&[&cleo], &[&cleo, &ben]);
+        assert_eq!(column(&cleo, MASKS), column(&ben, MASKS));
+        let item = cleo.outbox_item(lost.write).unwrap().unwrap();
+        let is_in_the_store = !column(&cleo, MASKS).is_empty();
+        let outcome = if is_in_the_store { "lost" } else { "applied" };
+        assert_eq!(item.state.name(), outcome);
         let copies = [column(&ben, MASKS), column(&cleo, LISTED_MASKS)].concat();
         assert_eq!(
             copies,
@@ -557,6 +562,28 @@ fn a_moved_row_is_kept_although_no_admin_had_read_the_move() {
             "the row is gone, or is there twice"
         );
     }
+}
+
+// Known issue keys-7. The row is only in her list.
+#[test]
+#[should_panic(expected = "no member has the row")]
+fn a_member_has_a_moved_row_although_only_its_removed_mover_had_read_the_move() {
+    let (mut lost, [_, ben, cleo, _]) = LostMove::new(false);
+    lost.restart(&[&cleo], &[&cleo, &ben]);
+    let rows = column(&ben, MASKS);
+    assert_eq!(rows, [Value::from(7)], "no member has the row");
+}
+
+// Known issue lastcopy-8. Her device cannot tell this from the case above.
+#[test]
+#[should_panic(expected = "she keeps a row of the circle")]
+fn a_removed_member_keeps_no_moved_row_that_a_member_gives_back_after_her() {
+    let (mut lost, [_, ben, cleo, _]) = LostMove::new(false);
+    lost.stage.sync(&[&ben]);
+    lost.restart(&[&cleo], &[&cleo, &ben]);
+    assert_eq!(column(&ben, MASKS), [Value::from(7)]);
+    let listed = column(&cleo, LISTED_MASKS);
+    assert_eq!(listed, [], "she keeps a row of the circle");
 }
 
 #[test]
@@ -576,9 +603,9 @@ fn a_moved_row_is_kept_although_an_outsider_has_taken_it_out_of_the_store_again(
 
 #[test]
 fn a_removed_members_move_comes_back_whole_if_a_member_has_it() {
-    for is_restated in [false, true] {
+    for (is_restated, is_admin) in [(false, false), (false, true), (true, false)] {
         for is_ben_first in [false, true] {
-            let (mut lost, [_, ben, cleo, dan]) = LostMove::new(false);
+            let (mut lost, [_, ben, cleo, dan]) = LostMove::new(is_admin);
             lost.stage.sync(&[&ben]);
             run(&ben, "UPDATE stock SET taken = taken + 100");
             lost.stage.sync(&[&ben]);
@@ -587,14 +614,86 @@ fn a_removed_members_move_comes_back_whole_if_a_member_has_it() {
             }
             let first = if is_ben_first { &ben } else { &cleo };
             lost.restart(&[&cleo], &[first, &cleo, &ben, &dan]);
-            assert_eq!(column(&dan, MASKS), [], "the row is in the store again");
+            for outsider in [&dan, &cleo] {
+                assert_eq!(column(outsider, MASKS), [], "the row is in the store again");
+            }
             assert_eq!(column(&ben, MASKS), [Value::from(107)]);
             let item = cleo.outbox_item(lost.write).unwrap().unwrap();
             assert_eq!(item.state.name(), "applied");
-            // She has what the store had shown to everyone, and not Ben's edit.
-            assert_eq!(column(&cleo, LISTED_MASKS), [Value::from(7)]);
+            // Unless she has seen the move come back whole, she has what the store had shown, and not Ben's edit.
+            let kept = (is_restated || !is_ben_first).then_some(Value::from(7));
+            assert_eq!(column(&cleo, LISTED_MASKS), Vec::from_iter(kept));
         }
     }
+}
+
+#[test]
+fn a_removed_member_lists_no_moved_row_that_a_manager_has_given_back_before_removing_her() {
+    for is_admin in [false, true] {
+        let (mut lost, [_, ben, cleo, _]) = LostMove::new(is_admin);
+        let stage = &mut lost.stage;
+        stage.sync(&[&ben]);
+        restore_by_command(stage, &lost.backup);
+        restart(stage);
+        remove(stage, &ben, lost.circle, &cleo);
+        stage.sync(&[&cleo, &ben]);
+        end_restart(stage);
+        stage.sync(&[&cleo, &ben]);
+        assert_eq!(column(&ben, MASKS), [Value::from(7)]);
+        assert_eq!([MASKS, ERRORS].map(|it| column(&cleo, it)), [[], []]);
+        let item = cleo.outbox_item(lost.write).unwrap().unwrap();
+        assert_eq!(item.state.name(), "applied");
+    }
+}
+
+#[test]
+fn a_moved_row_is_kept_although_a_second_restore_loses_the_move_that_had_come_back() {
+    let (mut lost, [_, ben, cleo, _]) = LostMove::new(false);
+    lost.stage.sync(&[&ben]);
+    restore_by_command(&mut lost.stage, &lost.backup);
+    restart(&mut lost.stage);
+    lost.stage.sync(&[&ben, &cleo]);
+    lost.restart(&[&cleo], &[&cleo]);
+    assert_eq!(column(&cleo, LISTED_MASKS), [Value::from(7)]);
+}
+
+#[test]
+fn a_removed_member_lists_no_moved_row_if_no_restore_has_lost_the_move() {
+    for how in ["no restart", "only a restart", "a later backup"] {
+        let (mut lost, [ada, _, cleo, _]) = LostMove::new(false);
+        let stage = &mut lost.stage;
+        if how == "a later backup" {
+            let backup = stage.engine.backup();
+            run(&cleo, "INSERT INTO stock (id) VALUES ('gloves')");
+            stage.sync(&[&cleo]);
+            restore_by_command(stage, &backup);
+        }
+        if how != "no restart" {
+            restart(stage);
+        }
+        remove(stage, &ada, lost.circle, &cleo);
+        stage.sync(&[&cleo, &cleo]);
+        let kept = [MASKS, ERRORS].map(|it| column(&cleo, it));
+        assert_eq!(kept, [[], []], "{how}");
+    }
+}
+
+#[test]
+fn a_removed_member_lists_no_row_of_the_circle_that_she_had_failed_to_move_through_the_store() {
+    let (mut lost, [_, ben, cleo, _]) = LostMove::new(false);
+    let (stage, circle) = (&mut lost.stage, Audience::from(lost.circle));
+    stage.sync(&[&ben]);
+    run(&ben, "UPDATE stock SET taken = 50");
+    stage.sync(&[&ben, &cleo]);
+    lost.backup = stage.engine.backup();
+    for (from, to) in [(circle, Audience::Store), (Audience::Store, circle)] {
+        cleo.move_row("stock", &["masks".into()], from, to).unwrap();
+    }
+    run(&ben, "UPDATE stock SET taken = 60");
+    stage.sync(&[&ben, &cleo]);
+    lost.restart(&[&cleo], &[&cleo, &ben]);
+    assert_eq!(column(&ben, MASKS), [Value::from(60)]);
+    assert_eq!([MASKS, ERRORS].map(|it| column(&cleo, it)), [[], []]);
 }
 
 #[test]
@@ -616,6 +715,35 @@ fn a_removed_member_lists_no_row_that_has_stayed_in_the_store_or_that_came_from_
     stage.sync(&[&cleo, &cleo]);
     assert_eq!(column(&cleo, MASKS), [Value::from(8)]);
     assert_eq!(column(&cleo, ERRORS), []);
+}
+
+#[test]
+fn a_removed_member_lists_no_row_of_the_circle_that_refers_to_one_that_she_had_moved() {
+    let schema = format!(
+        "CREATE TABLE dose (
+            circle TEXT NOT NULL REFERENCES circlestore_circles,
+            id TEXT NOT NULL, stock_audience TEXT NOT NULL, stock TEXT NOT NULL, drug TEXT,
+            PRIMARY KEY (circle, id),
+            FOREIGN KEY (stock_audience, stock) REFERENCES stock ON DELETE CASCADE);
+        {}",
+        crate::backups::SCHEMA
+    );
+    let mut stage = Stage::with_schema(&schema);
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    stage.sync(&[&ben]);
+    let circle = stage.circle(&ben, &[&cleo]);
+    let dose = format!("INSERT INTO dose VALUES ('{circle}', 'his', 'store', 'masks', 'warfarin')");
+    run(&ben, &dose);
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    (cleo.move_row("stock", &["masks".into()], Audience::Store, circle.into())).unwrap();
+    stage.sync(&[&cleo]);
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    remove(&mut stage, &ada, circle, &cleo);
+    stage.sync(&[&cleo, &cleo]);
+    let listed = "SELECT content ->> 'id' FROM circlestore_voided_rows";
+    assert_eq!(column(&cleo, listed), [Value::from("masks")]);
 }
 
 #[test]
@@ -698,6 +826,32 @@ fn a_sync_does_not_end_while_a_handover_waits_for_the_stores_next_key() {
         let listed = column(&ben, VOIDED_NOTES);
         assert_eq!(listed, [Value::from("saved")], "no device shows the note");
     }
+}
+
+#[test]
+fn a_device_that_is_revoked_while_its_handover_waits_for_a_turn_ends_and_erases() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let eve = stage.hire("Eve");
+    let backup = stage.engine.backup();
+    run(&ben, &note(circle, "saved"));
+    stage.sync(&[&ben, &cleo]);
+    ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
+    remove(&mut stage, &ada, circle, &cleo);
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    let mut has_asked = false;
+    let ended = stage.sync_with(&cleo, |stage, messages| {
+        if (messages.iter()).any(|it| matches!(it, ToRelay::AskReservation)) && !has_asked {
+            has_asked = true;
+            ada.revoke(&[cleo.user().unwrap()], &[]).unwrap();
+            stage.sync(&[&ada]);
+        }
+    });
+    assert!(has_asked);
+    assert_eq!(ended.unwrap(), circlestore::SyncStatus::Revoked);
+    assert_eq!(count_handovers(&stage), 0);
+    let left = cleo.query("SELECT * FROM stock", &[]);
+    assert!(left.is_err() || column(&cleo, "SELECT id FROM stock").is_empty());
 }
 
 #[test]

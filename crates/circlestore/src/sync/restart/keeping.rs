@@ -123,6 +123,10 @@ pub(in crate::sync) fn note_write(
     };
     if audience == Audience::Store && write.returned().is_some() {
         handover::note_given_back(batch, (position, entry.author), &signed.entry)?;
+        let is_own = sync_state.user_of(entry.actor()) == user;
+        if is_own && write.is_spanning() && sync_state.recovery.latest().is_some() {
+            own_writes::note_back_whole(database, proof.id, entry.author)?;
+        }
     }
     let resolved = body
         .changes()

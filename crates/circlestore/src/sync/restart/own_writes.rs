@@ -7,7 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Audience, Position, Rejection, ReturnedWrite, Rosters};
+use circlestore_protocol::{
+    Audience, DeviceId, Position, Rejection, ReturnedWrite, Rosters, WriteId,
+};
 use circlestore_rows::{Loss, OpenedPart, RowChange, WritePurpose};
 
 use super::{
@@ -29,6 +31,11 @@ pub(super) const LOST_FROM: &str = "lost from";
 /// The same for this device's own writes, of which it can tell more.
 pub(super) const OWN_LOST_FROM: &str = "own writes lost from";
 type LostFrom = BTreeMap<u32, Position>;
+/// The record of the user's latest spanning writes that the present log has got back with more than their store part,
+/// and of the devices that gave them back.
+pub(super) const BACK_WHOLE: &str = "own writes back whole";
+type BackWhole = Vec<(WriteId, DeviceId)>;
+const MOST_BACK_WHOLE: usize = 1024;
 
 /// Notes that position, as the device leaves `former` for `restored`, which ends at `head`.
 pub(super) fn note_rewind(
@@ -43,7 +50,16 @@ pub(super) fn note_rewind(
     let first_new = restarts.find(|it| known.iter().all(|known| known.id != it.id));
     let mut lost_from: LostFrom = database.get(LOST_FROM)?.unwrap_or_default();
     lost_from.insert(rewinds, first_new.map_or(head.next(), |it| it.position));
+    database.forget(BACK_WHOLE)?;
     database.put(LOST_FROM, &lost_from)
+}
+
+/// Follows a write of the user's that `giver` has given back to the store and to a circle at once.
+pub(super) fn note_back_whole(database: &Database, write: WriteId, giver: DeviceId) -> Result<()> {
+    let mut back: BackWhole = database.get(BACK_WHOLE)?.unwrap_or_default();
+    back.insert(0, (write, giver));
+    back.truncate(MOST_BACK_WHOLE);
+    database.put(BACK_WHOLE, &back)
 }
 
 /// Notes where the restored log has this device's last entry, just before the device leaves its own log. A write of
@@ -159,20 +175,21 @@ fn own_changes(batch: &ReceiveBatch<'_>, owed: &Owed<KeptWrite>) -> Result<Optio
     // Any other move, an undo or a restore copies the rows of a circle. So does what she has restated earlier.
     let is_listed = match part.terms.purpose {
         WritePurpose::Edit => true,
-        WritePurpose::Move => may_be_the_last_copy(batch, &header, &owed.kept, &part)?,
+        WritePurpose::Move => may_be_the_last_copy(batch, &header, owed, &part)?,
         _ => false,
     };
     Ok((is_listed && !part.terms.restates).then_some(part))
 }
 
-/// Whether a move's part inserts only rows of the store, which the store may no longer have and no member will list.
+/// Whether a move's part inserts only rows of the store, which the store may no longer have, and which no member is
+/// known to have or to list.
 fn may_be_the_last_copy(
     batch: &ReceiveBatch<'_>,
     header: &ReturnedWrite,
-    kept: &KeptWrite,
+    owed: &Owed<KeptWrite>,
     part: &OpenedPart,
 ) -> Result<bool> {
-    let database = &*batch.database;
+    let (database, kept, rosters) = (&*batch.database, &owed.kept, &batch.sync_state.rosters);
     let write = kept.signed.entry.write();
     // After a delete, an insert may be one of the circle's own rows under a new key.
     let is_from_the_store = write.is_some_and(|it| it.in_store && it.slots.len() == 2)
@@ -180,7 +197,12 @@ fn may_be_the_last_copy(
     let folded = Position::START..=database.progress().data.position;
     let losses = database.rows().losses();
     let loss = losses.loss_of(Audience::Store, header.author, header.proof.id, folded)?;
+    // The device is not shown the other part, and anyone can add one for a circle of her own.
+    let is_member = |it| rosters.access(it, owed.audience, Rosters::NOW).is_some();
+    let back: BackWhole = database.get(BACK_WHOLE)?.unwrap_or_default();
+    let is_back = (back.iter()).any(|&(id, giver)| id == header.proof.id && is_member(giver));
     Ok(is_from_the_store
+        && !is_back
         && kept.loss.or(loss).is_none()
         && !handover::will_count(batch, &header.proof)?)
 }

@@ -234,6 +234,7 @@ impl Recovery {
         database.forget(super::unreturned::FORGOTTEN_AUTHORS)?;
         database.forget(super::own_writes::LOST_FROM)?;
         database.forget(super::own_writes::OWN_LOST_FROM)?;
+        database.forget(super::own_writes::BACK_WHOLE)?;
         database.rows().lost_deletes().forget()?;
         self.latest = None;
         database.put(RECORD, self)
