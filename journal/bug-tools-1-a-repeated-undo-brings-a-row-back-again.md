@@ -19,13 +19,13 @@ That left an undo which is made on a device that has yet to read the first one f
 - In format 5, two undos in the store cross on their way to the relay, and the row is also moved or deleted in that time.
 - A restart has restated rows, and not given back the first undo's write. Its row had been edited, moved or deleted before the relay was lost, so no restated row shows that it had been back.
 - An undo was lost with a relay, and is given back behind a newer one in one of the ways that [undone-7](bug-undone-7-a-lost-undo-was-given-back-behind-a-newer-one.md) lists.
-- A migration between the two has changed the row's key, and has also filled a column from one that it drops. This was only read.
+- A migration between the two has filled a column from one that it drops. The record has lost that value. Comparing the rest withdrew the undo of another row, and was taken out ([undone-9](bug-undone-9-an-undo-was-withdrawn-for-another-row.md)).
 
-[undone-5](bug-undone-5-two-undos-were-compared-by-values-that-one-lacked.md), [undone-6](bug-undone-6-restated-rows-hid-the-first-undo.md) and undone-7 have fixed the plain forms of the last three.
+[undone-6](bug-undone-6-restated-rows-hid-the-first-undo.md) and undone-7 have fixed the plain forms of the two cases with a restart.
 Naming its delete in each undo would not replace those fixes. Restated rows have no undo, and one delete is undone in shares, so rows would still have to be compared. That was reasoned, and not built.
 
 **Tests.** `a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first`, in `rows/tests/fold/undeleting.rs`, failed without the fix. The next shows that a reused key hides no row.
-These are expected to fail: `an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back` and `an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records` in that file, and the three in `attacks/repeated_undos.rs` that are marked as known issues of tools-1.
+These are expected to fail: `an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back` and `an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records` in that file, and the five in `attacks/repeated_undos.rs` that are marked as known issues of tools-1.
 
 **Cost.** Devices and checkpoints hold an undone row a second time, for the retention. `circlestore_deletions` has two more kinds of record, from which an older reader inserts nothing. An app that lists deletes must leave those out, as the simulation and the promise check now do when they read that view. Planning an undo looks through the audience's later records.
 

@@ -14,4 +14,4 @@ So it did if the waiting undo had left out a large value, and the other could ca
 **Cost.** An undo is also withdrawn behind one of another row with its key, if the two differ only in such values. It can be repeated.
 
 **Attacked.** By someone who had not written the fix. The bound of 1,000 bytes broke: an undo leaves out values of any size first if no constraint reads them.
-That and a record that cannot be converted are fixed in [undone-5](bug-undone-5-two-undos-were-compared-by-values-that-one-lacked.md).
+That is fixed in [undone-5](bug-undone-5-two-undos-were-compared-by-values-that-one-lacked.md). A record that cannot be converted is listed in [tools-1](bug-tools-1-a-repeated-undo-brings-a-row-back-again.md).

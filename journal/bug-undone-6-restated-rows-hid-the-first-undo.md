@@ -14,3 +14,6 @@ Status: partly fixed.
 
 **What is left.** The row was edited, moved or deleted before the relay was lost, or a migration since its delete has changed its text. No restated row then equals the deleted one. A restart would have to carry the records themselves, which was not built.
 `an_undo_loses_to_one_whose_row_was_deleted_again_before_a_restart_restated_the_rest` is expected to fail.
+
+**Attacked.** By someone who had not written the fix, and it held. Staged: a circle whose manager restates the row. The waiting undo loses, and an undo of the newer delete still brings the row back (`an_undo_loses_to_one_whose_rows_a_circles_manager_has_restated`).
+Only read: a row that wrongly counts as having come back equals the deleted one. So its content is in its table, or in the record of whatever has deleted it since.

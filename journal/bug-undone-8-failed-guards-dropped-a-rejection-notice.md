@@ -12,3 +12,5 @@ By reading, a restored copy of the device could then send it, once the rosters n
 **Test.** `a_write_that_is_rejected_after_many_failed_guards_gets_its_notice`, in `attacks/repeated_undos.rs`, failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** By someone who had not written the fix, by reading only. The two counts add up to the former one, and are reset together, so a removal goes ahead exactly when it did.

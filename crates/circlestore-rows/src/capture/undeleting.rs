@@ -167,7 +167,10 @@ impl<'a> UndoPlanner<'a> {
         Ok((changes.iter()).any(|it| returns.covers(self.tables, audience, it)))
     }
 
-    /// Whether the writes from `first` on have brought back all that a lost part did, and some of it has gone again.
+    /// Whether the writes from `first` on have brought back all of a lost part's rows, and one has gone again.
+    ///
+    /// A part that sets references does not count. A lost delete in another audience may have nulled them again,
+    /// and the part may be the undo of that one.
     pub fn is_repeated_from(
         &self,
         (audience, part): (Audience, &OpenedPart),
@@ -177,17 +180,13 @@ impl<'a> UndoPlanner<'a> {
         let returns = tables.returns_after(audience, Position(first.0.saturating_sub(1)))?;
         let mut is_gone_again = false;
         for change in converted_changes(tables, audience, part)? {
+            let is_repeated = matches!(change, RowChange::Insert { .. })
+                && returns.covers(tables, audience, &change);
             let named = tables.row_named_by(audience, &change);
-            let Some((table, like)) = named.filter(|_| returns.covers(tables, audience, &change))
-            else {
+            let Some((table, like)) = named.filter(|_| is_repeated) else {
                 return Ok(false);
             };
-            is_gone_again |= match (tables.row(table, &like)?, &change) {
-                (Some(row), RowChange::Update { values, .. }) => {
-                    values.iter().any(|(id, value)| row.get(*id) != Some(value))
-                }
-                (shown, _) => shown.is_none(),
-            };
+            is_gone_again |= tables.row(table, &like)?.is_none();
         }
         Ok(is_gone_again)
     }

@@ -271,25 +271,6 @@ impl Content<'_> {
         Ok(Ok(change.map(|change| Redo { change, amounts })))
     }
 
-    /// Its table, and those of its values that no migration has since converted or dropped.
-    pub(crate) fn unchanged_values<'t>(
-        &self,
-        tables: Tables<'t>,
-    ) -> Option<(&'t Table, BTreeMap<ColumnId, Value>)> {
-        let schema = tables.catalog().schema();
-        let table = schema.table_named_at(self.table, self.position)?;
-        let translator = Translator {
-            tables,
-            audience: self.audience,
-            seen: schema.rewrites_through(self.position),
-            position: LATEST,
-            format: StoreFormat::NEWEST,
-        };
-        let (mut values, _) = self.values(table, LATEST, false).ok()?;
-        values.retain(|id, _| !translator.converts(table, *id));
-        table.can_hold(self.audience).then_some((table, values))
-    }
-
     /// It as a change to the columns that its table has at `last`, with the values of those that
     /// remain at `kept_at`.
     fn change(

@@ -37,8 +37,7 @@ const LEAST_DEFERRED_BYTES: u64 = 1000;
 /// What has come back to an audience since one position, under today's schema and by primary key.
 #[derive(Default)]
 pub(crate) struct Returns {
-    /// Each has the values that are known. A migration may have made the others from one that it has erased.
-    rows: BTreeMap<Key, Vec<BTreeMap<ColumnId, Value>>>,
+    rows: BTreeMap<Key, Vec<Row>>,
     /// The references that have been set again, and the values that were filled in after their rows.
     values: BTreeMap<Key, Vec<(ColumnId, Value)>>,
 }
@@ -57,28 +56,13 @@ impl Returns {
             };
             let key = Key::primary(table, &row);
             match change {
-                RowChange::Insert { .. } => {
-                    let values = table.sent_columns(LATEST).map(|id| (id, row[id].clone()));
-                    self.rows.entry(key).or_default().push(values.collect())
-                }
+                RowChange::Insert { .. } => self.rows.entry(key).or_default().push(row),
                 RowChange::Update { values, .. } => {
                     self.values.entry(key).or_default().extend(values)
                 }
                 RowChange::Delete { .. } => {}
             }
         }
-    }
-
-    /// Counts a row whose record cannot be converted to today's schema, unless its key may have changed.
-    fn add_unconverted(&mut self, tables: Tables<'_>, record: &Content<'_>) -> Option<()> {
-        let (table, values) = record.unchanged_values(tables)?;
-        let mut row = tables.catalog().blank_row(table, record.audience);
-        for id in table.sent_key() {
-            row[id] = values.get(&id)?.clone();
-        }
-        let key = Key::primary(table, &row);
-        self.rows.entry(key).or_default().push(values);
-        Some(())
     }
 
     pub(crate) fn has_rows(&self) -> bool {
@@ -122,13 +106,13 @@ impl Returns {
         may_lack: impl Fn(ColumnId, &Value) -> bool,
     ) -> bool {
         let key = Key::primary(table, row);
-        let is_same = |other: &BTreeMap<ColumnId, Value>| {
-            other.iter().all(|(&id, other)| {
-                row[id] == *other
+        let is_same = |other: &Row| {
+            (table.sent_columns(LATEST)).all(|id| {
+                row[id] == other[id]
                     // The records have lost such a value, and an unsent write has not.
                     || table.columns[id].past.dropped.is_some()
-                    || other.is_null() && may_be_nulled(table, id)
-                    || may_lack(id, other)
+                    || other[id].is_null() && may_be_nulled(table, id)
+                    || may_lack(id, &other[id])
                     || self.has_value(&key, &(id, row[id].clone()))
             })
         };
@@ -219,10 +203,9 @@ impl Tables<'_> {
                 is_a_whole_row,
             };
             let kind = if is_a_whole_row { "insert" } else { "update" };
-            match content.redo(kind, *self, Redoing::Drafting)? {
-                Ok(redo) => returns.add(*self, audience, redo.map(|it| it.change)),
-                Err(_) if is_a_whole_row => _ = returns.add_unconverted(*self, &content),
-                Err(_) => {}
+            // What is left of a record that cannot be converted may fit another row, whose last copy is an unsent undo.
+            if let Ok(redo) = content.redo(kind, *self, Redoing::Drafting)? {
+                returns.add(*self, audience, redo.map(|it| it.change));
             }
         }
         Ok(returns)

@@ -118,13 +118,6 @@ impl<'a> Translator<'a> {
             || self.columns_read(table)?.contains(&id))
     }
 
-    /// Whether a missed conversion sets this column.
-    pub(crate) fn converts(&self, table: &Table, id: ColumnId) -> bool {
-        let conversions = self.conversions_of(table.id);
-        let mut outputs = conversions.iter().flat_map(|it| &it.conversion.outputs);
-        outputs.any(|it| it.column == id)
-    }
-
     /// Whether the values that the migration at `position` puts in a column may be the column's own, which
     /// an earlier migration took elsewhere. It makes no difference whether the author had seen that one: the
     /// column kept its old meaning until this one.

@@ -510,7 +510,7 @@ fn a_pending_write_waits_for_a_lost_migration_that_it_was_made_after() {
 
 /// A clock that is ahead by so many days.
 #[derive(Default)]
-struct DaysAhead(AtomicU64);
+pub struct DaysAhead(pub AtomicU64);
 
 impl Entropy for DaysAhead {
     fn fill(&self, bytes: &mut [u8]) {
