@@ -15,9 +15,10 @@ The stranger read the remover's next write, which breaks P83, in each of these c
 **Fix.** A device lists the former managers and the managers' ended devices as it rewinds (`sync/restart/former_managers.rs`). A snapshot speaks for nobody who came in before the last of them had left, whether or not his removal seems lost.
 If it may have forgotten one, that is as far as it has forgotten. The same holds for those whom the device had welcomed before.
 
-**Tests.** Those in `crates/circlestore/tests/attacks/restart_removed_managers.rs`. Each failed without the fix. Only its author has tried it.
+**Tests.** Those in `crates/circlestore/tests/attacks/restart_removed_managers.rs` that stage the four cases. Each failed without the fix.
 
 **Cost.** A new record in a device's folder. A device that is away for longer than the retention across a restart can put out honest newcomers, if it had known a former manager of their circle, or a manager's revoked device.
 They must be added again.
 
-**Limits.** This was only read. A manager or a phone that both the device's roster and the restored one have forgotten is not on the list.
+**Attacked.** Staged, and held: a newcomer who is a circle's only member is not put out. Staged, and got through: she becomes that while her removal is under way ([forgot-6](bug-forgot-6-putting-out-a-newcomer-erases-a-circle.md)),
+he promotes a member ([forgot-8](bug-forgot-8-a-removed-managers-promotion-stays.md)), and both logs have forgotten him or the phone ([forgot-9](bug-forgot-9-both-logs-have-forgotten-a-manager.md)).

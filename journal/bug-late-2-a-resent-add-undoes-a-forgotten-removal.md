@@ -24,7 +24,8 @@ A device lists nobody whom its roster had forgotten before the second fix.
 
 **Attacked.** By its author. Staged: an add that is given back behind another's removal, a sender who rewinds first, and a restored log that has forgotten further than the lost one.
 Then by another, who found [forgot-2](bug-forgot-2-an-old-add-meets-no-removal.md) and [forgot-3](bug-forgot-3-a-given-back-add-passes-a-later-removal.md). A second restore was staged too, and held.
-Only read: a removal of someone who is not in erases no circle, since its author is a member who stays. Only its author has tried the third fix.
+Only read: a removal of someone who is not in erases no circle, since its author is a member who stays.
+A third attack staged the ways in which the wait of the third fix ends, which forgot-2 lists. An old add still gets through in the two cases of [forgot-7](bug-forgot-7-an-old-add-still-gets-through.md).
 
 **Cost.** A device keeps an id and two positions for each former member of each of its circles, in a new record of its folder. Where a removal counts as lost, that member must be added twice if she is wanted back within the retention.
 A lost add that names her with others does not come back.

@@ -18,4 +18,4 @@ That is a manager whose removal was lost, a manager's device whose revocation wa
 **Attacked.** Staged: he leaves at the position of his lost removal, and a snapshot forgets him or the phone. Each got through: [forgot-4](bug-forgot-4-a-snapshot-hides-that-a-manager-was-back.md).
 Only read: an heir counts as a manager here, since each change to a circle first makes her one.
 
-**Limits.** This was read, and not staged. A member whom he has made a manager stays one, and is trusted as one, so she can add him again. She could read the circle, and hand him its key, anyway.
+**Limits.** A member whom he has made a manager stays one, and is trusted as one, so she can add him again ([forgot-8](bug-forgot-8-a-removed-managers-promotion-stays.md)). She could read the circle, and hand him its key, anyway.

@@ -1,7 +1,7 @@
 //! Eve's add and her removal are lost. The add is still on its way to the restored log while a device that had read the
 //! removal writes. These are the cases in which the removal does not simply come back behind the add.
 
-use circlestore::{CircleId, Device, Invitation, UserId};
+use circlestore::{Allow, CircleId, Device, Invitation, UserId};
 use circlestore_protocol::Audience;
 use circlestore_relay::testing::Memory;
 
@@ -220,4 +220,117 @@ fn she_does_not_wait_if_she_can_give_the_removal_back_and_the_member_can_then_be
     it.dan.add_members(it.circle, &it.eves(), false).unwrap();
     it.stage.sync(&[&it.dan, &it.ben, &it.cleo, &it.eve]);
     assert_eq!(column(&it.eve, NOTES), ["dose".into()]);
+}
+
+/// Cleo waits for Eve's removal, and no manager who had read it returns. Her write to the store goes out in the end.
+fn end_her_wait(by: impl FnOnce(&mut Team, &Device)) {
+    let mut it = Team::new();
+    let (backup, ada) = (it.add_and_remove(it.eves()), it.stage.ada.clone());
+    it.restore(&backup);
+    end_restart(&mut it.stage);
+    run(&it.cleo, "INSERT INTO stock VALUES ('caps', 'Caps', 1)");
+    assert!(it.stage.sync_with(&it.cleo, |_, _| {}).is_err());
+    by(&mut it, &ada);
+    it.stage.sync(&[&ada, &it.cleo, &ada]);
+    assert!(column(&ada, "SELECT name FROM stock").contains(&"Caps".into()));
+}
+
+#[test]
+fn an_admin_outside_the_circle_can_end_her_wait() {
+    end_her_wait(|it, ada| _ = ada.remove_members(it.circle, &it.eves()).unwrap());
+    end_her_wait(|it, ada| _ = ada.revoke(&it.eves(), &[]).unwrap());
+}
+
+#[test]
+fn her_wait_ends_if_she_is_removed_or_the_circle_is_erased() {
+    end_her_wait(|it, ada| {
+        let cleos = [it.cleo.user().unwrap()];
+        ada.remove_members(it.circle, &cleos).unwrap();
+    });
+    end_her_wait(|it, ada| {
+        let all = [&it.ben, &it.cleo, &it.dan, &it.signer.device].map(|it| it.user().unwrap());
+        (ada.remove_members_with(it.circle, &all, Allow::DESTROY)).unwrap();
+    });
+}
+
+#[test]
+fn it_ends_if_she_inherits_the_circle() {
+    end_her_wait(|it, ada| {
+        let managers = [&it.ben, &it.dan, &it.signer.device].map(|it| it.user().unwrap());
+        ada.remove_members(it.circle, &managers).unwrap();
+    });
+}
+
+#[test]
+fn her_lost_write_comes_back_although_the_restart_has_ended_while_she_waited() {
+    let mut it = Team::new();
+    let (backup, ada) = (it.add_and_remove(it.eves()), it.stage.ada.clone());
+    crowd_out_old_changes(&mut it.stage, &it.cleo);
+    let_the_retention_pass(&mut it.stage, &it.cleo);
+    run(&it.cleo, &note(it.circle, "dose"));
+    it.stage.sync(&[&it.cleo]);
+    it.restore(&backup);
+    assert!(it.stage.sync_with(&it.cleo, |_, _| {}).is_err());
+    end_restart(&mut it.stage);
+    ada.remove_members(it.circle, &it.eves()).unwrap();
+    it.stage.sync(&[&ada, &it.cleo, &it.dan, &it.eve]);
+    assert_eq!(column(&it.dan, NOTES), ["dose".into()]);
+    assert_eq!(column(&it.eve, NOTES), [], "the removed member reads it");
+}
+
+/// Ben removes her in order to stop an add that is still in Dan's outbox.
+#[test]
+fn a_lost_removal_of_someone_who_was_not_in_holds_although_the_add_arrives_first() {
+    let mut it = Team::new();
+    let backup = it.stage.engine.backup();
+    it.dan.add_members(it.circle, &it.eves(), false).unwrap();
+    it.ben.remove_members(it.circle, &it.eves()).unwrap();
+    it.stage.sync(&[&it.ben]);
+    it.restore(&backup);
+    end_restart(&mut it.stage);
+    it.stage.sync(&[&it.dan]);
+    it.assert_she_stays_out(&it.dan.clone());
+
+    it.dan.add_members(it.circle, &it.eves(), false).unwrap();
+    it.stage.sync(&[&it.dan, &it.ben, &it.eve]);
+    assert_eq!(column(&it.eve, NOTES), ["about Eve".into()]);
+}
+
+// Known issue forgot-7.
+#[test]
+#[should_panic(expected = "the removed member reads it")]
+fn the_second_of_two_lost_removals_holds_although_only_the_first_has_come_back() {
+    let mut it = Team::new();
+    it.ben.add_members(it.circle, &it.eves(), false).unwrap();
+    it.stage.sync(&[&it.ben, &it.dan]);
+    let backup = it.stage.engine.backup();
+    it.dan.remove_members(it.circle, &it.eves()).unwrap();
+    it.stage.sync(&[&it.dan, &it.cleo]);
+    it.dan.add_members(it.circle, &it.eves(), false).unwrap();
+    send_without_hearing_back(&mut it.stage, &it.dan);
+    it.stage.sync(&[&it.ben]);
+    it.ben.remove_members(it.circle, &it.eves()).unwrap();
+    it.stage.sync(&[&it.ben]);
+    it.restore(&backup);
+    it.stage.sync(&[&it.cleo]);
+    end_restart(&mut it.stage);
+    it.assert_she_stays_out(&it.dan.clone());
+}
+
+// Known issue forgot-7.
+#[test]
+#[should_panic(expected = "the removed member reads it")]
+fn a_removal_holds_although_her_invite_comes_back_only_after_the_write() {
+    let mut it = Team::new();
+    let ada = it.stage.ada.clone();
+    ada.set_admin(it.dan.user().unwrap(), true).unwrap();
+    it.stage.sync(&[&ada, &it.dan]);
+    let backup = it.stage.engine.backup();
+    let invite = it.dan.invite("Ivy", false, Invitation::WEEK).unwrap().code;
+    it.stage.sync(&[&it.dan]);
+    it.add_and_remove([it.dan.find_user("Ivy").unwrap()]);
+    it.let_ben_drop_changes();
+    it.restore(&backup);
+    it.eve = with_code(&invite);
+    it.assert_she_stays_out(&it.dan.clone());
 }

@@ -2,15 +2,15 @@
 //! honest manager hides that. These are the ways in which it can also hide that he was back.
 
 use circlestore::{CircleId, Device, Invitation};
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, message::ToRelay};
 
 use crate::{
     mallory::Mallory,
-    old_backups::forget,
+    old_backups::{forget, hire_signer},
     restart_after_trimming::{position, trim_past},
-    restart_gaps::sign_snapshot,
+    restart_gaps::{end_restart, sign_snapshot},
     restart_old_adds::{forget_removals, with_managers},
-    restarts::{NOTES, TAKE, note, restart, restore, with_code},
+    restarts::{NOTES, TAKE, failure, note, restart, restore, with_code, with_team},
     stage::{Stage, column, run},
 };
 
@@ -87,12 +87,29 @@ fn so_she_is_if_the_snapshot_has_forgotten_him() {
 
 #[test]
 fn so_she_is_if_the_store_has_forgotten_his_revoked_phone() {
+    add_by_a_revoked_phone(false);
+}
+
+// Known issue forgot-9.
+#[test]
+#[should_panic(expected = "the removed manager reads it")]
+fn so_she_is_if_the_lost_log_had_forgotten_it_too() {
+    add_by_a_revoked_phone(true);
+}
+
+fn add_by_a_revoked_phone(had_lost_log_forgotten: bool) {
     let (mut stage, mut signer, [ben, _, dan, eve, _], circle) = with_managers();
+    let mut earlier_signer = hire_signer(&mut stage);
     let (ada, phone) = (stage.ada.clone(), stage.link(&dan));
     stage.sync(&[&phone, &dan, &ben, &ada]);
+    let link = signer.rosters(&stage).store().sponsor_of(phone.id());
+    let ended = vec![phone.id(), link.unwrap()];
     let backup = stage.engine.backup();
     dan.revoke(&[], &[phone.id()]).unwrap();
     stage.sync(&[&dan, &ben]);
+    if had_lost_log_forgotten {
+        forget(&mut stage, &mut earlier_signer, ended.clone());
+    }
     for _ in 0..20 {
         run(&ben, TAKE);
         stage.sync(&[&ben]);
@@ -104,8 +121,7 @@ fn so_she_is_if_the_store_has_forgotten_his_revoked_phone() {
     stage.sync(&[&phone]);
     ada.revoke(&[], &[phone.id()]).unwrap();
     stage.sync(&[&ada]);
-    let link = signer.rosters(&stage).store().sponsor_of(phone.id());
-    forget(&mut stage, &mut signer, vec![phone.id(), link.unwrap()]);
+    forget(&mut stage, &mut signer, ended);
     stage.sync(&[&ada]);
     sign_snapshot(&mut stage, &mut signer, circle.into());
     stage.sync(&[&ada]);
@@ -143,4 +159,122 @@ fn a_snapshot_does_not_hide_that_he_has_confirmed_his_own_keys_for_a_welcome_new
     sign_the_stores(&mut stage, &mut signer);
     sign_snapshot(&mut stage, &mut signer, circle.into());
     assert_out(&mut stage, &ben, circle, &his);
+}
+
+#[test]
+fn she_is_put_out_although_both_logs_have_forgotten_him() {
+    let (mut stage, mut signer, [ben, _, dan, eve, _], circle) = with_managers();
+    let (ada, mut later_signer) = (stage.ada.clone(), hire_signer(&mut stage));
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[later_signer.device.user().unwrap()], true)).unwrap();
+    stage.sync(&[&ben, &dan, &ada]);
+    let backup = stage.engine.backup();
+    ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&ben]);
+    forget_removals(&mut stage, &mut signer, circle);
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    let end = length(&stage) + 10;
+    write_up_to(&mut stage, end);
+    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    dan.leave_circle(circle).unwrap();
+    stage.sync(&[&dan]);
+    sign_the_stores(&mut stage, &mut later_signer);
+    forget_removals(&mut stage, &mut later_signer, circle);
+    run(&ada, TAKE);
+    stage.sync(&[&ada]);
+    trim_past(&mut stage, position(&ada));
+    assert_out(&mut stage, &ben, circle, &eve);
+}
+
+// Known issue forgot-8.
+#[test]
+#[should_panic(expected = "the removed manager reads it")]
+fn a_member_whom_he_has_made_a_manager_cannot_add_him_again() {
+    let (mut stage, _, [ben, cleo, dan, ..], circle) = with_managers();
+    let (backup, dans) = (stage.engine.backup(), [dan.user().unwrap()]);
+    ben.remove_members(circle, &dans).unwrap();
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    (dan.add_members(circle, &[cleo.user().unwrap()], true)).unwrap();
+    stage.sync(&[&dan, &ben, &cleo]);
+    let _ = cleo.add_members(circle, &dans, false);
+    stage.sync(&[&cleo]);
+    assert_out(&mut stage, &ben, circle, &dan);
+}
+
+/// Dan has added Eve and left, so Gus, an admin outside the circle, is to put her out. The others leave it to her.
+fn leave_the_circle_to_a_newcomer(is_her_removal_under_way: bool, has_restart_ended: bool) {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let [dan, eve, gus] = ["Dan", "Eve", "Gus"].map(|it| stage.hire(it));
+    let dans = [dan.user().unwrap()];
+    ada.set_admin(gus.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &ben]);
+    ben.add_members(circle, &dans, true).unwrap();
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben, &dan, &cleo, &gus, &ada]);
+    let backup = stage.engine.backup();
+    gus.remove_members(circle, &dans).unwrap();
+    stage.sync(&[&gus]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    if has_restart_ended {
+        end_restart(&mut stage);
+    }
+    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    dan.leave_circle(circle).unwrap();
+    cleo.leave_circle(circle).unwrap();
+    stage.sync(&[&dan, &cleo, &eve, &ben]);
+    ben.leave_circle(circle).unwrap();
+    if !is_her_removal_under_way {
+        stage.sync(&[&ben]);
+    }
+    let synced = stage.sync_with(&gus, |stage, sent| {
+        if sent.iter().any(|it| matches!(it, ToRelay::Submit { .. })) {
+            stage.sync(&[&ben]);
+        }
+    });
+    synced.unwrap();
+    stage.sync(&[&ben, &eve]);
+    let notes = [&ben, &eve].map(|it| column(it, NOTES)).concat();
+    assert_eq!(notes, ["dose".into()], "the circle is erased");
+}
+
+#[test]
+fn a_newcomer_is_not_put_out_of_a_circle_that_has_nobody_else() {
+    leave_the_circle_to_a_newcomer(false, true);
+}
+
+#[test]
+fn nor_is_she_if_the_last_of_the_others_leaves_while_her_removal_is_under_way() {
+    leave_the_circle_to_a_newcomer(true, true);
+    leave_the_circle_to_a_newcomer(true, false);
+}
+
+/// The relay waits for Gus, an admin who has read further, and he waits for Ada, who restarts the store.
+#[test]
+fn the_restarting_admin_puts_a_newcomer_out_without_waiting_for_another_admin() {
+    let (mut stage, _, [ben, _, dan, eve, gus], circle) = with_managers();
+    let ada = stage.ada.clone();
+    ada.set_admin(gus.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &gus]);
+    let backup = stage.engine.backup();
+    ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&ada, &gus]);
+
+    restore(&mut stage, &backup);
+    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    stage.sync(&[&dan]);
+    assert_eq!(failure(&mut stage, &gus), "RelayRolledBack");
+    ada.restart_store().unwrap();
+    for admin in [&ada, &gus, &ada] {
+        let _ = stage.sync_with(admin, |_, _| {});
+    }
+    stage.sync(&[&gus, &ada]);
+    assert_out(&mut stage, &ben, circle, &eve);
 }

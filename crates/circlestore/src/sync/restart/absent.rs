@@ -356,7 +356,7 @@ impl Absent {
                 circle,
                 users: vec![user],
                 decided_at,
-                destroy: true,
+                destroy: !relies_on_others(rosters, circle, user, reader),
             })
         };
         let members = members.iter().filter_map(removal);
@@ -501,7 +501,7 @@ fn is_listed(circle: &CircleRoster, user: UserId) -> bool {
     (circle.periods(user).last()).is_some_and(|it| it.until.is_none())
 }
 
-/// Whether a user must be removed although she is not in, before `writer` writes. That supersedes an old add of her
+/// Whether a user must be removed before `writer` writes, even if she is not in. That supersedes an old add of her
 /// which is sent again or given back. To remove her only afterwards would be too late, since an add comes with the key.
 fn is_open_to_an_old_add(
     rosters: &Rosters,
@@ -509,9 +509,7 @@ fn is_open_to_an_old_add(
     writer: DeviceId,
 ) -> bool {
     let is_unopposed = |it: &CircleRoster| {
-        !is_listed(it, user)
-            && it.removals(user).iter().all(|(_, at)| *at <= since)
-            && it.forgotten_removal() <= since
+        it.removals(user).iter().all(|(_, at)| *at <= since) && it.forgotten_removal() <= since
     };
     let can_be_added =
         rosters.role(user, Audience::Store, Rosters::NOW).is_some() || rosters.is_invited(user);
@@ -544,6 +542,20 @@ fn is_still_in(rosters: &Rosters, &(circle, user, since): &(CircleId, UserId, Po
     rosters.circle(circle).is_some_and(|roster| {
         roster.listed(Rosters::NOW).any(|it| it == user) && !roster.left_since(user, since)
     })
+}
+
+/// Whether an admin who is not in a circle removes this member only because others stay. They may leave while her
+/// removal is under way, so the log must refuse it if it would erase the circle.
+fn relies_on_others(rosters: &Rosters, circle: CircleId, user: UserId, device: DeviceId) -> bool {
+    let (store, now) = (rosters.store(), Rosters::NOW);
+    // A relay holds such a removal back for another admin, who would in turn be waiting for this device.
+    let goes_first =
+        (rosters.restarts().latest()).is_some_and(|it| it.author == device && !it.has_resumed());
+    let is_outside = (store.principal(device))
+        .is_some_and(|it| rosters.role(it.user, circle.into(), now).is_none());
+    let others_stay =
+        (rosters.circle(circle)).is_some_and(|it| it.members(store, now).any(|it| it != user));
+    is_outside && others_stay && !goes_first
 }
 
 /// Whether a device follows a circle's roster, as a member's or an admin's does.

@@ -33,10 +33,20 @@ impl FormerManagers {
         let has_managed = |user| {
             circle.has_managed(user) || restored.circle(id).is_some_and(|it| it.has_managed(user))
         };
+        // Neither roster then says whether he had been one.
+        let may_be_forgotten_by_both = |user| {
+            circle.periods(user).is_empty()
+                && restored.circle(id).is_some_and(|it| {
+                    it.periods(user).is_empty() && it.forgotten_removal() > Position::START
+                })
+        };
         let remembered =
             (circle.former_members()).filter_map(|it| Some((it, *circle.periods(it).last()?)));
         for (user, last) in remembered.chain(list.still_out(circle)) {
-            if let Some(until) = last.until.filter(|_| has_managed(user)) {
+            if let Some(until) = last
+                .until
+                .filter(|_| has_managed(user) || may_be_forgotten_by_both(user))
+            {
                 self.users.insert((id, user, until));
             }
         }
