@@ -19,3 +19,9 @@ A dishonest member can give back the store's part with a false second one, and t
 **Still open.** If the store's part comes back alone, or the move is restated, her device cannot tell whether any member has the row. It then lists the row, since to erase it would bring back lastcopy-5.
 She keeps only what the store had shown to every user. P51 and the pages that make it now say so. No fix was tried for this part.
 `a_removed_member_keeps_no_moved_row_that_a_member_gives_back_after_her` shows it, and is expected to fail.
+
+**The changed test was checked** by someone who had not written the change, and is stricter. It still compares her whole list, and wants it empty only where Ben has given the move back whole before she returns.
+There it also wants the row in his tables, with his edit, so no last copy is given up. It has gained the cases of a mover who is an admin, and a look at her own tables.
+
+**Attacked.** By the same person, by reading only, and nothing broke. The note counts only if its giver is in the circle when she is purged, so a giver who has been removed leaves her the list. Each further restore clears the note.
+A note that has dropped out of the 1,024 also leaves her the list. If the circle's part comes back and loses there, the row is in that circle's conflicts.

@@ -11,4 +11,7 @@ Status: fixed.
 **Test.** `a_restart_does_not_drop_a_row_whose_audience_cannot_be_read`, in `crates/circlestore/tests/attacks/failed_circles.rs`, failed without the fix.
 
 **Cost.** A restart reads each audience column once more. The device stops even if another one has the row.
-The check does not notice damage that spells another circle's id. It is not made when the store is loaded again without a restart, since the log then has the row unless a reset has voided it.
+The check does not notice damage that spells another circle's id. It is not made when the store is loaded again without a restart or a reset, since the log then has the row.
+
+**Attacked.** By someone who had not written the fix. A reset of the store dropped such a row in the same way, which is [undone-12](bug-undone-12-a-reset-dropped-a-row-whose-audience-was-damaged.md).
+Only read: a circle's reset deletes rows by their audience, and so leaves that one in its table.

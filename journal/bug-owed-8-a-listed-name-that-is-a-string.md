@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_list_of_columns_that_hid_one_does_not_pass_for_all_of_them`, in `rows/tests/fold/sandbox.rs`. Two of its cases failed without the fix.
 
 **Cost.** An honest list that an `ALTER` follows in the same migration counts as showing less, as it did before owed-6.
+
+**Attacked.** By someone who had not written the fix, and it held. Six more cases are in its test: an `ALTER` in lower case behind a comment, one behind an empty statement, a column that is added and renamed in later migrations, a former name in double quotes with and without a rename back, and a string in single quotes.

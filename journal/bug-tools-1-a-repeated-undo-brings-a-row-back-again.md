@@ -25,7 +25,7 @@ That left an undo which is made on a device that has yet to read the first one f
 Naming its delete in each undo would not replace those fixes. Restated rows have no undo, and one delete is undone in shares, so rows would still have to be compared. That was reasoned, and not built.
 
 **Tests.** `a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first`, in `rows/tests/fold/undeleting.rs`, failed without the fix. The next shows that a reused key hides no row.
-These are expected to fail: `an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back` and `an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records` in that file, and the five in `attacks/repeated_undos.rs` that are marked as known issues of tools-1.
+These are expected to fail: `an_undo_brings_back_a_row_that_a_circles_checkpoint_falsely_says_has_been_back` and `an_unsent_undo_is_overtaken_by_one_that_a_checkpoint_no_longer_records` in that file, and the six in `attacks/repeated_undos.rs` that are marked as known issues of tools-1.
 
 **Cost.** Devices and checkpoints hold an undone row a second time, for the retention. `circlestore_deletions` has two more kinds of record, from which an older reader inserts nothing. An app that lists deletes must leave those out, as the simulation and the promise check now do when they read that view. Planning an undo looks through the audience's later records.
 

@@ -13,3 +13,10 @@ A member undid the first delete on the restored relay. The last lost undo was th
 
 **Cost.** A lost undo in the store can set a reference that has been nulled since a newer undo, which is a case of [tools-1](bug-tools-1-a-repeated-undo-brings-a-row-back-again.md).
 `an_undo_that_is_given_back_behind_another_does_not_set_a_reference_that_has_been_nulled` is expected to fail. The same steps in a circle left the reference NULL.
+
+**The changed test was checked** by someone who had not written the change. It was less strict than the two cases that it replaced.
+
+- The store's case looked only at one member's rows. It again wants the same rows on every device, the verdict `AlreadyResolved`, and no conflict. It still fails at its first assertion.
+- The circle's case had no test. It is now `an_undo_that_is_given_back_to_a_circle_leaves_null_a_reference_that_has_been_nulled`, which passes. Its old demand for `AlreadyResolved` was run, and fails: the undo stays `applied`, as it was before the restore. The test wants that verdict, and the same rows and lack of conflicts as before.
+
+**Attacked.** By the same person, by reading only. A part with any change but an insert is never withdrawn. A lost delete that could make an inserted row seem gone again is given back in that row's audience and ends the note, unless it is a store delete that sets a circle's row aside. The existing test has that case, with `CASCADE`.

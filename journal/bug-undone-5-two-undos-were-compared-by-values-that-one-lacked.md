@@ -19,5 +19,5 @@ For the first, a record that cannot be converted was compared by the values that
 **What is left.** The first case: `an_undo_loses_to_another_whose_record_a_migration_cannot_convert` is expected to fail. By reading, the bound of 1,000 bytes still decides where the device has no usable record of the delete.
 
 **Attacked.** By someone who had not written the fix. It broke once, which is undone-9.
-Also staged: a waiting undo that loses as `DuplicateKey` behind such a migration. It leaves no conflicts, as any undo that loses, and the records no longer have the dropped value. So that value is gone, with or without this fix.
+Also staged: a waiting undo that loses as `DuplicateKey` behind such a migration. The dropped value was gone, with or without this fix, which is [undone-11](bug-undone-11-an-undo-that-lost-had-a-values-last-copy.md).
 Only read: the comparison with the delete's record adds only rows that the write itself inserts.

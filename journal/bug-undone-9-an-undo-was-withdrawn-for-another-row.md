@@ -13,3 +13,8 @@ The waiting undo lost as `AlreadyResolved`, and could not be repeated. No record
 **Test.** `an_undo_applies_behind_one_of_another_row_that_differs_only_in_what_a_migration_converts`, in `attacks/repeated_undos.rs`, failed without the fix.
 
 **Cost.** A row can come back twice across such a migration, which is a case of [tools-1](bug-tools-1-a-repeated-undo-brings-a-row-back-again.md). `an_undo_loses_to_another_whose_record_a_migration_cannot_convert` is expected to fail again.
+
+**The changed test was checked** by someone who had not written the change. It had lost its case with a rebuilt table, which a first panic would have hidden.
+That is back as `an_undo_loses_to_another_whose_record_a_rebuild_of_its_table_cannot_convert`, and is expected to fail too. The assertion is the same.
+
+**Attacked.** By the same person, and it held. Staged: the undo has applied and is lost with the relay, and is given back behind the other undo and the migration (`a_lost_undo_applies_behind_a_new_one_and_a_migration_that_erases_their_records`).

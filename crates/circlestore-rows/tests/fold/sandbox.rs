@@ -958,6 +958,12 @@ fn a_list_of_columns_that_hid_one_does_not_pass_for_all_of_them() {
          ALTER TABLE memo RENAME TO old; ALTER TABLE note RENAME TO memo\nALTER TABLE memo RENAME TO note".to_owned(),
         "CREATE VIEW memo AS SELECT * FROM note WHERE topic = 1; CREATE VIEW shared AS SELECT * FROM memo; \
          DROP VIEW memo; ALTER TABLE note RENAME TO memo\nALTER TABLE memo RENAME TO note".to_owned(),
+        format!("{} /* */ alter table note rename y to z;", view(r#"label, topic, x, "z""#)),
+        format!("{};; {}", view(r#"label, topic, x, "z""#), rename("y", "z")),
+        format!("{}\n{add}\n{}", view(r#"label, topic, x, y, "Z""#), rename("z", "Z")),
+        format!("{} {}", rename("y", "z"), view(r#"label, topic, x, "y""#)),
+        format!("{} {}\n{}", rename("y", "z"), view(r#"label, topic, x, "y""#), rename("z", "y")),
+        format!("{}\n{}", rename("y", "z"), view("label, topic, x, 'z'")),
         format!("{all} {swap}"),
         format!("{all}\n{swap}"),
         all.replace("shared", "shared (circle, id, topic, label, x, y)"),

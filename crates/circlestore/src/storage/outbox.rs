@@ -745,7 +745,16 @@ fn move_to_finished(
         .progress
         .latest_item_time
         .max(database.time_of(item));
-    if matches!(state, ItemState::Rejected | ItemState::Lost) && task.copies_rows() {
+    let drops_copies = task.copies_rows()
+        && match state {
+            ItemState::Rejected => true,
+            // An undo leaves no conflicts, and a migration may have erased its values from the records of the delete.
+            ItemState::Lost => {
+                super::undos::delete_undone_by(database.connection(), seq)?.is_none()
+            }
+            _ => false,
+        };
+    if drops_copies {
         // A row that only a lost write had put there is not of the audience that it was to be
         // taken from.
         let were_there = error != Some(Loss::DependsOnLostWrite.name());

@@ -309,3 +309,31 @@ fn a_restart_does_not_drop_a_row_whose_audience_cannot_be_read() {
     stage.sync(&[&tablet]);
     assert_eq!(column(&tablet, only), ["only".into()]);
 }
+
+#[test]
+fn a_reset_of_the_store_does_not_drop_a_row_whose_audience_cannot_be_read() {
+    let (mut stage, ben, folder, _) = plot();
+    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    let table =
+        "CREATE TABLE memo (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT,
+        PRIMARY KEY (audience, id))";
+    ada.migrate(table).unwrap();
+    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &ben]);
+    mallory.make(&mut stage, &crate::rereading::open(&[]));
+    run(&ben, "INSERT INTO memo VALUES ('store', 'only')");
+    stage.sync(&[&ben]);
+    damage(&folder, "UPDATE memo SET audience = CAST(x'ff' AS TEXT)");
+
+    mallory.make(&mut stage, &crate::rereading::open(&[Epoch(1)]));
+    let outcome = stage.sync_with(&ben, |_, _| {});
+    let listed = "SELECT content ->> 'id' FROM circlestore_voided_rows WHERE table_name = 'memo'";
+    let copies = [column(&ben, "SELECT id FROM memo"), column(&ben, listed)];
+    assert_eq!(copies.concat(), ["only".into()], "{outcome:?}");
+    assert_eq!(outcome.unwrap_err().name(), "DatabaseDamaged");
+
+    damage(&folder, "UPDATE memo SET audience = 'store'");
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, "SELECT id FROM memo"), []);
+    assert_eq!(column(&ben, listed), ["only".into()]);
+}

@@ -379,10 +379,24 @@ fn an_undo_that_is_given_back_behind_another_does_not_copy_a_row_that_has_moved(
 #[should_panic(expected = "come back twice")]
 fn an_undo_that_is_given_back_behind_another_does_not_set_a_reference_that_has_been_nulled() {
     let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
-    it.lose_bens_undo(|_| {});
+    let lost = it.lose_bens_undo(|_| {});
     let expected = it.ann_undoes_and_goes_on(Sequel::Unlink);
     it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
     assert_eq!(charts(&it.ann), expected, "it has come back twice");
+    it.assert_that_bens_undo_has_lost(lost, &expected);
+}
+
+#[test]
+fn an_undo_that_is_given_back_to_a_circle_leaves_null_a_reference_that_has_been_nulled() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), false, DELETE_THE_WARD);
+    let (ada, undo) = (it.stage.ada.clone(), it.lose_bens_undo(|_| {}));
+    let expected = it.ann_undoes_and_goes_on(Sequel::Unlink);
+    it.stage.sync(&[&it.ann, &it.ben, &it.ann, &ada]);
+    assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
+    assert_eq!(it.ben.conflicts().unwrap().rows.len(), 0);
+    assert_eq!(charts(&it.ann), expected);
+    assert_eq!(charts(&it.ben), expected);
+    assert_eq!(charts(&ada), []);
 }
 
 #[test]
@@ -669,6 +683,40 @@ fn an_undo_loses_to_another_whose_record_a_migration_cannot_convert() {
     undo_twice_across(RELABEL, false);
 }
 
+// Known issue tools-1.
+#[test]
+#[should_panic(expected = "come back twice")]
+fn an_undo_loses_to_another_whose_record_a_rebuild_of_its_table_cannot_convert() {
+    undo_twice_across(
+        "CREATE TABLE new (id TEXT PRIMARY KEY, label TEXT NOT NULL); INSERT INTO new SELECT id, upper(name) FROM bed;
+         DROP TABLE bed; ALTER TABLE new RENAME TO bed",
+        false,
+    );
+}
+
+#[test]
+fn an_undo_that_loses_behind_a_migration_keeps_a_value_that_the_records_have_lost() {
+    let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    run(&ada, "INSERT INTO bed VALUES ('b', 'west')");
+    let delete = ada.execute("DELETE FROM bed", &[]).unwrap().write.unwrap();
+    stage.sync(&[&ada, &ben]);
+    let undo = ben.undo_delete(delete, None).unwrap().writes[0];
+    run(&ada, "INSERT INTO bed VALUES ('b', 'east')");
+    ada.migrate_with(RELABEL, Allow { destroy: true }).unwrap();
+    stage.sync(&[&ada, &ben, &ada]);
+    assert_eq!(outcome(&ben, undo), ["DuplicateKey".into()]);
+    // With the key free, another undo would bring the row back if any record had it.
+    run(&ben, "DELETE FROM bed");
+    stage.sync(&[&ben]);
+    _ = ben.undo_delete(delete, None);
+    let copies = "SELECT 1 FROM (SELECT label AS it FROM bed
+        UNION ALL SELECT content FROM circlestore_outbox UNION ALL SELECT content FROM circlestore_conflicts
+        UNION ALL SELECT content FROM circlestore_deletions UNION ALL SELECT content FROM circlestore_voided_rows)
+        WHERE it LIKE '%west%'";
+    assert_ne!(column(&ben, copies), [], "the value is nowhere");
+}
+
 #[test]
 fn an_undo_applies_behind_one_of_another_row_whose_record_cannot_be_converted() {
     let mut stage =
@@ -734,6 +782,27 @@ fn a_lost_undo_in_a_circle_applies_behind_the_lost_store_delete_that_it_had_reve
             assert_eq!(charts(&it.ann), expected, "{action}, {is_by_an_outsider}");
         }
     }
+}
+
+#[test]
+fn a_lost_undo_applies_behind_a_new_one_and_a_migration_that_erases_their_records() {
+    let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let [first, second] = ["east", "west"].map(|name| {
+        run(&ada, &format!("INSERT INTO bed VALUES ('b', '{name}')"));
+        ada.execute("DELETE FROM bed", &[]).unwrap().write.unwrap()
+    });
+    stage.sync(&[&ada, &ben]);
+    let backup = stage.engine.backup();
+    ben.undo_delete(second, None).unwrap();
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    ada.undo_delete(first, None).unwrap();
+    run(&ada, "DELETE FROM bed");
+    ada.migrate_with(RELABEL, Allow { destroy: true }).unwrap();
+    stage.sync(&[&ada, &ben, &ada]);
+    assert_eq!(column(&ada, "SELECT label FROM bed"), ["west".into()]);
 }
 
 #[test]
@@ -815,4 +884,27 @@ fn an_undo_loses_to_one_whose_rows_a_circles_manager_has_restated() {
     ben.undo_delete(second, None).unwrap();
     stage.sync(&[&ben, &dan]);
     assert_eq!(column(&dan, "SELECT id FROM chart"), ["c".into()]);
+}
+
+#[test]
+fn a_removed_member_keeps_no_row_of_an_undo_that_has_lost() {
+    for has_read_the_verdict in [true, false] {
+        let mut it = Mistake::new(Stage::with_schema(SCHEMA), false, DELETE_THE_CHART);
+        let Audience::Circle(circle) = it.home else {
+            panic!()
+        };
+        let undo = it.undo_on(&it.ben);
+        let kept = format!(
+            "SELECT json_array_length(content) FROM circlestore_outbox WHERE id = '{undo}'"
+        );
+        it.undo_on(&it.ann);
+        it.stage.sync(&[&it.ann]);
+        if has_read_the_verdict {
+            it.stage.sync(&[&it.ben]);
+            assert_eq!(column(&it.ben, &kept), [1.into()]);
+        }
+        crate::restart_handovers::remove(&mut it.stage, &it.ann, circle, &it.ben);
+        it.stage.sync(&[&it.ben]);
+        assert_eq!(column(&it.ben, &kept), [0.into()]);
+    }
 }

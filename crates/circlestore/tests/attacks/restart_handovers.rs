@@ -26,7 +26,7 @@ use crate::{
 
 const ERRORS: &str = "SELECT error FROM circlestore_voided_rows";
 
-fn remove(stage: &mut Stage, by: &Device, circle: CircleId, member: &Device) {
+pub fn remove(stage: &mut Stage, by: &Device, circle: CircleId, member: &Device) {
     stage.sync(&[by]);
     (by.remove_members(circle, &[member.user().unwrap()])).unwrap();
     stage.sync(&[by]);

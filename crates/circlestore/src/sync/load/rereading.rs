@@ -70,6 +70,15 @@ pub(in crate::sync) fn begin(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     Ok(())
 }
 
+/// The same after a reset. The log may no longer have a row, so none may be left out of those that are held over.
+pub(in crate::sync) fn begin_after_reset(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    if batch.sync_state.rereading.is_none() {
+        batch.take_writes_off()?;
+        batch.database.rows().former_state().check_audiences()?;
+    }
+    begin(batch)
+}
+
 /// For a circle that has no checkpoint to start from, and whose writes need more reference history than there is.
 /// Only a false horizon prunes that far, and the store's log has the rest. Returns false if that has been tried.
 pub(in crate::sync) fn begin_for_history(

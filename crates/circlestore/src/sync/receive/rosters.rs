@@ -636,7 +636,7 @@ pub(super) fn give_up_epochs(
     if had_key || !void.is_empty() && witness::rests_on_a_voided_checkpoint(batch, audience) {
         super::reopened::note(batch, audience, since)?;
         match audience {
-            Audience::Store => rereading::begin(batch)?,
+            Audience::Store => rereading::begin_after_reset(batch)?,
             Audience::Circle(circle) => circles::reload(batch, circle, None)?,
         }
     }
