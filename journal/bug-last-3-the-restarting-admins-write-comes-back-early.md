@@ -21,6 +21,7 @@ A device that had read further corrects one that had read less, whichever return
 
 - The older value stays unless a device returns that has kept both writes, and whose user may write the row. In a table that only admins write, that is an admin's.
 - It stays if that device has missed a write to the store since the two came back, since that could have chosen it.
+- It stays if the restore has lost an earlier restart, and every such device had read that restart.
 - It stays if a migration that changes rows has followed the two. `a_value_is_put_back_although_a_lost_migration_has_converted_it` shows that, and is expected to fail.
 - It also stays if a new write changes another column of the row just before the value is put back. Nothing is tried twice once all the lost writes are in.
 - Only updates are put right. Two inserts or two claims that change places get each other's verdicts, and the loser is a conflict. An update that comes back ahead of its row's insert is a conflict too.
@@ -28,6 +29,22 @@ A device that had read further corrects one that had read less, whichever return
   After the restart the admin's applied, and the member's lost as `DuplicateKey`, with its part in a circle. `an_insert_that_had_lost_loses_again_although_its_author_had_no_receipt` shows it, and is expected to fail.
   There her insert reaches a copied-back relay ahead of her restart. `an_unanswered_insert_that_is_sent_after_the_restart_loses_again` has it follow the restart, and is expected to fail too.
 - While the write is on its way, new writes can change the column and change it back to the older value. In a table without versions it then applies, like any strict write.
+
+**Why the fix is kept.** It has caused order-1, large-3 and large-4, and through large-3's fix [large-5](bug-large-5-a-restating-replaces-a-value-that-was-put-back.md). So generated histories were run with it, and with no value put back.
+In each, six devices update two rows, mostly the same one. Three or four make a write that gets no receipt, having read none of the others. In half of the histories an admin's device can forget the writes that it has kept.
+After the restore the devices return in a random order, and make a few new writes. A value counts as wrong if it is not the first log's last one, or that of a new write on top of that. Each history ends with four values.
+
+| after the restore | histories | wrong with nothing put back | wrong with the fix | wrong only with the fix |
+| --- | --- | --- | --- | --- |
+| one restart | 333 | 144 | 71 | 0 |
+| a second restart | 333 | 111 | 40 | 0 |
+| a second restore, from the same backup | 434 | 157 | 103 | 2 |
+| a second restore, from a later backup | 332 | 136 | 59 | 0 |
+| all | 1,432 | 548 | 273 | 2 |
+
+The fix halves the wrong values. The two in the last column are from one history whose outcome varies: of eight more runs, five were wrong with nothing put back, and six with the fix.
+Only the third row was measured with large-4's second rule, which applies to no other. Before that rule and large-5's fix, 1,741 histories gave 650, 328 and 11. In 442 milder ones, whose devices read more often, the counts were 39, 28 and 0.
+An outcome can vary from run to run, so a difference of one or two means nothing. The histories are made to provoke the bug, so they do not say how often it occurs. Their generator was temporary, and is not in the repository.
 
 **An attempt at prevention, which was taken out.** While a restart was open, a device held back a pending write that may have reached the lost log, so that a device which had read it could give it back in its place.
 The wait began once the restarting device was done, and lasted 15 s, which is three of a running device's longest pauses between connections. It could not last as long as the restart, since no device may have read the write, and the outbox waits behind it.
@@ -56,3 +73,4 @@ two devices at once, a later write that has lost, and devices that had read to d
 **Attacked.** Staged: a later write that had chosen the older value again, which showed [order-1](bug-order-1-a-value-that-is-put-back-replaces-a-later-one.md) in four ways. A crash at each step, followed by a second restore, held, with a `sum` in the same row.
 The rest was only read. The device opens only the store's parts, and takes only a value that has applied there, so no circle's value gets out and no member gains a right. It runs no SQL, so no trigger fires.
 It leaves alone what was written before a migration that rewrites a table. Restating writes and a second restore were staged later, as [large-3](bug-large-3-a-value-that-is-put-back-and-a-restating.md) and [large-4](bug-large-4-the-older-value-is-put-back-after-two-restores.md).
+Generated histories were run later, and are counted above.

@@ -39,6 +39,8 @@ const SCHEMA: i64 = -1;
 const LATEST_WRITES: i64 = -100;
 /// Under this one are the writes that they are known to hold, by author and sequence number.
 const HELD_WRITES: i64 = -101;
+/// Under this one is a hash of each value that the store's former rows have taken from an update, with its place.
+const FOLLOWED_VALUES: i64 = -102;
 
 /// What tells a write to an audience from one that another copy of its device has numbered alike.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -313,6 +315,9 @@ impl<'a> FormerState<'a> {
                     if let Some(former) = self.row(audience, table, old)? {
                         self.put(audience, table, &updated(table, former, old, new))?;
                     }
+                    if audience == Audience::Store {
+                        self.note_followed(table, old, new)?;
+                    }
                 }
                 (Some(old), None) => self.remove(audience, table, old)?,
                 (None, None) => {}
@@ -321,17 +326,30 @@ impl<'a> FormerState<'a> {
         Ok(())
     }
 
-    /// [Follows](Self::follow) a write that [puts newer values back](crate::Reorderer), but only where the former rows
-    /// have the value that it replaces. Any other is from a later write, which its author had not read.
+    fn note_followed(&self, table: &Table, old: &Row, new: &Row) -> Result<()> {
+        let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, x'')";
+        let mut insert = self.tables.connection().prepare_cached(insert)?;
+        for id in table.changeable_columns(LATEST) {
+            if old[id] != new[id] && table.columns[id].merge.goes_by_order_alone() {
+                insert.execute(followed_value(table, new, id))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// [Follows](Self::follow) a write that [puts newer values back](crate::Reorderer), but only for the values that
+    /// the former rows have followed before. They had any other from the lost log, and may hold a later one.
     pub(crate) fn follow_reordering(&self, position: Position, edits: &[RowEdit]) -> Result<()> {
+        let select = "SELECT 1 FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+        let mut select = self.tables.connection().prepare_cached(select)?;
         let mut edits = edits.to_vec();
         for edit in &mut edits {
             let table = &self.tables.catalog().schema()[edit.table];
-            if let (Some(old), Some(new)) = (&edit.old, &mut edit.new)
-                && let Some(former) = self.row(Audience::Store, table, old)?
-            {
-                for id in (0..old.len()).filter(|&id| former.get(id) != Some(&old[id])) {
-                    new[id] = old[id].clone();
+            if let (Some(old), Some(new)) = (&edit.old, &mut edit.new) {
+                for id in table.changeable_columns(LATEST) {
+                    if old[id] != new[id] && !select.exists(followed_value(table, new, id))? {
+                        new[id] = old[id].clone();
+                    }
                 }
             }
         }
@@ -466,6 +484,12 @@ pub(super) const DAMAGED: Error = Error::Damaged("copy of former rows");
 fn place(audience: Audience, table: &Table, row: &Row) -> (String, i64, Vec<u8>) {
     let key = pack(Vec::new(), &SortKey::new(table.sort_columns(), row));
     (audience.to_string(), table.id.0.into(), key)
+}
+
+fn followed_value(table: &Table, row: &Row, column: usize) -> (String, i64, [u8; 32]) {
+    let (audience, table, key) = place(Audience::Store, table, row);
+    let hash = digest("followed value", &(table, key, column, &row[column]));
+    (audience, FOLLOWED_VALUES, hash.0)
 }
 
 fn read_row(row: &rusqlite::Row<'_>) -> Result<Row> {

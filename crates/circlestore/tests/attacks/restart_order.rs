@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use circlestore::{CheckpointRules, CircleId, Device, Invitation, Value};
-use circlestore_protocol::{Entry, message::ToDevice};
+use circlestore_protocol::{Entry, Rosters, message::ToDevice};
 
 use crate::{
     restart_gaps::{crowd_out_context, let_the_retention_pass, let_the_retention_pass_at},
@@ -533,6 +533,61 @@ fn no_value_is_put_back_from_a_write_that_has_lost_this_time() {
 }
 
 #[test]
+fn no_value_is_put_back_from_a_write_whose_loss_has_been_pruned() {
+    let mut stage = Stage::with_schema(
+        "PRAGMA circlestore_loss_window = 1; CREATE TABLE stock (id TEXT PRIMARY KEY, name, count)",
+    );
+    let ada = stage.ada.clone();
+    run(&ada, "INSERT INTO stock VALUES ('gloves', 'Gloves', 10)");
+    let [ben, cleo, dan, eve] = ["Ben", "Cleo", "Dan", "Eve"].map(|name| stage.hire(name));
+    let gus = stage.hire("Gus");
+    stage.sync(&[&ben, &cleo, &dan]);
+    let backup = stage.engine.backup();
+    // Gus's first write never comes back, so Cleo goes on comparing the two orders.
+    run(&gus, TAKE);
+    crowd_out_context(&mut stage, &gus);
+    crowd_out_context(&mut stage, &eve);
+    let second = format!("{}; {}", RENAMES[1], insert_masks("later"));
+    for sent in [sign(&stage, &ben, RENAMES[0]), sign(&stage, &dan, &second)] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    run(&ada, &insert_masks("new"));
+    stage.sync(&[&ada, &eve, &dan, &ben, &cleo]);
+
+    // With a later loss and a full checkpoint, Cleo prunes the record that Dan's write has lost. A relay allows
+    // that only once it has trimmed the restart.
+    stage.lie = Box::new(|message| {
+        if let ToDevice::Offer(offer) = message {
+            offer.horizon = Rosters::NOW;
+        }
+    });
+    let lazy = CheckpointRules {
+        load: false,
+        ..stage.rules
+    };
+    for round in 0..6 {
+        stage.rules = lazy;
+        for device in [&ben, &dan] {
+            run(device, &format!("INSERT INTO stock (id) VALUES ({round})"));
+        }
+        stage.sync(&[&ben, &dan]);
+        stage.rules = CheckpointRules {
+            keeper: true,
+            load: false,
+            ..eager()
+        };
+        stage.sync(&[&ada, &ada]);
+        stage.rules = lazy;
+        stage.sync(&[&cleo]);
+    }
+    let name = "SELECT name FROM stock WHERE id = 'gloves'";
+    assert_eq!(column(&cleo, name), ["older".into()]);
+}
+
+#[test]
 fn the_device_that_had_read_furthest_has_the_last_word_on_a_value() {
     for is_first in [false, true] {
         let (mut stage, [ada, ben, cleo], _) = with_team();
@@ -593,8 +648,13 @@ fn a_device_that_had_read_less_leaves_an_older_value_that_the_last_write_had_cho
 /// Dan sets the name behind the two writes that will change places. Only Ada's spare device has read that, and it has
 /// not kept it. So it restates the rows when it restarts the store again. Cleo has read the first two.
 fn restate_a_third_name(name: &str, is_restated_first: bool) -> Vec<Value> {
+    restate_it_after(&[], name, is_restated_first)
+}
+
+/// The same, where Eve's new writes reach the restored relay ahead of all the lost ones.
+fn restate_it_after(news: &[&str], name: &str, is_restated_first: bool) -> Vec<Value> {
     let (mut stage, [ada, ben, cleo], _) = with_team();
-    let (dan, spare) = (stage.hire("Dan"), stage.link(&ada));
+    let (dan, eve, spare) = (stage.hire("Dan"), stage.hire("Eve"), stage.link(&ada));
     stage.sync(&[&spare, &ada, &spare, &ben, &cleo, &dan]);
     let backup = stage.engine.backup();
     for sent in [
@@ -608,6 +668,8 @@ fn restate_a_third_name(name: &str, is_restated_first: bool) -> Vec<Value> {
     stage.sync(&[&dan, &spare]);
     let_the_retention_pass_at(&mut stage, &spare, TAKE);
     restore(&mut stage, &backup);
+    news.iter().for_each(|sql| run(&eve, sql));
+    stage.sync(&[&eve]);
     restart(&mut stage);
     stage.sync(&[&ben]);
     if !is_restated_first {
@@ -629,15 +691,47 @@ fn a_value_that_is_put_back_keeps_no_later_one_from_being_restated() {
     assert_eq!(restate_a_third_name("third", false), ["third".into()]);
 }
 
-// Known issue large-3.
 #[test]
-#[should_panic(expected = "the last write's name is gone")]
 fn an_older_value_is_restated_although_a_newer_one_has_been_put_back() {
-    let (names, message) = (
-        restate_a_third_name("older", false),
-        "the last write's name is gone",
-    );
-    assert_eq!(names, ["older".into()], "{message}");
+    assert_eq!(restate_a_third_name("older", false), ["older".into()]);
+}
+
+#[test]
+fn a_value_that_is_put_back_keeps_no_new_one_from_being_restated() {
+    let names = restate_it_after(&["UPDATE stock SET name = 'new'"], "third", false);
+    assert_eq!(names, ["new".into()]);
+}
+
+#[test]
+fn a_value_that_is_put_back_outlasts_a_restating_by_a_device_that_had_read_less() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let [dan, eve, fay, gus] = ["Dan", "Eve", "Fay", "Gus"].map(|name| stage.hire(name));
+    let spare = stage.link(&ada);
+    stage.sync(&[&spare, &ada, &spare, &ben, &cleo, &dan, &fay]);
+    let backup = stage.engine.backup();
+    // Only Gus keeps his first write, and he never returns. So the spare device will restate its rows.
+    run(&gus, TAKE);
+    crowd_out_context(&mut stage, &gus);
+    stage.sync(&[&spare]);
+    let_the_retention_pass_at(&mut stage, &spare, TAKE);
+    crowd_out_context(&mut stage, &eve);
+    let [older, newer] =
+        [(&ben, RENAMES[0]), (&dan, RENAMES[1])].map(|(device, sql)| sign(&stage, device, sql));
+    let newest = sign(&stage, &fay, "UPDATE stock SET name = 'newest'");
+    force(&mut stage, older);
+    stage.sync(&[&spare]);
+    force(&mut stage, newer);
+    force(&mut stage, newest);
+    stage.sync(&[&cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&eve, &fay, &dan, &ben, &cleo]);
+    assert_eq!(column(&cleo, NAME), ["newest".into()]);
+
+    spare.restart_store().unwrap();
+    stage.sync(&[&spare, &cleo]);
+    assert_eq!(column(&cleo, LEFT), [8.into()]);
+    assert_eq!(column(&cleo, NAME), ["newest".into()]);
 }
 
 /// The two writes change places, and Cleo puts the newer name back. The relay is then restored again, and Dan, who has
@@ -681,14 +775,53 @@ fn a_newer_value_stays_if_its_writes_change_places_again_after_a_second_restore(
     }
 }
 
+#[test]
+fn a_newer_value_stays_although_a_device_had_seen_only_the_older_one_between_two_restores() {
+    assert_eq!(swap_and_swap_back(false, false), ["newer".into()]);
+}
+
+/// The same, but the second backup has the first restart, and neither write.
+fn swap_twice_behind_one_restart(has_ben_read_all: bool) -> Vec<Value> {
+    let (mut stage, [_, ben, cleo], _) = with_team();
+    let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
+    stage.sync(&[&ben, &cleo, &dan]);
+    let backup = stage.engine.backup();
+    for sent in [
+        sign(&stage, &ben, RENAMES[0]),
+        sign(&stage, &eve, RENAMES[1]),
+    ] {
+        force(&mut stage, sent);
+    }
+    stage.sync(&[&cleo, &dan]);
+    run(&dan, TAKE);
+    stage.sync(&[&dan]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    let backup = stage.engine.backup();
+    stage.sync(&[&eve, &ben, &cleo]);
+    assert_eq!(column(&cleo, NAME), ["newer".into()]);
+    if has_ben_read_all {
+        stage.sync(&[&ben]);
+    }
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&dan]);
+    assert_eq!(column(&dan, NAME), ["newer".into()]);
+    stage.sync(&[&cleo, &ben, &cleo, &dan]);
+    column(&dan, NAME)
+}
+
+#[test]
+fn a_newer_value_stays_if_its_writes_change_places_twice_behind_one_restart() {
+    assert_eq!(swap_twice_behind_one_restart(true), ["newer".into()]);
+}
+
 // Known issue large-4.
 #[test]
 #[should_panic(expected = "the older name has been put back")]
-fn a_newer_value_stays_although_a_device_had_seen_only_the_older_one_between_two_restores() {
-    let (names, message) = (
-        swap_and_swap_back(false, false),
-        "the older name has been put back",
-    );
+fn a_newer_value_stays_although_a_device_had_seen_only_the_older_one_behind_that_restart() {
+    let message = "the older name has been put back";
+    let names = swap_twice_behind_one_restart(false);
     assert_eq!(names, ["newer".into()], "{message}");
 }
 

@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Audience, DeviceId, Position, ReturnedWrite, WriteId};
+use circlestore_protocol::{
+    Audience, DeviceId, Position, Restart, ReturnedWrite, Rosters, WriteId,
+};
 use circlestore_rows::Draft;
 
 use super::{unreturned::Missing, writes::first_changes};
@@ -25,7 +27,18 @@ const MOST_WRITES: usize = 4096;
 type FirstOrder = (Vec<(DeviceId, WriteId)>, Position);
 
 /// Notes that order. The kept writes must not be owed yet.
-pub(super) fn note_rewind(database: &Database) -> Result<()> {
+pub(super) fn note_rewind(database: &Database, former: &Rosters, restored: &Rosters) -> Result<()> {
+    // If the lost part had a restart, its writes may have changed places once already.
+    let has_stayed = |it: &Restart| {
+        restored
+            .restarts()
+            .all()
+            .iter()
+            .any(|other| other.id == it.id)
+    };
+    if !former.restarts().all().iter().all(has_stayed) {
+        return database.forget(FIRST_ORDER);
+    }
     let record: FirstOrder = (
         applied_in_order(database, Position::START)?,
         Position::START,

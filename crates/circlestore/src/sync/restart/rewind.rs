@@ -505,7 +505,7 @@ fn set_aside(
         super::recovery::FORMER_DELETES,
         &rows.former_deletes(reached)?,
     )?;
-    super::reordering::note_rewind(database)?;
+    super::reordering::note_rewind(database, former, restored)?;
     database.kept_entries().owe_all(rewinds, |audience, entry| {
         Ok(rows.losses().loss_of(
             audience,
