@@ -24,7 +24,7 @@ In the last of them a third copy has logged the write, and only a checkpoint sho
   That would take a signed proof of each id's last write to each circle, which relays do not keep. To wait for the key instead would let one dishonest member hold up the whole outbox.
 - The numbers reach the write's own sequence number, and have no time to tell the two writes apart. That is so for rows that were restated after a restart, and for a checkpoint if the write was made while the store was in format 5.
 
-Seed 24110 at 8173b129 shows the first case with no key missing. The circle's only writer had published a checkpoint with a false chunk key, and the relay had trimmed on her word.
+Seed 24110 at 8173b129 shows the first case with no key missing. Two devices had written to the circle. Its checkpoint had a false chunk key, and the relay had trimmed on the publisher's word.
 The write there spans the store and that circle, and builds on one that is in doubt, so it could not have applied. It should have ended as `lost`. The store's numbers show that no other copy has logged it,
 but a withdrawal is final only if every part names the other ids' writes. Nothing was built for that, since it would take a change of the protocol. The seed still fails.
 
@@ -32,7 +32,7 @@ but a withdrawal is final only if every part names the other ids' writes. Nothin
 One member could so stop another's writes to every audience, and it was taken out.
 
 `a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_that_it_can_read`, in `unreadable_circles.rs`, is expected to fail.
-So is `a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint`, in the simulation's `regressions/checkpoints.rs`, which stages a sole writer's false checkpoint and a write that spans the store and her circle.
+So is `a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint`, in the simulation's `regressions/checkpoints.rs`, which stages a false checkpoint and a write that spans the store and that circle. It is simpler than the seed, since only one device writes.
 
 **Attacked.** By reading only, and before checkpoints and restarts were counted. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
 A relay cannot get that by hiding, adding or reordering entries, since the hash covers each write's id in order. Nothing was found.

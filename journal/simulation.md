@@ -503,3 +503,7 @@ Someone who had written neither then checked both corrections.
 - **28351.** The checker was wrong: the custodian may add and remove only while she is alone. But the correction accepted any end of that right, and now asks for another member in the circle.
   `company_is_a_cause_to_reject_only_the_custodians_earlier_changes_to_that_circle`, in `regressions/rights.rs`, asks the checker about every error, before that member comes and after.
   It accepts only `NotPermitted`, and not for her change to another circle or for the newcomer's own. As with every cause, the member may have come at any time between the item's making and the check.
+
+A third person then checked that narrower form of `follows_a_refilling`, and found it sound. It only lets the checker go on to ask whether she has lacked the right, and only for `NotPermitted`.
+Both tests pass, and both fail if it is always false. Both also pass if it is always true, since in each case that must be refused the author still has the right.
+So the second test shows that the checker as a whole is strict there. That the condition itself is narrow was checked only by reading.
