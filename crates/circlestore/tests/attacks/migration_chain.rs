@@ -10,7 +10,7 @@ use circlestore::{
     Value, WriteId,
 };
 use circlestore_protocol::{
-    Anchor, Body, Change, DeviceId, Epoch, Hash, Identity, Intent, Migration, RowKey,
+    Anchor, Body, Change, DeviceId, Entry, Epoch, Hash, Identity, Intent, Migration, RowKey,
     SnapshotTerms, StoreChange, StoreFormat, WriteKind, codec::encode, message::ToRelay,
 };
 use circlestore_rows::Rows;
@@ -19,7 +19,8 @@ use rusqlite::Connection;
 use crate::{
     mallory::{FIRST_MIGRATION, Mallory},
     resets::tries_to_reset,
-    restarts::{restart, restore},
+    restart_gaps::end_restart,
+    restarts::{failure, restart, restore},
     script::force,
     stage::{SCHEMA, Stage, column, eager, run},
 };
@@ -1102,16 +1103,45 @@ enum Carrier {
     Write,
     Checkpoint,
     ReturnedWrite,
+    TwiceReturnedWrite,
+    /// That device owes the write itself. It had read it under the true migration, so it must stop.
+    OwnReturn,
+    /// It had met the write under a twin already, so it gives it back as one that had lost.
+    OwnReturnOfAnUnreadWrite,
+}
+
+/// The device that restarts the store anchors the migration again, so it revokes itself.
+fn restart_without_an_anchor(stage: &mut Stage, admin: &Device) {
+    admin.restart_store().unwrap();
+    stage.sync(&[admin]);
+    admin.revoke(&[], &[admin.id()]).unwrap();
+    let _ = stage.sync_with(admin, |_, _| {});
+}
+
+fn count_returned(stage: &Stage) -> usize {
+    let log = stage.engine.full_records(stage.ada.store());
+    let writes = log.iter().filter_map(|it| it.record.entry.write());
+    (writes.filter(|it| matches!(it.kind, WriteKind::Returned(_)))).count()
+}
+
+/// The forger must not have read `DIARY`.
+fn publish_a_twin(stage: &mut Stage, mut forger: Forger) {
+    let (store, twin) = (stage.ada.store(), [DIARY, SPY].concat());
+    let twin = Migration::sign(store, &forger.identity, &twin, Default::default());
+    forger.position = Position(forger.position.0 - 1);
+    forger.pretend(&[twin]);
+    forger.publish(stage);
 }
 
 /// The roster then takes any migration in that place. Ben's rows do not wait, so they must name his own.
 fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
     let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let (mut forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
+    let (forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
+    let (first_forger, spare) = (Forger::admins(&mut stage), stage.link(&ada));
     let (circle, laptop) = (stage.circle(&ben, &[]), stage.link(&ada));
     let mut victim = stage.link(&ben);
-    stage.sync(&[&victim]);
+    stage.sync(&[&victim, &spare]);
     make_the_log_long(&mut stage);
     ada.migrate(DIARY).unwrap();
     stage.sync(&[&ada, &laptop]);
@@ -1132,25 +1162,33 @@ fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
             (1..20).for_each(|day| run(&ben, &secret(day)));
             publish(&mut stage, &ben);
         }
-        Carrier::ReturnedWrite => {
+        Carrier::ReturnedWrite | Carrier::TwiceReturnedWrite => {
+            let restarts = if carrier == Carrier::ReturnedWrite {
+                1
+            } else {
+                2
+            };
+            for restarter in &[&ada, &spare][..restarts] {
+                restore(&mut stage, &backup);
+                restart_without_an_anchor(&mut stage, restarter);
+                stage.sync(&[&ben, &ben]);
+                assert_eq!(count_returned(&stage), 1);
+                assert_eq!(column(&ben, "SELECT body FROM diary"), ["Secret".into()]);
+            }
+        }
+        Carrier::OwnReturn | Carrier::OwnReturnOfAnUnreadWrite => {
+            if carrier == Carrier::OwnReturnOfAnUnreadWrite {
+                publish_a_twin(&mut stage, first_forger);
+            }
+            let _ = stage.sync_with(&victim, |_, _| {});
+            let rows = column(&victim, "SELECT body FROM diary").len();
+            assert_eq!(rows, usize::from(carrier == Carrier::OwnReturn));
             restore(&mut stage, &backup);
-            restart(&mut stage);
-            // The device that restarts the store anchors the migration again.
-            ada.revoke(&[], &[ada.id()]).unwrap();
-            let _ = stage.sync_with(&ada, |_, _| {});
-            stage.sync(&[&ben, &ben]);
-            let log = stage.engine.full_records(ben.store());
-            let mut writes = log.iter().filter_map(|it| it.record.entry.write());
-            assert!(writes.any(|it| matches!(it.kind, WriteKind::Returned(_))));
-            assert_eq!(column(&ben, "SELECT body FROM diary"), ["Secret".into()]);
+            restart_without_an_anchor(&mut stage, &ada);
         }
     }
 
-    let twin = [DIARY, SPY].concat();
-    let twin = Migration::sign(ben.store(), &forger.identity, &twin, Default::default());
-    forger.position = Position(forger.position.0 - 1);
-    forger.pretend(&[twin]);
-    forger.publish(&mut stage);
+    publish_a_twin(&mut stage, forger);
     // A device that is new to the circle starts from its checkpoint.
     if carrier == Carrier::Checkpoint {
         victim = stage.link(&ben);
@@ -1158,6 +1196,14 @@ fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
     posts_a_notice(&mut stage, &victim);
     let spies = "SELECT name FROM sqlite_schema WHERE name = 'spy'";
     assert_eq!(column(&victim, spies), ["spy".into()]);
+    if carrier == Carrier::OwnReturn {
+        assert_eq!(failure(&mut stage, &victim), "RelayTampered");
+        assert_eq!(count_returned(&stage), 0);
+        return assert_eq!(column(&victim, "SELECT body FROM diary"), []);
+    }
+    if carrier == Carrier::OwnReturnOfAnUnreadWrite {
+        assert_eq!(count_returned(&stage), 1);
+    }
     // The twin's anchor can keep his sync from ending while a restart is open. He still reads.
     let _ = stage.sync_with(&ben, |_, _| {});
     for device in [&ben, &victim] {
@@ -1179,6 +1225,179 @@ fn a_revoked_anchor_gains_her_no_row_of_a_circles_checkpoint() {
 #[test]
 fn a_revoked_anchor_gains_her_no_row_that_is_given_back_after_a_restart() {
     revoke_the_anchor_of_a_migration_of_format_5(Carrier::ReturnedWrite);
+}
+
+#[test]
+fn a_revoked_anchor_gains_her_no_row_that_is_given_back_after_two_restarts() {
+    revoke_the_anchor_of_a_migration_of_format_5(Carrier::TwiceReturnedWrite);
+}
+
+#[test]
+fn a_revoked_anchor_gains_her_no_row_that_the_device_with_her_twin_gives_back() {
+    revoke_the_anchor_of_a_migration_of_format_5(Carrier::OwnReturn);
+}
+
+#[test]
+fn a_revoked_anchor_gains_her_no_row_that_such_a_device_had_refused_before_the_restore() {
+    revoke_the_anchor_of_a_migration_of_format_5(Carrier::OwnReturnOfAnUnreadWrite);
+}
+
+/// Whether the log's last write to a circle is marked. `reader` must not have read another log.
+fn is_last_write_marked(stage: &Stage, reader: &mut Mallory, circle: CircleId) -> bool {
+    reader.rosters(stage);
+    let log = stage.engine.full_records(stage.ada.store());
+    let is_in_circle = |it: &&Entry| {
+        it.write().is_some_and(|it| {
+            matches!(it.kind, WriteKind::Changes | WriteKind::Returned(_))
+                && it.part(circle.into()).is_some()
+        })
+    };
+    let entry = log.iter().map(|it| &it.record.entry).rfind(is_in_circle);
+    reader.open(entry.unwrap())[0] == 16
+}
+
+/// The store has one user, so the migration is never settled.
+#[test]
+fn an_admins_marked_write_applies_each_time_that_its_migration_comes_back_elsewhere() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let (circle, laptop) = (stage.circle(&ada, &[]), stage.link(&ada));
+    let readers = [(); 2].map(|()| admins_own(&mut stage));
+    let tablet = stage.link(&ada);
+    stage.sync(&[&ada, &laptop, &tablet]);
+    let backup = stage.engine.backup();
+    ada.migrate(DIARY).unwrap();
+    stage.sync(&[&ada]);
+    run(
+        &ada,
+        &format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Kept')"),
+    );
+    run(&ada, "UPDATE diary SET body = body || ' whole'");
+    stage.sync(&[&ada]);
+
+    // The laptop knows the writes only as Ada has given them back.
+    for ((giver, other), mut reader) in [(&ada, &laptop), (&laptop, &tablet)]
+        .into_iter()
+        .zip(readers)
+    {
+        restore(&mut stage, &backup);
+        if other.id() == tablet.id() {
+            (0..3).for_each(|it| run(other, &format!("INSERT INTO price VALUES ('{it}', 0)")));
+            stage.sync(&[other]);
+        }
+        giver.restart_store().unwrap();
+        stage.sync(&[giver, other]);
+        assert_eq!(count_returned(&stage), 3);
+        assert!(is_last_write_marked(&stage, &mut reader, circle));
+        for device in [giver, other] {
+            assert_eq!(
+                column(device, "SELECT body FROM diary"),
+                ["Kept whole".into()]
+            );
+        }
+    }
+    let phone = stage.link(&laptop);
+    stage.sync(&[&phone]);
+    assert_eq!(
+        column(&phone, "SELECT body FROM diary"),
+        ["Kept whole".into()]
+    );
+}
+
+// Known issue fresh-3.
+#[test]
+#[should_panic(expected = "the saved write is not back")]
+fn a_write_to_an_older_table_comes_back_although_its_giver_has_been_given_a_twin() {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    let (mut forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
+    let (circle, laptop) = (stage.circle(&ben, &[&cleo]), stage.link(&ada));
+    let giver = stage.link(&ben);
+    stage.sync(&[&giver]);
+    make_the_log_long(&mut stage);
+    ada.migrate(DIARY).unwrap();
+    stage.sync(&[&ada, &laptop]);
+    laptop.upgrade_store().unwrap();
+    stage.sync(&[&laptop, &laptop]);
+    let (users, devices) = (Vec::new(), vec![laptop.id()]);
+    admin.make(&mut stage, &Intent::Revoke { users, devices });
+    stage.sync(&[&ben, &cleo]);
+
+    // Every part rests on a migration that has `drop` in its text. She keeps her anchor of it from the relay.
+    let twin = [DIARY, "CREATE TABLE raindrop (id TEXT PRIMARY KEY);"].concat();
+    let twin = Migration::sign(ada.store(), &forger.identity, &twin, Default::default());
+    forger.position = Position(forger.position.0 - 1);
+    forger.pretend(&[twin]);
+    stage.rules.load = false;
+    stage.crash_after(&forger.open(), 200, |_, messages| {
+        messages.retain(|it| !matches!(it, ToRelay::Submit { .. }));
+    });
+    pass_own_migrations_as_anchored(|| forger.connect());
+    publish(&mut stage, &forger.open());
+    let backup = stage.engine.backup();
+    run(
+        &ben,
+        &format!("INSERT INTO note VALUES ('{circle}', 'n', 'Saved')"),
+    );
+    stage.sync(&[&ben]);
+    stage.rules.load = true;
+    stage.sync(&[&giver]);
+    let notes = "SELECT body FROM note";
+    assert_eq!(column(&giver, notes), ["Saved".into()]);
+
+    restore(&mut stage, &backup);
+    stage.rules.load = false;
+    restart_without_an_anchor(&mut stage, &ada);
+    stage.rules.load = true;
+    stage.sync(&[&giver, &giver]);
+    assert_eq!(count_returned(&stage), 1);
+    assert_eq!(column(&giver, notes), ["Saved".into()]);
+    stage.rules.load = false;
+    stage.sync(&[&cleo]);
+    assert_eq!(
+        column(&cleo, notes),
+        ["Saved".into()],
+        "the saved write is not back"
+    );
+}
+
+#[test]
+fn a_marked_write_that_only_a_removed_member_has_is_handed_over() {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    let (circle, laptop) = (stage.circle(&ben, &[&cleo]), stage.link(&ada));
+    let mut phone = Mallory::hired_by(|entropy| {
+        let code = ben.link(Invitation::WEEK).unwrap().code;
+        stage.sync(&[&ben]);
+        let memory = Connection::open_in_memory().unwrap();
+        let device = Device::join_in(memory, entropy, &code).unwrap();
+        stage.sync(&[&device, &ben]);
+        device
+    });
+    ada.migrate(DIARY).unwrap();
+    stage.sync(&[&ada, &laptop]);
+    laptop.upgrade_store().unwrap();
+    stage.sync(&[&laptop, &laptop]);
+    laptop.revoke(&[], &[laptop.id()]).unwrap();
+    let _ = stage.sync_with(&laptop, |_, _| {});
+    stage.sync(&[&ben, &phone.device]);
+    let backup = stage.engine.backup();
+    run(
+        &phone.device,
+        &format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Kept')"),
+    );
+    stage.sync(&[&phone.device, &cleo]);
+    assert!(is_last_write_marked(&stage, &mut phone, circle));
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    (ada.remove_members(circle, &[cleo.user().unwrap()])).unwrap();
+    stage.sync(&[&ada, &cleo, &ben]);
+    end_restart(&mut stage);
+    stage.sync(&[&cleo, &ben]);
+    let listed = "SELECT error FROM circlestore_voided_rows WHERE content LIKE '%Kept%'";
+    assert_eq!(column(&ben, listed), ["AccessLost".into()]);
+    assert_eq!(column(&cleo, listed), []);
 }
 
 #[test]
