@@ -9,8 +9,9 @@ A restore loses that, and the add applies before the remover returns, after the 
 
 **Fix.** The second holds whether or not she is in (`is_open_to_an_old_add` in `sync/restart/absent.rs`).
 
-**Test.** `a_lost_removal_of_someone_who_was_not_in_holds_although_the_add_arrives_first`, in `crates/circlestore/tests/attacks/restart_pending_adds.rs`, failed without the fix. Only its author has tried it.
+**Test.** `a_lost_removal_of_someone_who_was_not_in_holds_although_the_add_arrives_first`, in `crates/circlestore/tests/attacks/restart_pending_adds.rs`, failed without the fix.
 
 **Cost.** She is also put out if she was added on purpose before that removal was back. She must be added again.
 
-**Limits.** This was only read. If the add makes her a manager, those whom she adds before she is put out stay in.
+**Attacked.** One case was staged, and it got through. The add made her a manager, and someone whom she added stayed in. That is [forgot-10](bug-forgot-10-a-manager-by-an-old-add-lets-another-in.md).
+The same test shows that she can be added again afterwards, and is then trusted.

@@ -7,8 +7,14 @@ She adds him again afterwards, and he reads the remover's next write. The add sh
 
 **Cause.** A device remembers who was in a circle, and not in which role. It trusts an add by anyone who was in.
 
-**No fix was built.** It would need each member's former role in the device's folder, and a rule for promotions that a snapshot hides.
+**Attempt.** A fix was built without a new record. Whoever was made a manager by someone who is not welcome lost her own welcome, so she was put out and her adds were not trusted. The test below passed. Two others failed, and it was taken out.
+
+- He had promoted her before his removal, and that was given back. She was put out.
+- He named all the others as managers, which one of them already was. The remover's device then put itself out of the circle.
+
+The device cannot tell a new promotion from an old one. That would need each member's former role in its folder, which is a change of format, and a rule for promotions that a snapshot hides. That was not built.
 
 **What to do.** If a manager's removal was lost, check the circle's managers after the restore.
 
 **Test.** `a_member_whom_he_has_made_a_manager_cannot_add_him_again`, in `crates/circlestore/tests/attacks/restart_removed_managers.rs`, is expected to fail.
+The attempt failed `a_promotion_that_he_had_made_before_his_removal_puts_nobody_out` and `he_does_not_stay_in_by_promoting_all_the_others`.

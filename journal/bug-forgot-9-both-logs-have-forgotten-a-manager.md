@@ -9,9 +9,16 @@ The remover stays away until the restored roster has forgotten him too. The stra
 
 **Fix.** A former member whom both may have forgotten counts as one (`sync/restart/former_managers.rs`).
 
-**What remains.** The same with a manager's revoked phone. A device keeps the ids that the store has forgotten, but not whose they were, and most are used codes. To count them all would put out newcomers in nearly every store. That was not built.
+The same held for a manager's revoked phone. A device keeps the ids that the store has forgotten, but not whose they were. Any of them now counts as such a phone,
+if the device's roster had forgotten up to the restart's position or further (`set_aside` in `sync/restart/rewind.rs`).
 
-**Tests.** In `crates/circlestore/tests/attacks/restart_removed_managers.rs`. `she_is_put_out_although_both_logs_have_forgotten_him` failed without the fix. Only its author has tried it.
-`so_she_is_if_the_lost_log_had_forgotten_it_too` is expected to fail.
+**What remains.** The phone's newcomer stays in if the restored log had grown past that position before the restart. The phone can bring that about by writing. From reading the code, she also stays if the device had passed over the snapshot that forgot the phone.
 
-**Cost.** That of forgot-4 now holds for a circle with any forgotten member. A device that is away for longer than the retention across a restart can put out honest newcomers, who must be added again.
+To count the forgotten ids always was built, and kept her out in the first of these. But most are used codes, so nearly every store has some. After a restore from a recent backup, a device that had been away put out an honest newcomer. It was taken out.
+
+**Tests.** In `crates/circlestore/tests/attacks/restart_removed_managers.rs`. `she_is_put_out_although_both_logs_have_forgotten_him` and `so_she_is_if_the_lost_log_had_forgotten_it_too` failed without their fixes.
+`a_phone_that_was_forgotten_before_the_backup_puts_no_newcomer_out` failed with the attempt. `so_she_is_if_the_restored_log_has_then_grown_before_the_restart` is expected to fail.
+
+**Attacked.** One case was staged against the first fix, and it held. He adds a manager, who adds the stranger, and both leave and are forgotten. Only its author has tried the fix for the phone.
+
+**Cost.** That of forgot-4 now holds for a circle with any forgotten member, and for every circle if the backup is older than the rosters remember. A device that is away for longer than the retention across a restart can put out honest newcomers, who must be added again.

@@ -296,11 +296,22 @@ fn a_lost_removal_of_someone_who_was_not_in_holds_although_the_add_arrives_first
     assert_eq!(column(&it.eve, NOTES), ["about Eve".into()]);
 }
 
+#[test]
+fn the_second_of_two_lost_removals_holds_although_only_the_first_has_come_back() {
+    lose_two_removals(true);
+}
+
 // Known issue forgot-7.
 #[test]
 #[should_panic(expected = "the removed member reads it")]
-fn the_second_of_two_lost_removals_holds_although_only_the_first_has_come_back() {
+fn so_it_does_for_a_plain_members_write() {
+    lose_two_removals(false);
+}
+
+fn lose_two_removals(is_writer_a_manager: bool) {
     let mut it = Team::new();
+    let fays = [it.fay.user().unwrap()];
+    it.ben.add_members(it.circle, &fays, false).unwrap();
     it.ben.add_members(it.circle, &it.eves(), false).unwrap();
     it.stage.sync(&[&it.ben, &it.dan]);
     let backup = it.stage.engine.backup();
@@ -310,10 +321,13 @@ fn the_second_of_two_lost_removals_holds_although_only_the_first_has_come_back()
     send_without_hearing_back(&mut it.stage, &it.dan);
     it.stage.sync(&[&it.ben]);
     it.ben.remove_members(it.circle, &it.eves()).unwrap();
-    it.stage.sync(&[&it.ben]);
+    it.stage.sync(&[&it.ben, &it.fay]);
     it.restore(&backup);
     it.stage.sync(&[&it.cleo]);
     end_restart(&mut it.stage);
+    if !is_writer_a_manager {
+        it.ben = it.fay.clone();
+    }
     it.assert_she_stays_out(&it.dan.clone());
 }
 
@@ -333,4 +347,69 @@ fn a_removal_holds_although_her_invite_comes_back_only_after_the_write() {
     it.restore(&backup);
     it.eve = with_code(&invite);
     it.assert_she_stays_out(&it.dan.clone());
+}
+
+#[test]
+fn someone_whom_the_old_add_has_made_a_manager_cannot_let_another_in() {
+    let mut it = Team::new();
+    let backup = it.stage.engine.backup();
+    it.dan.add_members(it.circle, &it.eves(), true).unwrap();
+    it.ben.remove_members(it.circle, &it.eves()).unwrap();
+    it.stage.sync(&[&it.ben]);
+    it.restore(&backup);
+    end_restart(&mut it.stage);
+    it.stage.sync(&[&it.dan, &it.eve]);
+    let fays = [it.fay.user().unwrap()];
+    it.eve.add_members(it.circle, &fays, false).unwrap();
+    it.stage.sync(&[&it.eve]);
+    it.assert_she_stays_out(&it.dan.clone());
+    it.stage.sync(&[&it.fay]);
+    assert_eq!(column(&it.fay, NOTES), [], "her newcomer reads it");
+
+    it.dan.add_members(it.circle, &it.eves(), true).unwrap();
+    it.stage.sync(&[&it.dan, &it.eve]);
+    it.eve.add_members(it.circle, &fays, false).unwrap();
+    it.stage.sync(&[&it.eve, &it.ben, &it.ben, &it.fay]);
+    assert_eq!(column(&it.fay, NOTES), ["about Eve".into()]);
+}
+
+#[test]
+fn two_lost_removals_that_have_both_come_back_hold_nobody_up() {
+    let mut it = Team::new();
+    let backup = it.stage.engine.backup();
+    for manager in [&it.dan, &it.ben] {
+        it.stage.sync(&[manager]);
+        manager.add_members(it.circle, &it.eves(), false).unwrap();
+        manager.remove_members(it.circle, &it.eves()).unwrap();
+        it.stage.sync(&[manager]);
+    }
+    it.stage.sync(&[&it.dan, &it.cleo]);
+    it.restore(&backup);
+    run(&it.cleo, &note(it.circle, "dose"));
+    it.stage.sync(&[&it.ben, &it.cleo, &it.dan]);
+    it.ben.add_members(it.circle, &it.eves(), false).unwrap();
+    it.stage.sync(&[&it.ben]);
+    it.ben.add_members(it.circle, &it.eves(), false).unwrap();
+    it.stage.sync(&[&it.ben, &it.dan, &it.cleo, &it.eve]);
+    assert_eq!(column(&it.eve, NOTES), ["dose".into()]);
+}
+
+#[test]
+fn the_restarting_admin_does_not_wait_for_a_removed_persons_lost_invite() {
+    let mut it = Team::new();
+    let ada = it.stage.ada.clone();
+    ada.set_admin(it.dan.user().unwrap(), true).unwrap();
+    it.ben
+        .add_members(it.circle, &[ada.user().unwrap()], true)
+        .unwrap();
+    it.stage.sync(&[&ada, &it.ben, &it.dan, &ada]);
+    let backup = it.stage.engine.backup();
+    it.dan.invite("Ivy", false, Invitation::WEEK).unwrap();
+    it.stage.sync(&[&it.dan]);
+    it.add_and_remove([it.dan.find_user("Ivy").unwrap()]);
+    it.stage.sync(&[&ada]);
+    crowd_out_old_changes(&mut it.stage, &ada);
+    let_the_retention_pass(&mut it.stage, &ada);
+    it.restore(&backup);
+    end_restart(&mut it.stage);
 }

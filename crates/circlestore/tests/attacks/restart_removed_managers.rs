@@ -87,17 +87,22 @@ fn so_she_is_if_the_snapshot_has_forgotten_him() {
 
 #[test]
 fn so_she_is_if_the_store_has_forgotten_his_revoked_phone() {
-    add_by_a_revoked_phone(false);
+    add_by_a_revoked_phone(false, 0);
+}
+
+#[test]
+fn so_she_is_if_the_lost_log_had_forgotten_it_too() {
+    add_by_a_revoked_phone(true, 0);
 }
 
 // Known issue forgot-9.
 #[test]
 #[should_panic(expected = "the removed manager reads it")]
-fn so_she_is_if_the_lost_log_had_forgotten_it_too() {
-    add_by_a_revoked_phone(true);
+fn so_she_is_if_the_restored_log_has_then_grown_before_the_restart() {
+    add_by_a_revoked_phone(true, 10);
 }
 
-fn add_by_a_revoked_phone(had_lost_log_forgotten: bool) {
+fn add_by_a_revoked_phone(had_lost_log_forgotten: bool, writes_before_the_restart: usize) {
     let (mut stage, mut signer, [ben, _, dan, eve, _], circle) = with_managers();
     let mut earlier_signer = hire_signer(&mut stage);
     let (ada, phone) = (stage.ada.clone(), stage.link(&dan));
@@ -116,6 +121,10 @@ fn add_by_a_revoked_phone(had_lost_log_forgotten: bool) {
     }
 
     restore(&mut stage, &backup);
+    for _ in 0..writes_before_the_restart {
+        run(&phone, TAKE);
+        stage.sync(&[&phone]);
+    }
     restart(&mut stage);
     (phone.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
     stage.sync(&[&phone]);
@@ -163,7 +172,16 @@ fn a_snapshot_does_not_hide_that_he_has_confirmed_his_own_keys_for_a_welcome_new
 
 #[test]
 fn she_is_put_out_although_both_logs_have_forgotten_him() {
-    let (mut stage, mut signer, [ben, _, dan, eve, _], circle) = with_managers();
+    let_both_logs_forget_him(false);
+}
+
+#[test]
+fn so_she_is_if_she_came_in_by_way_of_another_manager_who_is_forgotten_too() {
+    let_both_logs_forget_him(true);
+}
+
+fn let_both_logs_forget_him(has_go_between: bool) {
+    let (mut stage, mut signer, [ben, _, dan, eve, fay], circle) = with_managers();
     let (ada, mut later_signer) = (stage.ada.clone(), hire_signer(&mut stage));
     stage.sync(&[&ben]);
     (ben.add_members(circle, &[later_signer.device.user().unwrap()], true)).unwrap();
@@ -178,9 +196,16 @@ fn she_is_put_out_although_both_logs_have_forgotten_him() {
     restart(&mut stage);
     let end = length(&stage) + 10;
     write_up_to(&mut stage, end);
-    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    let first = if has_go_between { &fay } else { &eve };
+    (dan.add_members(circle, &[first.user().unwrap()], has_go_between)).unwrap();
     dan.leave_circle(circle).unwrap();
     stage.sync(&[&dan]);
+    if has_go_between {
+        stage.sync(&[&fay]);
+        (fay.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+        fay.leave_circle(circle).unwrap();
+        stage.sync(&[&fay]);
+    }
     sign_the_stores(&mut stage, &mut later_signer);
     forget_removals(&mut stage, &mut later_signer, circle);
     run(&ada, TAKE);
@@ -277,4 +302,135 @@ fn the_restarting_admin_puts_a_newcomer_out_without_waiting_for_another_admin() 
     }
     stage.sync(&[&gus, &ada]);
     assert_out(&mut stage, &ben, circle, &eve);
+}
+
+#[test]
+fn a_promotion_that_he_had_made_before_his_removal_puts_nobody_out() {
+    let (mut stage, _, [ben, cleo, dan, ..], circle) = with_managers();
+    let backup = stage.engine.backup();
+    (dan.add_members(circle, &[cleo.user().unwrap()], true)).unwrap();
+    stage.sync(&[&dan, &ben]);
+    ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    assert_out(&mut stage, &ben, circle, &dan);
+    stage.sync(&[&cleo]);
+    assert_eq!(column(&cleo, NOTES), ["about Dan".into()]);
+}
+
+#[test]
+fn he_does_not_stay_in_by_promoting_all_the_others() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    (ben.add_members(circle, &[dan.user().unwrap()], true)).unwrap();
+    stage.sync(&[&ben, &dan, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    end_restart(&mut stage);
+    let others = [&ben, &cleo].map(|it| it.user().unwrap());
+    dan.add_members(circle, &others, true).unwrap();
+    stage.sync(&[&dan]);
+    assert_out(&mut stage, &ben, circle, &dan);
+}
+
+#[test]
+fn two_admins_outside_the_circle_do_not_wait_for_each_other_to_put_her_out() {
+    let (mut stage, _, [ben, _, dan, eve, gus], circle) = with_managers();
+    let (ada, hal) = (stage.ada.clone(), stage.hire("Hal"));
+    for admin in [&gus, &hal] {
+        ada.set_admin(admin.user().unwrap(), true).unwrap();
+    }
+    stage.sync(&[&ada, &gus, &hal]);
+    let backup = stage.engine.backup();
+    gus.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&gus, &hal]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    for device in [&dan, &gus, &hal, &gus] {
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+    stage.sync(&[&hal, &gus, &ada]);
+    assert_out(&mut stage, &ben, circle, &eve);
+}
+
+#[test]
+fn an_admin_who_is_removed_while_she_puts_a_newcomer_out_erases_no_circle() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let [dan, eve, gus] = ["Dan", "Eve", "Gus"].map(|it| stage.hire(it));
+    let (dans, guss) = ([dan.user().unwrap()], [gus.user().unwrap()]);
+    ada.set_admin(guss[0], true).unwrap();
+    stage.sync(&[&ada, &ben]);
+    ben.add_members(circle, &dans, true).unwrap();
+    ben.add_members(circle, &guss, false).unwrap();
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben, &dan, &cleo, &gus, &ada]);
+    let backup = stage.engine.backup();
+    gus.remove_members(circle, &dans).unwrap();
+    stage.sync(&[&gus]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    end_restart(&mut stage);
+    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    dan.leave_circle(circle).unwrap();
+    cleo.leave_circle(circle).unwrap();
+    stage.sync(&[&dan, &cleo, &eve, &ben]);
+    ben.remove_members(circle, &guss).unwrap();
+    ben.leave_circle(circle).unwrap();
+    let synced = stage.sync_with(&gus, |stage, sent| {
+        if sent.iter().any(|it| matches!(it, ToRelay::Submit { .. })) {
+            stage.sync(&[&ben]);
+        }
+    });
+    synced.unwrap();
+    stage.sync(&[&ben, &eve]);
+    let notes = [&ben, &eve].map(|it| column(it, NOTES)).concat();
+    assert_eq!(notes, ["dose".into()], "the circle is erased");
+}
+
+/// The backup is recent, and Ben is away for longer than the retention.
+#[test]
+fn a_phone_that_was_forgotten_before_the_backup_puts_no_newcomer_out() {
+    let (mut stage, mut signer, [ben, _, dan, eve, _], circle) = with_managers();
+    let mut earlier_signer = hire_signer(&mut stage);
+    let (ada, phone) = (stage.ada.clone(), stage.link(&dan));
+    stage.sync(&[&phone, &dan, &ben, &ada]);
+    let link = signer.rosters(&stage).store().sponsor_of(phone.id());
+    dan.revoke(&[], &[phone.id()]).unwrap();
+    stage.sync(&[&dan, &ben, &ada, &eve, &dan, &ben]);
+    forget(
+        &mut stage,
+        &mut earlier_signer,
+        vec![phone.id(), link.unwrap()],
+    );
+    stage.sync(&[&ben, &ada, &dan]);
+    let backup = stage.engine.backup();
+    run(&ben, TAKE);
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    (dan.add_members(circle, &[eve.user().unwrap()], false)).unwrap();
+    stage.sync(&[&dan]);
+    ada.set_admin(dan.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada]);
+    forget(&mut stage, &mut signer, Vec::new());
+    stage.sync(&[&ada]);
+    sign_snapshot(&mut stage, &mut signer, circle.into());
+    run(&ada, TAKE);
+    stage.sync(&[&ada]);
+    trim_past(&mut stage, position(&ada));
+    stage.sync(&[&ben, &ben]);
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben, &eve]);
+    assert_eq!(column(&eve, NOTES), ["dose".into()]);
 }

@@ -16,7 +16,7 @@ use std::{
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, CircleId, CircleRoster, DeviceId, Entry, Fingerprint, Intent,
-    Period, Position, Rosters, SignerLink, Snapshot, StoreFormat, UserId, Waiting,
+    Period, Position, Role, Rosters, SignerLink, Snapshot, StoreFormat, UserId, Waiting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +172,11 @@ impl Absent {
         // So does any since the restart, since the add's sender then holds it back.
         for (.., since) in &mut self.kept_out {
             *since = restart.min(*since);
+        }
+        for (id, user, since) in &mut self.kept_out {
+            if may_lack_the_last_removal(former, restored, (*id, *user), reader) {
+                *since = head;
+            }
         }
         self.found_clear.take();
     }
@@ -442,8 +447,10 @@ impl Absent {
             return false;
         };
         let mut removed = self.members.iter().filter(|it| (it.0, it.1) == (id, user));
+        let mut kept_out = self.kept_out.iter().filter(|it| (it.0, it.1) == (id, user));
         welcome.has(rosters, circle, user)
             && !removed.any(|it| is_still_in(rosters, it))
+            && !kept_out.any(|it| is_unopposed(circle, it))
             && !self.stems_from_the_ended(rosters, device)
     }
 }
@@ -497,6 +504,26 @@ fn last_removals(circle: &CircleRoster) -> impl Iterator<Item = (UserId, Positio
     out.filter_map(|user| Some((user, circle.removals(user).iter().map(|it| it.1).max()?)))
 }
 
+/// Whether a removal in `restored` may stand for an earlier one than a user's last, so that the add between them can
+/// still arrive. Only a manager asks for a new one, since anyone else would have to wait although all may be back.
+fn may_lack_the_last_removal(
+    former: &Rosters,
+    restored: &Rosters,
+    (id, user): (CircleId, UserId),
+    reader: DeviceId,
+) -> bool {
+    let Some((was, is)) = former.circle(id).zip(restored.circle(id)) else {
+        return false;
+    };
+    let role = (restored.store().principal(reader))
+        .and_then(|it| restored.role(it.user, id.into(), Rosters::NOW));
+    let last = was.removals(user).iter().max_by_key(|it| it.1);
+    role == Some(Role::Manager)
+        && !is_listed(is, user)
+        && (was.periods(user).len() > 1 || was.removals(user).len() > 1)
+        && last.is_some_and(|it| !is.removals(user).contains(it))
+}
+
 fn is_listed(circle: &CircleRoster, user: UserId) -> bool {
     (circle.periods(user).last()).is_some_and(|it| it.until.is_none())
 }
@@ -505,18 +532,22 @@ fn is_listed(circle: &CircleRoster, user: UserId) -> bool {
 /// which is sent again or given back. To remove her only afterwards would be too late, since an add comes with the key.
 fn is_open_to_an_old_add(
     rosters: &Rosters,
-    &(circle, user, since): &(CircleId, UserId, Position),
+    out @ &(circle, user, _): &(CircleId, UserId, Position),
     writer: DeviceId,
 ) -> bool {
-    let is_unopposed = |it: &CircleRoster| {
-        it.removals(user).iter().all(|(_, at)| *at <= since) && it.forgotten_removal() <= since
-    };
     let can_be_added =
         rosters.role(user, Audience::Store, Rosters::NOW).is_some() || rosters.is_invited(user);
-    rosters.circle(circle).is_some_and(is_unopposed)
+    rosters
+        .circle(circle)
+        .is_some_and(|it| is_unopposed(it, out))
         && can_be_added
         && (rosters.access(writer, circle.into(), Rosters::NOW)).is_some()
         && !rosters.is_read_only(writer, circle.into())
+}
+
+/// Whether a circle has certainly not removed a user since a position.
+fn is_unopposed(circle: &CircleRoster, &(_, user, since): &(CircleId, UserId, Position)) -> bool {
+    circle.removals(user).iter().all(|(_, at)| *at <= since) && circle.forgotten_removal() <= since
 }
 
 /// Where a restored roster has made up for a user's last removal in the `former` one. An earlier removal will not do,
@@ -544,18 +575,17 @@ fn is_still_in(rosters: &Rosters, &(circle, user, since): &(CircleId, UserId, Po
     })
 }
 
-/// Whether an admin who is not in a circle removes this member only because others stay. They may leave while her
-/// removal is under way, so the log must refuse it if it would erase the circle.
+/// Whether an admin removes this member only because others stay. While her removal is under way they may leave, and
+/// she may be removed herself. It would still apply, so the log must refuse it if it would erase the circle.
 fn relies_on_others(rosters: &Rosters, circle: CircleId, user: UserId, device: DeviceId) -> bool {
     let (store, now) = (rosters.store(), Rosters::NOW);
     // A relay holds such a removal back for another admin, who would in turn be waiting for this device.
     let goes_first =
         (rosters.restarts().latest()).is_some_and(|it| it.author == device && !it.has_resumed());
-    let is_outside = (store.principal(device))
-        .is_some_and(|it| rosters.role(it.user, circle.into(), now).is_none());
+    let is_admin = (store.principal(device)).is_some_and(|it| store.is_admin(it.user));
     let others_stay =
         (rosters.circle(circle)).is_some_and(|it| it.members(store, now).any(|it| it != user));
-    is_outside && others_stay && !goes_first
+    is_admin && others_stay && !goes_first
 }
 
 /// Whether a device follows a circle's roster, as a member's or an admin's does.

@@ -20,7 +20,7 @@ const MOST_IDS: usize = 4096;
 type Forgotten = (Position, Position, BTreeSet<DeviceId>);
 
 /// The list that ends at this horizon. It is empty if the device has passed over a snapshot since the last it read.
-fn up_to(database: &Database, horizon: Position) -> Result<Forgotten> {
+pub(super) fn up_to(database: &Database, horizon: Position) -> Result<Forgotten> {
     let list = database.get::<Forgotten>(RECORD)?;
     let list = list.filter(|(_, until, ids)| *until == horizon && ids.len() <= MOST_IDS);
     Ok(list.unwrap_or((horizon, horizon, BTreeSet::new())))

@@ -57,6 +57,22 @@ impl FormerManagers {
         }
     }
 
+    /// Adds an id that both logs have forgotten, since it may have been a manager's device. One stands for all.
+    pub fn add_forgotten(
+        &mut self,
+        former: &Rosters,
+        restored: &Rosters,
+        ids: &BTreeSet<DeviceId>,
+    ) {
+        if let Some(device) = ids
+            .iter()
+            .find(|it| restored.store().principal(**it).is_none())
+        {
+            self.devices
+                .extend(former.circles().map(|(id, _)| (id, *device)));
+        }
+    }
+
     /// The last position at which one of them can have managed a circle without having been added again. If he has
     /// truly been gone since the backup, that lies before all that is new to this device, unless he is forgotten.
     pub fn gone_at(&self, rosters: &Rosters, id: CircleId) -> Position {

@@ -408,6 +408,13 @@ fn set_aside(
     let restart = Some(ages.restart).filter(|it| *it > Position::START);
     let span = (restart.unwrap_or(head), head);
     absent.extend(former, restored, span, (&ages.too_new, &forgotten), me);
+    // Forgotten ids count only if the backup is older than the roster remembers. Most are used codes, so counting
+    // them always would put out newcomers in nearly every store.
+    let horizon = former.horizon(Audience::Store);
+    if horizon >= span.0 {
+        let (.., ids) = forgotten::up_to(database, horizon)?;
+        absent.former_managers.add_forgotten(former, restored, &ids);
+    }
     old_adds::note_rewind(database, (former, restored), me)?;
     let mut circle_tables = (earlier.map(|it| it.circle_tables.clone())).unwrap_or_default();
     for (table, origin) in rows.originals().of_circle_tables() {
