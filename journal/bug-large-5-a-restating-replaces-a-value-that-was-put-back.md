@@ -16,3 +16,7 @@ Otherwise they had its write from the lost log, and so have that value or a late
 
 **Cost.** While a device has former rows of the store, it keeps a 32-byte hash for each such value, in a table that exists. Former rows that draft 602 has kept lack the hashes of what they have followed so far.
 A restating from those can bring the older value back, as if none had been put back. No verdict has changed.
+
+**Attacked.** By someone who had not written the fix. It broke once, which is [large-6](bug-large-6-former-rows-missed-a-write-of-no-effect.md).
+Staged once, before that was fixed: the hashes are gone after the restating, and after the device is revoked. With them deleted in mid-restart, as an earlier folder would lack them, the device syncs and restates. The second write's value then comes back, as the cost says.
+Only read: no table or record has changed its form, and a circle's values get no hash. No folder that an earlier build had written was opened.

@@ -20,3 +20,6 @@ A member undid the first delete on the restored relay. The last lost undo was th
 - The circle's case had no test. It is now `an_undo_that_is_given_back_to_a_circle_leaves_null_a_reference_that_has_been_nulled`, which passes. Its old demand for `AlreadyResolved` was run, and fails: the undo stays `applied`, as it was before the restore. The test wants that verdict, and the same rows and lack of conflicts as before.
 
 **Attacked.** By the same person, by reading only. A part with any change but an insert is never withdrawn. A lost delete that could make an inserted row seem gone again is given back in that row's audience and ends the note, unless it is a store delete that sets a circle's row aside. The existing test has that case, with `CASCADE`.
+
+**The circle's verdict was checked** by a third person, who ran the test and read the rest. `applied` is right. The undo had applied before the restore, and P10 promises rows, not a verdict.
+`AlreadyResolved` came only from the withdrawal that this fix takes out. The test wants exactly one verdict, as the old one did, with the same rows on both members, none on the outsider, and no conflict.

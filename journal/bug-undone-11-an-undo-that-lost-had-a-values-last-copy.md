@@ -14,3 +14,7 @@ The undo lost as `DuplicateKey`, and the value was in no table, conflict or reco
 **Cost.** The outbox holds those rows, with any dropped values, until the app dismisses the item. Nothing that is sent changes.
 
 **Limits.** Only that device has the value, and it must be entered again by hand. By reading, an undo that is rejected, or that loses only after it had applied, keeps nothing.
+
+**Attacked.** By someone who had not written the fix. It held.
+Staged once: an undo of 6 MB lost in three writes, and the outbox kept 12 MB of JSON. A removed member who is offline cannot get a circle's row into an undo in the store by moving and deleting it, since an undecided delete cannot be undone.
+Only read: a purge wipes each finished item that names the circle and is not rejected, also if the item ends after the purge. The content only moves from one table to another, so no limit applies to it.

@@ -14,3 +14,7 @@ The device's sync ended as `Current`, and the row was neither in its table nor i
 **Cost.** The device stops even if the log still has the row, and `reload` cannot mend it then, since that waits until the device is level.
 
 **Limits.** By reading: a reload that has begun for another reason makes no check, since it is how such damage is mended. If a reset voids the row's write meanwhile, the row is not listed.
+
+**Attacked.** By someone who had not written the fix. No undamaged device was stopped.
+Staged once: a reset on devices with circle rows, a queued write, a queued migration, a dropped table, and a renamed table and audience column. The audience columns were `TEXT`, `BLOB`, untyped or nullable.
+No way was found to store an audience that the check refuses. Writes with NULL, a blob, capitals or a trailing space were refused, as were columns with another collation or `INTEGER` affinity. A migration that inserted a false audience was refused or lost.

@@ -213,8 +213,11 @@ impl Confirmed<'_> {
         edits: &[RowEdit],
     ) -> Result<()> {
         let tables = self.fold.tables;
-        if audience == Audience::Store && part.is_a_reordering() {
-            return FormerState::new(tables).follow_reordering(self.origin.position, edits);
+        if audience == Audience::Store {
+            if part.is_a_reordering() {
+                return FormerState::new(tables).follow_reordering(self.origin.position, edits);
+            }
+            FormerState::new(tables).follow_values(self.origin.position, part)?;
         }
         if let Some(correction) = &part.terms.correction {
             return match FormerCircle::new(tables, audience).defers_to(correction.read)? {

@@ -315,9 +315,6 @@ impl<'a> FormerState<'a> {
                     if let Some(former) = self.row(audience, table, old)? {
                         self.put(audience, table, &updated(table, former, old, new))?;
                     }
-                    if audience == Audience::Store {
-                        self.note_followed(table, old, new)?;
-                    }
                 }
                 (Some(old), None) => self.remove(audience, table, old)?,
                 (None, None) => {}
@@ -326,13 +323,33 @@ impl<'a> FormerState<'a> {
         Ok(())
     }
 
-    fn note_followed(&self, table: &Table, old: &Row, new: &Row) -> Result<()> {
+    /// Has the store's former rows take and note each value that an applied part has set, if they expect it.
+    /// Its edits lack a value that the row had already, while the former row may have another.
+    pub(crate) fn follow_values(&self, position: Position, part: &OpenedPart) -> Result<()> {
+        if !self.expects(Audience::Store, position)? {
+            return Ok(());
+        }
         let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, x'')";
         let mut insert = self.tables.connection().prepare_cached(insert)?;
-        for id in table.changeable_columns(LATEST) {
-            if old[id] != new[id] && table.columns[id].merge.goes_by_order_alone() {
-                insert.execute(followed_value(table, new, id))?;
+        for change in &part.changes {
+            let named = self.tables.row_named_by(Audience::Store, change);
+            let (RowChange::Update { values, .. }, Some((table, like))) = (change, named) else {
+                continue;
+            };
+            let Some(row) = self.tables.row(table, &like)? else {
+                continue;
+            };
+            let mut former = self.row(Audience::Store, table, &row)?;
+            for id in table.changeable_columns(LATEST) {
+                let is_set = values.iter().any(|it| it.0 == id && it.1 == row[id]);
+                if is_set && table.columns[id].merge.goes_by_order_alone() {
+                    insert.execute(followed_value(table, &row, id))?;
+                    if let Some(value) = former.as_mut().and_then(|it| it.get_mut(id)) {
+                        *value = row[id].clone();
+                    }
+                }
             }
+            (former.iter()).try_for_each(|it| self.put(Audience::Store, table, it))?;
         }
         Ok(())
     }

@@ -1273,3 +1273,54 @@ fn a_lost_write_takes_its_unique_value_again_although_a_new_write_has_deleted_fr
         )
     });
 }
+
+/// The newest write comes back when the row has its value already. A device that had read only the older one restates.
+fn restate_behind_a_write_of_no_effect(is_the_older_one_back: bool) {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let [eve, fay, gus] = ["Eve", "Fay", "Gus"].map(|name| stage.hire(name));
+    let spare = stage.link(&ada);
+    stage.sync(&[&spare, &ada, &spare, &ben, &cleo, &fay]);
+    // Fay's write sets the name that the backup has.
+    let newest = sign(&stage, &fay, "UPDATE stock SET name = 'newest'");
+    run(&ada, "UPDATE stock SET name = 'newest'");
+    stage.sync(&[&ada, &spare, &ben, &cleo]);
+    let backup = stage.engine.backup();
+    if !is_the_older_one_back {
+        run(&gus, RENAMES[0]);
+    }
+    run(&gus, TAKE);
+    crowd_out_context(&mut stage, &gus);
+    stage.sync(&[&spare]);
+    let_the_retention_pass_at(&mut stage, &spare, TAKE);
+    crowd_out_context(&mut stage, &eve);
+    if is_the_older_one_back {
+        let older = sign(&stage, &ben, RENAMES[0]);
+        force(&mut stage, older);
+    }
+    stage.sync(&[&spare]);
+    force(&mut stage, newest);
+    stage.sync(&[&cleo]);
+    assert_eq!(column(&cleo, NAME), ["newest".into()]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&eve, &fay]);
+    if is_the_older_one_back {
+        stage.sync(&[&ben, &cleo]);
+        assert_eq!(column(&cleo, NAME), ["newest".into()]);
+    }
+
+    spare.restart_store().unwrap();
+    stage.sync(&[&spare, &fay]);
+    assert_eq!(column(&fay, LEFT), [8.into()]);
+    assert_eq!(column(&fay, NAME), ["newest".into()]);
+}
+
+#[test]
+fn a_value_that_is_put_back_outlasts_a_restating_although_its_write_had_no_effect() {
+    restate_behind_a_write_of_no_effect(true);
+}
+
+#[test]
+fn a_restating_keeps_the_value_of_a_write_that_came_back_to_no_effect() {
+    restate_behind_a_write_of_no_effect(false);
+}
