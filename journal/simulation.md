@@ -507,3 +507,20 @@ Someone who had written neither then checked both corrections.
 A third person then checked that narrower form of `follows_a_refilling`, and found it sound. It only lets the checker go on to ask whether she has lacked the right, and only for `NotPermitted`.
 Both tests pass, and both fail if it is always false. Both also pass if it is always true, since in each case that must be refused the author still has the right.
 So the second test shows that the checker as a whole is strict there. That the condition itself is narrow was checked only by reading.
+
+## At 1424b7d6
+
+Seeds 0 to 6,999 all ran. **One of those 7,000 failed.**
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 5939 | the checker | A read-only member inherited a circle whose manager had left, and wrote to it. Before those writes were sent, someone joined whom that manager had added, and became the heir in her place. Her device rejected the writes as `NotPermitted`. |
+
+The device was right. [Members who may write come first](../docs/reference/protocol.md) among heirs, and no change to the circle had confirmed her, so she was read-only again.
+The checker's own roster said so too. But it noted the time at which someone became read-only only for an `Add`, so it found no cause for the notice.
+
+It now also notes the entry at which an unconfirmed heir becomes read-only again, if she is still a member. That is a cause only for `NotPermitted`, and only for her earlier writes and repairs to that circle.
+`an_heirs_write_is_rejected_only_if_a_newcomer_leaves_her_read_only_again`, in `regressions/rights.rs`, fails like the seed without that correction.
+It asks the checker about every error, before the newcomer joins and after. It accepts none if the newcomer is read-only too, or if the heir could write before she inherited.
+
+With that correction 5939 and seeds 0 to 249 held.

@@ -100,6 +100,7 @@ impl Members {
         if let Some(circle) = roster.audience.circle() {
             self.heirs.remove(&circle);
         }
+        let heirs = self.heirs.clone();
         match (roster.audience, &roster.change) {
             (Audience::Store, Change::Store(change)) => {
                 self.demote_heirs();
@@ -144,9 +145,7 @@ impl Members {
             ..
         }) = &roster.change
         {
-            let devices = self.devices.iter().filter(|(_, user)| users.contains(user));
-            self.demotions
-                .extend(devices.map(|(device, _)| ((*device, roster.audience), position)));
+            self.note_demotion(users, roster.audience, position);
         }
         self.send_away(|members, user| !members.has_user(user));
         ensure!(
@@ -155,12 +154,24 @@ impl Members {
             "no admin is left at {position}"
         );
         self.promote_heirs();
+        // An heir who was read-only is so again once another has taken her place.
+        for (circle, (heir, _)) in heirs {
+            if self.is_member(circle, heir) && self.read_only.contains(&(circle, heir)) {
+                self.note_demotion(&[heir], circle.into(), position);
+            }
+        }
         self.update_admin_periods(position);
         let (devices, admins) = (&self.devices, &self.admins);
         self.consent
             .proposals
             .retain(|it| devices.contains_key(&it.device) && admins.contains(&it.user));
         Ok(self.update_periods(position))
+    }
+
+    fn note_demotion(&mut self, users: &[UserId], audience: Audience, position: u64) {
+        let devices = self.devices.iter().filter(|(_, user)| users.contains(user));
+        self.demotions
+            .extend(devices.map(|(device, _)| ((*device, audience), position)));
     }
 
     /// Takes users out of their circles, and keeps their places. Those who have left the store lose

@@ -337,3 +337,45 @@ fn a_newcomer_witnesses_a_migration_while_a_keepers_write_waits_for_that() {
         });
     }
 }
+
+/// The founder inherits the nurse's circle, and writes to it offline. Then someone joins whom the nurse
+/// had added.
+#[test]
+fn an_heirs_write_is_rejected_only_if_a_newcomer_leaves_her_read_only_again() {
+    for (was_read_only, newcomer_writes) in [(true, true), (true, false), (false, true)] {
+        stage(2, |world, _| {
+            let (founder, nurse) = (world.user(FOUNDER), world.user(NURSE));
+            let (circle, code) = (world.team(NURSE)?, world.code()?);
+            let invited = [UserId(Identity::from_seed(code.seed).id().0)];
+            if was_read_only {
+                world.change(NURSE, |it| it.add_read_only(circle, &[founder]))?;
+            }
+            world.change(NURSE, |it| match newcomer_writes {
+                true => it.add_members(circle, &invited, !was_read_only),
+                false => it.add_read_only(circle, &invited),
+            })?;
+            world.settle()?;
+            world.change(NURSE, |it| it.revoke(&[nurse], &[]))?;
+            world.settle()?;
+            world.take_offline(FOUNDER);
+            let sql = format!("INSERT INTO note (audience) VALUES ('{circle}')");
+            let write = world.phones[FOUNDER].device().execute(&sql, &[])?.write;
+            world.commit(FOUNDER, |_| Ok(write))?;
+            let write = write.unwrap();
+            assert_eq!(world.checker.causes_to_reject(FOUNDER, write), [""; 0]);
+
+            let length = world.log_length();
+            join_with(world, &code)?;
+            world.until(|world| world.log_length() > length)?;
+            world.phones[FOUNDER].offline_until = 0;
+            world.settle()?;
+            let (causes, state) = match was_read_only && newcomer_writes {
+                true => (&["NotPermitted"][..], ItemState::Rejected),
+                false => (&[][..], ItemState::Applied),
+            };
+            assert_eq!(world.checker.causes_to_reject(FOUNDER, write), causes);
+            assert_eq!(world.state_of(FOUNDER, write), state);
+            Ok(())
+        });
+    }
+}
