@@ -524,3 +524,13 @@ It now also notes the entry at which an unconfirmed heir becomes read-only again
 It asks the checker about every error, before the newcomer joins and after. It accepts none if the newcomer is read-only too, or if the heir could write before she inherited.
 
 With that correction 5939 and seeds 0 to 249 held.
+
+Someone who did not write that correction then checked it, and found it sound.
+
+- **The checker was wrong.** The protocol puts members who may write first among heirs, and the [guide](../docs/guide/permissions.md) lets a read-only member take over only if no other kind is left.
+  The protocol did not say when an heir's place becomes final. The rosters and the checker already agreed that it is at the circle's next change, and the page now says so.
+- **The new record is exact.** An heir is never read-only before an entry, so one who is read-only after it lost her right to write at that entry.
+  The test fails if the record is never made, or always made. It also fails if it is made for every heir who was read-only, or for every heir who is replaced.
+  It still passes without the condition that she is a member, so that condition was checked only by reading.
+- **The record has one other reader.** `may_be_refused`, in `actions/writes.rs`, accepts `NotPermitted` at a commit if the device lists no role of its user's in the circle, and was ever made read-only there.
+  That now includes a replaced heir's devices, and she really was read-only. It does not ask whether she regained the right before she left. That was already so after an `Add`, and was left as it is. This too was only read.
