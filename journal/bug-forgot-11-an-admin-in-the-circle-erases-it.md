@@ -1,14 +1,15 @@
-# forgot-11: the device of an admin who was in a circle erased it by putting out a newcomer
+# forgot-11: the device of an admin who is in a circle can erase it by putting out a newcomer
 
-Status: fixed.
+Status: open.
 
 **How it showed.** It was staged in an attack on [forgot-6](bug-forgot-6-putting-out-a-newcomer-erases-a-circle.md). An admin who is in the circle sends the removal of a newcomer.
 While that is under way, the last other member removes the admin and leaves. All three changes applied, and the circle was erased.
 
-**Cause.** Her device counted on her to stay, and sent the removal as if with `--destroy`. An admin's removal applies even after she is out.
+**Cause.** Her device counts on her to stay, and sends the removal as if with `--destroy`. An admin's removal applies even after she is out.
 
-**Fix.** The rule of forgot-6 holds for every admin (`relies_on_others` in `sync/restart/absent.rs`).
+**Attempt.** Every admin sent an ordinary removal if others stayed, as in the second attempt for forgot-6. That saved the circle, but it caused a worse bug and was undone.
 
-**Test.** `an_admin_who_is_removed_while_she_puts_a_newcomer_out_erases_no_circle`, in `crates/circlestore/tests/attacks/restart_removed_managers.rs`, failed without the fix. Only its author has tried it.
+**Attacked.** Three cases were staged against it that held. Three admins in the circle did not wait for each other. An admin was not held up by a replacement code for herself, nor by the loss of her own add.
+Two got through, because her removal waited at the gate for a manager. The newcomer read his next write, and a write that only the admin could give back was lost. Both passed without the attempt. See [forgot-12](bug-forgot-12-a-removal-waits-at-the-gate.md).
 
-**Cost.** Availability. While a restart is open, her removal can wait at the gate as any manager's does, and her outbox waits behind it.
+**Test.** `an_admin_who_is_removed_while_she_puts_a_newcomer_out_erases_no_circle`, in `crates/circlestore/tests/attacks/restart_removed_managers.rs`, is expected to fail.

@@ -1,21 +1,21 @@
-# forgot-6: an admin's device erased a circle by putting out a newcomer
+# forgot-6: an admin's device can erase a circle by putting out a newcomer
 
-Status: fixed.
+Status: open.
 
 **How it showed.** It was staged in an attack on [forgot-4](bug-forgot-4-a-snapshot-hides-that-a-manager-was-back.md). A manager whose removal was lost adds a newcomer. The device of an admin outside the circle returns, and sends her removal.
 The only other member leaves while that is under way. Both changes applied, and the circle was erased, although nobody had asked for that.
 
-**Cause.** The device checked that somebody would stay, but sent each such removal as if with `--destroy`. So the log did not check again.
+**Cause.** The device checks that somebody will stay, but sends each such removal as if with `--destroy`. So the log does not check again.
 
-**Fix.** An admin sends an ordinary removal if others stay (`relies_on_others` in `sync/restart/absent.rs`).
+**Attempts.** To send an ordinary removal on every device was tried first. A relay then held back the restarting admin's removal for another admin, who was waiting for her, and neither went on.
 
-To do so on every device was tried first. A relay then held back the restarting admin's removal for another admin, who was waiting for her, and neither went on.
-So her device sends them as before until it has given back what it has. From reading the code, the gate holds back the leave during that time.
+The second attempt left out her device until it had given back what it has. That saved the circle, but the other admins' removals then waited at the gate for any manager who had yet to return.
+The newcomer read that manager's next write, and a write that only the admin could give back was lost ([forgot-12](bug-forgot-12-a-removal-waits-at-the-gate.md)). It was undone, since that is worse.
+It needs no race and costs members who stay. Here the circle's only remaining member is the one who is to be put out.
 
-**Tests.** In `crates/circlestore/tests/attacks/restart_removed_managers.rs`. `nor_is_she_if_the_last_of_the_others_leaves_while_her_removal_is_under_way` failed without the fix, and the last test with the first attempt.
+**Tests.** In `crates/circlestore/tests/attacks/restart_removed_managers.rs`. `nor_is_she_if_the_last_of_the_others_leaves_while_her_removal_is_under_way` is expected to fail. The same case passes while the restart is still open.
+`the_restarting_admin_puts_a_newcomer_out_without_waiting_for_another_admin` failed with the first attempt.
 
-**Cost.** Availability. While a restart is open, such a removal waits at the gate as an admin's own does, and her device's outbox waits behind it.
-
-**Attacked.** Two cases were staged. Two admins outside the circle, neither of whom had restarted the store, both had to put her out. They did not wait for each other.
-The fix had left out an admin who is in the circle, and her device did erase it. That is [forgot-11](bug-forgot-11-an-admin-in-the-circle-erases-it.md).
-The restarting admin's exception was only read. It relies on the gate to hold back the others' leaves and removals.
+**Attacked.** Two cases were staged against the second attempt. Two admins outside the circle, neither of whom had restarted the store, both had to put her out. They did not wait for each other.
+It had left out an admin who is in the circle, and her device did erase it. That is [forgot-11](bug-forgot-11-an-admin-in-the-circle-erases-it.md).
+A later attack staged the wait for a manager, which led to the undoing.

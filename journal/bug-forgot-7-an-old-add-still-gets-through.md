@@ -21,5 +21,8 @@ But the restarting admin can be such a device. She waited for an invite that onl
 
 **What to do.** Let the managers' devices connect before the restart ends, and check each circle's members.
 
-**Tests.** In `crates/circlestore/tests/attacks/restart_pending_adds.rs`. `the_second_of_two_lost_removals_holds_although_only_the_first_has_come_back` failed without the fix. Only its author has tried it.
+**Tests.** In `crates/circlestore/tests/attacks/restart_pending_adds.rs`. `the_second_of_two_lost_removals_holds_although_only_the_first_has_come_back` failed without the fix.
 `the_restarting_admin_does_not_wait_for_a_removed_persons_lost_invite` failed with the attempt. The two that are marked as known issues are expected to fail.
+
+**Attacked.** One case was staged. Both removals come back, and she is added on purpose, adds someone and leaves. A manager who returns then puts her newcomer out ([forgot-13](bug-forgot-13-two-lost-removals-put-out-a-newcomer.md)).
+The rest was only read. The manager's extra removal can wait at the gate like any other of his ([forgot-12](bug-forgot-12-a-removal-waits-at-the-gate.md)).

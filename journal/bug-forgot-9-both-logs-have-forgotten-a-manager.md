@@ -19,6 +19,6 @@ To count the forgotten ids always was built, and kept her out in the first of th
 **Tests.** In `crates/circlestore/tests/attacks/restart_removed_managers.rs`. `she_is_put_out_although_both_logs_have_forgotten_him` and `so_she_is_if_the_lost_log_had_forgotten_it_too` failed without their fixes.
 `a_phone_that_was_forgotten_before_the_backup_puts_no_newcomer_out` failed with the attempt. `so_she_is_if_the_restored_log_has_then_grown_before_the_restart` is expected to fail.
 
-**Attacked.** One case was staged against the first fix, and it held. He adds a manager, who adds the stranger, and both leave and are forgotten. Only its author has tried the fix for the phone.
+**Attacked.** One case was staged against the first fix, and it held. He adds a manager, who adds the stranger, and both leave and are forgotten. The fix for the phone was only read by a second person, who found nothing beyond the limits and the cost that are stated here.
 
 **Cost.** That of forgot-4 now holds for a circle with any forgotten member, and for every circle if the backup is older than the rosters remember. A device that is away for longer than the retention across a restart can put out honest newcomers, who must be added again.

@@ -413,3 +413,58 @@ fn the_restarting_admin_does_not_wait_for_a_removed_persons_lost_invite() {
     it.restore(&backup);
     end_restart(&mut it.stage);
 }
+
+// Known issue forgot-10.
+#[test]
+#[should_panic(expected = "her newcomer reads it")]
+fn nor_can_she_if_a_snapshot_hides_her_add() {
+    let mut it = Team::new();
+    let backup = it.stage.engine.backup();
+    it.dan.add_members(it.circle, &it.eves(), true).unwrap();
+    it.ben.remove_members(it.circle, &it.eves()).unwrap();
+    it.stage.sync(&[&it.ben]);
+    it.restore(&backup);
+    end_restart(&mut it.stage);
+    it.stage.sync(&[&it.dan, &it.eve]);
+    let fays = [it.fay.user().unwrap()];
+    it.eve.add_members(it.circle, &fays, false).unwrap();
+    it.stage.sync(&[&it.eve]);
+    let ada = it.stage.ada.clone();
+    for audience in [Audience::Store, it.circle.into()] {
+        sign_snapshot(&mut it.stage, &mut it.signer, audience);
+        it.stage.sync(&[&ada]);
+    }
+    it.assert_she_stays_out(&it.dan.clone());
+    it.stage.sync(&[&it.fay]);
+    assert_eq!(column(&it.fay, NOTES), [], "her newcomer reads it");
+}
+
+/// Both removals come back. Eve is then added on purpose, adds Fay and leaves, all before Ben returns.
+// Known issue forgot-13.
+#[test]
+#[should_panic(expected = "she is put out")]
+fn a_newcomer_stays_in_although_she_was_added_by_someone_who_had_been_removed_twice() {
+    let mut it = Team::new();
+    let backup = it.stage.engine.backup();
+    for _ in 0..2 {
+        it.dan.add_members(it.circle, &it.eves(), false).unwrap();
+        it.stage.sync(&[&it.dan]);
+        it.dan.remove_members(it.circle, &it.eves()).unwrap();
+        it.stage.sync(&[&it.dan]);
+    }
+    it.stage.sync(&[&it.ben]);
+    it.restore(&backup);
+    it.stage.sync(&[&it.dan, &it.dan]);
+    end_restart(&mut it.stage);
+    it.stage.sync(&[&it.dan]);
+    it.dan.add_members(it.circle, &it.eves(), true).unwrap();
+    it.stage.sync(&[&it.dan, &it.eve]);
+    let fays = [it.fay.user().unwrap()];
+    it.eve.add_members(it.circle, &fays, false).unwrap();
+    it.stage.sync(&[&it.eve]);
+    it.eve.leave_circle(it.circle).unwrap();
+    it.stage.sync(&[&it.eve, &it.dan, &it.ben, &it.ben]);
+    run(&it.ben, &note(it.circle, "dose"));
+    it.stage.sync(&[&it.ben, &it.fay]);
+    assert_eq!(column(&it.fay, NOTES), ["dose".into()], "she is put out");
+}

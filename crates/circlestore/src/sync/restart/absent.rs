@@ -361,7 +361,8 @@ impl Absent {
                 circle,
                 users: vec![user],
                 decided_at,
-                destroy: !relies_on_others(rosters, circle, user, reader),
+                // A relay would hold an admin's back otherwise, while another device's write could get ahead of it.
+                destroy: true,
             })
         };
         let members = members.iter().filter_map(removal);
@@ -573,19 +574,6 @@ fn is_still_in(rosters: &Rosters, &(circle, user, since): &(CircleId, UserId, Po
     rosters.circle(circle).is_some_and(|roster| {
         roster.listed(Rosters::NOW).any(|it| it == user) && !roster.left_since(user, since)
     })
-}
-
-/// Whether an admin removes this member only because others stay. While her removal is under way they may leave, and
-/// she may be removed herself. It would still apply, so the log must refuse it if it would erase the circle.
-fn relies_on_others(rosters: &Rosters, circle: CircleId, user: UserId, device: DeviceId) -> bool {
-    let (store, now) = (rosters.store(), Rosters::NOW);
-    // A relay holds such a removal back for another admin, who would in turn be waiting for this device.
-    let goes_first =
-        (rosters.restarts().latest()).is_some_and(|it| it.author == device && !it.has_resumed());
-    let is_admin = (store.principal(device)).is_some_and(|it| store.is_admin(it.user));
-    let others_stay =
-        (rosters.circle(circle)).is_some_and(|it| it.members(store, now).any(|it| it != user));
-    is_admin && others_stay && !goes_first
 }
 
 /// Whether a device follows a circle's roster, as a member's or an admin's does.
