@@ -534,3 +534,23 @@ Someone who did not write that correction then checked it, and found it sound.
   It still passes without the condition that she is a member, so that condition was checked only by reading.
 - **The record has one other reader.** `may_be_refused`, in `actions/writes.rs`, accepts `NotPermitted` at a commit if the device lists no role of its user's in the circle, and was ever made read-only there.
   That now includes a replaced heir's devices, and she really was read-only. It does not ask whether she regained the right before she left. That was already so after an `Add`, and was left as it is. This too was only read.
+
+## At 59967bdf
+
+A sweep from seed 8,000 found this.
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 8197 | the checker | With none of its items saved in between, a device opened ten epochs, and a write of its own failed its guard six times. It then sent a revocation ahead of that write and of other earlier items. |
+
+The device was right. Since [undone-2](bug-undone-2-failed-guards-held-up-a-revocation.md), a failed guard is one of the 16 delays after which a removal goes ahead of its turn.
+P73 needs that, and [the page on members](../docs/internals/security/members.md) said so. P25 orders only writes. The revocation went out after the sixteenth delay, and no sooner.
+The checker counted the openings, but not the failed guards.
+
+It now counts a refusal as `GuardFailed` as it does one as `Stale`. The limit is still 16, and only a removal or a revocation may pass. The [guide](../docs/guide/writes.md) now states the rule too.
+This correction was made by someone who had not written undone-2.
+
+`a_revocation_may_pass_earlier_changes_only_after_sixteen_failed_guards`, in `regressions/stalls.rs`, tells the checker of refusals, and asks after each whether a revocation may pass a renaming.
+It may after 16 failed guards. It may not after 15, or after 16 refusals as `OutOfOrder`. The test fails without the correction, and also if every denial is counted.
+
+With that correction 8197 and seeds 0 to 249 held.

@@ -90,8 +90,8 @@ struct Watched {
     sight: readers::Sight,
     held_rows: Vec<last_copies::HeldRow>,
     routes: routes::Routes,
-    /// How often it has had to open an epoch, wait for a turn to, or build an entry again, since
-    /// its last item was logged.
+    /// How often it has had to open an epoch, wait for a turn to, or build an entry again for a
+    /// closed epoch or a failed guard, since its last item was logged.
     retry_states: u32,
     /// It has been told of a refusal for a budget, and no item that a budget can hold back has been
     /// logged since.

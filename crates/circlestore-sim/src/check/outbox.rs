@@ -1007,7 +1007,7 @@ impl Checker {
     }
 
     /// Whether it is this item's turn in a device's outbox.
-    fn check_turn(&self, phone: usize, entry: &Entry) -> Checked {
+    pub fn check_turn(&self, phone: usize, entry: &Entry) -> Checked {
         let id = entry.stamp.id;
         let item = &self.watched[phone].items[&id];
         ensure!(

@@ -13,7 +13,7 @@ impl Checker {
         let counts_as_stall = matches!(
             message,
             ToDevice::Refused {
-                refusal: Refusal::Denied(Denial::Stale),
+                refusal: Refusal::Denied(Denial::Stale | Denial::GuardFailed),
                 ..
             } | ToDevice::Reservation { retry_ms: 1.. }
         );

@@ -16,6 +16,7 @@ mod returns;
 mod rights;
 mod scene;
 mod snapshots;
+mod stalls;
 mod withheld_keys;
 
 use circlestore::{Audience::Store, Device, Invitation, NewStore};
