@@ -554,3 +554,14 @@ This correction was made by someone who had not written undone-2.
 It may after 16 failed guards. It may not after 15, or after 16 refusals as `OutOfOrder`. The test fails without the correction, and also if every denial is counted.
 
 With that correction 8197 and seeds 0 to 249 held.
+
+Someone who did not write that correction then checked it, found it sound, and changed nothing. Seeds 0 to 99 and 8197 held.
+
+- **The checker was wrong.** The page on members has counted a failed guard as a delay since undone-2. No promise orders a revocation behind earlier items, and P73 forbids holding it up.
+  A replay shows ten openings and six failed guards after the device's last saved item, and then the revocation. The next revocation waited for its turn.
+- **No promise is weaker.** The list of promises is unchanged. The guide and the page on reliability only repeat what the page on members said.
+- **The count starts anew no later than the device's**, when an item is logged. The device waits until it learns of that. The count's only reader is `check_turn`, for removals and revocations.
+- **One try counts once.** The device ignores all but the first refusal of an attempt, and the checker does not. But a relay checks an entry's stamp before its guard,
+  so it refuses what follows a failed guard as `OutOfOrder`. This point and the one before it were only read.
+- **The checker is more lenient than the device in three ways**, all older than the correction. It counts a refusal that is lost on its way. It keeps its count when the app restarts.
+  It also lets a removal pass writes whatever the count, without asking whether the device is behind. So it tests the limit of 16 only where an item that is not a write is passed.
