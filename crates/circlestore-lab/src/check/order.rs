@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Access, Findings, Log, agreement, require};
-use crate::history::{Device, Glimpse, History, Logged, Scope};
+use crate::history::{Body, Device, Glimpse, History, Logged, Outcome, Position, Scope, Sent};
 
 pub fn check(history: &History, log: &Log, _: &Access, findings: &mut Findings) {
     let mut seen = HashSet::new();
@@ -17,15 +17,10 @@ pub fn check(history: &History, log: &Log, _: &Access, findings: &mut Findings) 
         );
     }
     for device in &history.devices {
-        let is_in_order = device
-            .sent
-            .iter()
-            .filter_map(|sent| log.position_of(device, sent))
-            .is_sorted();
         require!(
             findings,
             OrderedAndWhole,
-            is_in_order,
+            is_in_order(device, log),
             "the log has {device}'s writes in another order"
         );
         check_arrivals(device, findings);
@@ -54,6 +49,41 @@ pub fn check(history: &History, log: &Log, _: &Access, findings: &mut Findings) 
             "at {at}, {scope} has {loss:?}, the store {in_store:?}"
         );
     }
+}
+
+fn is_in_order(device: &Device, log: &Log) -> bool {
+    let place = |sent| (sent, log.position_of(device, sent));
+    let placed = Vec::from_iter(device.sent.iter().map(place));
+    let mut latest = 0;
+    placed.iter().enumerate().all(|(index, (_, position))| {
+        position.is_none_or(|position| {
+            latest = latest.max(position);
+            latest == position || may_pass(log, position, &placed[..index])
+        })
+    })
+}
+
+/// Nobody may go on reading because her remover's device is behind. So a removal or a revocation passes writes that
+/// wait for that, and those queued behind them. It passes no other change, and nothing else passes anything.
+fn may_pass(log: &Log, position: Position, earlier: &[(&Sent, Option<Position>)]) -> bool {
+    let body = log.at(position).map(|it| &it.body);
+    let is_passed = |at: &Option<Position>| *at > Some(position);
+    let mut passed = earlier.iter().filter(|(_, at)| is_passed(at));
+    let first = earlier.iter().position(|(_, at)| is_passed(at));
+    // The first that was passed, and those just before it that never reached the log.
+    let mut at_the_head = (earlier[..first.map_or(0, |it| it + 1)].iter().rev())
+        .take_while(|(_, at)| at.is_none() || is_passed(at));
+    // A device rejects or withdraws a write only once it has caught up.
+    let may_wait = |sent: &Sent| {
+        let has_failed = matches!(
+            sent.ended,
+            Some((_, Outcome::Rejected(_) | Outcome::Lost(_)))
+        );
+        sent.class.is_some() && (sent.needs_current_device || has_failed)
+    };
+    matches!(body, Some(Body::Remove { .. } | Body::Revoke { .. }))
+        && passed.all(|(sent, _)| sent.class.is_some())
+        && at_the_head.any(|(sent, _)| may_wait(sent))
 }
 
 fn check_arrivals(device: &Device, findings: &mut Findings) {

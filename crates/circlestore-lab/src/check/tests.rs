@@ -411,6 +411,47 @@ fn writes_out_of_order_or_twice_are_caught() {
 }
 
 #[test]
+fn only_a_removal_passes_and_only_writes_that_wait_for_their_device() {
+    // Ann has made her circle write, at 15, before the removal, at 13.
+    let passing = |it: &mut History| it.devices[ANN].sent.swap(1, 2);
+    let waiting = |it: &mut History| {
+        passing(it);
+        it.devices[ANN].sent[1].needs_current_device = true;
+    };
+    let behind_a_rejection = |it: &mut History, index| {
+        let ended = Some((2, Outcome::Rejected("AccessLost".into())));
+        passing(it);
+        (it.devices[ANN].sent).insert(index, unsaved(Some(Class::Circle), ended));
+    };
+    let is_in_order = |doctor: &dyn Fn(&mut History)| {
+        let (mut history, mut findings) = (sound(), Findings::default());
+        doctor(&mut history);
+        let (log, access) = (Log::new(&history), Access::new(&history));
+        order::check(&history, &log, &access, &mut findings);
+        findings.count() == 0
+    };
+    assert!(is_in_order(&waiting));
+    assert!(is_in_order(&|it| behind_a_rejection(it, 1)));
+
+    assert!(!is_in_order(&passing));
+    assert!(!is_in_order(&|it| behind_a_rejection(it, 0)));
+    assert!(!is_in_order(&|it| behind_a_rejection(it, 2)));
+    assert!(!is_in_order(&|it| {
+        waiting(it);
+        it.log[2].body = Body::Other;
+    }));
+    assert!(!is_in_order(&|it| {
+        behind_a_rejection(it, 1);
+        it.devices[ANN].sent[2].class = None;
+    }));
+    // No write passes a removal.
+    assert!(!is_in_order(&|it| {
+        it.devices[ANN].sent[0].needs_current_device = true;
+        it.devices[ANN].sent.swap(0, 1);
+    }));
+}
+
+#[test]
 fn a_write_that_appears_in_part_is_caught() {
     assert_breaks(OrderedAndWhole, |it| it.glimpses[0].found = 2);
     assert_breaks(OrderedAndWhole, |it| {
