@@ -55,31 +55,38 @@ fn is_in_order(device: &Device, log: &Log) -> bool {
     let place = |sent| (sent, log.position_of(device, sent));
     let placed = Vec::from_iter(device.sent.iter().map(place));
     let mut latest = 0;
-    placed.iter().enumerate().all(|(index, (_, position))| {
+    placed.iter().enumerate().all(|(index, (sent, position))| {
         position.is_none_or(|position| {
             latest = latest.max(position);
-            latest == position || may_pass(log, position, &placed[..index])
+            let is_full = device.database.is_some();
+            latest == position || is_full && may_pass(log, (sent, position), &placed[..index])
         })
     })
 }
 
 /// Nobody may go on reading because her remover's device is behind. So a removal or a revocation passes writes that
 /// wait for that, and those queued behind them. It passes no other change, and nothing else passes anything.
-fn may_pass(log: &Log, position: Position, earlier: &[(&Sent, Option<Position>)]) -> bool {
+fn may_pass(
+    log: &Log,
+    (removal, position): (&Sent, Position),
+    earlier: &[(&Sent, Option<Position>)],
+) -> bool {
     let body = log.at(position).map(|it| &it.body);
     let is_passed = |at: &Option<Position>| *at > Some(position);
     let mut passed = earlier.iter().filter(|(_, at)| is_passed(at));
     let first = earlier.iter().position(|(_, at)| is_passed(at));
-    // The first that was passed, and those just before it that never reached the log.
+    // The first write that was passed, and those just before it that never reached the log.
     let mut at_the_head = (earlier[..first.map_or(0, |it| it + 1)].iter().rev())
+        .filter(|(sent, _)| sent.class.is_some())
         .take_while(|(_, at)| at.is_none() || is_passed(at));
-    // A device rejects or withdraws a write only once it has caught up.
+    // A device rejects or withdraws a write only once it has caught up. A spanning write that needs no
+    // guard can wait too: after another's guard has failed, or if it builds on an undecided write.
     let may_wait = |sent: &Sent| {
-        let has_failed = matches!(
+        let fails_later = matches!(
             sent.ended,
-            Some((_, Outcome::Rejected(_) | Outcome::Lost(_)))
+            Some((at, Outcome::Rejected(_) | Outcome::Lost(_))) if at >= removal.made
         );
-        sent.class.is_some() && (sent.needs_current_device || has_failed)
+        sent.scopes.len() > 1 || fails_later
     };
     matches!(body, Some(Body::Remove { .. } | Body::Revoke { .. }))
         && passed.all(|(sent, _)| sent.class.is_some())

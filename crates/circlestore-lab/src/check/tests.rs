@@ -416,7 +416,7 @@ fn only_a_removal_passes_and_only_writes_that_wait_for_their_device() {
     let passing = |it: &mut History| it.devices[ANN].sent.swap(1, 2);
     let waiting = |it: &mut History| {
         passing(it);
-        it.devices[ANN].sent[1].needs_current_device = true;
+        it.devices[ANN].sent[1].scopes = vec![STORE, TEAM];
     };
     let behind_a_rejection = |it: &mut History, index| {
         let ended = Some((2, Outcome::Rejected("AccessLost".into())));
@@ -432,7 +432,24 @@ fn only_a_removal_passes_and_only_writes_that_wait_for_their_device() {
     };
     assert!(is_in_order(&waiting));
     assert!(is_in_order(&|it| behind_a_rejection(it, 1)));
+    // Another removal, at 12, has passed the rejected write already.
+    assert!(is_in_order(&|it| {
+        behind_a_rejection(it, 1);
+        it.devices[CAL].sent.clear();
+        (it.log[1].name.device, it.log[1].body) = (ANN as u32, it.log[2].body.clone());
+        (it.devices[ANN].sent).insert(2, sent(12, None, &[TEAM], Outcome::Applied));
+    }));
 
+    // The rejection was over before the removal was made.
+    assert!(!is_in_order(&|it| {
+        behind_a_rejection(it, 1);
+        it.devices[ANN].sent[3].made = 3;
+    }));
+    // A light device sends everything in order.
+    assert!(!is_in_order(&|it| {
+        waiting(it);
+        it.devices[ANN].database = None;
+    }));
     assert!(!is_in_order(&passing));
     assert!(!is_in_order(&|it| behind_a_rejection(it, 0)));
     assert!(!is_in_order(&|it| behind_a_rejection(it, 2)));
@@ -444,11 +461,13 @@ fn only_a_removal_passes_and_only_writes_that_wait_for_their_device() {
         behind_a_rejection(it, 1);
         it.devices[ANN].sent[2].class = None;
     }));
-    // No write passes a removal.
+    // No write passes another that waits, or a removal.
     assert!(!is_in_order(&|it| {
-        it.devices[ANN].sent[0].needs_current_device = true;
+        it.devices[ANN].sent.remove(1);
         it.devices[ANN].sent.swap(0, 1);
+        it.devices[ANN].sent[0].scopes = vec![STORE, TEAM];
     }));
+    assert!(!is_in_order(&|it| it.devices[ANN].sent.swap(0, 1)));
 }
 
 #[test]
