@@ -13,3 +13,6 @@ While that is under way, the last other member removes the admin and leaves. All
 Two got through, because her removal waited at the gate for a manager. The newcomer read his next write, and a write that only the admin could give back was lost. Both passed without the attempt. See [forgot-12](bug-forgot-12-a-removal-waits-at-the-gate.md).
 
 **Test.** `an_admin_who_is_removed_while_she_puts_a_newcomer_out_erases_no_circle`, in `crates/circlestore/tests/attacks/restart_removed_managers.rs`, is expected to fail.
+
+**The change to the test was checked** by someone who had written neither the attempt nor its undoing (18652990). It only gained the mark of an expected failure, which names its last assertion.
+It fails there, because no member has the row. The four tests of an admin's removal in forgot-12 pass. They were not run with the attempt put back.

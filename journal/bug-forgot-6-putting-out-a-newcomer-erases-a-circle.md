@@ -19,3 +19,6 @@ It needs no race and costs members who stay. Here the circle's only remaining me
 **Attacked.** Two cases were staged against the second attempt. Two admins outside the circle, neither of whom had restarted the store, both had to put her out. They did not wait for each other.
 It had left out an admin who is in the circle, and her device did erase it. That is [forgot-11](bug-forgot-11-an-admin-in-the-circle-erases-it.md).
 A later attack staged the wait for a manager, which led to the undoing.
+
+**The change to the test was checked** by someone who had written neither the attempts nor their undoing (18652990). The test's two cases were split, so that the expected failure of the first cannot hide the second.
+No step, limit or assertion changed. The first fails at its last assertion, because no member has the row, and the second passes. The attempt was not put back, so what failed with it was not seen again.
