@@ -565,3 +565,22 @@ Someone who did not write that correction then checked it, found it sound, and c
   so it refuses what follows a failed guard as `OutOfOrder`. This point and the one before it were only read.
 - **The checker is more lenient than the device in three ways**, all older than the correction. It counts a refusal that is lost on its way. It keeps its count when the app restarts.
   It also lets a removal pass writes whatever the count, without asking whether the device is behind. So it tests the limit of 16 only where an item that is not a write is passed.
+
+## Seed 14379
+
+A sweep at 59967bdf found it. It also fails at 8173b129 and 1424b7d6.
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 14379 | the checker | A write deleted a client in the store, and its part in a circle lost. The circle's conflicts at that position then held two lost changes, and the doses that the delete had set aside. A restore named one of those doses, and the checker expected it to lose. |
+
+The device was right to apply it. A circle follows the store's deletes even if its own part has lost, and a restore names the rows that were set aside.
+Since ed5414ae the checker had taken the conflicts of a lost part to be only that part's changes, so the dose's ordinal seemed to be beyond the last.
+
+It now adds the rows that its own oracle saw the delete take. Where there are any, it reads the named rows from what the restoring app was shown, as it does where no part has lost.
+Where there are none, nothing has changed. It still does not work out the order of conflicts for itself.
+
+`a_restore_may_name_a_row_that_was_set_aside_beside_a_lost_part_and_no_other`, in `check/resolutions.rs`, gives the checker such writes. A restore that names the dose must bring it back.
+One must lose if it names an ordinal beyond the last, or if the delete took no dose. The test fails without either half of the correction.
+
+With that correction 14379 and seeds 0 to 249 held.

@@ -36,7 +36,16 @@ impl Expected {
         let place = (restored.position.0, audience);
         let named = restored.named.last().map_or(0, |it| it.end as usize);
         !self.has_conflicts(place)
-            || (self.lost_changes.get(&place)).is_some_and(|it| it.len() < named)
+            || (self.lost_changes.get(&place))
+                .is_some_and(|lost| lost.len() + self.count_set_aside(place) < named)
+    }
+
+    /// A circle follows the store's deletes even if its own part has lost. The rows that they take
+    /// are then in the conflicts beside that part's changes.
+    fn count_set_aside(&self, place: (u64, Audience)) -> usize {
+        let owed = self.owed.get(&place).into_iter().flatten();
+        owed.filter(|it| it.kind == ConflictKind::ParentDeleted)
+            .count()
     }
 
     /// The write, with an insert for each row that it names instead of carrying.
@@ -57,8 +66,10 @@ impl Expected {
             let insert =
                 |[table, content]: &[String; 2]| self.numbering.insert_of(then?, table, content);
             // A reset can make a write lose that had set rows aside. Their places then hold its own changes.
-            let mut inserts: Vec<_> = match self.lost_changes.get(&(restored.position.0, *audience))
-            {
+            let place = (restored.position.0, *audience);
+            let only_lost =
+                (self.lost_changes.get(&place)).filter(|_| self.count_set_aside(place) == 0);
+            let mut inserts: Vec<_> = match only_lost {
                 None => rows.iter().filter_map(insert).collect(),
                 Some(lost) => {
                     let ordinals = restored.named.iter().flat_map(Clone::clone);
@@ -280,5 +291,104 @@ impl Checker {
             "d{phone} at {position} lacks the conflicts of {missing:?}"
         );
         Ok(absent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use circlestore::{Value, WriteId};
+    use circlestore_protocol::{CircleId, DeviceId, Position};
+    use circlestore_rows::{Restored, schema::TableId};
+
+    use super::*;
+
+    const SCHEMA: &str = "
+        CREATE TABLE client (id TEXT PRIMARY KEY, text TEXT);
+        CREATE TABLE dose (
+          audience TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL,
+          client TEXT REFERENCES client ON DELETE CASCADE, text TEXT,
+          PRIMARY KEY (audience, id)
+        );";
+
+    fn insert(table: u16, id: &str, other: &str) -> RowChange {
+        RowChange::Insert {
+            table: TableId(table),
+            values: [id, other].map(|it| Value::Text(it.into())).into(),
+        }
+    }
+
+    /// A write that makes one change in the store, and has this part in a circle.
+    fn write(position: u64, in_store: RowChange, circle: Audience, part: OpenedPart) -> Opened {
+        Opened {
+            author: DeviceId::default(),
+            id: WriteId(position.to_be_bytes()),
+            by_admin: true,
+            needs_consent: false,
+            user: String::new(),
+            manages: BTreeSet::new(),
+            returned: BTreeMap::new(),
+            discarded: BTreeMap::new(),
+            withdrawn: false,
+            parts: [
+                (Audience::Store, Some(part_with(in_store))),
+                (circle, Some(part)),
+            ]
+            .into(),
+            lengths: [(Audience::Store, position), (circle, position)].into(),
+            named_rows: BTreeMap::new(),
+            migration: None,
+            is_chained: false,
+        }
+    }
+
+    fn part_with(change: RowChange) -> OpenedPart {
+        OpenedPart {
+            changes: vec![change],
+            ..OpenedPart::default()
+        }
+    }
+
+    /// The second write's part in the circle loses, and its other part may delete the dose's client.
+    /// The restore comes with what its app was shown, which a reset can have made untrue.
+    #[test]
+    fn a_restore_may_name_a_row_that_was_set_aside_beside_a_lost_part_and_no_other() -> Checked {
+        let circle = Audience::Circle(CircleId::default());
+        // Conflicts are sorted by their errors, so the dose can have either ordinal.
+        let cases = [
+            ("a", 0, true),
+            ("a", 1, true),
+            ("a", 2, false),
+            ("b", 1, false),
+        ];
+        for (deleted, ordinal, applies) in cases {
+            let mut expected = Expected::new(SCHEMA, "")?;
+            expected.add_circle(circle)?;
+            let dose = part_with(insert(1, "d", "a"));
+            expected.decide(1, &write(1, insert(0, "a", ""), circle, dose))?;
+
+            let delete = RowChange::Delete {
+                table: TableId(0),
+                key: vec![Value::Text(deleted.into())],
+            };
+            let of_no_table = part_with(insert(9, "e", "a"));
+            let verdicts = expected.decide(2, &write(2, delete, circle, of_no_table))?;
+            assert_eq!(verdicts, [(Audience::Store, true), (circle, false)].into());
+
+            let mut part = OpenedPart::default();
+            part.terms.purpose = WritePurpose::Restore(Some(Restored {
+                position: Position(2),
+                named: std::iter::once(ordinal..ordinal + 1).collect(),
+                repeats: Vec::new(),
+                padding: Vec::new(),
+            }));
+            let mut restore = write(3, insert(0, deleted, ""), circle, part);
+            let shown = ["dose", r#"{"id":"d","client":"a"}"#].map(str::to_owned);
+            restore.named_rows.insert(circle, vec![shown]);
+            let verdicts = expected.decide(3, &restore)?;
+            assert_eq!(verdicts[&circle], applies, "{deleted} {ordinal}");
+            let has_dose = expected.at(3).rows.iter().any(|it| it.table == "dose");
+            assert_eq!(has_dose, applies || deleted == "b");
+        }
+        Ok(())
     }
 }
