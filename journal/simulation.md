@@ -584,3 +584,10 @@ Where there are none, nothing has changed. It still does not work out the order 
 One must lose if it names an ordinal beyond the last, or if the delete took no dose. The test fails without either half of the correction.
 
 With that correction 14379 and seeds 0 to 249 held.
+
+Someone who did not write that correction then checked it, found it sound, and changed no code. The test and seed 14379 were run, and the rest was only read.
+
+- **The checker was wrong.** `docs/reference/protocol-rows.md` says that stage 1 of settling references also runs in a circle "whose part lost", and sets rows aside as `ParentDeleted`. By P5 they stay in the conflicts until they are restored or dismissed.
+- **Other places are judged as before.** If no part has lost there, or no row was set aside, both changed expressions give what they gave. The count of rows comes from the oracle, and not from a device.
+- **A place with both still has one expected verdict and one set of rows.** Those rows come from what the app was shown, so a reset that reorders such conflicts could raise a false alarm.
+  So could a restore that names a lost update or delete there, which the checker would take for an insert. An honest device names lost changes only if they do not fit in a write.
