@@ -10,7 +10,10 @@ use super::{
     NURSE,
     scene::{FOUNDER, SOON, stage_with_checkpoints},
 };
-use crate::{actions::membership::link_from, catalog::select, violation::Checked, world::World};
+use crate::{
+    actions::membership::link_from, catalog::select, disk::DiskFailure, violation::Checked,
+    world::World,
+};
 
 const COLLEAGUE: usize = 2;
 const LEAVER: usize = 3;
@@ -201,6 +204,31 @@ fn a_revoked_backup_rejects_a_write_that_was_made_after_the_restore_although_rec
         assert_eq!(world.come_back()?, [["rejected AccessLost"]]);
         Ok(())
     });
+}
+
+// Known issue fresh-5.
+#[test]
+#[should_panic(expected = "unknown, but it is not in the log")]
+fn a_device_with_no_copy_sends_a_code_although_a_power_cut_has_left_a_gap_in_its_receipts() {
+    // How much a power cut takes is a matter of chance.
+    for cut in 0..8 {
+        stage_with_checkpoints(4, SOON, |world, _| {
+            world.keep_two_receipts();
+            // The founder publishes checkpoints, for which she syncs nothing to her disk.
+            for _ in 0..20 {
+                world.insert(NURSE, &[Store])?;
+                world.settle()?;
+                world.let_pass(300)?;
+            }
+            world.rng.seed(cut);
+            world.crash(FOUNDER, DiskFailure::PowerLoss)?;
+            world.take_offline(FOUNDER);
+            world.change(FOUNDER, |it| Ok(it.link(Invitation::WEEK)?.id))?;
+            world.let_pass(2_000)?;
+            world.phones[FOUNDER].offline_until = 0;
+            world.settle()
+        });
+    }
 }
 
 #[test]
