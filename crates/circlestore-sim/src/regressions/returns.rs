@@ -11,8 +11,10 @@ use super::{
     scene::{FOUNDER, SOON, stage_with_checkpoints},
 };
 use crate::{
-    actions::membership::link_from, catalog::select, disk::DiskFailure, violation::Checked,
-    world::World,
+    actions::membership::link_from,
+    catalog::select,
+    violation::Checked,
+    world::{World, disk::DiskFailure},
 };
 
 const COLLEAGUE: usize = 2;
@@ -214,8 +216,15 @@ fn a_device_with_no_copy_sends_a_code_although_a_power_cut_has_left_a_gap_in_its
     for cut in 0..8 {
         stage_with_checkpoints(4, SOON, |world, _| {
             world.keep_two_receipts();
+            let (nurse, leaver) = (world.user(NURSE), world.user(LEAVER));
+            world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+            world.settle()?;
             // The founder publishes checkpoints, for which she syncs nothing to her disk.
-            for _ in 0..20 {
+            for round in 0..12 + cut {
+                if round == 8 {
+                    // Closes the store's epoch, so that it can be trimmed.
+                    world.change(NURSE, |it| it.revoke(&[leaver], &[]))?;
+                }
                 world.insert(NURSE, &[Store])?;
                 world.settle()?;
                 world.let_pass(300)?;
@@ -225,6 +234,7 @@ fn a_device_with_no_copy_sends_a_code_although_a_power_cut_has_left_a_gap_in_its
             world.take_offline(FOUNDER);
             world.change(FOUNDER, |it| Ok(it.link(Invitation::WEEK)?.id))?;
             world.let_pass(2_000)?;
+            world.restart_relays(world.relays.limits.clone());
             world.phones[FOUNDER].offline_until = 0;
             world.settle()
         });
