@@ -591,3 +591,16 @@ Someone who did not write that correction then checked it, found it sound, and c
 - **Other places are judged as before.** If no part has lost there, or no row was set aside, both changed expressions give what they gave. The count of rows comes from the oracle, and not from a device.
 - **A place with both still has one expected verdict and one set of rows.** Those rows come from what the app was shown, so a reset that reorders such conflicts could raise a false alarm.
   So could a restore that names a lost update or delete there, which the checker would take for an insert. An honest device names lost changes only if they do not fit in a write.
+
+## The rest of the sweep at 59967bdf
+
+Seeds 8,000 to 19,999 all ran. **Five of those 12,000 failed, and three still do.** Seeds 8197 and 14379 are above.
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 14747, 17204 | the system | [After a power cut, a device with no copy gives up a change that it never sent](bug-fresh-5-unknown-after-a-power-cut.md). It is open. |
+| 17797 | not settled | [A scrub is still owed when the run ends](bug-fresh-6-a-scrub-is-still-owed-when-a-run-ends.md). It is open. |
+
+At 8173b129, seed 14747 is another run, which fails as "the write at 195 applies in part". That is the checker's fault of seed 14379, and the run holds with its correction.
+
+**No sweep of 20,000 has held on one commit.**
