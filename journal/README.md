@@ -134,5 +134,5 @@ A page is written at the time and then left as it is, so older ones use words an
 
 ## Bugs
 
-Each file `bug-ID-….md` says how one bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Its second line gives its status.
+Each file `ID-….md` in [bugs](bugs/) says how one bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Its second line gives its status.
 A line that starts with "Attacked" says how someone else tried to break the fix. Many fixes have none yet. [The README](../README.md#known-issues) lists those that are open.

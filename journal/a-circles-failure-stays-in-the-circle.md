@@ -11,4 +11,4 @@ A full disk or a failed read is not put down to a circle.
 
 `an_error_in_a_circles_fold_takes_only_that_circle_out_of_view` shows it, in `crates/circlestore/tests/attacks/failed_circles.rs`. That file also tests [the publisher's check](publishers-check-their-checkpoints.md).
 
-**Attacked.** With a fault in a circle of 9,000 rows, the reload failed in a staging copy. The store went on, the copy was removed, and the circle came back once the fault was gone. During a migration the fault stopped the store: [fold-6](bug-fold-6-circle-fails-in-a-migration.md).
+**Attacked.** With a fault in a circle of 9,000 rows, the reload failed in a staging copy. The store went on, the copy was removed, and the circle came back once the fault was gone. During a migration the fault stopped the store: [fold-6](bugs/fold-6-circle-fails-in-a-migration.md).

@@ -121,7 +121,7 @@ and a reset that voids the first, so that the next table takes its number. The c
 | Put a hash in a new version of the code. | An older app could not join. |
 | **Put it in the code's seed, remember it before each reset's replay, and refuse the app's writes while a suspect trigger or view exists.** | Chosen. Triggers run only on the writer, so this changes no verdict and no format. A store whose migrations have no such trigger or view never meets it. A seed keeps 144 secret bits. |
 
-It did not protect a newcomer whom the dishonest admin had invited, and it refused honest writes after some resets. [A chain of migrations in the roster](bug-trust-3-chain-of-migrations.md) has replaced it.
+It did not protect a newcomer whom the dishonest admin had invited, and it refused honest writes after some resets. [A chain of migrations in the roster](bugs/trust-3-chain-of-migrations.md) has replaced it.
 
 Closed circles got a rule in format 6. A relay alone could have refused such writes in format 5, but an honest older app would then retry for ever, and hold up its outbox.
 While a restart is open the rule does not apply. A circle may have been closed between the restore and the restart, and its saved writes must still come back.

@@ -55,7 +55,7 @@ Someone who had written none of them read the changes to tests in 0307671c, 714b
 
 Looser:
 
-- `random_members.rs` lets a user whose removal was lost read a circle if she is its only reader. That is exactly what is left of [heirs-1](bug-heirs-1-a-restart-takes-the-last-member.md), which now has a test that is expected to fail.
+- `random_members.rs` lets a user whose removal was lost read a circle if she is its only reader. That is exactly what is left of [heirs-1](bugs/heirs-1-a-restart-takes-the-last-member.md), which now has a test that is expected to fail.
 - It asked of any circle that was made in the lost part only that it is `ready` for someone, which was too loose. It now asks for the note again, unless someone has tried to remove or replace the creator. Seeds 0 to 399 pass.
 - The relay's test device and the lab's light devices let an admin be sent spare wraps. Nobody else may be, and the first checks whose they are.
 
@@ -78,7 +78,7 @@ The promise check lets a write that gives an emptied row another cascading paren
 
 ## No verdict on a copy
 
-The fix of admitted-u let a write on a copied device end with `NoVerdict`, in the simulation and in the promise check. That excused [check-10](bug-check-10-a-backups-write-gets-no-verdict.md), and both excuses have been taken out again.
+The fix of admitted-u let a write on a copied device end with `NoVerdict`, in the simulation and in the promise check. That excused [check-10](bugs/check-10-a-backups-write-gets-no-verdict.md), and both excuses have been taken out again.
 
 ## Random commands
 
@@ -116,7 +116,7 @@ The new expected failure for seeds 7773 and 9194 passes if either of them differ
 
 ## The memory of a large message
 
-The fix of [servers-10](bug-servers-10-a-members-large-greetings.md) changed `a_connection_does_not_keep_the_memory_of_a_large_message`, and someone else checked the change. The test has the same message, and still asks that nothing shares its memory.
+The fix of [servers-10](bugs/servers-10-a-members-large-greetings.md) changed `a_connection_does_not_keep_the_memory_of_a_large_message`, and someone else checked the change. The test has the same message, and still asks that nothing shares its memory.
 It now asks that before the next read, which is stricter, and it fails if frames are not cut.
 
 In one way it asked less. It reads from the WebSocket inside `Socket`, so it would have missed a copy that `Socket` itself kept. `Socket` has no other field, and the test now stops compiling if it gets one.
@@ -141,7 +141,7 @@ As strict as before, or stricter:
 
 ## Later changes
 
-Someone else read these too. `a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows` needs a removal that passes the gate, which [a manager's no longer does](bug-retry-3-all-who-stay-are-out.md).
+Someone else read these too. `a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows` needs a removal that passes the gate, which [a manager's no longer does](bugs/retry-3-all-who-stay-are-out.md).
 It now runs with an admin's removal as well as hers, and also looks at the log. The test of a slow hash in etcd keeps its history, its delay and its limit, and asks for one more revision to be compacted. Both are as strict as before.
 
 The simulation's check of an undo no longer expects a circle's deleted rows back after the retention, where only the record of a nulled reference is left. That is what the guide says, and a row that was set aside must still come back.
@@ -167,9 +167,9 @@ Someone who had not written them read the changes to tests in 6d9754c1, 5b5444ce
 - mend-2's test accepts a refusal, and is as strict about answers. Each statement that runs must give SQLite's rows and counts, over 800 of 2,000 must run, and a harmless one may not be refused.
   Its former statement is of a kind that it draws, and is now refused. It would not notice if every statement with `next > 2` that assigns to the reference were refused, which is the stated cost.
 - The case of a loaded checkpoint in `undeleting.rs` expects no row back, where it expected four. Four was the bug. But no row would also have passed if all four had been discarded,
-  which only `a_checkpoints_claim_of_a_delete_under_a_write_rule_neither_discards_the_row_nor_brings_it_back` rules out. Together they are stricter. Neither asked whether every user can get the rows back, and [not all could](bug-records-2-a-claim-blocks-a-restore-for-good.md).
+  which only `a_checkpoints_claim_of_a_delete_under_a_write_rule_neither_discards_the_row_nor_brings_it_back` rules out. Together they are stricter. Neither asked whether every user can get the rows back, and [not all could](bugs/records-2-a-claim-blocks-a-restore-for-good.md).
 - rows-15's test asked for a refusal in the place of the right row. That forbids the wrong answer as before, but nothing tried an app that is right beside such an entry.
-- The test of imports was looser. It had shown that an ordinary imported app can read its rowids, and it came to assert that this fails. The test had been right, and [the system was wrong](bug-records-1-an-entry-stops-other-tables-reads.md).
+- The test of imports was looser. It had shown that an ordinary imported app can read its rowids, and it came to assert that this fails. The test had been right, and [the system was wrong](bugs/records-1-an-entry-stops-other-tables-reads.md).
 
 The last two are again as they were before. The stand-in for an undecided write in `undeleting.rs` now finds overlaps by the library's rule, and no longer only equal accesses. No assertion changed with that.
 
@@ -211,9 +211,9 @@ With them it leaves the final rows and members to `loss.py`, which shares no cod
 
 Two excuses were too wide, and are now narrower. Seed 7725 with `--behind`, and 20 s of 7707 with `--reset`, hold with them.
 
-- Any write of a removed member could end as `unknown`, which hid [halves-1](bug-halves-1-unknown-for-a-write-that-was-never-sent.md). Now her device must have been connected between making it and hearing of the restart.
+- Any write of a removed member could end as `unknown`, which hid [halves-1](bugs/halves-1-unknown-for-a-write-that-was-never-sent.md). Now her device must have been connected between making it and hearing of the restart.
   The record does not show when that is, so a device that returns before the restarting one is done is still excused.
-- With `--reset`, any row that stayed listed after `voided restore` was excused, even if the command had failed. See [halves-3](bug-halves-3-a-voided-row-is-tried-only-once.md).
+- With `--reset`, any row that stayed listed after `voided restore` was excused, even if the command had failed. See [halves-3](bugs/halves-3-a-voided-row-is-tried-only-once.md).
 
 Someone else then read these two changes (0e6cd7d9). Each only adds conditions to an excuse, so neither accepts anything new.
 
@@ -242,7 +242,7 @@ So neither would notice a row that is wrongly passed over, or one that comes bac
 
 Someone who had not written it read c97a1fcd. Since that commit the simulation's app listed its columns when `SELECT * … ORDER BY 1, 2` was refused, as it had been in seed 2175.
 
-That changed the workload to make a seed pass, and the seed had been right. The query is ordinary SQL, and no rebuild in the simulation moves a table's first two columns. So [the refusal was needless](bug-sweep-1-a-sort-by-an-unmoved-column-is-refused.md).
+That changed the workload to make a seed pass, and the seed had been right. The query is ordinary SQL, and no rebuild in the simulation moves a table's first two columns. So [the refusal was needless](bugs/sweep-1-a-sort-by-an-unmoved-column-is-refused.md).
 The fallback would also have hidden any later refusal of that query under the same name. The library now refuses only a number that may mean another column, and c97a1fcd is reverted.
 
 ## The tests of versions, after draft-1
@@ -252,7 +252,7 @@ Someone who had not written the fix of draft-1 read the tests that came to use `
 - Most only put the draft where they had put 6, in a scripted `Challenge`, a `Hello` or an expected mark. The lab still refuses an older relay, and its saved stores now also depend on the draft.
 - The tests of a newer relay and of a newer mark use the draft plus one, which is the nearest number that must pass or be refused.
 - The test of a device that is too old keeps its two cases, and has two more for earlier drafts.
-- `await_conversion` asked for the draft in etcd and for 6 in PostgreSQL. That was as strict as before, but [6 was wrong](bug-draft-2-the-archive-names-no-draft.md). It now asks for the draft in both.
+- `await_conversion` asked for the draft in etcd and for 6 in PostgreSQL. That was as strict as before, but [6 was wrong](bugs/draft-2-the-archive-names-no-draft.md). It now asks for the draft in both.
 
 The same reader then changed two tests. Only the first has had [a second reading](#a-reading-of-five-late-changes). The test of an archive of another format now sets the draft plus one, where it added one to the mark that it found. That could have been 5, if the relay had not yet converted it.
 largest-4's expected failure is now the first of fifteen cases, and a refusal by `migrate` counts as right. The late reference must still lose in each.
@@ -293,4 +293,4 @@ Someone who had not written 988d0f2c read its change to `a_late_reference_reache
 ## A removal that a raised format forbids (seed 18770)
 
 Someone who had not written 9ec46803 read it. The checker accepts one more rejection: `NotPermitted`, for a removal that was queued in format 5 and would make its read-only author the heir in a later state of format 6.
-That is the documented rule of [admitted-17](bug-admitted-17-a-read-only-admin-takes-over.md). The rejection must still pass the check of its cause.
+That is the documented rule of [admitted-17](bugs/admitted-17-a-read-only-admin-takes-over.md). The rejection must still pass the check of its cause.

@@ -65,4 +65,4 @@ Both are in [the list of limits](../docs/internals/security.md#limits). Neither 
   each author would show it, at 8 bytes for each author in every checkpoint. But a relay could log two in place of one, which looks like a restored backup.
   To close that, every honest device that is restored would get `NoVerdict` for the writes that it loads past.
 - **A keeper can leave out or reorder migrations.** Each could be signed together with the one before. That would not show that the latest was left out, and
-  a reset that voids one migration would make all later ones lose. Such a keeper can falsify any row too, and the same check of checkpoints catches both. Format 6 has since [closed this](bug-trust-3-chain-of-migrations.md).
+  a reset that voids one migration would make all later ones lose. Such a keeper can falsify any row too, and the same check of checkpoints catches both. Format 6 has since [closed this](bugs/trust-3-chain-of-migrations.md).

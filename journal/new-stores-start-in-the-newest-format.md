@@ -11,4 +11,4 @@ The fold asks `Tables::format_at`. That reads a small table which the syncer cop
 
 It costs this: an app of version 5 cannot join a store that this version has made on new relays.
 
-**Attacked.** At first she fell back by herself, so a dishonest relay could choose the format: [fold-5](bug-fold-5-relay-chooses-the-format.md).
+**Attacked.** At first she fell back by herself, so a dishonest relay could choose the format: [fold-5](bugs/fold-5-relay-chooses-the-format.md).

@@ -15,4 +15,4 @@ At the switch, a new device read the log again from its start, and had to show t
 At the end these joined too: a device that was offered checkpoints, one that read the log again, and a user outside the circle. Another had slept through much of the history.
 All had to have the same rows, conflicts and digests, and to pass `doctor`. None failed.
 
-About 80 ordinary statements and migrations were also run on both programs. The only new refusals were those of [admitted-p](bug-admitted-p-backfills-and-large-undos.md) and [rows-15](bug-rows-15-smaller-wrong-answers.md).
+About 80 ordinary statements and migrations were also run on both programs. The only new refusals were those of [admitted-p](bugs/admitted-p-backfills-and-large-undos.md) and [rows-15](bugs/rows-15-smaller-wrong-answers.md).

@@ -77,7 +77,7 @@ be awkward, 31 passed. These still fail, all but the last two by name:
 - `random()`, recursive queries, views, `sqlite_sequence` as a source, and names that start with `temp.`;
 - a reference that is left without its parent, its key or its type until a later step;
 - `*` in a join, after a `DROP COLUMN`;
-- a backfill that counts on a trigger, since none fires ([it is now refused by name](bug-admitted-p-backfills-and-large-undos.md));
+- a backfill that counts on a trigger, since none fires ([it is now refused by name](bugs/admitted-p-backfills-and-large-undos.md));
 - new integer keys that count on the order in which rows were inserted.
 
 Those histories are not in the repository. After the rules of format 6 were added, a new one was made from Django's own apps, Wagtail, django-allauth, django-taggit and django-celery-beat.

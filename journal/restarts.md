@@ -24,7 +24,7 @@ next change skips past those of its own that have come back.
 ## Where entries are missing
 
 A phone cannot keep the store's writes: at a million a day they are 220 MB. It keeps its user's and its circles', and admins and keepers the store's too. Keeping a week of them made
-the folder 1.8 times the size of plain SQLite after a burst of inserts, which two tests of size caught. So all but keepers have a bound in bytes. Every device also keeps [the store's latest writes](bug-returns-1-unread-store-writes-come-back-out-of-order.md), whoever made them. A device that loaded a
+the folder 1.8 times the size of plain SQLite after a burst of inserts, which two tests of size caught. So all but keepers have a bound in bytes. Every device also keeps [the store's latest writes](bugs/returns-1-unread-store-writes-come-back-out-of-order.md), whoever made them. A device that loaded a
 checkpoint still has gaps, and then sends the difference between its former rows and the present ones. Comparing the two directly would undo what the restored relay had
 accepted. The state at the backup would be a base to merge from, but no device knows where that was. So the former rows follow each write that they lack, by the same sequence numbers.
 
@@ -38,19 +38,19 @@ A run of 100,000 seeds found three more faults, each in a race of a few millisec
 - A circle could come back while a member was going through her owed writes. She had passed over its first ones, and her later ones then overtook them. She now starts again.
 - A pending write went ahead of the lost migration that it was made after, and lost. It now waits as a write that is given back does.
 
-Three more cases showed in about one of 5,000 seeds: [a spanning write whose author is gone with an earlier write](bug-sim-7-spanning-write-lost-behind-a-gap.md),
-[one whose store part comes back late](bug-sim-8-circle-part-waits-for-a-reconnection.md), and [a write that is sent again onto restated rows](bug-sim-9-write-sent-again-onto-restated-rows.md).
+Three more cases showed in about one of 5,000 seeds: [a spanning write whose author is gone with an earlier write](bugs/sim-7-spanning-write-lost-behind-a-gap.md),
+[one whose store part comes back late](bugs/sim-8-circle-part-waits-for-a-reconnection.md), and [a write that is sent again onto restated rows](bugs/sim-9-write-sent-again-onto-restated-rows.md).
 Part of the first is still among [the limits](../docs/operating/restoring.md#limits).
 
 ## The store's deletes come first
 
-A circle's writes meet a store that has already had all its lost deletes. A member therefore [corrects her circle](bug-check-3-circle-writes-behind-the-stores-deletes.md) afterwards, from the same former rows.
+A circle's writes meet a store that has already had all its lost deletes. A member therefore [corrects her circle](bugs/check-3-circle-writes-behind-the-stores-deletes.md) afterwards, from the same former rows.
 
 ## What an admin must not gain
 
 - A restore makes used codes work again. In the first version an add that came back was wrapped for its user's present devices, so an admin could use an invite again and be let
   in by the manager's old signature. An add now keeps the digest of the devices that it was first made for.
-- Nothing tells a lost change from one that its author has only just signed. So [consent holds for both](bug-heirs-3-a-change-passed-off-as-lost.md).
+- Nothing tells a lost change from one that its author has only just signed. So [consent holds for both](bugs/heirs-3-a-change-passed-off-as-lost.md).
 - A restore undoes removals. A device therefore lists who was out before it rewinds, and seals nothing while one of them is in.
 - A revoked admin is an admin again in an old log. A device judges a restart by the rosters that it had, not by those that it is shown.
 

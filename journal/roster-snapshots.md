@@ -22,7 +22,7 @@ forget the same. Letting each reader forget at its own pace was rejected: every 
 | a key derived from the circle's first | No growth. But anyone who was ever a member could sign for any device, even one that saw her removed. | No. |
 | the adds and snapshots that name each next signer | One entry for each handover | Chosen. |
 
-Such a line cannot prove that a signer was a manager, since an heir becomes one without any entry. So it now [has only appointments](bug-review-10-who-can-sign-a-snapshot.md), and an heir signs no snapshot.
+Such a line cannot prove that a signer was a manager, since an heir becomes one without any entry. So it now [has only appointments](bugs/review-10-who-can-sign-a-snapshot.md), and an heir signs no snapshot.
 
 **Each user's chain of devices** needed no new signature. A link's entry and a join's proof already are one, so the roster keeps them. The design had a phone check a chain only before it wraps a key. That misses a false device that signs an add in a
 manager's name, so all chains are checked when the snapshot is taken.

@@ -312,16 +312,16 @@ The examples above still replayed at 394e5ea9, and were traced there.
 
 | seed | cause |
 | --- | --- |
-| 152230 | [A copy took no verdict for no loss](bug-sim-1-lost-write-shown-as-applied.md). |
-| 142830 | [A revoked device of a new admin got a circle's writes without its roster](bug-sim-2-revoked-admin-accuses-relay.md). |
-| 1052 | [A joining device that the store had forgotten accused the relay](bug-sim-3-forgotten-joiner-accuses-relay.md). |
-| 102799 | [An add of someone together with her inviter was decided in two ways](bug-sim-4-added-with-her-inviter.md). The doubt about [forgotten invites](bug-sim-5-forgotten-invite-stops-newcomers.md) was right too. |
-| 106886 | [A pause for a budget outlasted its change of id](bug-sim-6-budget-pause-outlasts-change-of-id.md). |
-| 106584 | [After a restore, nobody had kept the write before a spanning one](bug-sim-7-spanning-write-lost-behind-a-gap.md). |
+| 152230 | [A copy took no verdict for no loss](bugs/sim-1-lost-write-shown-as-applied.md). |
+| 142830 | [A revoked device of a new admin got a circle's writes without its roster](bugs/sim-2-revoked-admin-accuses-relay.md). |
+| 1052 | [A joining device that the store had forgotten accused the relay](bugs/sim-3-forgotten-joiner-accuses-relay.md). |
+| 102799 | [An add of someone together with her inviter was decided in two ways](bugs/sim-4-added-with-her-inviter.md). The doubt about [forgotten invites](bugs/sim-5-forgotten-invite-stops-newcomers.md) was right too. |
+| 106886 | [A pause for a budget outlasted its change of id](bugs/sim-6-budget-pause-outlasts-change-of-id.md). |
+| 106584 | [After a restore, nobody had kept the write before a spanning one](bugs/sim-7-spanning-write-lost-behind-a-gap.md). |
 | 167728 | The checker was wrong. The add gave a user with new keys only a barred place, which opens for the manager's pass and not for those keys. |
 
 The checker was also corrected in two of the earlier classes. A copy's migration may end in doubt once its user has been stood down, as a write does that may no longer be sent.
-That has a staged test. And where no phone has an admin's id, nobody is asked to revoke the liar. A device that [pauses in asking for a key](bug-sim-10-sync-waits-out-a-pause-for-a-key.md) now asks when its app syncs.
+That has a staged test. And where no phone has an admin's id, nobody is asked to revoke the liar. A device that [pauses in asking for a key](bugs/sim-10-sync-waits-out-a-pause-for-a-key.md) now asks when its app syncs.
 
 Three classes are left.
 
@@ -337,14 +337,14 @@ These ran in a debug build on a very busy machine, so they are small. **No sweep
 
 | commit | seeds | failures |
 | --- | --- | --- |
-| b1d83b81 | a few hundred from 400,000 on | 400152 was [a bug in capture](bug-seeds-1-children-of-a-row-inserted-again.md), as 300218 at dc3332ad had been. 400134 and 400300 are slow devices. |
+| b1d83b81 | a few hundred from 400,000 on | 400152 was [a bug in capture](bugs/seeds-1-children-of-a-row-inserted-again.md), as 300218 at dc3332ad had been. 400134 and 400300 are slow devices. |
 | b1d83b81 with that fixed | over 1,000 from 400,400 on | none |
 | bec8dd80 with that fixed | 0 to 999 | none |
-| 9f8b3f06 | 0 to 999 | 293 and 857 were [a removal out of turn](bug-seeds-4-removal-passes-other-changes.md), and 371 [a deadlock](bug-seeds-5-keeper-and-witness-wait-for-each-other.md). In 810 the checker was wrong: a row that returns with one parent still loses its reference to another that stays deleted. |
+| 9f8b3f06 | 0 to 999 | 293 and 857 were [a removal out of turn](bugs/seeds-4-removal-passes-other-changes.md), and 371 [a deadlock](bugs/seeds-5-keeper-and-witness-wait-for-each-other.md). In 810 the checker was wrong: a row that returns with one parent still loses its reference to another that stays deleted. |
 | c458e5e4 | 0 to 999 | none, and each required kind happened at least five times |
-| c458e5e4 | 410,000 to 410,499 | 410346: [a device is stranded after a second restore](bug-seeds-6-stranded-after-a-second-restore.md). It is fixed. |
+| c458e5e4 | 410,000 to 410,499 | 410346: [a device is stranded after a second restore](bugs/seeds-6-stranded-after-a-second-restore.md). It is fixed. |
 
-The three classes above are still there. 98032 has [a test that is expected to fail](bug-seeds-3-copy-gives-up-a-new-write.md). The oracle of 153871 has not been corrected.
+The three classes above are still there. 98032 has [a test that is expected to fail](bugs/seeds-3-copy-gives-up-a-new-write.md). The oracle of 153871 has not been corrected.
 
 400134 and 400300 belong with 111434. Both have a relay whose flow window starts at 128 bytes, and a link that delays each message by a random time. The device is still making progress when the minute ends.
 In the first a newcomer loads 17 or so padded checkpoints of 32 KiB each. In the second several devices catch up in turn on a log of nearly 800 entries. The limit has not been raised.
@@ -380,10 +380,10 @@ These seeds then ran, in a debug build. **Eleven of the 11,125 fresh ones failed
 
 | seed | at fault | cause |
 | --- | --- | --- |
-| 200140 | the system | [A lost write's cause went unnamed](bug-sim-15-lost-for-no-named-cause.md). It is fixed. |
-| 203209 | the system | [A new device refused an honest snapshot](bug-sim-16-snapshot-by-a-manager-with-a-pass.md). It is fixed. |
-| 208548 | the system | [A change that may have been logged was rejected](bug-sim-17-logged-change-called-rejected.md). It is fixed. The old excuse for rejections would have hidden it. |
-| 202572 | the system | [A restored backup gave up a new write](bug-seeds-3-copy-gives-up-a-new-write.md) while its circle lacked a key. That is partly fixed. |
+| 200140 | the system | [A lost write's cause went unnamed](bugs/sim-15-lost-for-no-named-cause.md). It is fixed. |
+| 203209 | the system | [A new device refused an honest snapshot](bugs/sim-16-snapshot-by-a-manager-with-a-pass.md). It is fixed. |
+| 208548 | the system | [A change that may have been logged was rejected](bugs/sim-17-logged-change-called-rejected.md). It is fixed. The old excuse for rejections would have hidden it. |
+| 202572 | the system | [A restored backup gave up a new write](bugs/seeds-3-copy-gives-up-a-new-write.md) while its circle lacked a key. That is partly fixed. |
 | 208320 | the system | A device took the whole minute to drain about 280 items over a slow link. **It is not fixed.** |
 | 202630 | the simulation | The lying relay meant to drop a write, and picked the snapshot that had followed it. So nothing was dropped. That may explain 55554 too. |
 | 205483 | the model | A late write pointed a row at a deleted parent, and the reference was nulled. An undo rightly gives back the one from before that write. |
@@ -412,15 +412,15 @@ These ran in a debug build, on ten processes that each took every tenth seed. Ea
 
 | seed | at fault | cause |
 | --- | --- | --- |
-| 5955 | the system | [After a backlog a keeper published the store twice](bug-sim-19-delta-as-large-as-the-full-checkpoint.md). It is fixed. |
+| 5955 | the system | [After a backlog a keeper published the store twice](bugs/sim-19-delta-as-large-as-the-full-checkpoint.md). It is fixed. |
 | 7411 | the checker | After the retention a circle keeps only its record of a nulled reference, as [the guide](../docs/guide/undoing.md) says. The checker took that record to mean that an undo would bring the circle's deleted rows back too. The correction has no staged test. |
-| 8583 | the system | [A proposal of a keeper stayed listed](bug-sim-21-proposal-of-a-keeper-stays-listed.md). It is fixed. |
-| 9035 | the system | [A revoked device called a code `unknown` that it never sent](bug-sim-22-unknown-for-a-code-behind-a-gap.md). **It is not fixed.** |
+| 8583 | the system | [A proposal of a keeper stayed listed](bugs/sim-21-proposal-of-a-keeper-stays-listed.md). It is fixed. |
+| 9035 | the system | [A revoked device called a code `unknown` that it never sent](bugs/sim-22-unknown-for-a-code-behind-a-gap.md). **It is not fixed.** |
 
-The first three held when they were replayed with their corrections. The fix for 5955 changed the timing of a staged test, which then showed [one more bug](bug-sim-20-given-up-change-shown-as-pending.md). That is fixed.
+The first three held when they were replayed with their corrections. The fix for 5955 changed the timing of a staged test, which then showed [one more bug](bugs/sim-20-given-up-change-shown-as-pending.md). That is fixed.
 
-**What is left.** Withdrawn writes that follow each other [now go out together](bug-sim-18-withdrawn-writes-drain-one-by-one.md), but each write that holds between two of them still costs a round trip.
-The two cases of [202572's bug](bug-seeds-3-copy-gives-up-a-new-write.md) have become narrower. A slow link and a long enough backlog can still outlast the minute, and the oracle of 153871 has not been corrected.
+**What is left.** Withdrawn writes that follow each other [now go out together](bugs/sim-18-withdrawn-writes-drain-one-by-one.md), but each write that holds between two of them still costs a round trip.
+The two cases of [202572's bug](bugs/seeds-3-copy-gives-up-a-new-write.md) have become narrower. A slow link and a long enough backlog can still outlast the minute, and the oracle of 153871 has not been corrected.
 
 ## Seeds 9,857 to 19,999
 
@@ -429,10 +429,10 @@ It ran about 525 seeds a minute on a busy machine while all 12 were at work, and
 
 | seed | at fault | cause |
 | --- | --- | --- |
-| 10968 | the system | [A scrub waited for a stuck outbox](bug-seeds-8-a-scrub-waits-for-a-stuck-outbox.md). |
-| 12486 | the system | [The same as 9035](bug-sim-22-unknown-for-a-code-behind-a-gap.md). |
-| 14504 | the system | [A sound staging copy was called damaged](bug-seeds-7-a-rowid-spoils-a-staging-copys-checksum.md). |
-| 17939, 18569 | the system | [A write behind a gap in the receipts got no verdict](bug-seeds-10-no-verdict-behind-a-gap.md). |
+| 10968 | the system | [A scrub waited for a stuck outbox](bugs/seeds-8-a-scrub-waits-for-a-stuck-outbox.md). |
+| 12486 | the system | [The same as 9035](bugs/sim-22-unknown-for-a-code-behind-a-gap.md). |
+| 14504 | the system | [A sound staging copy was called damaged](bugs/seeds-7-a-rowid-spoils-a-staging-copys-checksum.md). |
+| 17939, 18569 | the system | [A write behind a gap in the receipts got no verdict](bugs/seeds-10-no-verdict-behind-a-gap.md). |
 | 13350 | the simulation | A circle's only member had published a false checkpoint and left, and only the custodian had the rows. The simulation tried to let her publish, which no change can do. Such a circle is now beyond repair, as [the limits](../docs/internals/security/admins.md) say. That still passes only after a lie. |
 | 16046 | the checker | In format 5 a custodian who is left alone may remove nobody. The checker knew that when it chose an action, but not when it looked for a rejection's cause. |
 
@@ -459,8 +459,8 @@ These ran in a debug build on a very busy machine. The first sweep had ten proce
 | cb124e99 | 10,047 to 15,956 | 5,638, with all up to 15,357 | 0 |
 | f37331d7 with the fixes of sweep-1 to sweep-3 | 0 to 999 | all | 0 |
 
-Seed 2175 was the system's fault after all: [the refusal was needless](bug-sweep-1-a-sort-by-an-unmoved-column-is-refused.md), and the app's query is again as it was.
-That seed, 9035, 12486, 17939 and 18569 held with those fixes. Staged tests, and no seed, showed [sweep-2](bug-sweep-2-other-changes-that-went-ahead-are-logged-twice.md) and [sweep-3](bug-sweep-3-no-verdict-behind-a-rejected-write.md).
+Seed 2175 was the system's fault after all: [the refusal was needless](bugs/sweep-1-a-sort-by-an-unmoved-column-is-refused.md), and the app's query is again as it was.
+That seed, 9035, 12486, 17939 and 18569 held with those fixes. Staged tests, and no seed, showed [sweep-2](bugs/sweep-2-other-changes-that-went-ahead-are-logged-twice.md) and [sweep-3](bugs/sweep-3-no-verdict-behind-a-rejected-write.md).
 
 **No sweep of 20,000 has held on one commit.** Seeds 15,957 to 19,999, and those holes, have not run since 256507fc, but for the ones that had failed there.
 
@@ -470,7 +470,7 @@ Seeds 1,000 to 6,999 and 15,000 to 19,999 all ran, in a debug build. **Two of th
 
 | seed | at fault | cause |
 | --- | --- | --- |
-| 16294 | the system | [A sort by a column that had not moved was refused](bug-sweep-4-a-sort-of-a-renamed-table-is-refused.md) after its table was renamed. It is fixed. |
+| 16294 | the system | [A sort by a column that had not moved was refused](bugs/sweep-4-a-sort-of-a-renamed-table-is-refused.md) after its table was renamed. It is fixed. |
 | 18770 | the checker | A read-only admin queued in format 5 a removal that format 6 forbids, and the store was raised before its turn. The checker knew no such way to lose a right. |
 
 Both held with those changes, and so did seeds 0 to 999.
@@ -485,8 +485,8 @@ These had never run. Seeds 20,000 to 33,999 all ran at 8173b129. **Five of those
 
 | seed | at fault | cause |
 | --- | --- | --- |
-| 24110 | the system | [What remains of seeds-3](bug-seeds-3-copy-gives-up-a-new-write.md), reached by a false checkpoint and not by a missing key. It is open. |
-| 25298, 33830 | the system | [Writes to circles waited for a witness that no member could be](bug-fresh-1-a-revoked-anchor-stops-circles-writes.md). It is fixed. |
+| 24110 | the system | [What remains of seeds-3](bugs/seeds-3-copy-gives-up-a-new-write.md), reached by a false checkpoint and not by a missing key. It is open. |
+| 25298, 33830 | the system | [Writes to circles waited for a witness that no member could be](bugs/fresh-1-a-revoked-anchor-stops-circles-writes.md). It is fixed. |
 | 26883 | the checker | As in 13350, a circle was beyond repair although the custodian's device had its rows. The last check then failed that device for showing them. |
 | 28351 | the checker | A custodian who was alone in a circle queued an add and then a removal. The add ended her right to remove, and the checker knew no such way to lose a right. |
 
@@ -543,7 +543,7 @@ A sweep from seed 8,000 found this.
 | --- | --- | --- |
 | 8197 | the checker | With none of its items saved in between, a device opened ten epochs, and a write of its own failed its guard six times. It then sent a revocation ahead of that write and of other earlier items. |
 
-The device was right. Since [undone-2](bug-undone-2-failed-guards-held-up-a-revocation.md), a failed guard is one of the 16 delays after which a removal goes ahead of its turn.
+The device was right. Since [undone-2](bugs/undone-2-failed-guards-held-up-a-revocation.md), a failed guard is one of the 16 delays after which a removal goes ahead of its turn.
 P73 needs that, and [the page on members](../docs/internals/security/members.md) said so. P25 orders only writes. The revocation went out after the sixteenth delay, and no sooner.
 The checker counted the openings, but not the failed guards.
 
@@ -598,8 +598,8 @@ Seeds 8,000 to 19,999 all ran. **Five of those 12,000 failed, and three still do
 
 | seed | at fault | cause |
 | --- | --- | --- |
-| 14747, 17204 | the system | [After a power cut, a device with no copy gives up a change that it never sent](bug-fresh-5-unknown-after-a-power-cut.md). It is open. |
-| 17797 | not settled | [A scrub is still owed when the run ends](bug-fresh-6-a-scrub-is-still-owed-when-a-run-ends.md). It is open. |
+| 14747, 17204 | the system | [After a power cut, a device with no copy gives up a change that it never sent](bugs/fresh-5-unknown-after-a-power-cut.md). It is open. |
+| 17797 | not settled | [A scrub is still owed when the run ends](bugs/fresh-6-a-scrub-is-still-owed-when-a-run-ends.md). It is open. |
 
 At 8173b129, seed 14747 is another run, which fails as "the write at 195 applies in part". That is the checker's fault of seed 14379, and the run holds with its correction.
 
