@@ -62,6 +62,7 @@ mod restart;
 mod returning;
 #[deny(clippy::wildcard_enum_match_arm)]
 mod roster;
+mod rules;
 mod short_forms;
 mod signature;
 mod snapshot;
@@ -94,6 +95,7 @@ pub use replay::{AuthorSequences, GivenBack, SequenceNumbers, SequenceProof, Wri
 pub use restart::{CoveredWrites, FirstSigned, RestartStep, ReturnedWrite};
 pub use returning::LostChange;
 pub use roster::*;
+pub use rules::Rules;
 pub use signature::Signature;
 pub use snapshot::{
     CircleClaim, KeyLink, MemberTag, SignerLink, Snapshot, SnapshotCopy, SnapshotTerms,

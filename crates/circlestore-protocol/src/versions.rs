@@ -9,14 +9,14 @@
 use serde::{Deserialize, Serialize};
 
 /// The newest wire version.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 
 /// The number that stands for [`VERSION`] in a greeting and in the mark of a relay's log: a hundred times the
 /// version, plus a count of its drafts. The first drafts all said 6.
 ///
 /// Two drafts can judge one entry differently, so they must never share a store. Raise this with any change to the
 /// unreleased version's messages, entries or verdicts.
-pub const DRAFT: u32 = 603;
+pub const DRAFT: u32 = 700;
 
 /// The oldest wire version that relays serve and devices speak.
 pub const OLDEST_VERSION: u32 = 5;
@@ -31,8 +31,10 @@ impl StoreFormat {
     pub const FIRST: Self = Self(5);
     /// Parts and names are padded, and checkpoints hold times as numbers.
     pub const SIX: Self = Self(6);
-    /// The newest that this library reads.
-    pub const NEWEST: Self = Self(6);
+    /// See [`Rules`](crate::Rules) for what it changes.
+    pub const SEVEN: Self = Self(7);
+    /// The newest that this library reads, and the only one that it writes.
+    pub const NEWEST: Self = Self(7);
 }
 
 impl Default for StoreFormat {

@@ -6,7 +6,7 @@ use circlestore::{Audience, Error, SyncStatus};
 use circlestore_relay::Limits;
 
 use crate::{
-    actions::{faults, membership::queue, pockets, recovery, upgrades},
+    actions::{faults, membership::queue, pockets, recovery},
     violation::{Checked, ensure},
     world::World,
 };
@@ -48,7 +48,6 @@ impl World {
                 .into_iter()
                 .find(|phone| !self.is_at_rest(*phone))
             {
-                upgrades::update_stopped_phones(self)?;
                 let standing = self.phones[phone].standing();
                 ensure!(
                     self.now() < deadline,
@@ -77,7 +76,6 @@ impl World {
     pub fn heal(&mut self) -> Checked {
         self.diary.note(|| "the faults stop".into());
         self.stop_faults();
-        upgrades::end(self)?;
         pockets::check_and_empty_pockets(self)?;
         self.give_uploads_time();
         if let Some(liar) = &mut self.liar {

@@ -47,7 +47,7 @@ use tokio_util::{
 use super::route::QUEUE_REQUESTS;
 
 /// The versions of this exchange that a relay knows. A link uses the newest that both ends do.
-const VERSIONS: RangeInclusive<u32> = 5..=6;
+const VERSIONS: RangeInclusive<u32> = 7..=7;
 const PING_EVERY: Duration = Duration::from_millis(100);
 const ALIVE_EVERY: Duration = Duration::from_millis(200);
 const SILENT_SEQUENCER: Duration = Duration::from_secs(2);

@@ -14,10 +14,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use circlestore_protocol::{
-    StoreFormat, StoreId, Versions,
-    message::{DRAFT, VERSION},
-};
+use circlestore_protocol::{StoreFormat, StoreId, Versions};
 use circlestore_relay::sequencer::{Router, Sequencer};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -64,17 +61,15 @@ impl Router for ByLease {
         route
     }
 
-    /// Each log format came with the store format of the same number. While the mark is an earlier draft's, relays
-    /// of that draft may be serving its devices. This relay then names that draft too, so its own draft's stop.
+    /// Until the cluster has this version's mark, earlier relays may be serving their devices, and could not follow a
+    /// raise.
     fn versions(&self) -> Versions {
-        let mark = self.holder.log_format() as u32;
-        Versions {
-            wire: if (VERSION..DRAFT).contains(&mark) {
-                mark
-            } else {
-                DRAFT
+        match self.holder.log_format() < circlestore_relay::engine::MARK {
+            true => Versions {
+                store: StoreFormat::SIX,
+                ..Versions::NEWEST
             },
-            store: StoreFormat(mark).min(StoreFormat::NEWEST),
+            false => Versions::NEWEST,
         }
     }
 

@@ -290,8 +290,12 @@ impl Rosters {
     ) -> Result<(), Denial> {
         require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
         let format = self.store.format_at(position);
+        let may_name = |named| match format.rules().writes_name_the_stores_format {
+            true => named == format,
+            false => named <= format,
+        };
         require(
-            entry.write().is_none_or(|write| write.format <= format),
+            entry.write().is_none_or(|write| may_name(write.format)),
             Denial::Invalid,
         )?;
         require(self.remembers(part.audience, position), Denial::Stale)?;

@@ -20,6 +20,9 @@ struct Format {
 
 const VERSIONS: &str = "circlestore-protocol/src/versions.rs";
 
+/// The version whose definitions may still change. It is held to a list only once it has one.
+const UNRELEASED: u32 = 7;
+
 /// A definition belongs to the format that names its place most exactly.
 #[rustfmt::skip]
 const FORMATS: [Format; 7] = [
@@ -47,7 +50,7 @@ const FORMATS: [Format; 7] = [
     Format { name: "page-file", version: ("circlestore-pages/src/format/header.rs", "b\"circlestore pg"), places: &["-pages/"] },
     Format {
         name: "peer",
-        version: ("circlestore-cluster/src/sequencing/link.rs", "RangeInclusive<u32> = 5..="),
+        version: ("circlestore-cluster/src/sequencing/link.rs", "RangeInclusive<u32> = "),
         places: &["-cluster/src/sequencing/link", "-relay/src/routing", "-relay/src/limits/backlog.rs:RelayLoad"],
     },
     Format { name: "log", version: ("circlestore-relay/src/engine/mod.rs", "const FORMAT: i64 = "), places: &["-relay/", "-cluster/"] },
@@ -99,7 +102,9 @@ fn definitions_under(path: &str, found: &mut Vec<Definition>) {
             add(words.nth(1).unwrap(), item);
         }
     }
-    if path.ends_with(".sql") || path.contains("/engine/embedded/") {
+    if path.ends_with(".sql") && !path.contains("/conversions/")
+        || path.contains("/engine/embedded/")
+    {
         for (start, _) in code.match_indices("CREATE ") {
             add("", code[start..].split(';').next().unwrap());
         }
@@ -145,6 +150,9 @@ fn each_format_is_as_it_was_when_it_got_its_version() {
         if !path.exists() && std::env::var_os("UPDATE_GOLDEN").is_some() {
             fs::write(&path, Vec::from_iter(now.clone()).join("\n") + "\n").unwrap();
         }
+        if version == UNRELEASED && !path.exists() {
+            continue;
+        }
         let listed = fs::read_to_string(&path).expect("UPDATE_GOLDEN=1 lists a new version");
         let listed: BTreeSet<_> = listed.lines().map(String::from).collect();
         assert!(
@@ -157,20 +165,15 @@ fn each_format_is_as_it_was_when_it_got_its_version() {
     }
 }
 
-/// Where the previous version's types have been altered: their text then, and now. Each change keeps the bytes,
-/// or else the older ones are converted.
-#[rustfmt::skip]
-const ALTERED: [(&str, &str); 9] = [
-    ("has_rows: bool", "start: Start"),
-    ("has_resumed: bool", "stage: RestartStage"),
-    ("ddl: String, destroy: bool", "ddl: String, terms: MigrationTerms"),
-    ("charged: u64, refilled_at_ms: u64", "ration: (u64, u64)"),
-    ("unpublished_rows: Option<u64> }", "unpublished_rows: Option<u64>, wanted_format: StoreFormat }"),
-    ("id: WriteId, note: String", "id: Option<WriteId>, note: Vec<u8>"),
-    ("threshold: Option<u32>, proposals", "requirement: Requirement, proposals"),
-    ("numbers: SortedMap<DeviceId, u64>", "numbers: SortedMap<DeviceId, LatestChange>"),
-    ("struct StoreRoster", r#"#[serde(remote = "Self")] struct StoreRoster"#),
-];
+/// The types of the previous version that have been altered or removed. `altered.txt` says for each why old data
+/// still opens.
+fn altered_types() -> BTreeSet<String> {
+    let list = fs::read_to_string(crates().join("../compatibility/formats/altered.txt")).unwrap();
+    let lines = list.lines().filter(|line| !line.starts_with('#'));
+    lines
+        .filter_map(|line| Some(line.split_once(": ")?.0.to_owned()))
+        .collect()
+}
 
 /// Whether a type is as it was, but for new variants or skipped fields at its end.
 fn only_adds(then: &str, now: &str) -> bool {
@@ -180,19 +183,22 @@ fn only_adds(then: &str, now: &str) -> bool {
     then == now || added.is_some_and(|it| is_an_enum || are_skipped(it))
 }
 
-/// The list of an unreleased version is edited to follow the source, so it cannot show this.
+/// Messages are left out, since programs of the previous version are not served.
 #[test]
-fn each_type_of_the_previous_version_can_still_be_read() {
+fn each_stored_type_of_the_previous_version_can_still_be_read() {
+    let altered = altered_types();
     for (format, now) in FORMATS.iter().zip(definitions()) {
+        if ["wire", "peer"].contains(&format.name) {
+            continue;
+        }
         let previous = format.newest() - 1;
         let name = format!("compatibility/formats/{}-{previous}.txt", format.name);
         let listed = fs::read_to_string(crates().join("..").join(&name)).unwrap();
         // A table is changed by a conversion, which the fixtures test.
         for then in listed.lines().filter(|it| !it.starts_with("CREATE ")) {
-            let altered =
-                (ALTERED.iter()).fold(then.to_owned(), |it, (old, new)| it.replace(old, new));
+            let mut words = words(then).skip_while(|word| !["struct", "enum"].contains(word));
             assert!(
-                (now.iter()).any(|it| only_adds(then, it) || only_adds(&altered, it)),
+                altered.contains(words.nth(1).unwrap()) || now.iter().any(|it| only_adds(then, it)),
                 "{name} has\n{then}\nand no type in the source reads those bytes. An encoding has \
                  no optional fields. See 'Changing a format' in CONTRIBUTING.md.",
             );

@@ -24,7 +24,7 @@ pub use self::{
 use crate::record::{FiledWrap, FullRecord, Record, Tip};
 
 /// The newest version of all that an engine keeps. Each engine marks its data with a version.
-pub const FORMAT: i64 = 6;
+pub const FORMAT: i64 = 7;
 
 /// The oldest that an engine reads, and converts.
 pub const OLDEST_FORMAT: i64 = 5;
@@ -33,9 +33,19 @@ pub const OLDEST_FORMAT: i64 = 5;
 /// this draft's entries on to devices that would misjudge them.
 pub const MARK: i64 = circlestore_protocol::message::DRAFT as i64;
 
-/// Whether this version reads data with such a mark. It reads that of every earlier draft.
+/// The format that a mark stands for, if this version reads it. Format 6 had several marks.
+pub fn format_marked(mark: i64) -> Option<i64> {
+    match mark {
+        OLDEST_FORMAT => Some(OLDEST_FORMAT),
+        6 | 600..=603 => Some(6),
+        MARK => Some(FORMAT),
+        _ => None,
+    }
+}
+
+/// Whether this version reads data with such a mark.
 pub fn is_readable(mark: i64) -> bool {
-    (OLDEST_FORMAT..=FORMAT).contains(&mark) || (FORMAT * 100..=MARK).contains(&mark)
+    format_marked(mark).is_some()
 }
 
 /// The most of a snapshot or an anchor that an engine puts in one row. They grow with the rosters,

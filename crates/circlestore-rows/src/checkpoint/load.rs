@@ -18,7 +18,7 @@ use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::check_value,
     order::SortKey,
-    schema::{LATEST, Rules, Schema, Table, TableId, edition},
+    schema::{LATEST, Schema, Table, TableId, TextRules, edition},
     state::{
         catalog::Catalog,
         conflicts,
@@ -416,7 +416,7 @@ fn lift(tables: Tables<'_>, RowEdit { table, old, new }: RowEdit) -> Result<()> 
 /// same.
 fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Result<()> {
     edition::require_known(definitions, rows.format_at(crate::schema::LATEST)?)?;
-    let rules = Rules::of(rows.format_at(position)?);
+    let rules = TextRules::of(rows.format_at(position)?);
     let history = rows.catalog().schema().history();
     let accepted = match history.last() {
         Some((latest, _)) if position <= *latest => history

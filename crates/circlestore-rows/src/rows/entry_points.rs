@@ -120,6 +120,11 @@ impl Rows {
         self.tables().format_at(position)
     }
 
+    /// The rules by which the entry at a position is judged.
+    pub fn rules_at(&self, position: Position) -> Result<circlestore_protocol::Rules> {
+        self.tables().rules_at(position)
+    }
+
     /// What [`set_formats`](Self::set_formats) was last given.
     pub fn formats(&self) -> Result<Vec<(Position, StoreFormat)>> {
         formats::recorded(&self.connection)

@@ -12,8 +12,8 @@ use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::{FoldSavepoint, MigrationBound, StoreEffects, check_value},
     schema::{
-        MigrationStep, Rewrite, Rowid, Rules, Schema, SchemaChecker, SchemaErrors, Table, edition,
-        new_keys, quote, sorting,
+        MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, TextRules,
+        edition, new_keys, quote, sorting,
     },
     state::{
         displaced::as_stored,
@@ -59,7 +59,7 @@ impl Rows {
         edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
         let format = self.format_at(position)?;
         let is_revised_thrice = terms.is_revised_thrice() && format >= StoreFormat::SIX;
-        let rules = Rules {
+        let rules = TextRules {
             format,
             is_revised_twice: terms.is_revised_twice(),
             is_revised_thrice,
@@ -120,7 +120,7 @@ impl Rows {
             &mut spare
         };
         // The format may be raised before it gets to the log, and the newest has the strictest rules.
-        let (mut schema, rules) = (self.catalog.schema().clone(), Rules::NEWEST);
+        let (mut schema, rules) = (self.catalog.schema().clone(), TextRules::NEWEST);
         for ddl in earlier {
             if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position, rules) {
                 schema = migrated;
@@ -146,7 +146,7 @@ impl Rows {
         &mut self,
         ddl: &str,
         position: Position,
-        rules: Rules,
+        rules: TextRules,
     ) -> Result<(Schema, Vec<MigrationStep>), SchemaErrors> {
         (self.catalog.schema()).migrate_with(&mut self.checker, ddl, position, rules)
     }
@@ -183,7 +183,7 @@ impl Rows {
         &mut self,
         schema: &Schema,
         steps: &[MigrationStep],
-        rules: Rules,
+        rules: TextRules,
     ) -> Result<Result<(), LossDetail>> {
         // What is in memory from here on is then the migration's alone.
         self.digests.flush(&self.connection)?;
@@ -208,7 +208,7 @@ impl Rows {
         &mut self,
         schema: &Schema,
         steps: &[MigrationStep],
-        rules: Rules,
+        rules: TextRules,
     ) -> Result<Option<LossDetail>> {
         if !steps.iter().any(MigrationStep::changes_rows) {
             return Ok(None);
@@ -238,7 +238,7 @@ impl Rows {
         &mut self,
         schema: &Schema,
         steps: &[MigrationStep],
-        rules: Rules,
+        rules: TextRules,
     ) -> Result<Option<LossDetail>> {
         let before = self.fold.savepoint();
         let failure = match self.run_migration(schema, steps, rules) {
@@ -272,7 +272,7 @@ impl Rows {
         &mut self,
         schema: &Schema,
         steps: &[MigrationStep],
-        rules: Rules,
+        rules: TextRules,
     ) -> Result<()> {
         self.schema_version = None;
         let ended = self.values_of_ended_keys(schema)?;

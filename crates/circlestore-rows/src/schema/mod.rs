@@ -60,7 +60,7 @@ pub(crate) use migrate::replaced_views::ReplacedViews;
 pub(crate) use rewrite::as_written;
 use std::{borrow::Cow, collections::BTreeSet};
 
-pub(crate) use self::check::checker::{Rules, SchemaChecker};
+pub(crate) use self::check::checker::{SchemaChecker, TextRules};
 pub(crate) use self::migrate::{
     clock,
     lengths::{MEASURE, QueryLengths},
@@ -133,7 +133,7 @@ impl Schema {
                 &Self::default(),
                 &sql,
                 Position::START,
-                Rules::of(StoreFormat::FIRST),
+                TextRules::of(StoreFormat::FIRST),
             )?
             .0)
     }
@@ -254,7 +254,7 @@ impl Schema {
         position: Position,
     ) -> Result<(Self, Vec<String>), SchemaErrors> {
         let (checker, ddl) = (&mut SchemaChecker::default(), edition::marked(ddl));
-        let (schema, steps) = self.migrate_with(checker, &ddl, position, Rules::NEWEST)?;
+        let (schema, steps) = self.migrate_with(checker, &ddl, position, TextRules::NEWEST)?;
         Ok((schema, steps.into_iter().map(|step| step.sql).collect()))
     }
 
@@ -265,7 +265,7 @@ impl Schema {
         checker: &mut SchemaChecker,
         ddl: &str,
         position: Position,
-        rules: Rules,
+        rules: TextRules,
     ) -> Result<(Self, Vec<MigrationStep>), SchemaErrors> {
         let (next, taken) = checker.extend(
             self,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, CircleId, Position, StoreFormat};
+use circlestore_protocol::{Audience, CircleId, Position, Rules, StoreFormat};
 use rusqlite::{Connection, OptionalExtension, ToSql, config::DbConfig, params_from_iter};
 
 use super::{
@@ -42,6 +42,11 @@ impl<'a> Tables<'a> {
     /// The store's format at a position. At `LATEST` it is the newest that the device has heard of.
     pub(crate) fn format_at(&self, position: Position) -> Result<StoreFormat> {
         super::formats::format_at(self.connection, position)
+    }
+
+    /// The rules by which the entry at a position is judged.
+    pub(crate) fn rules_at(&self, position: Position) -> Result<Rules> {
+        Ok(self.format_at(position)?.rules())
     }
 
     pub(crate) fn statements(&self, table: &Table) -> &'a Statements {

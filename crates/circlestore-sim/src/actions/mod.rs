@@ -24,7 +24,6 @@ mod seen;
 pub mod statements;
 mod trespasses;
 mod undoing;
-pub mod upgrades;
 pub mod writes;
 
 pub use self::{liar::Liar, misleader::Misleader};

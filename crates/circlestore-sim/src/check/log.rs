@@ -192,7 +192,6 @@ impl Checker {
                 );
             }
             Change::Store(StoreChange::Set(Setting::Format(_))) => {
-                self.diary.count("upgrade: the store's format is raised");
                 self.raised_at = Some(position);
             }
             Change::Key(KeyChange::Open(opening)) => {

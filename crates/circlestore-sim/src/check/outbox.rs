@@ -957,9 +957,7 @@ impl Checker {
                     made_at: item.made_at,
                 };
                 let may_have_lost_a_right = members.last_departure > item.made_at
-                    || error == "NotPermitted"
-                        && (self.is_forbidden_by_an_upgrade(&request)
-                            || self.follows_a_refilling(&request));
+                    || error == "NotPermitted" && self.follows_a_refilling(&request);
                 (!is_entitled || may_have_lost_a_right)
                     && self.shows_cause(&request, is_entitled, error)
             }

@@ -174,18 +174,6 @@ impl Checker {
         }
     }
 
-    /// Whether it is a removal from the time of format 5 that would make its read-only author the heir, which
-    /// format 6 forbids. She has then lost a right although nobody has left.
-    pub(super) fn is_forbidden_by_an_upgrade(&self, request: &Request) -> bool {
-        let (states, users) = (self.states_since(request.made_at), request.users());
-        let takes_over = |state: &Members| {
-            (request.circle()).is_some_and(|it| state.user_takes_over(request.author, it, &users))
-        };
-        request.kind == "remove"
-            && states.first().is_some_and(|(_, it)| it.is_format_five)
-            && states.iter().any(|(_, it)| takes_over(it))
-    }
-
     /// Whether it is the custodian's, for a circle in which she was alone then and has since had company. Whoever
     /// she adds takes over, so here too she has lost a right although nobody has left.
     pub(super) fn follows_a_refilling(&self, request: &Request) -> bool {

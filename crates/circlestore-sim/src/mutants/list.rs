@@ -426,12 +426,6 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "an-invite-needs-no-pass", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/passes.rs", "maker.is_some_and(|maker| self.has_member(store, maker, position))", "maker.is_some()"),
     ]},
-    Mutant { name: "an-old-device-is-sent-past-a-raise", breaks: Agreement, edits: &[
-        edit("circlestore-relay/src/session/rosters.rs", "format_at(head) > reader.format", "format_at(head) > reader.format && false"),
-    ]},
-    Mutant { name: "a-raise-does-not-wait-for-the-relays", breaks: Agreement, edits: &[
-        edit("circlestore-relay/src/session/requests.rs", "|| format > StoreFormat::NEWEST", "|| format >= StoreFormat::NEWEST"),
-    ]},
     Mutant { name: "a-reader-keeps-the-padding", breaks: Agreement, edits: &[
         edit("circlestore-protocol/src/entry.rs", "self.write()?.format.unpad(opened)", "Some(opened)"),
     ]},

@@ -5,10 +5,10 @@ use circlestore_protocol::Identity;
 
 use super::{
     NURSE,
-    scene::{FOUNDER, play_freely, stage, stage_before_an_upgrade},
+    scene::{FOUNDER, play_freely, stage},
 };
 use crate::{
-    actions::{membership::join_with, recovery::name_custodian, upgrades},
+    actions::{membership::join_with, recovery::name_custodian},
     mix::Mix,
     story::conclude,
     violation::Checked,
@@ -50,46 +50,6 @@ fn an_outside_admins_removal_ends_as_applied_although_she_is_stood_down_before_s
         assert_eq!(world.state_of(NURSE, removal), ItemState::Applied);
         Ok(())
     });
-}
-
-/// The founder manages the circle, and a third member may write to it.
-#[test]
-fn raising_the_format_is_a_cause_to_reject_only_a_removal_by_which_a_read_only_admin_would_inherit()
-{
-    for (is_read_only, removed, takes_over) in [
-        (true, &[FOUNDER, 2][..], true),
-        (true, &[FOUNDER], false),
-        (true, &[2], false),
-        (false, &[FOUNDER, 2], false),
-    ] {
-        stage_before_an_upgrade(3, |world, circle| {
-            let nurse = world.user(NURSE);
-            world.change(FOUNDER, |device| device.set_admin(nurse, true))?;
-            if is_read_only {
-                world.change(FOUNDER, |device| device.add_read_only(circle, &[nurse]))?;
-            }
-            world.settle()?;
-            upgrades::end(world)?;
-            world.settle()?;
-            world.take_offline(NURSE);
-            let users = Vec::from_iter(removed.iter().map(|it| world.user(*it)));
-            let removal = world.queue(NURSE, |device| device.remove_members(circle, &users))?;
-            assert_eq!(world.checker.causes_to_reject(NURSE, removal), [""; 0]);
-
-            world.phones[FOUNDER].device().upgrade_store()?;
-            world.go_on(FOUNDER, Ok(()))?;
-            world.until(|world| world.checker.raised_at.is_some())?;
-            let causes = Vec::from_iter(takes_over.then_some("NotPermitted"));
-            assert_eq!(world.checker.causes_to_reject(NURSE, removal), causes);
-            world.phones[NURSE].offline_until = 0;
-            world.settle()?;
-            assert_eq!(
-                world.state_of(NURSE, removal) == ItemState::Applied,
-                !takes_over
-            );
-            Ok(())
-        });
-    }
 }
 
 #[test]

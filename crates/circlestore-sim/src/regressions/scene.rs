@@ -10,7 +10,6 @@ use fastrand::Rng;
 use crate::{
     actions::{
         membership::{invite_from, join_with, queue},
-        upgrades,
         writes::committed,
     },
     diary::Diary,
@@ -37,12 +36,6 @@ pub fn stage_with_schema(
     let mut mix = Mix::calm();
     mix.schema = schema;
     play(mix, users, act);
-}
-
-/// As [`stage`], with every program on the previous version.
-pub fn stage_before_an_upgrade(users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
-    let prepare = |world: &mut World| upgrades::begin(world, 1);
-    play_after(prepare, Mix::calm(), in_a_team(users, act));
 }
 
 /// Retentions.
@@ -110,13 +103,8 @@ fn in_a_team(
 
 /// Runs `act` in a store that has only its founder. It must heal and make the last checks itself.
 pub fn play_freely(mix: Mix, act: impl FnOnce(&mut World) -> Checked) {
-    play_after(|_| {}, mix, act);
-}
-
-fn play_after(prepare: fn(&mut World), mix: Mix, act: impl FnOnce(&mut World) -> Checked) {
     let (mut rng, diary) = (Rng::with_seed(1), Diary::new(true));
     let mut world = World::with_mix(rng.fork(), mix, diary.clone());
-    prepare(&mut world);
     if let Err(violation) = found(&mut world).and_then(|()| act(&mut world)) {
         panic!(
             "{}\n{}",

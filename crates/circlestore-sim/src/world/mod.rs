@@ -23,7 +23,7 @@ use self::{
     relays::Relays,
 };
 use crate::{
-    actions::{Liar, Misleader, outboxes::OutboxHabits, upgrades::Rollout},
+    actions::{Liar, Misleader, outboxes::OutboxHabits},
     check::{Checker, Restart},
     deceit::Deceit,
     diary::Diary,
@@ -53,7 +53,6 @@ pub struct World {
     pub may_require_consent: bool,
     pub misleader: Option<Misleader>,
     pub deceit: Deceit,
-    pub rollout: Option<Rollout>,
     pub outbox_habits: Option<OutboxHabits>,
     /// How many writes have been tried. Each puts its number in its rows.
     pub writes: u32,
@@ -88,7 +87,6 @@ impl World {
             may_require_consent: false,
             misleader,
             deceit,
-            rollout: None,
             outbox_habits: None,
             writes,
             chunk_cache: Default::default(),
@@ -127,9 +125,6 @@ impl World {
         let device = Device::open_in(disk.storage(), dice.clone())?;
         self.checker.add_copy(of);
         let copy = self.push_phone(device, disk, dice)?;
-        self.rollout
-            .iter_mut()
-            .for_each(|it| it.note_copy(of, copy));
         let device = self.phones[copy].device();
         self.checker.restarted(copy, device, Restart::Crash)?;
         Ok(copy)

@@ -1,22 +1,20 @@
 //! The relays, and the engine that they share. Each append takes a while to become durable.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use circlestore_protocol::{Hash, StoreId, message::ToDevice};
 use circlestore_relay::{
-    Creation, Limits,
+    Limits,
     testing::{Memory, Stepped},
 };
 use fastrand::Rng;
 
 use super::entropy::DAWN_UNIX_MS;
-use crate::actions::upgrades::RelayVersions;
 
 pub struct Relays {
     pub engine: Memory,
     pub running: Vec<Stepped>,
     pub limits: Limits,
-    pub versions: Vec<Arc<RelayVersions>>,
     /// When the oldest append that is waiting ends.
     pub commit_at: Option<u64>,
     /// Whether that append fails.
@@ -37,32 +35,23 @@ impl Relays {
             engine,
             running,
             limits: limits.clone(),
-            versions: (0..count).map(|_| Arc::default()).collect(),
             commit_at,
             drops_next_append,
             cut_off_until,
             rotten,
             garbles_after,
         };
-        relays.running = (0..count)
-            .map(|relay| relays.start(relay, rng, now))
-            .collect();
+        relays.running = (0..count).map(|_| relays.start(rng, now)).collect();
         relays
     }
 
     /// An append that the old relay began may still become durable.
     pub fn restart(&mut self, relay: usize, rng: &mut Rng, now: u64) {
-        self.running[relay] = self.start(relay, rng, now);
+        self.running[relay] = self.start(rng, now);
     }
 
-    fn start(&self, relay: usize, rng: &mut Rng, now: u64) -> Stepped {
-        let mut relay = Stepped::with_router(
-            self.engine.clone(),
-            self.limits.clone(),
-            rng.u64(..),
-            Creation::Anyone,
-            self.versions[relay].clone(),
-        );
+    fn start(&self, rng: &mut Rng, now: u64) -> Stepped {
+        let mut relay = Stepped::new(self.engine.clone(), self.limits.clone(), rng.u64(..));
         relay.set_unix_ms(DAWN_UNIX_MS + now);
         relay
     }

@@ -18,8 +18,8 @@ use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
 use crate::{
-    CodeKind, DeviceId, Invitee, MovedWrites, Position, PublicKeys, Rejection, Right, Sealed,
-    StoreFormat, UserId, limits,
+    CodeKind, DeviceId, Invitee, MovedWrites, Position, PublicKeys, Rejection, Right, Rules,
+    Sealed, StoreFormat, UserId, limits,
 };
 
 /// Everyone who is or was in the store.
@@ -292,6 +292,16 @@ impl StoreRoster {
     pub fn format_at(&self, position: Position) -> StoreFormat {
         let raised = self.formats.iter().rfind(|(at, _)| *at <= position);
         raised.map_or(StoreFormat::FIRST, |(_, format)| *format)
+    }
+
+    /// The rules for the next entry.
+    pub fn rules(&self) -> Rules {
+        self.format().rules()
+    }
+
+    /// The rules by which the entry at `position` is judged.
+    pub fn rules_at(&self, position: Position) -> Rules {
+        self.format_at(position).rules()
     }
 
     /// The store's format from each position on, in order, beginning at [`Position::START`].

@@ -6,7 +6,7 @@ use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, params};
 
 use crate::{
-    engine::{Batch, EngineError, FORMAT, MARK, OLDEST_FORMAT, is_readable},
+    engine::{Batch, EngineError, FORMAT, MARK, OLDEST_FORMAT, format_marked, is_readable},
     record::{Record, RecordStream, Tip},
 };
 
@@ -26,7 +26,10 @@ const TABLES: &str = "
 const CONVERSIONS: [&str; (FORMAT - OLDEST_FORMAT) as usize] = ["
     CREATE TABLE sizes (number INTEGER PRIMARY KEY, records INTEGER NOT NULL, bytes INTEGER NOT NULL);
     INSERT INTO sizes SELECT number, count(key), coalesce(sum(length(record)), 0) FROM stores
-        LEFT JOIN records ON key > number << 40 AND key < number + 1 << 40 GROUP BY number;"];
+        LEFT JOIN records ON key > number << 40 AND key < number + 1 << 40 GROUP BY number;",
+    // To format 7.
+    "",
+];
 
 /// A key is a store's number and then this many bits of position, so each store's records are side
 /// by side.
@@ -103,8 +106,8 @@ pub(super) fn connect_writer(path: &Path) -> Result<Connection, EngineError> {
         ))?;
     }
     // One transaction, so that a crash leaves the file wholly old or wholly new.
-    if let older @ OLDEST_FORMAT..MARK = format()? {
-        let steps = CONVERSIONS[(older.min(FORMAT) - OLDEST_FORMAT) as usize..].concat();
+    if let Some(older @ ..FORMAT) = format_marked(format()?) {
+        let steps = CONVERSIONS[(older - OLDEST_FORMAT) as usize..].concat();
         connection.execute_batch(&format!(
             "BEGIN; {steps} PRAGMA user_version = {MARK}; COMMIT"
         ))?;

@@ -25,7 +25,7 @@ use crate::schema::{
 
 /// The rules under which a text is read.
 #[derive(Clone, Copy)]
-pub(crate) struct Rules {
+pub(crate) struct TextRules {
     /// The store's, at the text's position.
     pub format: StoreFormat,
     /// Whether it is a migration that [is revised twice](circlestore_protocol::MigrationTerms::is_revised_twice).
@@ -39,7 +39,7 @@ pub(crate) struct Rules {
     pub writes_searches: bool,
 }
 
-impl Rules {
+impl TextRules {
     /// Those of a migration that is made now.
     pub const NEWEST: Self = Self {
         format: StoreFormat::NEWEST,
@@ -80,7 +80,7 @@ impl SchemaChecker {
         schema: &Schema,
         sql: &str,
         position: Position,
-        rules: Rules,
+        rules: TextRules,
     ) -> Result<(Schema, usize), SchemaErrors> {
         let mut progress = self.take_progress(&schema.history);
         let source = SchemaSource::new(sql);

@@ -25,7 +25,7 @@ use super::{
     table::TableReader,
 };
 use crate::schema::{
-    Rules,
+    TextRules,
     check::limits::{self, Usage},
     draft::{Alteration, DeclaredSchema, DeclaredView, IndexOrigin},
     loose_references, loss_window,
@@ -44,7 +44,7 @@ pub(in crate::schema) struct StatementReader {
     pub scratch: Scratch,
     pub migration: MigrationSoFar,
     /// Those of the text that is being tried. The history is read under none.
-    pub rules: Option<Rules>,
+    pub rules: Option<TextRules>,
     usage: Usage,
     /// Where that text writes to a search index, and to which, with no effect. Only a fed one allows that.
     search_writes: Vec<(usize, String)>,
@@ -291,7 +291,7 @@ impl StatementReader {
         &mut self,
         source: &SchemaSource,
         position: Position,
-        rules: Rules,
+        rules: TextRules,
     ) -> (DeclaredSchema, ProblemReport) {
         self.forget_places(
             source
