@@ -191,11 +191,6 @@ impl History {
         .unwrap()
     }
 
-    /// The rosters at the end of a log, and all its keys that were wrapped for the recorded devices.
-    pub fn rosters_and_keys(&self, engine: &Memory) -> (Rosters, Keyring) {
-        rosters_and_keys(engine, self.store, &self.identities)
-    }
-
     /// Puts each part's body in the clear, where a mutation can reach it.
     pub fn unseal(&self, entry: &mut Entry) {
         self.edit_parts(entry, |key, write, sealed| {

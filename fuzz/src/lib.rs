@@ -18,7 +18,7 @@ pub mod targets {
     pub mod checkpoint;
     pub mod code;
     pub mod fold;
-    pub mod handover;
+
     pub mod migration;
     pub mod records;
     pub mod rosters;
@@ -46,6 +46,6 @@ macro_rules! listed {
 
 /// Every target.
 pub const TARGETS: &[Target] = listed![
-    audit, checkpoint, code, fold, handover, migration, records, rosters, schema, statements,
-    to_device, to_relay
+    audit, checkpoint, code, fold, migration, records, rosters, schema, statements, to_device,
+    to_relay
 ];

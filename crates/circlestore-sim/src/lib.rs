@@ -38,7 +38,7 @@ mod mutants;
 #[cfg(test)]
 mod regressions;
 mod remedies;
-mod restoring;
+
 mod stage;
 mod story;
 mod sweep;

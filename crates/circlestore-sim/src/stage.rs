@@ -1,5 +1,7 @@
 //! The stage of the smaller stories: one relay, which can be put back to a backup, and the devices around it.
 
+#![expect(dead_code, reason = "no story restores the relay yet")]
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use circlestore::{

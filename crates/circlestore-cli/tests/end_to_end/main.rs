@@ -29,7 +29,6 @@ mod live;
 mod local;
 mod membership;
 mod monitoring;
-mod restarts;
 mod restoring;
 mod rust_guides;
 mod sharing;

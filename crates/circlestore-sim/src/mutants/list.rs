@@ -404,25 +404,6 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-relay/src/checkpoints/offer.rs", ".max(first_pin)", ".max(first_pin.min(Position::START))"),
         edit("circlestore/src/sync/receive/writes.rs", "is_some_and(|it| it.has_rows)", "is_some_and(|it| it.has_rows && false)"),
     ]},
-    Mutant { name: "an-old-restart-rewinds-again", breaks: Detection, edits: &[
-        edit("circlestore/src/sync/restart/recovery.rs", "self.seen.contains(&restart)", "self.seen.contains(&restart) && false"),
-    ]},
-    Mutant { name: "only-authors-give-writes-back", breaks: Saved, edits: &[
-        edit("circlestore/src/sync/restart/writes.rs", "part.kept.previous <= reached", "false && part.kept.previous <= reached"),
-    ]},
-    Mutant { name: "nobody-waits-for-the-restarting-device", breaks: Order, edits: &[
-        edit("circlestore/src/sync/restart/giving.rs", "it.author != me && !it.has_resumed()", "false && it.author != me && !it.has_resumed()"),
-    ]},
-    Mutant { name: "restated-rows-cover-no-write", breaks: Order, edits: &[
-        edit("circlestore-protocol/src/replay.rs", "Through(it.write_sequence, it.count)", "Through(0 * it.write_sequence, it.count)"),
-    ]},
-    Mutant { name: "former-sums-follow-no-write", breaks: Saved, edits: &[
-        edit("circlestore-rows/src/state/former_state.rs", "if table.columns[id].merge.is_kept_as_amount()",
-            "if false && table.columns[id].merge.is_kept_as_amount()"),
-    ]},
-    Mutant { name: "a-rewind-forgets-who-was-out", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/restart/rewind.rs", "absent.extend(former, restored, span, (&ages.too_new, &forgotten), me);", ""),
-    ]},
     Mutant { name: "an-invite-needs-no-pass", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/passes.rs", "maker.is_some_and(|maker| self.has_member(store, maker, position))", "maker.is_some()"),
     ]},

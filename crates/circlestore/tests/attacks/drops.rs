@@ -9,8 +9,6 @@ use circlestore_protocol::{
 use crate::{
     backups::{Ward, outcome, take},
     mallory::Mallory,
-    restart_gaps::end_restart,
-    restarts::{restart, restore},
     script::{Script, force},
     stage::{SCHEMA, Stage, column, eager, run},
 };
@@ -297,69 +295,6 @@ fn a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a
 
         let _ = load_past(&mut stage, &ben, &circle, (&sent[..1], position), route);
         assert_eq!(outcomes(&ben)[1], "saved NoVerdict".into(), "{in_store}");
-    }
-}
-
-#[test]
-fn nor_does_the_first_write_to_an_audience_after_a_restart() {
-    for (in_store, is_new) in [(true, false), (false, false), (false, true)] {
-        let (mut stage, ben, mut circle) = ward();
-        let (ada, backup) = (stage.ada.clone(), stage.engine.backup());
-        run(&ada, "INSERT INTO notice VALUES ('lost', NULL)");
-        stage.sync(&[&ada, &ben]);
-        restore(&mut stage, &backup);
-        restart(&mut stage);
-        stage.sync(&[&ben]);
-        end_restart(&mut stage);
-        if is_new {
-            circle = stage.circle(&ada, &[&ben]).to_string();
-        }
-        stage.sync(&[&ben]);
-        let audience = if in_store { "store" } else { &circle };
-        let insert = format!("INSERT INTO note (audience) VALUES ('{audience}')");
-        let dropped = ben.execute(&insert, &[]).unwrap().write.unwrap();
-        run(&ben, &insert);
-        let (script, sent) = Script::begin(&stage, &ben, Vec::new());
-        let receipts = (&sent[..1], script.head.next());
-        drop(script);
-        force(&mut stage, sent[1].clone());
-
-        let _ = load_past(&mut stage, &ben, &circle, receipts, Route::BroughtAlong);
-        let found = outcome(&ben, dropped);
-        assert_eq!(found, "saved NoVerdict", "{in_store} {is_new}");
-    }
-}
-
-#[test]
-fn with_an_honest_relay_that_write_gets_its_verdict_although_lost_ones_came_back_before_it() {
-    for (in_store, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
-        let (mut stage, ben, circle) = ward();
-        let backup = stage.engine.backup();
-        let audience = if in_store { "store" } else { &circle };
-        let insert = format!("INSERT INTO note (audience) VALUES ('{audience}')");
-        run(&ben, &insert);
-        stage.sync(&[&ben]);
-        restore(&mut stage, &backup);
-        restart(&mut stage);
-        if !is_late {
-            stage.sync(&[&ben]);
-        }
-        end_restart(&mut stage);
-        let write = ben.execute(&insert, &[]).unwrap().write.unwrap();
-        // The connection breaks just after the receipt.
-        let mut is_broken = false;
-        stage.lie = Box::new(move |message| match message {
-            _ if is_broken => *message = ToDevice::Wait,
-            ToDevice::Saved(receipt) => is_broken = receipt.stamp.id == write,
-            _ => {}
-        });
-        stage.crash_after(&ben, 25, |_, _| {});
-        stage.lie = Box::new(|_| {});
-        assert_eq!(outcome(&ben, write), "saved");
-
-        publish(&mut stage, &circle);
-        stage.sync(&[&ben]);
-        assert_eq!(outcome(&ben, write), "applied", "{in_store} {is_late}");
     }
 }
 

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::{
     mallory::Mallory,
-    restarts::{failure, restart, restore},
+    restores::failure,
     stage::{Stage, column, eager, run},
 };
 
@@ -277,37 +277,6 @@ fn a_device_keeps_a_damaged_row_that_may_become_the_last_copy() {
             + (SELECT count(*) FROM circlestore_voided_rows WHERE content ->> 'id' = 'x')";
         assert_eq!(column(&ben, copies), [1.into()], "{change}: {outcome:?}");
     }
-}
-
-#[test]
-fn a_restart_does_not_drop_a_row_whose_audience_cannot_be_read() {
-    let (mut stage, ben, folder, _) = plot();
-    let (ada, own) = (stage.ada.clone(), stage.circle(&ben, &[]));
-    let backup = stage.engine.backup();
-    let insert = format!("INSERT INTO note VALUES ('{own}', 'x', 'only', NULL)");
-    run(&ben, &insert);
-    stage.sync(&[&ben, &ada]);
-    damage(
-        &folder,
-        "UPDATE note SET circle = CAST(x'ff' AS TEXT) WHERE id = 'x'",
-    );
-
-    restore(&mut stage, &backup);
-    failure(&mut stage, &ada);
-    restart(&mut stage);
-    let outcome = stage.sync_with(&ben, |_, _| {});
-    let only = "SELECT body FROM note WHERE id = 'x'";
-    assert_eq!(column(&ben, only), ["only".into()], "{outcome:?}");
-    assert_eq!(outcome.unwrap_err().name(), "DatabaseDamaged");
-
-    damage(
-        &folder,
-        &format!("UPDATE note SET circle = '{own}' WHERE id = 'x'"),
-    );
-    stage.sync(&[&ben]);
-    let tablet = stage.link(&ben);
-    stage.sync(&[&tablet]);
-    assert_eq!(column(&tablet, only), ["only".into()]);
 }
 
 #[test]

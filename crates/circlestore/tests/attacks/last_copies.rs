@@ -11,8 +11,6 @@ use rusqlite::Connection;
 
 use crate::{
     mallory::Mallory,
-    restarts::restart,
-    restore_gate::restore_by_command,
     stage::{SCHEMA, Stage, column, run},
 };
 
@@ -730,44 +728,6 @@ fn a_removal_that_crosses_a_leave_or_a_replacement_code_is_rejected_too() {
 }
 
 #[test]
-fn a_leave_waits_until_a_restored_log_shows_whether_the_other_member_is_still_there() {
-    let mut stage = Stage::new();
-    let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
-    let circle = stage.circle(&ann, &[&bea]);
-    note(&ann, circle, "warfarin");
-    stage.sync(&[&ann, &bea, &ada]);
-    let backup = stage.engine.backup();
-    let made = ada.invite_replacement(ann.user().unwrap(), Invitation::WEEK);
-    stage.sync(&[&ada, &join(&made.unwrap().code), &ada]);
-    restore_by_command(&mut stage, &backup);
-
-    let item = bea.leave_circle(circle).unwrap();
-    let _ = stage.sync_with(&bea, |_, _| {});
-    restart(&mut stage);
-    stage.sync(&[&bea]);
-    assert_eq!(error_of(&bea, item).as_deref(), Some("WouldDestroy"));
-    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
-}
-
-#[test]
-fn a_replacement_code_waits_until_a_restored_log_shows_what_it_would_erase() {
-    let (mut stage, [ann, _], _, code) = with_a_replacement_code_out();
-    let (ada, backup) = (stage.ada.clone(), stage.engine.backup());
-    let circle = stage.circle(&ann, &[]);
-    note(&ann, circle, "insulin");
-    stage.sync(&[&ann, &ada]);
-    restore_by_command(&mut stage, &backup);
-
-    let new = join(&code);
-    let mut refusals = vec![stage.sync_with(&new, |_, _| {}).map_err(|it| it.name())];
-    restart(&mut stage);
-    let _ = stage.sync_with(&ann, |_, _| {});
-    refusals.push(stage.sync_with(&new, |_, _| {}).map_err(|it| it.name()));
-    assert_eq!(column(&ann, NOTES), ["insulin".into(), "warfarin".into()]);
-    assert_eq!(refusals, [Err("RelayRestored"), Err("WouldDestroy")]);
-}
-
-#[test]
 fn a_change_by_an_ambiguous_name_does_not_hold_up_the_reset_of_the_store() {
     let mut stage = Stage::new();
     let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
@@ -790,89 +750,6 @@ fn a_change_by_an_ambiguous_name_does_not_hold_up_the_reset_of_the_store() {
     ada.reset_with(audience, Allow::DESTROY).unwrap();
     stage.sync(&[&ada]);
     assert_eq!(error_of(&ada, item).as_deref(), Some("AmbiguousName"));
-}
-
-/// Ann is alone in a circle that has a note. After the backup she adds Bea, which only Ada reads.
-/// Ada is sent no spare wrap with it.
-fn with_a_lost_add() -> (Stage, [Device; 2], CircleId) {
-    let mut stage = Stage::new();
-    let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
-    let circle = stage.circle(&ann, &[]);
-    note(&ann, circle, "warfarin");
-    stage.sync(&[&ann]);
-    let backup = stage.engine.backup();
-    ann.add_members(circle, &[bea.user().unwrap()], true)
-        .unwrap();
-    stage.lie = Box::new(|message| {
-        if let ToDevice::Rosters { wraps, .. } = message {
-            wraps.retain(|it| !it.is_spare());
-        }
-    });
-    stage.sync(&[&ann, &ada]);
-    restore_by_command(&mut stage, &backup);
-    restart(&mut stage);
-    (stage, [ann, bea], circle)
-}
-
-#[test]
-fn a_member_who_leaves_passes_the_keys_to_one_whose_add_an_admin_has_given_back() {
-    let (mut stage, [ann, bea], circle) = with_a_lost_add();
-    ann.leave_circle(circle).unwrap();
-    stage.sync(&[&ann, &bea]);
-    assert_eq!(column(&ann, NOTES), []);
-    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
-}
-
-#[test]
-fn a_member_whose_add_came_back_without_keys_does_not_count_for_having_opened_an_epoch() {
-    let (mut stage, [ann, bea], circle) = with_a_lost_add();
-    let (ada, fay) = (stage.ada.clone(), stage.hire("Fay"));
-    let _ = stage.sync_with(&bea, |_, _| {});
-    bea.add_members(circle, &[fay.user().unwrap()], false)
-        .unwrap();
-    let _ = stage.sync_with(&bea, |_, _| {});
-    stage.sync(&[&ada]);
-    assert!(
-        ada.invite_replacement(ann.user().unwrap(), Invitation::WEEK)
-            .is_err()
-    );
-    ann.leave_circle(circle).unwrap();
-    stage.sync(&[&ann, &bea]);
-    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
-}
-
-#[test]
-fn an_admin_cannot_remove_the_only_member_whose_keys_a_restore_has_left() {
-    let (mut stage, [ann, _], circle) = with_a_lost_add();
-    let (ada, user) = (stage.ada.clone(), [ann.user().unwrap()]);
-    for expected in [Some("WouldDestroy"), None] {
-        let item = ada.remove_members(circle, &user).unwrap();
-        stage.sync(&[&ada, &ann, &ada]);
-        assert_eq!(error_of(&ada, item).as_deref(), expected);
-    }
-}
-
-#[test]
-fn a_restart_goes_on_although_a_lost_leave_has_become_the_last_members_and_consent_is_required() {
-    let mut stage = Stage::new();
-    let [ann, bea, admin] = ["Ann", "Bea", "Cy"].map(|it| stage.hire(it));
-    let ada = stage.ada.clone();
-    ada.set_admin(admin.user().unwrap(), true).unwrap();
-    ada.require_consent(Some(1)).unwrap();
-    stage.sync(&[&ada, &ann]);
-    let circle = stage.circle(&ann, &[&bea]);
-    stage.sync(&[&admin]);
-    let backup = stage.engine.backup();
-    ann.leave_circle(circle).unwrap();
-    stage.sync(&[&ann, &ada]);
-    restore_by_command(&mut stage, &backup);
-    (admin.remove_members_with(circle, &[bea.user().unwrap()], Allow::DESTROY)).unwrap();
-    stage.sync(&[&admin]);
-
-    restart(&mut stage);
-    run(&ada, "INSERT INTO notice VALUES ('back', '1')");
-    stage.sync(&[&ada, &ann, &admin]);
-    assert_eq!(column(&admin, "SELECT id FROM notice"), ["back".into()]);
 }
 
 /// A reset of the store takes away these writes, and leaves the notices `gone` and `moved`.

@@ -9,7 +9,6 @@ use circlestore_protocol::{
 use crate::{
     mallory::Mallory,
     rereading::open,
-    restarts::{restart, restore},
     stage::{Stage, column, eager, run},
 };
 
@@ -79,37 +78,5 @@ fn a_device_that_has_read_the_store_again_from_an_older_checkpoint_gets_its_next
     admin.make(&mut stage, &open(&[Epoch(1)]));
     load(&mut stage, &ben);
     stage.sync(&[&ada]);
-    assert_eq!(outcome_by_a_load(&mut stage, &ben), "applied".into());
-}
-
-#[test]
-fn a_device_that_gives_back_its_writes_after_a_restart_has_ended_gets_its_next_verdict() {
-    let mut stage = Stage::new();
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let backup = stage.engine.backup();
-    run(&ben, "INSERT INTO notice VALUES ('late', NULL)");
-    stage.sync(&[&ben]);
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-    ada.end_restart().unwrap();
-    publish(&mut stage);
-    load(&mut stage, &ben);
-    stage.sync(&[&ada]);
-    assert_eq!(column(&ada, "SELECT id FROM notice"), ["late".into()]);
-    assert_eq!(outcome_by_a_load(&mut stage, &ben), "applied".into());
-}
-
-#[test]
-fn a_device_whose_queued_write_another_has_given_back_gets_its_next_verdict() {
-    let mut stage = Stage::new();
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let backup = stage.engine.backup();
-    save_unread(&mut stage, &ben);
-    stage.sync(&[&ada]);
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-    ada.end_restart().unwrap();
-    publish(&mut stage);
-    load(&mut stage, &ben);
     assert_eq!(outcome_by_a_load(&mut stage, &ben), "applied".into());
 }

@@ -8,8 +8,8 @@ use std::{
 
 use circlestore::{Audience, Device, Entropy, Position, SystemEntropy, WriteId};
 use circlestore_protocol::{
-    Body, Composer, Entry, FirstSigned, Identity, Intent, Keyring, LostChange, Migration,
-    MigrationTerms, PartSlot, Rosters, Stamp, Submission, UnsealedPart, Write, WriteKind,
+    Body, Composer, Entry, Identity, Intent, Keyring, Migration, MigrationTerms, PartSlot, Rosters,
+    Stamp, Submission, UnsealedPart, Write, WriteKind,
     codec::{decode, encode},
     message::{Hello, Mark, Refusal, ToDevice, ToRelay},
 };
@@ -111,19 +111,6 @@ impl Mallory {
             .unwrap()
     }
 
-    /// Her entry that gives back a roster change.
-    pub fn give_back(&mut self, stage: &Stage, entry: &Entry) -> Submission {
-        self.rosters(stage);
-        let lost = LostChange {
-            audience: entry.roster().unwrap().audience,
-            first: &FirstSigned::of(entry).unwrap(),
-            name: None,
-            follows_a_removal: false,
-        };
-        let stamp = self.last.followed_by(WriteId(rand::random()));
-        self.composer().give_back(stamp, lost, &mut rng()).unwrap()
-    }
-
     /// A write with an id and parts of her choosing.
     pub fn write(
         &mut self,
@@ -184,13 +171,6 @@ impl Mallory {
             .format
             .unpad(padded.unwrap())
             .unwrap()
-    }
-
-    /// The key of a write's first part.
-    pub fn key_of(&self, entry: &Entry) -> [u8; 32] {
-        let part = entry.write().unwrap().parts().next().unwrap();
-        let key = self.keyring.get(part.audience, part.epoch);
-        *key.unwrap().as_bytes()
     }
 
     /// Signs an entry of hers that has been altered.

@@ -10,8 +10,8 @@ use circlestore::{
     Value, WriteId,
 };
 use circlestore_protocol::{
-    Anchor, Body, Change, DeviceId, Entry, Epoch, Hash, Identity, Intent, Migration, RowKey,
-    SnapshotTerms, StoreChange, StoreFormat, WriteKind, codec::encode, message::ToRelay,
+    Anchor, Body, Change, DeviceId, Epoch, Hash, Identity, Intent, Migration, RowKey,
+    SnapshotTerms, StoreChange, StoreFormat, codec::encode, message::ToRelay,
 };
 use circlestore_rows::Rows;
 use rusqlite::Connection;
@@ -19,8 +19,6 @@ use rusqlite::Connection;
 use crate::{
     mallory::{FIRST_MIGRATION, Mallory},
     resets::tries_to_reset,
-    restart_gaps::end_restart,
-    restarts::{failure, restart, restore},
     script::force,
     stage::{SCHEMA, Stage, column, eager, run},
 };
@@ -808,31 +806,6 @@ fn the_migrations_of_format_5_are_anchored_once_the_store_is_raised() {
     assert_eq!(outcomes(&ada), ["applied".into(), "applied".into()]);
 }
 
-#[test]
-fn migrations_that_come_back_after_a_restore_are_anchored_again() {
-    let mut stage = Stage::new();
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let forger = Forger::admins(&mut stage);
-    let phone = stage.link(&ben);
-    stage.sync(&[&phone]);
-    make_the_log_long(&mut stage);
-    let backup = stage.engine.backup();
-    with_a_diary(&mut stage, &ben);
-    stage.sync(&[&ada]);
-    restore(&mut stage, &backup);
-    ada.restart_store().unwrap();
-    stage.sync(&[&ada, &ben, &ada, &ben]);
-
-    forger.pretend(&[forger.sign(&[DIARY, SPY].concat())]);
-    forger.publish(&mut stage);
-    // The admin gave back the circle's creation, and had no key to wrap for the phone.
-    let _ = stage.sync_with(&phone, |_, _| {});
-    stage.sync(&[&ben]);
-    posts_a_notice(&mut stage, &phone);
-    assert_eq!(column(&phone, "SELECT body FROM diary"), ["Secret".into()]);
-    assert_the_store_has_no_secret(&mut stage, &ada);
-}
-
 /// Two devices of the admin's, which know of one price.
 fn two_admins() -> (Stage, [Device; 2]) {
     let mut stage = Stage::with_schema("CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER);");
@@ -907,146 +880,6 @@ fn a_migration_that_is_queued_behind_another_and_a_raise_of_the_format_applies()
     assert_eq!(outcomes(&ada), ["applied"; 3].map(Value::from));
 }
 
-/// Ben's writes follow a migration that a restore loses. A device of the admin's that had not read it logs
-/// `interim` before the restart. Returns Ben's device, once all that can be given back has been.
-fn migrate_before_a_restart(interim: &str) -> Device {
-    let (mut stage, [ada, laptop]) = two_admins();
-    let ben = stage.hire("Ben");
-    let backup = stage.engine.backup();
-    ada.migrate(LOST).unwrap();
-    stage.sync(&[&ada, &ben]);
-    run(&ben, "UPDATE price SET currency = 'EUR'");
-    run(&ben, "UPDATE price SET amount = 600");
-    stage.sync(&[&ben]);
-
-    restore(&mut stage, &backup);
-    laptop.migrate(interim).unwrap();
-    stage.sync(&[&laptop]);
-    ada.restart_store().unwrap();
-    stage.sync(&[&ada, &ben, &ada, &ben]);
-    ben
-}
-
-const LOST: &str = "ALTER TABLE price ADD currency TEXT; UPDATE price SET amount = amount * 100";
-
-#[test]
-fn a_write_that_is_given_back_loses_if_another_migration_has_taken_the_place_of_the_one_it_needs() {
-    let ben = migrate_before_a_restart("ALTER TABLE price ADD shelf TEXT");
-    let row = "SELECT amount || coalesce(shelf, '') FROM price";
-    assert_eq!(column(&ben, row), ["5".into()]);
-    let kept = "SELECT error FROM circlestore_conflicts WHERE table_name = 'price'";
-    assert_eq!(column(&ben, kept), ["SchemaChanged"; 2].map(Value::from));
-}
-
-#[test]
-fn a_write_that_is_given_back_applies_if_the_lost_migration_has_been_made_again() {
-    let ben = migrate_before_a_restart(LOST);
-    let row = "SELECT amount || currency FROM price";
-    assert_eq!(column(&ben, row), ["600EUR".into()]);
-}
-
-#[test]
-fn a_pending_write_loses_if_another_migration_has_taken_the_place_of_the_one_it_needs() {
-    let (mut stage, [ada, laptop]) = two_admins();
-    let ben = stage.hire("Ben");
-    let backup = stage.engine.backup();
-    ada.migrate(LOST).unwrap();
-    stage.sync(&[&ada, &ben]);
-    run(&ben, "UPDATE price SET currency = 'EUR'");
-    run(&ben, "UPDATE price SET amount = 600");
-
-    restore(&mut stage, &backup);
-    laptop.migrate("ALTER TABLE price ADD shelf TEXT").unwrap();
-    stage.sync(&[&laptop]);
-    ada.restart_store().unwrap();
-    stage.sync(&[&ada, &ben, &ada]);
-    let row = "SELECT amount || coalesce(shelf, '') FROM price";
-    assert_eq!(column(&ada, row), ["5".into()]);
-    let kept = "SELECT error FROM circlestore_conflicts WHERE table_name = 'price'";
-    assert_eq!(column(&ada, kept), ["SchemaChanged"; 2].map(Value::from));
-
-    run(&ben, "UPDATE price SET shelf = 'top'");
-    stage.sync(&[&ben, &ada]);
-    assert_eq!(column(&ada, row), ["5top".into()]);
-}
-
-#[test]
-fn a_write_loses_if_it_goes_without_the_lost_migration_that_had_converted_its_column() {
-    for is_saved in [false, true] {
-        let (mut stage, [ada, laptop]) = two_admins();
-        let ben = stage.hire("Ben");
-        let backup = stage.engine.backup();
-        laptop.migrate(LOST).unwrap();
-        stage.sync(&[&laptop, &ben]);
-        run(&ben, "UPDATE price SET amount = 600");
-        if is_saved {
-            stage.sync(&[&ben]);
-        }
-
-        restore(&mut stage, &backup);
-        ada.restart_store().unwrap();
-        ada.end_restart().unwrap();
-        stage.sync(&[&ada, &ben, &ada]);
-        assert_eq!(column(&ada, "SELECT amount FROM price"), [5.into()]);
-        let kept = "SELECT error FROM circlestore_conflicts WHERE table_name = 'price'";
-        assert_eq!(column(&ada, kept), ["SchemaChanged".into()]);
-    }
-}
-
-#[test]
-fn a_spanning_write_loses_whole_if_another_migration_has_displaced_the_one_that_its_circle_needs() {
-    use crate::restarts::{LEFT, NOTES, TAKE, note, restart, with_team};
-    let (mut stage, [ada, ben, cleo], circle) = with_team();
-    let laptop = stage.link(&ada);
-    stage.sync(&[&laptop, &ada]);
-    let backup = stage.engine.backup();
-    run(&ben, &(note(circle, "before") + TAKE));
-    stage.sync(&[&ben]);
-    ada.migrate("ALTER TABLE note ADD dose").unwrap();
-    stage.sync(&[&ada, &cleo, &ben]);
-    run(&ben, &format!("UPDATE note SET dose = 2; {TAKE}"));
-    stage.sync(&[&ben, &ada]);
-
-    restore(&mut stage, &backup);
-    laptop.migrate("ALTER TABLE stock ADD shelf").unwrap();
-    stage.sync(&[&laptop]);
-    restart(&mut stage);
-    stage.sync(&[&cleo, &ben]);
-    assert_eq!(column(&ben, NOTES), ["before".into()]);
-    assert_eq!(
-        column(&ben, LEFT),
-        [9.into()],
-        "the store's part applies alone"
-    );
-}
-
-#[test]
-fn a_restored_relay_takes_no_migration_in_the_place_of_a_lost_one() {
-    let (mut stage, [ada, laptop]) = two_admins();
-    let backup = stage.engine.backup();
-    ada.migrate(LOST).unwrap();
-    stage.sync(&[&ada]);
-    run(&ada, "UPDATE price SET currency = 'EUR'");
-
-    crate::restore_gate::restore_by_command(&mut stage, &backup);
-    laptop.migrate("ALTER TABLE price ADD shelf TEXT").unwrap();
-    let waits = stage.sync_with(&laptop, |_, _| {}).unwrap_err();
-    assert_eq!(waits.name(), "RelayRestored");
-    ada.restart_store().unwrap();
-    stage.sync(&[&ada, &laptop]);
-    let row = "SELECT amount || currency FROM price";
-    assert_eq!(column(&laptop, row), ["500EUR".into()]);
-}
-
-// Known issue migrations-6.
-#[test]
-#[should_panic(expected = "the lost migration is not back")]
-fn a_lost_migration_comes_back_behind_one_that_has_nothing_to_do_with_it() {
-    let ben = migrate_before_a_restart("CREATE INDEX by_id ON price (id)");
-    let amounts = column(&ben, "SELECT amount FROM price");
-    assert_eq!(amounts, [600.into()], "the lost migration is not back");
-}
-
 #[test]
 fn a_drop_of_a_circle_table_that_was_not_signed_as_destroying_loses_in_the_log() {
     let mut stage = Stage::new();
@@ -1102,26 +935,6 @@ fn he_does_so_too_if_the_revoked_device_had_only_anchored_a_migration_of_format_
 enum Carrier {
     Write,
     Checkpoint,
-    ReturnedWrite,
-    TwiceReturnedWrite,
-    /// That device owes the write itself. It had read it under the true migration, so it must stop.
-    OwnReturn,
-    /// It had met the write under a twin already, so it gives it back as one that had lost.
-    OwnReturnOfAnUnreadWrite,
-}
-
-/// The device that restarts the store anchors the migration again, so it revokes itself.
-fn restart_without_an_anchor(stage: &mut Stage, admin: &Device) {
-    admin.restart_store().unwrap();
-    stage.sync(&[admin]);
-    admin.revoke(&[], &[admin.id()]).unwrap();
-    let _ = stage.sync_with(admin, |_, _| {});
-}
-
-fn count_returned(stage: &Stage) -> usize {
-    let log = stage.engine.full_records(stage.ada.store());
-    let writes = log.iter().filter_map(|it| it.record.entry.write());
-    (writes.filter(|it| matches!(it.kind, WriteKind::Returned(_)))).count()
 }
 
 /// The forger must not have read `DIARY`.
@@ -1138,10 +951,10 @@ fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
     let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     let (forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
-    let (first_forger, spare) = (Forger::admins(&mut stage), stage.link(&ada));
+
     let (circle, laptop) = (stage.circle(&ben, &[]), stage.link(&ada));
     let mut victim = stage.link(&ben);
-    stage.sync(&[&victim, &spare]);
+    stage.sync(&[&victim]);
     make_the_log_long(&mut stage);
     ada.migrate(DIARY).unwrap();
     stage.sync(&[&ada, &laptop]);
@@ -1151,7 +964,6 @@ fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
     let (users, devices) = (Vec::new(), vec![laptop.id()]);
     admin.make(&mut stage, &Intent::Revoke { users, devices });
     stage.sync(&[&ben]);
-    let backup = stage.engine.backup();
     let secret = |day| format!("INSERT INTO diary VALUES ('{circle}', '{day}', 'Secret')");
     run(&ben, &secret(0));
     stage.sync(&[&ben]);
@@ -1161,30 +973,6 @@ fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
         Carrier::Checkpoint => {
             (1..20).for_each(|day| run(&ben, &secret(day)));
             publish(&mut stage, &ben);
-        }
-        Carrier::ReturnedWrite | Carrier::TwiceReturnedWrite => {
-            let restarts = if carrier == Carrier::ReturnedWrite {
-                1
-            } else {
-                2
-            };
-            for restarter in &[&ada, &spare][..restarts] {
-                restore(&mut stage, &backup);
-                restart_without_an_anchor(&mut stage, restarter);
-                stage.sync(&[&ben, &ben]);
-                assert_eq!(count_returned(&stage), 1);
-                assert_eq!(column(&ben, "SELECT body FROM diary"), ["Secret".into()]);
-            }
-        }
-        Carrier::OwnReturn | Carrier::OwnReturnOfAnUnreadWrite => {
-            if carrier == Carrier::OwnReturnOfAnUnreadWrite {
-                publish_a_twin(&mut stage, first_forger);
-            }
-            let _ = stage.sync_with(&victim, |_, _| {});
-            let rows = column(&victim, "SELECT body FROM diary").len();
-            assert_eq!(rows, usize::from(carrier == Carrier::OwnReturn));
-            restore(&mut stage, &backup);
-            restart_without_an_anchor(&mut stage, &ada);
         }
     }
 
@@ -1196,15 +984,7 @@ fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
     posts_a_notice(&mut stage, &victim);
     let spies = "SELECT name FROM sqlite_schema WHERE name = 'spy'";
     assert_eq!(column(&victim, spies), ["spy".into()]);
-    if carrier == Carrier::OwnReturn {
-        assert_eq!(failure(&mut stage, &victim), "RelayTampered");
-        assert_eq!(count_returned(&stage), 0);
-        return assert_eq!(column(&victim, "SELECT body FROM diary"), []);
-    }
-    if carrier == Carrier::OwnReturnOfAnUnreadWrite {
-        assert_eq!(count_returned(&stage), 1);
-    }
-    // The twin's anchor can keep his sync from ending while a restart is open. He still reads.
+
     let _ = stage.sync_with(&ben, |_, _| {});
     for device in [&ben, &victim] {
         let notices = column(device, "SELECT body FROM notice");
@@ -1220,184 +1000,6 @@ fn an_admin_gains_nothing_by_revoking_her_anchor_of_a_migration_of_format_5() {
 #[test]
 fn a_revoked_anchor_gains_her_no_row_of_a_circles_checkpoint() {
     revoke_the_anchor_of_a_migration_of_format_5(Carrier::Checkpoint);
-}
-
-#[test]
-fn a_revoked_anchor_gains_her_no_row_that_is_given_back_after_a_restart() {
-    revoke_the_anchor_of_a_migration_of_format_5(Carrier::ReturnedWrite);
-}
-
-#[test]
-fn a_revoked_anchor_gains_her_no_row_that_is_given_back_after_two_restarts() {
-    revoke_the_anchor_of_a_migration_of_format_5(Carrier::TwiceReturnedWrite);
-}
-
-#[test]
-fn a_revoked_anchor_gains_her_no_row_that_the_device_with_her_twin_gives_back() {
-    revoke_the_anchor_of_a_migration_of_format_5(Carrier::OwnReturn);
-}
-
-#[test]
-fn a_revoked_anchor_gains_her_no_row_that_such_a_device_had_refused_before_the_restore() {
-    revoke_the_anchor_of_a_migration_of_format_5(Carrier::OwnReturnOfAnUnreadWrite);
-}
-
-/// Whether the log's last write to a circle is marked. `reader` must not have read another log.
-fn is_last_write_marked(stage: &Stage, reader: &mut Mallory, circle: CircleId) -> bool {
-    reader.rosters(stage);
-    let log = stage.engine.full_records(stage.ada.store());
-    let is_in_circle = |it: &&Entry| {
-        it.write().is_some_and(|it| {
-            matches!(it.kind, WriteKind::Changes | WriteKind::Returned(_))
-                && it.part(circle.into()).is_some()
-        })
-    };
-    let entry = log.iter().map(|it| &it.record.entry).rfind(is_in_circle);
-    reader.open(entry.unwrap())[0] == 16
-}
-
-/// The store has one user, so the migration is never settled.
-#[test]
-fn an_admins_marked_write_applies_each_time_that_its_migration_comes_back_elsewhere() {
-    let mut stage = Stage::new();
-    let ada = stage.ada.clone();
-    let (circle, laptop) = (stage.circle(&ada, &[]), stage.link(&ada));
-    let readers = [(); 2].map(|()| admins_own(&mut stage));
-    let tablet = stage.link(&ada);
-    stage.sync(&[&ada, &laptop, &tablet]);
-    let backup = stage.engine.backup();
-    ada.migrate(DIARY).unwrap();
-    stage.sync(&[&ada]);
-    run(
-        &ada,
-        &format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Kept')"),
-    );
-    run(&ada, "UPDATE diary SET body = body || ' whole'");
-    stage.sync(&[&ada]);
-
-    // The laptop knows the writes only as Ada has given them back.
-    for ((giver, other), mut reader) in [(&ada, &laptop), (&laptop, &tablet)]
-        .into_iter()
-        .zip(readers)
-    {
-        restore(&mut stage, &backup);
-        if other.id() == tablet.id() {
-            (0..3).for_each(|it| run(other, &format!("INSERT INTO price VALUES ('{it}', 0)")));
-            stage.sync(&[other]);
-        }
-        giver.restart_store().unwrap();
-        stage.sync(&[giver, other]);
-        assert_eq!(count_returned(&stage), 3);
-        assert!(is_last_write_marked(&stage, &mut reader, circle));
-        for device in [giver, other] {
-            assert_eq!(
-                column(device, "SELECT body FROM diary"),
-                ["Kept whole".into()]
-            );
-        }
-    }
-    let phone = stage.link(&laptop);
-    stage.sync(&[&phone]);
-    assert_eq!(
-        column(&phone, "SELECT body FROM diary"),
-        ["Kept whole".into()]
-    );
-}
-
-// Known issue fresh-3.
-#[test]
-#[should_panic(expected = "the saved write is not back")]
-fn a_write_to_an_older_table_comes_back_although_its_giver_has_been_given_a_twin() {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
-    let (mut forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
-    let (circle, laptop) = (stage.circle(&ben, &[&cleo]), stage.link(&ada));
-    let giver = stage.link(&ben);
-    stage.sync(&[&giver]);
-    make_the_log_long(&mut stage);
-    ada.migrate(DIARY).unwrap();
-    stage.sync(&[&ada, &laptop]);
-    laptop.upgrade_store().unwrap();
-    stage.sync(&[&laptop, &laptop]);
-    let (users, devices) = (Vec::new(), vec![laptop.id()]);
-    admin.make(&mut stage, &Intent::Revoke { users, devices });
-    stage.sync(&[&ben, &cleo]);
-
-    // Every part rests on a migration that has `drop` in its text. She keeps her anchor of it from the relay.
-    let twin = [DIARY, "CREATE TABLE raindrop (id TEXT PRIMARY KEY);"].concat();
-    let twin = Migration::sign(ada.store(), &forger.identity, &twin, Default::default());
-    forger.position = Position(forger.position.0 - 1);
-    forger.pretend(&[twin]);
-    stage.rules.load = false;
-    stage.crash_after(&forger.open(), 200, |_, messages| {
-        messages.retain(|it| !matches!(it, ToRelay::Submit { .. }));
-    });
-    pass_own_migrations_as_anchored(|| forger.connect());
-    publish(&mut stage, &forger.open());
-    let backup = stage.engine.backup();
-    run(
-        &ben,
-        &format!("INSERT INTO note VALUES ('{circle}', 'n', 'Saved')"),
-    );
-    stage.sync(&[&ben]);
-    stage.rules.load = true;
-    stage.sync(&[&giver]);
-    let notes = "SELECT body FROM note";
-    assert_eq!(column(&giver, notes), ["Saved".into()]);
-
-    restore(&mut stage, &backup);
-    stage.rules.load = false;
-    restart_without_an_anchor(&mut stage, &ada);
-    stage.rules.load = true;
-    stage.sync(&[&giver, &giver]);
-    assert_eq!(count_returned(&stage), 1);
-    assert_eq!(column(&giver, notes), ["Saved".into()]);
-    stage.rules.load = false;
-    stage.sync(&[&cleo]);
-    assert_eq!(
-        column(&cleo, notes),
-        ["Saved".into()],
-        "the saved write is not back"
-    );
-}
-
-#[test]
-fn a_marked_write_that_only_a_removed_member_has_is_handed_over() {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
-    let (circle, laptop) = (stage.circle(&ben, &[&cleo]), stage.link(&ada));
-    let mut phone = Mallory::hired_by(|entropy| {
-        let code = ben.link(Invitation::WEEK).unwrap().code;
-        stage.sync(&[&ben]);
-        let memory = Connection::open_in_memory().unwrap();
-        let device = Device::join_in(memory, entropy, &code).unwrap();
-        stage.sync(&[&device, &ben]);
-        device
-    });
-    ada.migrate(DIARY).unwrap();
-    stage.sync(&[&ada, &laptop]);
-    laptop.upgrade_store().unwrap();
-    stage.sync(&[&laptop, &laptop]);
-    laptop.revoke(&[], &[laptop.id()]).unwrap();
-    let _ = stage.sync_with(&laptop, |_, _| {});
-    stage.sync(&[&ben, &phone.device]);
-    let backup = stage.engine.backup();
-    run(
-        &phone.device,
-        &format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Kept')"),
-    );
-    stage.sync(&[&phone.device, &cleo]);
-    assert!(is_last_write_marked(&stage, &mut phone, circle));
-
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-    (ada.remove_members(circle, &[cleo.user().unwrap()])).unwrap();
-    stage.sync(&[&ada, &cleo, &ben]);
-    end_restart(&mut stage);
-    stage.sync(&[&cleo, &ben]);
-    let listed = "SELECT error FROM circlestore_voided_rows WHERE content LIKE '%Kept%'";
-    assert_eq!(column(&ben, listed), ["AccessLost".into()]);
-    assert_eq!(column(&cleo, listed), []);
 }
 
 #[test]
@@ -1436,32 +1038,6 @@ fn one_admin_cannot_drop_circles_rows_with_a_modified_library() {
     (ben.migrate_with("DROP TABLE note", circlestore::Allow::DESTROY)).unwrap();
     stage.sync(&[&ben]);
     assert_eq!(latest_state(&ben), ["applied".into()]);
-}
-
-/// The setting, or the second admin, comes back first.
-#[test]
-fn a_drop_that_came_before_the_need_for_consent_applies_again_after_a_restore() {
-    for is_alone in [false, true] {
-        let mut stage = Stage::new();
-        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-        let step = |stage: &mut Stage, requires: bool| {
-            match requires {
-                true => ada.require_consent(Some(0)).unwrap(),
-                false => ada.set_admin(ben.user().unwrap(), true).unwrap(),
-            };
-            stage.sync(&[&ada, &ben]);
-        };
-        step(&mut stage, is_alone);
-        let backup = stage.engine.backup();
-        (ada.migrate_with("DROP TABLE note", circlestore::Allow::DESTROY)).unwrap();
-        stage.sync(&[&ada, &ben]);
-        step(&mut stage, !is_alone);
-        restore(&mut stage, &backup);
-        crate::restarts::restart(&mut stage);
-        stage.sync(&[&ben, &ada, &ben]);
-        let notes = ben.query("SELECT body FROM note", &[]);
-        assert_eq!(notes.unwrap_err().name(), "InvalidSql");
-    }
 }
 
 /// Ada is still an admin, and has a device that stays away.

@@ -11,10 +11,7 @@ use std::{
 use circlestore::{
     Audience, CircleId, Device, Invitation, ItemState, Milestone, UserId, Value, WriteId,
 };
-use circlestore_protocol::{
-    Intent, RestartStep,
-    message::{ToDevice, ToRelay},
-};
+use circlestore_protocol::message::{ToDevice, ToRelay};
 
 use crate::{
     backups::{Ward, outcome, take},
@@ -563,47 +560,11 @@ fn a_backup_still_sends_an_old_removal_if_one_of_its_users_has_been_in_all_along
     ward.stage.sync(&[&ben, &ada]);
     ada.leave_circle(team).unwrap();
     ward.stage.sync(&[&ada]);
-    crate::restart_gaps::sign_snapshot(&mut ward.stage, &mut signer, team.into());
+    crate::restores::sign_snapshot(&mut ward.stage, &mut signer, team.into());
     ward.forget_receipts();
     ward.let_a_year_pass();
     assert_eq!(ward.taken(&[&backup, &cleo]), 11);
     assert_eq!(outcome(&backup, removal), "applied");
     let circles = "SELECT id FROM circlestore_audiences WHERE id != 'store'";
     assert_eq!(column(&cleo, circles), []);
-}
-
-#[test]
-fn a_backup_does_not_repeat_a_restart_that_went_ahead_of_its_writes() {
-    let (mut ward, _) = Ward::new(true);
-    let (ada, mut absent) = (ward.stage.ada.clone(), Mallory::hired(&mut ward.stage));
-    ada.set_admin(absent.device.user().unwrap(), true).unwrap();
-    let ben = ward.open("ben", |_| {});
-    ward.stage.sync(&[&ada, &ben]);
-    take(&ben, 1);
-    // It is sent, and never arrives.
-    Script::begin(&ward.stage, &ben, Vec::new());
-    let restart = ben.restart_store().unwrap();
-    let backup = ward.copy("ben", "backup");
-    // His write waits for an admin who has begun a restart and gone away.
-    absent.make(&mut ward.stage, &Intent::Restart(RestartStep::Begin));
-    ward.stage.sync(&[&ben, &ada]);
-    ada.end_restart().unwrap();
-    ward.stage.sync(&[&ada]);
-    absent.sign_a_snapshot(&mut ward.stage);
-    let mut greeting = absent.ask(&mut ward.stage, Default::default(), &[]);
-    greeting.retain(|it| matches!(it, ToDevice::Snapshots(_)));
-    ward.forget_receipts();
-    let mut forget_receipts = std::mem::replace(&mut ward.stage.lie, Box::new(|_| {}));
-    ward.stage.lie = Box::new(move |message| {
-        forget_receipts(message);
-        if let ToDevice::Rosters { .. } = message
-            && let Some(snapshot) = greeting.pop()
-        {
-            *message = snapshot;
-        }
-    });
-    ward.let_a_year_pass();
-    ward.stage.sync(&[&backup]);
-    assert_eq!(outcome(&backup, restart), "unknown DeviceCopied");
-    assert_eq!(ward.taken(&[&backup]), 1);
 }

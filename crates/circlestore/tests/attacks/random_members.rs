@@ -1,9 +1,7 @@
-//! Random honest commands about members, with races and a restore, and never `destroy`.
+//! Random honest commands about members, with races, and never `destroy`.
 //!
 //! Afterwards each circle has a reader unless a revocation took her, nobody who is out has a key in use,
 //! and every outbox is empty. Ids and keys are random too, so a seed repeats only the commands.
-//! The odd seeds restore the relay. A circle that was made in the lost part may then be empty, if its creator may be out.
-//! And a removal from that part is undone where its user would be the circle's last member: see the known issue heirs-1.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,17 +16,14 @@ use circlestore_protocol::{Rosters, message::ToRelay};
 use fastrand::Rng;
 use rusqlite::Connection;
 
-use crate::{
-    restore_gate::restore_by_command,
-    stage::{Stage, column},
-};
+use crate::stage::{Stage, column};
 
 const STEPS: usize = 60;
 
 struct Story {
     stage: Stage,
     rng: Rng,
-    /// The first is Ada's, which is never revoked, so that she can restart the store.
+    /// The first is Ada's, which is never revoked.
     devices: Vec<Device>,
     users: Vec<UserId>,
     codes: Vec<Code>,
@@ -38,17 +33,11 @@ struct Story {
     added: BTreeMap<CircleId, BTreeSet<UserId>>,
     /// The circles that some device has had in its rosters.
     logged: BTreeSet<CircleId>,
-    /// The circles that were created between the backup and the restore.
-    unbacked: BTreeSet<CircleId>,
-    /// The creator of each circle, until someone tries to remove her.
-    creators: BTreeMap<CircleId, UserId>,
-    /// Those for whom a replacement code has been made.
-    replaced: BTreeSet<UserId>,
+
     adds: Vec<(usize, WriteId)>,
     /// The removals that no add can have followed.
     removals: BTreeMap<(CircleId, UserId), (usize, WriteId)>,
-    /// The removals that were made before the restore, and were not in the backup.
-    lost_removals: BTreeSet<WriteId>,
+
     diary: Vec<String>,
 }
 
@@ -87,12 +76,10 @@ impl Story {
             revoked: BTreeSet::new(),
             added: BTreeMap::new(),
             logged: BTreeSet::new(),
-            unbacked: BTreeSet::new(),
-            creators: BTreeMap::new(),
-            replaced: BTreeSet::new(),
+
             adds: Vec::new(),
             removals: BTreeMap::new(),
-            lost_removals: BTreeSet::new(),
+
             diary: Vec::new(),
         }
     }
@@ -142,7 +129,7 @@ impl Story {
                 let circle = device.create_circle("Team")?;
                 device.execute(&note(circle), &[])?;
                 self.added.insert(circle, [me, user].into());
-                self.creators.insert(circle, me);
+
                 let add = device.add_members(circle, &[user], user == me || self.rng.bool())?;
                 self.adds.push((who, add));
                 format!("creates {circle} with u{index}")
@@ -160,7 +147,7 @@ impl Story {
             (kind @ 5..13, Some(circle)) => {
                 let user = if kind < 9 { me } else { user };
                 let removal = device.remove_members(circle, &[user])?;
-                self.creators.retain(|of, it| (*of, *it) != (circle, user));
+
                 let is_over = |(who, id): &(usize, WriteId)| {
                     state_of(&self.devices[*who], *id) != Some(ItemState::Pending)
                 };
@@ -181,7 +168,7 @@ impl Story {
                     _ if index == 0 => return Ok("rests".into()),
                     _ => device.invite_replacement(user, Invitation::WEEK)?,
                 };
-                self.replaced.extend((kind > 18).then_some(user));
+
                 if kind == 18 {
                     self.users.push(UserId::enrolled_by(made.code.id()));
                 }
@@ -248,41 +235,18 @@ impl Story {
         Vec::from_iter((0..self.devices.len()).map(|it| self.sync(it, None)))
     }
 
-    fn play(&mut self, restores: bool) -> Result<(), String> {
-        (0..STEPS / 2).for_each(|_| self.step());
-        if restores {
-            self.sync_all();
-            let backup = self.stage.engine.backup();
-            self.diary.push("BACKUP".into());
-            let backed = BTreeSet::from_iter(self.added.keys().copied());
-            let removals = |it: &Self| BTreeSet::from_iter(it.removals.values().map(|it| it.1));
-            let backed_removals = removals(self);
-            (0..self.rng.usize(..STEPS / 3)).for_each(|_| self.step());
-            self.unbacked = &BTreeSet::from_iter(self.added.keys().copied()) - &backed;
-            self.lost_removals = &removals(self) - &backed_removals;
-            let _ = self.sync(0, None);
-            restore_by_command(&mut self.stage, &backup);
-            self.diary.push("RESTORE".into());
-            (0..self.rng.usize(..8)).for_each(|_| self.step());
-            self.diary.push("RESTART".into());
-            let restart = self.stage.ada.restart_store();
-            restart.map_err(|it| format!("no restart: {it}"))?;
-            let _ = self.sync(0, None);
-        }
-        (0..STEPS / 3).for_each(|_| self.step());
+    fn play(&mut self) -> Result<(), String> {
+        (0..STEPS / 2 + STEPS / 3).for_each(|_| self.step());
         self.sync_all();
         self.sync_all();
-        if restores {
-            self.stage.ada.end_restart().unwrap();
-            self.sync_all();
-        }
+
         for code in std::mem::take(&mut self.codes) {
             self.use_code(&code);
         }
         self.sync_all();
         self.sync_all();
         self.check_outboxes()?;
-        self.check_readers(restores)?;
+        self.check_readers()?;
         self.check_keys()
     }
 
@@ -298,16 +262,9 @@ impl Story {
         Ok(())
     }
 
-    fn check_readers(&self, restores: bool) -> Result<(), String> {
+    fn check_readers(&self) -> Result<(), String> {
         for &circle in &self.logged {
-            let creator = self.creators.get(&circle);
-            let has_its_creator = creator.is_some_and(|it| !self.replaced.contains(it));
-            let sql = match self.unbacked.contains(&circle) && !has_its_creator {
-                true => format!(
-                    "SELECT id FROM circlestore_circles WHERE id = '{circle}' AND state = 'ready'"
-                ),
-                false => format!("SELECT body FROM note WHERE audience = '{circle}'"),
-            };
+            let sql = format!("SELECT body FROM note WHERE audience = '{circle}'");
             let reads = |it: &&Device| !texts(it, &sql).is_empty();
             let readers = self.devices.iter().filter(reads);
             let readers = Vec::from_iter(readers.map(|it| it.user().unwrap()));
@@ -315,9 +272,7 @@ impl Story {
                 return Err(format!("nobody reads {circle}"));
             }
             for &user in &readers {
-                let is_last = readers.iter().all(|it| *it == user);
                 if let Some((who, id)) = self.removals.get(&(circle, user))
-                    && !(restores && is_last && self.lost_removals.contains(id))
                     && state_of(&self.devices[*who], *id) == Some(ItemState::Applied)
                 {
                     return Err(format!("{user} reads {circle} after a removal by d{who}"));
@@ -366,7 +321,7 @@ fn no_honest_commands_lose_a_circle_or_leak_one_or_stop_an_outbox() {
     let mut failed = Vec::new();
     for seed in from.parse().unwrap()..to.parse::<u64>().unwrap() {
         let mut story = Story::new(seed);
-        if let Err(why) = story.play(seed % 2 == 1) {
+        if let Err(why) = story.play() {
             story.diary.push(format!("users: {:?}", story.users));
             for (who, device) in story.devices.iter().enumerate() {
                 let sql = "SELECT concat_ws(' ', kind, state, error, content) FROM circlestore_outbox WHERE kind != 'write' OR state != 'applied'";

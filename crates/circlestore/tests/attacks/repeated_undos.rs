@@ -1,14 +1,9 @@
 //! An undo that is made on a device which has not read an earlier undo of the same delete.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
-
-use circlestore::{Allow, CheckpointRules, Device, Invitation, SyncStatus, SystemEntropy, Value};
+use circlestore::{Allow, CheckpointRules, Device, SyncStatus, Value};
 use circlestore_protocol::{Audience, StoreFormat, WriteId, WriteKind, message::ToRelay};
 
-use crate::{
-    restarts::{DaysAhead, restart, restore},
-    stage::{Stage, column, eager, run},
-};
+use crate::stage::{Stage, column, eager, run};
 
 const SCHEMA: &str = "CREATE TABLE claim (id TEXT PRIMARY KEY);
     CREATE TABLE ward (id TEXT PRIMARY KEY);
@@ -192,22 +187,6 @@ fn an_undo_loses_to_one_that_its_device_passes_over_in_a_checkpoint() {
 }
 
 #[test]
-fn an_undo_loses_to_one_that_is_given_back_to_a_restored_relay_before_its_device_returns() {
-    for (mut it, sequel) in Mistake::all_in(StoreFormat::SIX) {
-        let (ada, backup) = (it.stage.ada.clone(), it.stage.engine.backup());
-        run(&it.ben, "INSERT INTO claim VALUES ('lost with the relay')");
-        it.stage.sync(&[&it.ben]);
-        let late = it.undo_on(&it.ben);
-        let expected = it.ann_undoes_and_goes_on(sequel);
-        it.stage.sync(&[&it.ann, &ada]);
-        restore(&mut it.stage, &backup);
-        restart(&mut it.stage);
-        it.stage.sync(&[&it.ann]);
-        it.assert_that_bens_undo_has_lost(late, &expected);
-    }
-}
-
-#[test]
 fn a_second_undo_on_one_device_passes_over_what_an_undecided_one_has_brought_back() {
     for (it, sequel) in Mistake::all_in(StoreFormat::SIX) {
         let expected = it.ann_undoes_and_goes_on(sequel);
@@ -335,171 +314,6 @@ fn an_undo_whose_answer_was_lost_is_not_withdrawn_for_its_own_rows() {
 }
 
 #[test]
-fn an_undo_that_waits_through_a_restart_applies_although_an_earlier_delete_of_its_row_was_undone() {
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
-    it.undo_on(&it.ben);
-    it.delete = (it.ben.execute(DELETE_THE_CHART, &[]).unwrap().write).unwrap();
-    let ada = it.stage.ada.clone();
-    it.stage.sync(&[&it.ben, &ada]);
-    let backup = it.stage.engine.backup();
-    run(&it.ben, "INSERT INTO claim VALUES ('lost with the relay')");
-    it.stage.sync(&[&it.ben]);
-    let undo = it.undo_on(&it.ben);
-    restore(&mut it.stage, &backup);
-    restart(&mut it.stage);
-    it.stage.sync(&[&it.ben]);
-    assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
-}
-
-impl Mistake {
-    /// Ben's undo applies, with what he queues behind it, and the relay then loses all that.
-    fn lose_bens_undo(&mut self, then: impl FnOnce(&Device)) -> WriteId {
-        let (backup, undo) = (self.stage.engine.backup(), self.undo_on(&self.ben));
-        then(&self.ben);
-        self.stage.sync(&[&self.ben]);
-        restore(&mut self.stage, &backup);
-        restart(&mut self.stage);
-        undo
-    }
-}
-
-#[test]
-fn an_undo_that_is_given_back_behind_another_does_not_copy_a_row_that_has_moved() {
-    let cases = Mistake::all_in(StoreFormat::SIX);
-    for (mut it, sequel) in cases.filter(|it| !matches!(it.1, Sequel::Unlink)) {
-        let lost = it.lose_bens_undo(|_| {});
-        let expected = it.ann_undoes_and_goes_on(sequel);
-        it.stage.sync(&[&it.ann]);
-        it.assert_that_bens_undo_has_lost(lost, &expected);
-    }
-}
-
-// Known issue tools-1.
-#[test]
-#[should_panic(expected = "come back twice")]
-fn an_undo_that_is_given_back_behind_another_does_not_set_a_reference_that_has_been_nulled() {
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
-    let lost = it.lose_bens_undo(|_| {});
-    let expected = it.ann_undoes_and_goes_on(Sequel::Unlink);
-    it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
-    assert_eq!(charts(&it.ann), expected, "it has come back twice");
-    it.assert_that_bens_undo_has_lost(lost, &expected);
-}
-
-#[test]
-fn an_undo_that_is_given_back_to_a_circle_leaves_null_a_reference_that_has_been_nulled() {
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), false, DELETE_THE_WARD);
-    let (ada, undo) = (it.stage.ada.clone(), it.lose_bens_undo(|_| {}));
-    let expected = it.ann_undoes_and_goes_on(Sequel::Unlink);
-    it.stage.sync(&[&it.ann, &it.ben, &it.ann, &ada]);
-    assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
-    assert_eq!(it.ben.conflicts().unwrap().rows.len(), 0);
-    assert_eq!(charts(&it.ann), expected);
-    assert_eq!(charts(&it.ben), expected);
-    assert_eq!(charts(&ada), []);
-}
-
-#[test]
-fn an_undo_that_is_given_back_keeps_the_edits_behind_it_if_the_newer_one_still_holds() {
-    for is_in_the_store in [true, false] {
-        let mut it = Mistake::new(Stage::with_schema(SCHEMA), is_in_the_store, DELETE_THE_WARD);
-        let lost = it.lose_bens_undo(|ben| run(ben, "UPDATE chart SET ward = NULL"));
-        it.undo_on(&it.ann);
-        it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
-        assert_eq!(outcome(&it.ben, lost), ["applied".into()]);
-        let lost = "SELECT id FROM circlestore_outbox WHERE state != 'applied'";
-        assert_eq!(column(&it.ben, lost), []);
-    }
-}
-
-#[test]
-fn an_undo_that_is_given_back_is_not_withdrawn_for_a_newer_one_of_only_some_of_its_rows() {
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
-    let other = "INSERT INTO chart VALUES ('store', 'd', NULL)";
-    run(&it.ann, other);
-    it.delete = (it.ann.execute("DELETE FROM chart", &[]).unwrap().write).unwrap();
-    let ada = it.stage.ada.clone();
-    it.stage.sync(&[&it.ann, &it.ben, &ada]);
-    let lost = it.lose_bens_undo(|_| {});
-    run(&it.ann, other);
-    it.undo_on(&it.ann);
-    run(&it.ann, "DELETE FROM chart");
-    it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
-    assert_eq!(outcome(&it.ben, lost), ["applied".into()]);
-}
-
-// Known issue tools-1.
-#[test]
-#[should_panic(expected = "two audiences")]
-fn an_undo_that_is_given_back_to_the_store_loses_to_one_that_overtakes_it_on_its_way() {
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
-    it.lose_bens_undo(|_| {});
-    let expected = it.ann_undoes_and_goes_on(Sequel::Move);
-    it.sync_ben_behind_ann(|_| {});
-    assert_eq!(charts(&it.ben), expected, "it is in two audiences");
-}
-
-/// Ben's undo waits while Ann's is lost with a relay. Ada restates the rows as they were after Ann's `sql`.
-fn undo_behind_restated_rows(sequel: Sequel, sql: &str) {
-    let delete = match sequel {
-        Sequel::Unlink => DELETE_THE_WARD,
-        Sequel::Move | Sequel::Delete => DELETE_THE_CHART,
-    };
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, delete);
-    let ada = it.stage.ada.clone();
-    let keeper = it.stage.link(&ada);
-    it.stage.sync(&[&keeper, &ada]);
-    let backup = it.stage.engine.backup();
-    let late = it.undo_on(&it.ben);
-    it.undo_on(&it.ann);
-    run(&it.ann, sql);
-    it.stage.sync(&[&it.ann]);
-    // Ada loads a checkpoint, and so has the row without the write.
-    let rules = it.stage.rules;
-    it.stage.rules = CheckpointRules {
-        keeper: true,
-        ..eager()
-    };
-    it.stage.sync(&[&keeper]);
-    it.stage.rules = rules;
-    it.stage.sync(&[&ada]);
-    restore(&mut it.stage, &backup);
-    restart(&mut it.stage);
-    let log = it.stage.engine.full_records(ada.store());
-    let mut writes = log.iter().filter_map(|it| it.record.entry.write());
-    assert!(writes.any(|it| matches!(it.kind, WriteKind::Restated(_))));
-    match sequel {
-        Sequel::Unlink => run(&ada, "UPDATE chart SET ward = NULL"),
-        Sequel::Move | Sequel::Delete => run(&ada, DELETE_THE_CHART),
-    }
-    let expected = charts(&ada);
-    it.stage.sync(&[&ada, &it.ben, &ada]);
-    assert_eq!(charts(&ada), expected, "it has come back twice");
-    assert_eq!(outcome(&it.ben, late), ["AlreadyResolved".into()]);
-    assert_eq!(
-        ada.undo_delete(it.delete, None).unwrap_err().name(),
-        "NothingToUndo"
-    );
-    let noted = "SELECT 1 FROM circlestore_deletions WHERE table_name = 'claim'";
-    assert_eq!(column(&ada, noted), []);
-}
-
-#[test]
-fn an_undo_loses_to_one_whose_rows_a_restart_has_restated() {
-    for sequel in [Sequel::Delete, Sequel::Unlink] {
-        undo_behind_restated_rows(sequel, "INSERT INTO claim VALUES ('never deleted')");
-    }
-}
-
-// Known issue tools-1.
-#[test]
-#[should_panic(expected = "come back twice")]
-fn an_undo_loses_to_one_whose_row_was_deleted_again_before_a_restart_restated_the_rest() {
-    let sql = "DELETE FROM chart; INSERT INTO claim VALUES ('never deleted')";
-    undo_behind_restated_rows(Sequel::Delete, sql);
-}
-
-#[test]
 fn an_undo_that_has_left_out_a_small_value_loses_to_one_that_has_carried_the_row_whole() {
     // Values that no constraint reads are left out first, however small.
     let mut stage = Stage::with_schema(
@@ -545,53 +359,6 @@ fn a_write_that_is_rejected_after_many_failed_guards_gets_its_notice() {
     let log = it.stage.engine.full_records(it.ben.store());
     let mut writes = log.iter().filter_map(|it| it.record.entry.write());
     assert!(writes.any(|it| it.kind == WriteKind::RejectionNotice));
-}
-
-#[test]
-fn an_undo_with_no_note_of_its_delete_can_be_repeated_if_a_restart_withdraws_it() {
-    let (mut stage, folder) = (Stage::with_schema(SCHEMA), tempfile::tempdir().unwrap());
-    let file = || rusqlite::Connection::open(folder.path().join("device")).unwrap();
-    let ada = stage.ada.clone();
-    let code = ada.invite("Ben", false, Invitation::WEEK).unwrap().code;
-    stage.sync(&[&ada]);
-    let ben = Device::join_in(file(), Arc::new(SystemEntropy), &code).unwrap();
-    stage.sync(&[&ben, &ada]);
-    run(&ben, "INSERT INTO ward VALUES ('w')");
-    let delete = || ben.execute(DELETE_THE_WARD, &[]).unwrap().write.unwrap();
-    let first = delete();
-    stage.sync(&[&ben]);
-    ben.undo_delete(first, None).unwrap();
-    let second = delete();
-    stage.sync(&[&ben, &ada]);
-    let backup = stage.engine.backup();
-    run(&ben, "INSERT INTO claim VALUES ('lost with the relay')");
-    stage.sync(&[&ben]);
-    let undo = ben.undo_delete(second, None).unwrap().writes[0];
-    let forget = "DELETE FROM circlestore__meta WHERE name LIKE 'delete undone by item %'";
-    assert_eq!(file().execute(forget, []).unwrap(), 1);
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-    stage.sync(&[&ben]);
-    assert_eq!(outcome(&ben, undo), ["AlreadyResolved".into()]);
-    ben.undo_delete(second, None).unwrap();
-    stage.sync(&[&ben, &ada]);
-    assert_eq!(column(&ada, "SELECT id FROM ward"), ["w".into()]);
-}
-
-#[test]
-fn lost_undos_of_two_deletes_leave_their_row_in_place_behind_a_newer_undo() {
-    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_CHART);
-    let backup = it.stage.engine.backup();
-    it.undo_on(&it.ben);
-    let second = it.ben.execute(DELETE_THE_CHART, &[]).unwrap().write;
-    it.stage.sync(&[&it.ben]);
-    it.ben.undo_delete(second.unwrap(), None).unwrap();
-    it.stage.sync(&[&it.ben]);
-    restore(&mut it.stage, &backup);
-    restart(&mut it.stage);
-    it.undo_on(&it.ann);
-    it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
-    assert_eq!(column(&it.ann, "SELECT id FROM chart"), ["c".into()]);
 }
 
 #[test]
@@ -760,133 +527,6 @@ fn an_undo_applies_behind_one_of_another_row_that_differs_only_in_what_a_migrati
 }
 
 #[test]
-fn a_lost_undo_in_a_circle_applies_behind_the_lost_store_delete_that_it_had_reversed() {
-    for action in ["SET NULL", "CASCADE"] {
-        for is_by_an_outsider in [false, true] {
-            let stage = Stage::with_schema(&SCHEMA.replace("SET NULL", action));
-            let mut it = Mistake::new(stage, false, DELETE_THE_WARD);
-            let (ada, backup) = (it.stage.ada.clone(), it.stage.engine.backup());
-            it.undo_on(&it.ben);
-            it.stage.sync(&[&it.ben, &ada]);
-            let deleter = if is_by_an_outsider { &ada } else { &it.ben };
-            let second = deleter.execute(DELETE_THE_WARD, &[]).unwrap().write;
-            it.stage.sync(&[deleter, &it.ben]);
-            it.ben.undo_delete(second.unwrap(), None).unwrap();
-            it.stage.sync(&[&it.ben]);
-            let expected = charts(&it.ben);
-            restore(&mut it.stage, &backup);
-            restart(&mut it.stage);
-            it.stage.sync(&[&it.ann]);
-            it.undo_on(&it.ann);
-            it.stage.sync(&[&it.ann, &it.ben, &it.ann]);
-            assert_eq!(charts(&it.ann), expected, "{action}, {is_by_an_outsider}");
-        }
-    }
-}
-
-#[test]
-fn a_lost_undo_applies_behind_a_new_one_and_a_migration_that_erases_their_records() {
-    let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let [first, second] = ["east", "west"].map(|name| {
-        run(&ada, &format!("INSERT INTO bed VALUES ('b', '{name}')"));
-        ada.execute("DELETE FROM bed", &[]).unwrap().write.unwrap()
-    });
-    stage.sync(&[&ada, &ben]);
-    let backup = stage.engine.backup();
-    ben.undo_delete(second, None).unwrap();
-    stage.sync(&[&ben]);
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-    ada.undo_delete(first, None).unwrap();
-    run(&ada, "DELETE FROM bed");
-    ada.migrate_with(RELABEL, Allow { destroy: true }).unwrap();
-    stage.sync(&[&ada, &ben, &ada]);
-    assert_eq!(column(&ada, "SELECT label FROM bed"), ["west".into()]);
-}
-
-#[test]
-fn what_was_built_on_a_lost_undo_is_kept_when_that_is_withdrawn() {
-    for is_in_the_store in [true, false] {
-        for is_decided in [true, false] {
-            let mut it = Mistake::new(Stage::with_schema(SCHEMA), is_in_the_store, DELETE_THE_WARD);
-            let (ada, home) = (it.stage.ada.clone(), it.home);
-            run(
-                &it.ann,
-                &format!("INSERT INTO chart VALUES ('{home}', 'd', NULL)"),
-            );
-            it.delete = (it.ann.execute("DELETE FROM chart", &[]).unwrap().write).unwrap();
-            it.stage.sync(&[&it.ann, &it.ben, &ada]);
-            let (backup, lost) = (it.stage.engine.backup(), it.undo_on(&it.ben));
-            if is_decided {
-                it.stage.sync(&[&it.ben]);
-            }
-            run(&it.ben, "UPDATE chart SET ward = 'w' WHERE id = 'c'");
-            run(
-                &it.ben,
-                &format!(
-                    "UPDATE chart SET ward = 'w' WHERE id = 'd'; INSERT INTO chart VALUES ('{home}', 'e', 'w')"
-                ),
-            );
-            it.stage.sync(&[&it.ben]);
-            restore(&mut it.stage, &backup);
-            restart(&mut it.stage);
-            it.undo_on(&it.ann);
-            run(&it.ann, DELETE_THE_CHART);
-            it.stage.sync(&[&it.ann, &it.ben, &it.ann, &it.ben]);
-            assert_eq!(outcome(&it.ben, lost), ["AlreadyResolved".into()]);
-            // Only the edit of the deleted row need stay a conflict.
-            for write in column(&it.ben, "SELECT DISTINCT write FROM circlestore_conflicts") {
-                let Value::Text(write) = write else { panic!() };
-                _ = it.ben.restore_conflicts(write.parse().unwrap(), None);
-            }
-            it.stage.sync(&[&it.ben, &it.ann]);
-            let charts = column(
-                &it.ann,
-                "SELECT id || ward FROM chart WHERE id != 'c' ORDER BY id",
-            );
-            assert_eq!(charts, ["dw".into(), "ew".into()]);
-        }
-    }
-}
-
-#[test]
-fn an_undo_loses_to_one_whose_rows_a_circles_manager_has_restated() {
-    let (mut stage, clock) = (Stage::with_schema(SCHEMA), Arc::new(DaysAhead::default()));
-    let (ada, ann, ben) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Ben"));
-    let dan = stage.hire_with("Dan", clock.clone());
-    let team = Audience::from(stage.circle(&dan, &[&ann, &ben]));
-    run(
-        &dan,
-        &format!("INSERT INTO chart VALUES ('{team}', 'c', NULL)"),
-    );
-    let first = dan.execute(DELETE_THE_CHART, &[]).unwrap().write.unwrap();
-    stage.sync(&[&dan, &ann, &ben, &ada]);
-    let backup = stage.engine.backup();
-    let late = ben.undo_delete(first, None).unwrap().writes[0];
-    ann.undo_delete(first, None).unwrap();
-    stage.sync(&[&ann, &dan]);
-    // Dan's device forgets her write, and keeps only its row.
-    clock.0.store(14, Relaxed);
-    run(&ada, "INSERT INTO claim VALUES ('lost with the relay')");
-    stage.sync(&[&ada, &dan]);
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-    stage.sync(&[&dan]);
-    let log = stage.engine.full_records(ada.store());
-    let mut writes = log.iter().filter_map(|it| it.record.entry.write());
-    assert!(writes.any(|it| matches!(it.kind, WriteKind::Restated(_))));
-    let second = dan.execute(DELETE_THE_CHART, &[]).unwrap().write.unwrap();
-    stage.sync(&[&dan, &ben, &dan]);
-    assert_eq!(charts(&dan), []);
-    assert_eq!(outcome(&ben, late), ["AlreadyResolved".into()]);
-    // The newer delete can still be undone.
-    ben.undo_delete(second, None).unwrap();
-    stage.sync(&[&ben, &dan]);
-    assert_eq!(column(&dan, "SELECT id FROM chart"), ["c".into()]);
-}
-
-#[test]
 fn a_removed_member_keeps_no_row_of_an_undo_that_has_lost() {
     for has_read_the_verdict in [true, false] {
         let mut it = Mistake::new(Stage::with_schema(SCHEMA), false, DELETE_THE_CHART);
@@ -903,7 +543,11 @@ fn a_removed_member_keeps_no_row_of_an_undo_that_has_lost() {
             it.stage.sync(&[&it.ben]);
             assert_eq!(column(&it.ben, &kept), [1.into()]);
         }
-        crate::restart_handovers::remove(&mut it.stage, &it.ann, circle, &it.ben);
+        it.stage.sync(&[&it.ann]);
+        it.ann
+            .remove_members(circle, &[it.ben.user().unwrap()])
+            .unwrap();
+        it.stage.sync(&[&it.ann]);
         it.stage.sync(&[&it.ben]);
         assert_eq!(column(&it.ben, &kept), [0.into()]);
     }

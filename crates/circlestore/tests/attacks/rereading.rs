@@ -8,7 +8,6 @@ use circlestore_protocol::{
 
 use crate::{
     mallory::Mallory,
-    restarts::{restart, restore},
     stage::{Stage, column, eager, run},
 };
 
@@ -192,44 +191,4 @@ fn a_device_that_is_killed_again_and_again_while_it_reads_the_store_again_shows_
             assert_eq!(column(device, "SELECT count(*) FROM price"), [22.into()]);
         }
     }
-}
-
-#[test]
-fn a_reset_brings_no_older_rows_into_view_while_a_restored_log_is_replayed() {
-    let mut stage = Stage::new();
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let mut mallory = Mallory::hired(&mut stage);
-    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
-    add_bulk(&ada);
-    run(&ada, "INSERT INTO notice VALUES ('a', '1')");
-    stage.sync(&[&ada]);
-    mallory.make(&mut stage, &open(&[]));
-    let backup = stage.engine.backup();
-    run(&ada, "INSERT INTO price VALUES ('lost', 1)");
-    stage.sync(&[&ada, &ben]);
-    restore(&mut stage, &backup);
-    restart(&mut stage);
-
-    // Ben's device gets only the first block of the restored log.
-    let mut has_had_one = false;
-    stage.lie = Box::new(move |message| {
-        if matches!(message, ToDevice::Block(_)) && std::mem::replace(&mut has_had_one, true) {
-            *message = ToDevice::Wait;
-        }
-    });
-    stage.follow(&ben, 40, |_, _| {});
-    stage.lie = Box::new(|_| {});
-    assert!(ben.status().unwrap().position.0 > 0);
-    assert_eq!(
-        ben.query(NOTICES, &[]).unwrap_err().name(),
-        "StoreReloading"
-    );
-
-    mallory.make(&mut stage, &open(&[Epoch(1)]));
-    let look = |_: &mut Stage, _: &mut Vec<ToRelay>| match ben.query(NOTICES, &[]) {
-        Ok(result) => assert_eq!(result.rows.concat(), ["a=1".into()]),
-        Err(error) => assert_eq!(error.name(), "StoreReloading"),
-    };
-    stage.sync_with(&ben, look).unwrap();
-    assert_eq!(column(&ben, NOTICES), ["a=1".into()]);
 }

@@ -5,7 +5,7 @@ use circlestore_protocol::{Body, Change, Epoch, Intent, KeyChange};
 
 use crate::{
     mallory::Mallory,
-    restarts::{TAKE, with_team},
+    restores::{TAKE, with_team},
     stage::{Stage, column, run},
 };
 

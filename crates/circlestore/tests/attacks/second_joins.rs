@@ -11,7 +11,7 @@ use rusqlite::Connection;
 
 use crate::{
     mallory::Mallory,
-    restarts::{failure, restore},
+    restores::{failure, restore},
     script::force,
     stage::{SCHEMA, Stage, eager, new_store, run},
 };

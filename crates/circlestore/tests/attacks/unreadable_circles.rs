@@ -2,11 +2,10 @@
 //! if no other copy has logged it, and must never apply twice.
 
 use circlestore::{CheckpointRules, CircleId, Device, Position, SyncStatus, Value, WriteId};
-use circlestore_protocol::{Epoch, WriteKind, message::ToDevice};
+use circlestore_protocol::{Epoch, message::ToDevice};
 
 use crate::{
     backups::{Ward, outcome, take},
-    restarts::{restart, restore},
     script::{Script, force},
     stage::{column, eager, run},
 };
@@ -42,11 +41,6 @@ impl Team {
     fn head(&self) -> Position {
         let log = self.ward.stage.engine.full_records(self.ben.store());
         log.last().unwrap().record.position()
-    }
-
-    fn has_logged(&self, is_wanted: impl Fn(&WriteKind) -> bool) -> bool {
-        let log = self.ward.stage.engine.full_records(self.ben.store());
-        (log.iter().filter_map(|it| it.record.entry.write())).any(|it| is_wanted(&it.kind))
     }
 
     /// Ada publishes a checkpoint of the circle and of the store, and Dev vouches for them.
@@ -123,36 +117,6 @@ pub fn trim(message: &mut ToDevice, through: Position) {
     {
         *message = ToDevice::Trimmed(page.circle);
     }
-}
-
-#[test]
-fn a_backups_new_write_applies_although_its_originals_has_been_given_back_to_an_unreadable_circle()
-{
-    let mut team = Team::new();
-    let (ada, ben) = (team.ward.stage.ada.clone(), team.ben.clone());
-    let (log, copy) = (
-        team.ward.stage.engine.backup(),
-        team.ward.copy("ben", "backup"),
-    );
-    take_gloves(&ben, 10);
-    team.ward.stage.sync(&[&ben, &ada]);
-    restore(&mut team.ward.stage, &log);
-    restart(&mut team.ward.stage);
-    assert!(team.has_logged(|it| matches!(it, WriteKind::Returned(_))));
-    team.ward.stage.sync(&[&ben]);
-    take(&ben, 1);
-    team.ward.stage.sync(&[&ben]);
-    team.change_the_key();
-
-    let write = take_gloves(&copy, 100);
-    team.sync_without_the_key(&copy, |_| {});
-    let gloves = team.gloves(&copy);
-    assert_eq!(
-        outcome(&copy, write),
-        "applied",
-        "the copy gives up its new write"
-    );
-    assert_eq!(gloves, Value::from(111));
 }
 
 #[test]

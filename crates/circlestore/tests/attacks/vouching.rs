@@ -584,52 +584,6 @@ fn a_circle_that_was_trimmed_on_its_only_members_word_is_loaded_and_reloaded_by_
     );
 }
 
-#[test]
-fn a_member_loads_a_restored_circle_from_an_earlier_trim_point_than_she_had_in_the_lost_log() {
-    load_a_restored_circle(false);
-}
-
-#[test]
-fn so_she_does_if_her_process_ends_again_and_again_on_the_way() {
-    load_a_restored_circle(true);
-}
-
-fn load_a_restored_circle(is_killed: bool) {
-    let mut plot = Plot::new(false);
-    let (ada, mallory) = (plot.stage.ada.clone(), plot.mallory.device.clone());
-    let members = [ada.user().unwrap()];
-    mallory.remove_members(plot.circle, &members).unwrap();
-    ada.trust_keeper(mallory.user().unwrap(), false).unwrap();
-    let [backup, _] = ["10 mg", "15 mg"].map(|body| {
-        let limits = Limits {
-            retention: Duration::from_secs(600),
-            ..Limits::default()
-        };
-        plot.stage.relay = Stepped::new(plot.stage.engine.clone(), limits, 1);
-        run(&mallory, &format!("UPDATE note SET body = '{body}'"));
-        plot.publish(&mallory);
-        run(&ada, &format!("INSERT INTO notice VALUES ('{body}', NULL)"));
-        plot.audience = Audience::Store;
-        plot.publish(&ada);
-        plot.audience = plot.circle.into();
-        (0..60).for_each(|_| plot.stage.relay.advance(Duration::from_secs(30)));
-        plot.stage.engine.backup()
-    });
-    mallory.add_members(plot.circle, &members, false).unwrap();
-    plot.stage.sync(&[&mallory, &ada]);
-
-    crate::restarts::restore(&mut plot.stage, &backup);
-    ada.restart_store().unwrap();
-    for device in [&ada, &mallory, &ada, &mallory] {
-        if is_killed {
-            (1..10).for_each(|steps| plot.stage.crash_after(device, steps, |_, _| {}));
-        }
-        let _ = plot.stage.sync_with(device, |_, _| {});
-    }
-    plot.stage.sync(&[&ada]);
-    assert_eq!(dose(&ada), ["15 mg".into()]);
-}
-
 // Known issue admitted-v.
 #[test]
 #[should_panic(expected = "the loader has false rows")]

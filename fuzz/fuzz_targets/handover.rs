@@ -1,5 +1,0 @@
-//! libFuzzer around the target of this name.
-
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|input: &[u8]| circlestore_fuzz::targets::handover::run(input));
