@@ -5,7 +5,7 @@
 use std::{
     path::{Path, PathBuf},
     process::Command,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Condvar, Mutex},
     time::{Duration, Instant},
 };
 
@@ -15,15 +15,35 @@ use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(180);
 
-/// Six nodes are enough for a small machine, so tests take turns.
-static TURN: Mutex<()> = Mutex::new(());
+static CLUSTERS: Mutex<usize> = Mutex::new(0);
+static CLUSTER_ENDED: Condvar = Condvar::new();
+
+/// The right to run a cluster. A test program runs one at a time for every eight cores.
+struct Turn;
+
+impl Turn {
+    fn take() -> Self {
+        let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(8));
+        *CLUSTER_ENDED
+            .wait_while(CLUSTERS.lock().unwrap(), |running| *running >= most)
+            .unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *CLUSTERS.lock().unwrap() -= 1;
+        CLUSTER_ENDED.notify_one();
+    }
+}
 
 pub struct Nodes {
     folder: TempDir,
     summary: Value,
     /// The program of its relays, if it has its own.
     relay: Option<PathBuf>,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 impl Nodes {
@@ -37,7 +57,7 @@ impl Nodes {
     }
 
     fn bring_up(relay: Option<PathBuf>) -> Self {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = Turn::take();
         let mut nodes = Self {
             folder: tempfile::tempdir().unwrap(),
             summary: Value::Null,
