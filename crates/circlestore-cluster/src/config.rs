@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
-use crate::UnknownFormat;
+use crate::{UnknownFormat, fault::describe};
 
 const ETCD_LIMIT_BYTES: u64 = 2 << 30;
 const ETCD_RETENTION_MS: u64 = 60_000;
@@ -33,7 +33,13 @@ pub struct ClusterStorage {
         )
     )]
     pub postgres: Option<String>,
-    /// The PEM certificate of the authority that etcd, PostgreSQL and the relays are certified by
+    /// The PEM certificate of PostgreSQL's authority, if that is not the cluster's; it admits no relay
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, value_name = "FILE", requires = "postgres")
+    )]
+    pub postgres_ca: Option<PathBuf>,
+    /// The PEM certificate of the cluster's own authority; whoever it certifies is believed as a relay
     #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", requires_all = ["cluster_cert", "cluster_key"]))]
     pub cluster_ca: Option<PathBuf>,
     /// A PEM certificate from that authority
@@ -62,6 +68,7 @@ impl ClusterStorage {
         Self {
             etcd,
             postgres: Some(postgres),
+            postgres_ca: None,
             cluster_ca: None,
             cluster_cert: None,
             cluster_key: None,
@@ -114,9 +121,15 @@ pub enum JoinClusterError {
     EtcdUrl(String, #[source] Box<etcd_client::Error>),
     /// PostgreSQL's URL does not parse.
     #[error(
-        "cannot use --postgres: {0}; write it as postgresql://USER:PASSWORD@HOST:PORT,HOST:PORT/DATABASE"
+        "cannot use --postgres: {}; write it as postgresql://USER:PASSWORD@HOST:PORT,HOST:PORT/DATABASE",
+        describe(.0)
     )]
     PostgresUrl(#[source] tokio_postgres::Error),
+    /// The authority for PostgreSQL is missing, unusable or unused.
+    #[error(
+        "cannot use TLS to PostgreSQL: {0}; give its authority's PEM certificate as --postgres-ca"
+    )]
+    PostgresTls(#[source] Box<dyn std::error::Error + Send + Sync>),
     /// A certificate or a key is missing, unreadable or unusable.
     #[error(
         "cannot use the cluster's certificates: {0}; give the authority, a certificate and its key, all as PEM"
@@ -156,7 +169,7 @@ impl JoinClusterError {
             Self::Incomplete | Self::EtcdUrl(..) | Self::PostgresUrl(_) | Self::Unadvertised(_) => {
                 "BadCluster"
             }
-            Self::Tls(_) | Self::Unprotected(_) => "BadCertificate",
+            Self::Tls(_) | Self::PostgresTls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",
             Self::Format(_) | Self::NotConverted(_) => "UnknownFormat",
             Self::Unmarked(_) => "CopyFailed",

@@ -1,7 +1,10 @@
 //! What can go wrong between a relay and the other parts of its cluster.
 
+use std::error::Error;
+
 use circlestore_protocol::Position;
 use circlestore_relay::engine::EngineError;
+use deadpool_postgres::{HookError, PoolError};
 
 use crate::UnknownFormat;
 
@@ -12,7 +15,7 @@ pub(crate) enum Fault {
     #[error("PostgreSQL: {}", describe(.0))]
     Postgres(#[from] tokio_postgres::Error),
     #[error("PostgreSQL: {0}")]
-    Pool(#[from] deadpool_postgres::PoolError),
+    Pool(PoolError),
     #[error("no node answered in time")]
     Silent,
     #[error("etcd's watch ended or fell silent")]
@@ -40,10 +43,23 @@ pub(crate) enum Fault {
 }
 
 /// The server's detail can quote a row, so only its message is shown.
-fn describe(error: &tokio_postgres::Error) -> String {
-    error
-        .as_db_error()
-        .map_or_else(|| error.to_string(), |refusal| refusal.message().into())
+pub(crate) fn describe(error: &tokio_postgres::Error) -> String {
+    match (error.as_db_error(), error.source()) {
+        (Some(refusal), _) => refusal.message().into(),
+        (None, Some(cause)) => format!("{error}: {cause}"),
+        (None, None) => error.to_string(),
+    }
+}
+
+impl From<PoolError> for Fault {
+    fn from(error: PoolError) -> Self {
+        match error {
+            PoolError::Backend(error) | PoolError::PostCreateHook(HookError::Backend(error)) => {
+                Self::Postgres(error)
+            }
+            other => Self::Pool(other),
+        }
+    }
 }
 
 impl From<etcd_client::Error> for Fault {

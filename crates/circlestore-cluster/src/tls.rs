@@ -1,4 +1,5 @@
 //! One certificate under the cluster's own authority, for every connection within the cluster.
+//! PostgreSQL may have another authority, which is trusted for nothing else.
 
 use std::{error::Error, fs, path::Path, sync::Arc};
 
@@ -6,7 +7,8 @@ use etcd_client::{Certificate, Identity, TlsOptions};
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
-        ClientConfig, RootCertStore, ServerConfig,
+        ClientConfig, ConfigBuilder, RootCertStore, ServerConfig,
+        client::WantsClientCert,
         crypto::aws_lc_rs,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
         server::WebPkiClientVerifier,
@@ -15,10 +17,10 @@ use tokio_rustls::{
 
 use crate::{ClusterStorage, JoinClusterError};
 
+type Unusable = Box<dyn Error + Send + Sync>;
+
 pub(crate) struct Credentials {
     pub etcd: TlsOptions,
-    /// Checks the server and shows nothing: PostgreSQL knows a relay by its password.
-    pub anonymous: ClientConfig,
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
 }
@@ -40,28 +42,16 @@ impl Credentials {
         }
     }
 
-    fn read(
-        authority: &Path,
-        chain: &Path,
-        key: &Path,
-    ) -> Result<Self, Box<dyn Error + Send + Sync>> {
-        let read =
-            |path: &Path| fs::read(path).map_err(|error| format!("{}: {error}", path.display()));
+    fn read(authority: &Path, chain: &Path, key: &Path) -> Result<Self, Unusable> {
         let (authority, chain, key) = (read(authority)?, read(chain)?, read(key)?);
         let etcd = TlsOptions::new()
             .ca_certificate(Certificate::from_pem(&authority))
             .identity(Identity::from_pem(&chain, &key));
 
-        let mut roots = RootCertStore::empty();
-        for root in CertificateDer::pem_slice_iter(&authority) {
-            roots.add(root?)?;
-        }
-        let (roots, provider) = (Arc::new(roots), Arc::new(aws_lc_rs::default_provider()));
+        let (roots, provider) = (roots(&authority)?, Arc::new(aws_lc_rs::default_provider()));
         let chain: Vec<_> = CertificateDer::pem_slice_iter(&chain).collect::<Result<_, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(&key)?;
-        let client = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots.clone());
+        let client = client(roots.clone())?;
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(
@@ -70,9 +60,41 @@ impl Credentials {
             .with_single_cert(chain.clone(), key.clone_key())?;
         Ok(Self {
             etcd,
-            anonymous: client.clone().with_no_client_auth(),
             connector: Arc::new(client.with_client_auth_cert(chain, key)?).into(),
             acceptor: Arc::new(server).into(),
         })
     }
+}
+
+/// Checks the server and shows nothing: PostgreSQL knows a relay by its password.
+pub(crate) fn for_postgres(
+    storage: &ClusterStorage,
+) -> Result<Option<ClientConfig>, JoinClusterError> {
+    let trusting = |path: &Path| Ok(client(roots(&read(path)?)?)?.with_no_client_auth());
+    let authority = (storage.postgres_ca.as_deref()).or(storage.cluster_ca.as_deref());
+    (authority.map(trusting).transpose()).map_err(JoinClusterError::PostgresTls)
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, Unusable> {
+    Ok(fs::read(path).map_err(|error| format!("{}: {error}", path.display()))?)
+}
+
+fn roots(pem: &[u8]) -> Result<Arc<RootCertStore>, Unusable> {
+    let mut roots = RootCertStore::empty();
+    for root in CertificateDer::pem_slice_iter(pem) {
+        roots.add(root?)?;
+    }
+    if roots.is_empty() {
+        return Err("the authority's file holds no certificate".into());
+    }
+    Ok(Arc::new(roots))
+}
+
+fn client(
+    roots: Arc<RootCertStore>,
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, Unusable> {
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    Ok(ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots))
 }

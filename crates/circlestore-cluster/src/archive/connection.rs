@@ -2,41 +2,47 @@
 
 use std::{sync::Arc, time::Duration};
 
-use deadpool_postgres::{Manager, Object, Pool};
+use deadpool_postgres::{Hook, HookError, Manager, Object, Pool};
 use tokio_postgres::{
     Config, NoTls, Row,
-    config::{Host, TargetSessionAttrs},
+    config::{Host, SslMode, TargetSessionAttrs},
     types::ToSql,
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::{JoinClusterError, fault::Fault, tls::Credentials};
+use crate::{ClusterStorage, JoinClusterError, fault::Fault, tls};
 
 const CONNECTIONS: usize = 12;
 /// A frozen relay must not keep a store's row locked. A young table's statistics favour scans that
 /// cost dearly once it has grown, and every query here has an index.
-const SETTINGS: &str = "-c idle_in_transaction_session_timeout=5s -c enable_seqscan=off -c enable_bitmapscan=off \
-    -c client_min_messages=warning";
+/// They are statements, since a pooler such as PgBouncer refuses them as options of the connection.
+const SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s'; SET enable_seqscan = off;
+    SET enable_bitmapscan = off; SET client_min_messages = warning";
+/// A host's name can move to another node, which only a new connection finds.
+const LIFETIME: Duration = Duration::from_secs(300);
 
-/// A pool for each host in a URL. The archive chooses among them itself, since a standby can answer
-/// reads.
-pub(super) fn pools(
-    url: &str,
-    credentials: Option<&Credentials>,
-) -> Result<Vec<Pool>, JoinClusterError> {
-    let whole: Config = url.parse().map_err(JoinClusterError::PostgresUrl)?;
+/// A pool for each host in PostgreSQL's URL. The archive chooses among them itself, since a standby
+/// can answer reads.
+pub(super) fn pools(storage: &ClusterStorage) -> Result<Vec<Pool>, JoinClusterError> {
+    let (whole, tls) = (parse(storage)?, tls::for_postgres(storage)?);
+    if whole.get_ssl_mode() == SslMode::Require && tls.is_none() {
+        let cause = "its sslmode asks for TLS, and no authority was named";
+        return Err(JoinClusterError::PostgresTls(cause.into()));
+    }
     let pool = |(index, host)| {
         let port = whole.get_ports().get(index).or(whole.get_ports().first());
         let config = one_node(&whole, host, port.copied().unwrap_or(5432));
-        let manager = match credentials {
-            Some(credentials) => Manager::new(
-                config,
-                MakeRustlsConnect::new(credentials.anonymous.clone()),
-            ),
+        let manager = match tls.clone() {
+            Some(tls) => Manager::new(config, MakeRustlsConnect::new(tls)),
             None => Manager::new(config, NoTls),
         };
         Pool::builder(manager)
             .max_size(CONNECTIONS)
+            .post_create(Hook::async_fn(|client, _| {
+                Box::pin(async {
+                    (client.batch_execute(SETTINGS).await).map_err(HookError::Backend)
+                })
+            }))
             .build()
             .expect("a pool without timeouts needs no runtime")
     };
@@ -46,6 +52,22 @@ pub(super) fn pools(
     } else {
         Ok(pools)
     }
+}
+
+fn parse(storage: &ClusterStorage) -> Result<Config, JoinClusterError> {
+    let url = (storage.postgres.as_deref()).ok_or(JoinClusterError::Incomplete)?;
+    // The driver lacks these two modes. Over TLS the authority and the host's name are always checked.
+    let url = (url.replace("sslmode=verify-full", "sslmode=require"))
+        .replace("sslmode=verify-ca", "sslmode=require");
+    let mut config: Config = url.parse().map_err(JoinClusterError::PostgresUrl)?;
+    if storage.postgres_ca.is_some() {
+        if config.get_ssl_mode() == SslMode::Disable {
+            let cause = "its sslmode forbids TLS, and an authority was named";
+            return Err(JoinClusterError::PostgresTls(cause.into()));
+        }
+        config.ssl_mode(SslMode::Require);
+    }
+    Ok(config)
 }
 
 fn one_node(whole: &Config, host: &Host, port: u16) -> Config {
@@ -60,15 +82,12 @@ fn one_node(whole: &Config, host: &Host, port: u16) -> Config {
         .get_password()
         .map(|password| config.password(password));
     whole.get_dbname().map(|name| config.dbname(name));
+    whole.get_options().map(|options| config.options(options));
     config
         .port(port)
         .ssl_mode(whole.get_ssl_mode())
         .target_session_attrs(TargetSessionAttrs::Any)
         .application_name("circlestore relay")
-        .options(format!(
-            "{SETTINGS} {}",
-            whole.get_options().unwrap_or_default()
-        ))
         .connect_timeout(Duration::from_secs(2))
         .keepalives_idle(Duration::from_secs(5));
     config
@@ -90,10 +109,10 @@ where
     });
     let outcome = work(ArchiveConnection(loan.clone())).await;
     if let Some(mut loan) = Arc::into_inner(loan) {
-        loan.is_clean = matches!(
-            outcome,
-            Ok(_) | Err(Fault::NotPrimary | Fault::Behind(_) | Fault::Stale)
-        );
+        // A node that is not the primary is dialled anew, since its name may by now be the primary's.
+        let is_young = |client: &Object| Object::metrics(client).age() < LIFETIME;
+        loan.is_clean = matches!(outcome, Ok(_) | Err(Fault::Behind(_) | Fault::Stale))
+            && loan.client.as_ref().is_some_and(is_young);
     }
     outcome
 }

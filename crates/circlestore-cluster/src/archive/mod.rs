@@ -37,11 +37,10 @@ pub(crate) use self::{
     reading::Prefix,
 };
 use crate::{
-    JoinClusterError,
+    ClusterStorage, JoinClusterError,
     fault::Fault,
     format::FormatCheck,
     replicas::{Pace, Replicas},
-    tls::Credentials,
 };
 
 const PACE: Pace = Pace {
@@ -66,8 +65,8 @@ pub(crate) struct Archive {
 
 impl Archive {
     /// Nothing is dialled until the first request.
-    pub fn new(url: &str, credentials: Option<&Credentials>) -> Result<Self, JoinClusterError> {
-        let replicas = || connection::pools(url, credentials).map(Replicas::new);
+    pub fn new(storage: &ClusterStorage) -> Result<Self, JoinClusterError> {
+        let replicas = || connection::pools(storage).map(Replicas::new);
         let format = FormatCheck::of("PostgreSQL");
         Ok(Self {
             readers: replicas()?,

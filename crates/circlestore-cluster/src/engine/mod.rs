@@ -75,13 +75,7 @@ impl Clustered {
         let logs = Arc::new(OpenLogs {
             tail: EtcdTail::new(etcd.clone()),
             etcd,
-            archive: Archive::new(
-                storage
-                    .postgres
-                    .as_ref()
-                    .ok_or(JoinClusterError::Incomplete)?,
-                credentials.as_ref(),
-            )?,
+            archive: Archive::new(storage)?,
             metrics: ClusterMetrics::default(),
             tail_limit: storage.etcd_limit_bytes,
             retention: Duration::from_millis(storage.etcd_retention_ms),

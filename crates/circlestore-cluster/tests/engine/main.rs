@@ -1,5 +1,6 @@
 //! The clustered engine, against real etcd and PostgreSQL.
 
+mod authorities;
 mod contract;
 mod fixtures;
 mod log;

@@ -23,7 +23,7 @@ async fn engine(storage: ClusterStorage) -> Clustered {
     .unwrap()
 }
 
-async fn eventually<T>(attempt: impl AsyncFn() -> Result<T, EngineError>) -> T {
+pub async fn eventually<T>(attempt: impl AsyncFn() -> Result<T, EngineError>) -> T {
     for _ in 0..1800 {
         match attempt().await {
             Err(EngineError::Unavailable(_) | EngineError::Full) => {
