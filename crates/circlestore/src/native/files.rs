@@ -19,7 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 
-use super::{flusher::Flusher, folder::create_private, layout};
+use super::{file_locks, flusher::Flusher, folder::create_private, layout};
 use crate::{
     DatabaseFiles, Error, FileCopy, Result, database_name, database_number,
     storage::wait_while_busy,
@@ -300,6 +300,8 @@ impl Pieces {
 
 /// On a full disk the connection can only read: see `storage/full_disk.rs`.
 fn connect_with_log(file: &Path) -> Result<Connection> {
+    // It may be opened by a URI.
+    file_locks::isolate(file);
     let attempt = |name: &Path| -> Result<Connection> {
         let connection = connect(name)?;
         crate::prepare_new_database(&connection)?;
@@ -351,6 +353,7 @@ fn without_writing_the_index(file: &Path) -> PathBuf {
 }
 
 pub(super) fn connect(file: &Path) -> Result<Connection> {
+    file_locks::isolate(file);
     let mut connection =
         Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
     connection.busy_handler(Some(wait_while_busy))?;

@@ -20,7 +20,7 @@ use circlestore_rows::{
 };
 use rusqlite::{Connection, OpenFlags};
 
-use super::{Folder, Options, SystemEntropy, link::Dialer};
+use super::{Folder, Options, SystemEntropy, file_locks, link::Dialer};
 use crate::{
     Device, Error, NewStore, Result,
     api::enrolment::OtherSyncer,
@@ -81,6 +81,7 @@ fn open_source(from: &Path) -> Result<ExistingDatabase> {
     };
     // No absolute path can be taken for a URI.
     let from = fs::canonicalize(from).unwrap_or_else(|_| from.into());
+    file_locks::isolate(&from);
     let error = match open(&from, OpenFlags::empty()) {
         Ok(source) => return Ok(source),
         Err(error) => error,

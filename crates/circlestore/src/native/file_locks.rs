@@ -1,0 +1,253 @@
+//! Lets a database be shared with another copy of SQLite in this process, such as the platform's.
+//!
+//! SQLite's file locks belong to the process. Two copies of it do not see each other's, and each takes
+//! the other's away when it unlocks or closes a file. The other copy then believes that it is the last
+//! user, and deletes a write-ahead log that holds commits.
+//!
+//! So SQLite's system calls are replaced, for the databases that this library opens. Each connection
+//! then counts as a process of its own:
+//!
+//! - its locks belong to its open file description, and conflict with every other lock;
+//! - its file seems to be on a device of its own, so SQLite shares no locks between connections;
+//! - its descriptor is kept for reuse while anyone has a lock on the file, since closing it would
+//!   take away the locks of the other copy.
+
+use std::{
+    collections::BTreeSet,
+    ffi::{CStr, OsStr, c_char, c_int, c_void},
+    fs::{self, File},
+    os::{
+        fd::{AsRawFd, FromRawFd, IntoRawFd},
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
+    path::{Path, PathBuf},
+    sync::Once,
+};
+
+use parking_lot::Mutex;
+use rusqlite::ffi;
+
+static FILES: Mutex<Files> = Mutex::new(Files {
+    databases: BTreeSet::new(),
+    in_use: BTreeSet::new(),
+    spare: Vec::new(),
+});
+
+struct Files {
+    databases: BTreeSet<PathBuf>,
+    in_use: BTreeSet<c_int>,
+    spare: Vec<File>,
+}
+
+/// Applies to the connections to this database that are opened from now on.
+pub(super) fn isolate(database: &Path) {
+    static REPLACED: Once = Once::new();
+    REPLACED.call_once(replace_system_calls);
+    // SQLite resolves the name in the same way.
+    FILES.lock().databases.extend(fs::canonicalize(database));
+}
+
+impl Files {
+    /// SQLite locks only a database and the index of its log.
+    fn covers(&self, path: &[u8]) -> bool {
+        let database = path.strip_suffix(b"-shm").unwrap_or(path);
+        (self.databases).contains(Path::new(OsStr::from_bytes(database)))
+    }
+
+    fn take_spare(&mut self, path: &[u8], flags: c_int) -> Option<c_int> {
+        let identity = |file: fs::Metadata| (file.dev(), file.ino());
+        let wanted = fs::metadata(OsStr::from_bytes(path)).map(identity).ok()?;
+        let index = self.spare.iter().position(|file| {
+            // SAFETY: the descriptor is open, and this command takes no argument.
+            let has = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETFL) };
+            (has ^ flags) & libc::O_ACCMODE == 0
+                && file.metadata().map(identity).ok() == Some(wanted)
+        })?;
+        Some(self.spare.swap_remove(index).into_raw_fd())
+    }
+}
+
+/// Runs a lock command on the whole file. It fails where the system has no such locks.
+fn on_the_whole_file(descriptor: c_int, command: c_int, kind: c_int) -> Option<c_int> {
+    let mut lock = libc::flock {
+        l_type: kind as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: 0,
+        l_len: 0,
+        l_pid: 0,
+    };
+    // SAFETY: the lock commands take a pointer to a `flock`.
+    (unsafe { libc::fcntl(descriptor, command, &raw mut lock) } == 0).then_some(lock.l_type.into())
+}
+
+fn is_locked(descriptor: c_int) -> Option<bool> {
+    on_the_whole_file(descriptor, libc::F_OFD_GETLK, libc::F_WRLCK).map(|it| it != libc::F_UNLCK)
+}
+
+fn replace_system_calls() {
+    // `open` is last, since the others must be there for what it returns.
+    let calls: [(&CStr, *const ()); 4] = [
+        (c"close", close as _),
+        (c"fcntl", fcntl as _),
+        (c"fstat", fstat as _),
+        (c"open", open as _),
+    ];
+    // SAFETY: SQLite's VFS lasts as long as the process, and casts each pointer back to its call's type.
+    unsafe {
+        let vfs = ffi::sqlite3_vfs_find(c"unix".as_ptr());
+        if let Some(replace) = vfs.as_ref().and_then(|vfs| vfs.xSetSystemCall) {
+            for (name, call) in calls {
+                let call = std::mem::transmute::<*const (), ffi::sqlite3_syscall_ptr>(call);
+                replace(vfs, name.as_ptr(), call);
+            }
+        }
+    }
+}
+
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_int) -> c_int {
+    // SAFETY: SQLite passes a C string.
+    let (name, really_open) = (unsafe { CStr::from_ptr(path) }.to_bytes(), || unsafe {
+        libc::open(path, flags, mode)
+    });
+    if !FILES.lock().covers(name) {
+        return really_open();
+    }
+    let spare = FILES.lock().take_spare(name, flags);
+    let descriptor = spare.unwrap_or_else(really_open);
+    if descriptor >= 0 && is_locked(descriptor).is_some() {
+        FILES.lock().in_use.insert(descriptor);
+    }
+    descriptor
+}
+
+unsafe extern "C" fn close(descriptor: c_int) -> c_int {
+    let mut files = FILES.lock();
+    if !files.in_use.remove(&descriptor) {
+        drop(files);
+        // SAFETY: SQLite owns the descriptor, and has finished with it.
+        return unsafe { libc::close(descriptor) };
+    }
+    on_the_whole_file(descriptor, libc::F_OFD_SETLK, libc::F_UNLCK);
+    // SAFETY: as above.
+    files.spare.push(unsafe { File::from_raw_fd(descriptor) });
+    let is_free = |file: &mut File| {
+        is_locked(file.as_raw_fd()) != Some(true) || file.metadata().is_ok_and(|it| it.nlink() == 0)
+    };
+    let free: Vec<_> = files.spare.extract_if(.., is_free).collect();
+    // Closing a deleted file can take long.
+    drop((files, free));
+    0
+}
+
+/// SQLite calls this as a variadic function. On these targets a third argument is passed alike.
+unsafe extern "C" fn fcntl(descriptor: c_int, command: c_int, argument: *mut c_void) -> c_int {
+    let own = match command {
+        libc::F_GETLK => Some(libc::F_OFD_GETLK),
+        libc::F_SETLK => Some(libc::F_OFD_SETLK),
+        libc::F_SETLKW => Some(libc::F_OFD_SETLKW),
+        _ => None,
+    };
+    let own = own.filter(|_| FILES.lock().in_use.contains(&descriptor));
+    // SAFETY: a lock command's argument is a `flock`. Any other is passed on as it came.
+    unsafe {
+        if own.is_some() {
+            (*argument.cast::<libc::flock>()).l_pid = 0;
+        }
+        libc::fcntl(descriptor, own.unwrap_or(command), argument)
+    }
+}
+
+unsafe extern "C" fn fstat(descriptor: c_int, status: *mut libc::stat) -> c_int {
+    // SAFETY: SQLite passes a `stat`, which a call that succeeds has filled.
+    unsafe {
+        let outcome = libc::fstat(descriptor, status);
+        if outcome == 0 && FILES.lock().in_use.contains(&descriptor) {
+            (*status).st_dev = !(descriptor as libc::dev_t);
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::Connection;
+
+    use super::*;
+
+    /// Where SQLite's readers lock a database.
+    const SHARED_BYTES: libc::off_t = 0x4000_0002;
+
+    /// Locks as another copy of SQLite would, in this process's name.
+    fn lock_as_the_process(file: &File, kind: c_int) -> bool {
+        let mut lock = libc::flock {
+            l_type: kind as _,
+            l_whence: libc::SEEK_SET as _,
+            l_start: SHARED_BYTES,
+            l_len: 510,
+            l_pid: 0,
+        };
+        unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLK, &raw mut lock) == 0 }
+    }
+
+    fn database() -> (tempfile::TempDir, PathBuf, File) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("app.db");
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create_new(true)
+            .open(&path);
+        isolate(&path);
+        (folder, path, file.unwrap())
+    }
+
+    fn connect(path: &Path) -> Connection {
+        let connection = Connection::open(path).unwrap();
+        let sql =
+            "PRAGMA journal_mode = WAL; CREATE TABLE IF NOT EXISTS t (a); INSERT INTO t VALUES (1)";
+        connection.execute_batch(sql).unwrap();
+        connection
+    }
+
+    #[test]
+    fn another_sqlite_never_takes_itself_for_the_last_user_of_an_open_database() {
+        let (_folder, path, theirs) = database();
+        let connection = connect(&path);
+        drop((File::open(&path).unwrap(), connect(&path)));
+        assert!(!lock_as_the_process(&theirs, libc::F_WRLCK));
+        drop(connection);
+        assert!(lock_as_the_process(&theirs, libc::F_WRLCK));
+    }
+
+    #[test]
+    fn connections_leave_another_sqlites_locks_alone_and_do_not_pile_up_descriptors() {
+        let (_folder, path, theirs) = database();
+        drop(connect(&path));
+        let spare = || {
+            let inode = theirs.metadata().unwrap().ino();
+            let files = FILES.lock();
+            files
+                .spare
+                .iter()
+                .filter(|it| it.metadata().unwrap().ino() == inode)
+                .count()
+        };
+        assert!(lock_as_the_process(&theirs, libc::F_RDLCK));
+        (0..20).for_each(|_| drop(connect(&path)));
+        assert_eq!((is_locked(theirs.as_raw_fd()), spare()), (Some(true), 1));
+        assert!(lock_as_the_process(&theirs, libc::F_UNLCK));
+        drop(connect(&path));
+        assert_eq!(spare(), 0);
+    }
+
+    #[test]
+    fn two_connections_never_write_at_once() {
+        let (_folder, path, _theirs) = database();
+        let (first, second) = (connect(&path), connect(&path));
+        second.busy_timeout(std::time::Duration::ZERO).unwrap();
+        first.execute_batch("BEGIN IMMEDIATE").unwrap();
+        assert!(second.execute_batch("BEGIN IMMEDIATE").is_err());
+        first.execute_batch("COMMIT").unwrap();
+        second.execute_batch("BEGIN IMMEDIATE").unwrap();
+    }
+}
