@@ -141,6 +141,8 @@ fn change_name(change: &Change) -> &'static str {
         Change::Circle(CircleChange::Remove { .. }) => "remove",
         Change::Key(KeyChange::Open(_)) => "open epoch",
         Change::Snapshot(_) => "roster snapshot",
+        Change::Recovery(circlestore_protocol::RecoveryChange::Resume(_)) => "resume",
+        Change::Recovery(circlestore_protocol::RecoveryChange::Confirm { .. }) => "confirm members",
         Change::Key(KeyChange::AskKey(_)) => "ask for key",
         Change::Key(KeyChange::Rewrap(..)) => "wrap again",
         Change::Store(StoreChange::Keeper { .. }) => "keeper",

@@ -287,6 +287,8 @@ pub enum Change {
     Key(KeyChange),
     /// To what either kind of roster remembers.
     Snapshot(Box<Snapshot>),
+    /// To where either kind of audience continues, after its log has lost its end.
+    Recovery(crate::RecoveryChange),
 }
 
 /// How a store starts. Its founder signs this, so every device that trusts the store's id knows it.
@@ -502,7 +504,11 @@ impl Change {
         match self {
             Self::Store(StoreChange::Found { start, .. }) => Some(start.format()),
             Self::Store(StoreChange::Set(Setting::Format(format))) => Some(*format),
-            Self::Store(_) | Self::Circle(_) | Self::Key(_) | Self::Snapshot(_) => None,
+            Self::Store(_)
+            | Self::Circle(_)
+            | Self::Key(_)
+            | Self::Snapshot(_)
+            | Self::Recovery(_) => None,
         }
     }
 
@@ -571,7 +577,7 @@ impl Change {
     pub fn motion(&self) -> Option<Motion> {
         match self {
             Self::Store(change) => Motion::of(change),
-            Self::Circle(_) | Self::Key(_) | Self::Snapshot(_) => None,
+            Self::Circle(_) | Self::Key(_) | Self::Snapshot(_) | Self::Recovery(_) => None,
         }
     }
 
@@ -620,7 +626,8 @@ impl Change {
                 | CircleChange::Enter { .. },
             )
             | Self::Key(KeyChange::AskKey(_))
-            | Self::Snapshot(_) => true,
+            | Self::Snapshot(_)
+            | Self::Recovery(_) => true,
         }
     }
 }

@@ -147,6 +147,11 @@ pub enum Intent {
         expires: u64,
         user: UserId,
     },
+    /// Ends the doubt that a lost change has raised.
+    ConfirmMembers {
+        audience: Audience,
+        lost: crate::Hash,
+    },
 }
 
 impl Intent {
@@ -530,7 +535,9 @@ impl Composer<'_> {
             .ok()?
         {
             (_, Change::Store(change)) => Motion::of(&change),
-            (_, Change::Circle(_) | Change::Key(_) | Change::Snapshot(_)) => None,
+            (_, Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) | Change::Recovery(_)) => {
+                None
+            }
         }
     }
 
@@ -804,6 +811,10 @@ impl Composer<'_> {
                 )
             }
             Intent::Restart(step) => (store, Change::Store(StoreChange::Restart(step))),
+            Intent::ConfirmMembers { audience, lost } => (
+                audience,
+                Change::Recovery(crate::RecoveryChange::Confirm { lost }),
+            ),
             Intent::Open { audience, void } => (
                 audience,
                 Change::Key(KeyChange::Open(self.opening(audience, void, minted, rng))),

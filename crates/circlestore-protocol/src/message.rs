@@ -204,6 +204,8 @@ pub enum ToRelay {
     /// From version 6: the device has no roster change left to give back in the open restart. A restored relay
     /// that has been waiting for it goes on. There is no answer.
     ChangesGivenBack,
+    /// Says what the device has of a log that may have lost its end. Answered by `Standing`.
+    Report(Box<crate::Report>),
 }
 
 /// Some of an audience's history.
@@ -376,6 +378,8 @@ pub enum ToDevice {
         entries: Vec<PositionedEntry>,
         /// The wraps.
         wraps: Vec<Wrap>,
+        /// What the device needs to return the changes.
+        stamps: crate::Stamps,
     },
     /// The device's own entries between its data cursor and the head of `Welcome`, in order.
     Own(Vec<EntryReceipt>),
@@ -486,4 +490,9 @@ pub enum ToDevice {
     /// Begins a greeting if the relay has trimmed the record of [`Hello::roster`], and so cannot check that
     /// mark. It names the latest restart. A device that has not read that one may have followed a lost log.
     EarlierRestart(WriteId),
+    /// Answers a `Hello` if the store is stopped, or the device's marks are not on its log. Only
+    /// `Report`, the `Submit` of the store's resume, and another `Hello` may follow.
+    Parted,
+    /// Answers `Report`.
+    Standing(Box<crate::Standing>),
 }

@@ -179,6 +179,7 @@ impl Change {
         match &mut change {
             Self::Key(_)
             | Self::Snapshot(_)
+            | Self::Recovery(_)
             | Self::Store(
                 StoreChange::Found { .. }
                 | StoreChange::Restart(_)

@@ -66,7 +66,7 @@ pub(crate) fn compose(
             invitee: Invitee::NewUser { epoch, name, .. },
             ..
         }) => (*epoch, *name) = seal_name()?,
-        Change::Store(_) | Change::Key(_) | Change::Snapshot(_) => {}
+        Change::Store(_) | Change::Key(_) | Change::Snapshot(_) | Change::Recovery(_) => {}
         Change::Circle(CircleChange::Create { recipients, .. }) => {
             *recipients = digest(&rosters.store().first_members(actor()?, now))
         }

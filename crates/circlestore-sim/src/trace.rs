@@ -78,7 +78,7 @@ pub fn describe_reply(message: &ToDevice) -> String {
     };
     match message {
         ToDevice::Challenge { .. } => "Challenge".into(),
-        ToDevice::Rosters { entries, wraps } => {
+        ToDevice::Rosters { entries, wraps, .. } => {
             let wraps: Vec<_> = wraps
                 .iter()
                 .map(|wrap| format!("{} {}", wrap.audience, wrap.epoch.0))

@@ -73,9 +73,11 @@ impl Rosters {
             Change::Store(StoreChange::Join { invite, .. }) => {
                 self.safely_replaced(invite).is_some()
             }
-            Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => {
-                carefully_removed(roster).is_some_and(|users| !stays(users))
-            }
+            Change::Store(_)
+            | Change::Circle(_)
+            | Change::Key(_)
+            | Change::Snapshot(_)
+            | Change::Recovery(_) => carefully_removed(roster).is_some_and(|users| !stays(users)),
         };
         is_such && roster.returned.is_none()
     }
@@ -157,7 +159,7 @@ impl Rosters {
                 !Motion::of(change).is_some_and(is_seconded)
                     && circles.any(|it| is_taken(it, &users, it.has_lost_a_member_to(store, admin)))
             }
-            Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => false,
+            Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) | Change::Recovery(_) => false,
         }
     }
 

@@ -82,7 +82,7 @@ impl Rosters {
             {
                 Necessity::Reopening
             }
-            Change::Store(StoreChange::Anchor(_)) => Necessity::Reopening,
+            Change::Store(StoreChange::Anchor(_)) | Change::Recovery(_) => Necessity::Reopening,
             Change::Key(KeyChange::AskKey(_)) => Necessity::Ask,
             Change::Key(KeyChange::Rewrap(..)) => Necessity::Answer,
             Change::Store(StoreChange::Invite { .. } | StoreChange::Copy { .. })
@@ -202,6 +202,7 @@ impl Rosters {
             Change::Store(StoreChange::Found { .. } | StoreChange::Invite { .. })
             | Change::Circle(CircleChange::Create { .. })
             | Change::Key(KeyChange::Open(_) | KeyChange::AskKey(_))
+            | Change::Recovery(_)
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
@@ -252,6 +253,7 @@ impl Rosters {
             )
             | Change::Key(KeyChange::Open(_) | KeyChange::AskKey(_) | KeyChange::Rewrap(..))
             | Change::Snapshot(_)
+            | Change::Recovery(_)
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }

@@ -19,6 +19,7 @@ mod packed;
 mod passes;
 mod principal;
 mod restarts;
+mod resumes;
 mod rows;
 mod snapshot;
 mod sorted;
@@ -44,6 +45,7 @@ pub use self::{
     known_circles::{ExpectedCircles, KnownCircles},
     principal::{CodeSignature, Endorsement, Origin, Principal, PrincipalKind},
     restarts::{Restart, Restarts},
+    resumes::{Confirmation, Resumption},
     rows::{RosterLoader, RowKey},
     snapshot::{Adopted, SnapshotArchive},
     store::{MigrationLink, SchemaStanding, StoreRoster},
@@ -52,8 +54,8 @@ pub use self::{
     wraps::RequiredWrap,
 };
 use crate::{
-    Audience, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry, Epoch, Hash,
-    KeyChange, Part, Position, PublicKeys, Rejection, Role, RosterChange, StoreId, UserId,
+    Audience, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry, Epoch, Extended,
+    Hash, KeyChange, Part, Position, PublicKeys, Rejection, Role, RosterChange, StoreId, UserId,
     VerifiedEntry, WriteKind, codec::digest, denial::require,
 };
 
@@ -96,7 +98,7 @@ impl Period {
 }
 
 /// What the store's roster and a circle's have in common.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 struct RosterCore {
     chain: Chain,
     epochs: Epochs,
@@ -110,6 +112,34 @@ struct RosterCore {
     snapshot: snapshot::SnapshotMark,
     /// See [`Rosters::horizon`].
     horizon: Position,
+    /// It is encoded with the horizon, so that a roster which has none keeps its bytes.
+    recoveries: resumes::Recoveries,
+}
+
+impl Serialize for RosterCore {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let chains = (&self.chain, &self.epochs, &self.numbers);
+        let marks = (self.numbered_since, self.first_entry, self.snapshot);
+        (chains, marks, self.extended_horizon()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for RosterCore {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let ((chain, epochs, numbers), marks, Extended(horizon, recoveries)) =
+            Deserialize::deserialize(deserializer)?;
+        let (numbered_since, first_entry, snapshot) = marks;
+        Ok(Self {
+            chain,
+            epochs,
+            numbers,
+            numbered_since,
+            first_entry,
+            snapshot,
+            horizon: Position(horizon),
+            recoveries: recoveries.unwrap_or_default(),
+        })
+    }
 }
 
 /// What a device's next change to a roster must come after.
@@ -126,7 +156,7 @@ type CoreSummary = (
     Chain,
     (Position, Hash),
     snapshot::SnapshotMark,
-    Position,
+    Extended<resumes::Recoveries>,
     u64,
 );
 
@@ -162,19 +192,26 @@ impl RosterCore {
             self.chain.clone(),
             self.first_entry,
             self.snapshot,
-            self.horizon,
+            self.extended_horizon(),
             self.numbered_since,
         )
     }
 
+    fn extended_horizon(&self) -> Extended<resumes::Recoveries> {
+        let recoveries = Some(&self.recoveries).filter(|it| !it.is_empty());
+        Extended(self.horizon.0, recoveries.cloned())
+    }
+
     fn restore(&mut self, summary: CoreSummary) {
+        let recoveries;
         (
             self.chain,
             self.first_entry,
             self.snapshot,
-            self.horizon,
+            Extended(self.horizon.0, recoveries),
             self.numbered_since,
         ) = summary;
+        self.recoveries = recoveries.unwrap_or_default();
     }
 
     /// Its share of what a snapshot forgets.
@@ -300,6 +337,8 @@ impl Rosters {
         )?;
         require(self.remembers(part.audience, position), Denial::Stale)?;
         let user = self.store.acting_user(entry.author, position)?;
+        let is_source =
+            |kind| self.publishes_as_source(entry.author, kind, part.audience, position);
         let is_for_keepers = |kind: &WriteKind| {
             matches!(
                 kind,
@@ -308,7 +347,7 @@ impl Rosters {
         };
         if entry
             .write()
-            .is_some_and(|write| is_for_keepers(&write.kind))
+            .is_some_and(|write| is_for_keepers(&write.kind) && !is_source(&write.kind))
             && part.audience == Audience::Store
         {
             require(
@@ -365,7 +404,7 @@ impl Rosters {
         if let WriteKind::Returned(write) = kind {
             return self.gives_back_as_custodian(device, write.author, audience, position);
         }
-        kind.is_open_to_read_only()
+        kind.is_open_to_read_only() || self.publishes_as_source(device, kind, audience, position)
     }
 
     /// Whether a user is the custodian, and a circle's only member.
@@ -436,6 +475,9 @@ impl Rosters {
             (_, Change::Snapshot(snapshot)) => {
                 self.decide_snapshot(author, roster, snapshot, position)
             }
+            (_, Change::Recovery(change)) => {
+                self.decide_recovery(author, *audience, change, position)
+            }
             (None, Change::Store(change)) => self.store.decide(self.id, author, change),
             (Some(circle), Change::Circle(change)) => {
                 self.decide_in_circle(author, circle, roster, change, position)
@@ -489,9 +531,11 @@ impl Rosters {
                 users,
                 recipients,
                 passes,
+                decided_at,
                 ..
             } => {
                 roster?.decide(&self.store, author, change, position)?;
+                self.check_decided_since_resume(*decided_at, position)?;
                 self.check_passes(users, passes, position)?;
                 check_recipients(&self.let_in(circle, users, passes, position), recipients)
             }
@@ -500,9 +544,13 @@ impl Rosters {
                 recipients,
             ),
             CircleChange::Confirm {
-                user, recipients, ..
+                user,
+                recipients,
+                decided_at,
+                ..
             } => {
                 roster?.decide(&self.store, author, change, position)?;
+                self.check_decided_since_resume(*decided_at, position)?;
                 check_recipients(&[*user], recipients)
             }
             CircleChange::Rename { epoch, .. } => {
@@ -642,6 +690,9 @@ impl Rosters {
         if let Change::Snapshot(snapshot) = change {
             self.enact_snapshot(roster.audience, snapshot, position);
         }
+        if let Change::Recovery(change) = change {
+            self.enact_recovery(author, roster.audience, change, position);
+        }
         let circle = roster.audience.circle().and_then(|it| self.circle(it));
         let lacks_history = circle.is_some_and(CircleRoster::lacks_history);
         let record = match roster.audience {
@@ -678,6 +729,13 @@ impl Rosters {
         match audience {
             Audience::Store => Some(&self.store.record),
             Audience::Circle(circle) => self.circle(circle).map(|circle| &circle.record),
+        }
+    }
+
+    fn record_mut(&mut self, audience: Audience) -> Option<&mut RosterCore> {
+        match audience {
+            Audience::Store => Some(&mut self.store.record),
+            Audience::Circle(id) => Some(&mut Arc::make_mut(self.circles.get_mut(&id)?).record),
         }
     }
 

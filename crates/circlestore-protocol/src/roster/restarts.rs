@@ -235,7 +235,8 @@ impl Rosters {
             )
             | Change::Store(_)
             | Change::Key(_)
-            | Change::Snapshot(_) => true,
+            | Change::Snapshot(_)
+            | Change::Recovery(_) => true,
         };
         require(may, Rejection::NotPermitted)
     }

@@ -226,7 +226,9 @@ impl Rosters {
                         .map(|device| Key::Ask(audience, *epoch, *device)),
                 );
             }
-            Change::Store(StoreChange::Anchor(_)) => keys.push(Key::Migrations),
+            Change::Store(StoreChange::Anchor(_)) | Change::Recovery(_) => {
+                keys.push(Key::Migrations)
+            }
             Change::Store(StoreChange::Keeper { user, .. }) => keys.push(Key::Keeper(*user)),
             Change::Store(
                 StoreChange::Found { .. }
@@ -375,16 +377,7 @@ impl RosterLoader {
     }
 
     fn record(&mut self, audience: Audience) -> Result<&mut RosterCore, Undecodable> {
-        match audience {
-            Audience::Store => Ok(&mut self.rosters.store.record),
-            Audience::Circle(id) => Ok(&mut self
-                .rosters
-                .circles
-                .get_mut(&id)
-                .map(Arc::make_mut)
-                .ok_or(Undecodable::Misplaced)?
-                .record),
-        }
+        (self.rosters.record_mut(audience)).ok_or(Undecodable::Misplaced)
     }
 }
 

@@ -233,7 +233,8 @@ impl Rosters {
                 | CircleChange::Close { .. },
             )
             | Change::Key(KeyChange::AskKey(_))
-            | Change::Snapshot(_) => Vec::new(),
+            | Change::Snapshot(_)
+            | Change::Recovery(_) => Vec::new(),
         }
     }
 

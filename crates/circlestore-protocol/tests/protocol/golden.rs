@@ -139,6 +139,7 @@ fn vectors() -> String {
         ToDevice::Rosters {
             entries: vec![PositionedEntry { position, entry }],
             wraps,
+            stamps: Default::default(),
         },
         ToDevice::Snapshots(snapshots.into()),
         ToDevice::SnapshotBytes(vec![7; 3].into()),

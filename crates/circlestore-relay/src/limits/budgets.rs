@@ -65,6 +65,7 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
         )
         | Change::Key(KeyChange::Open(_) | KeyChange::AskKey(_) | KeyChange::Rewrap(..))
         | Change::Snapshot(_)
+        | Change::Recovery(_)
         | Change::Circle(
             CircleChange::Confirm { .. }
             | CircleChange::Rename { .. }

@@ -55,7 +55,8 @@ impl Removals {
                 | CircleChange::Enter { .. },
             )
             | Change::Key(_)
-            | Change::Snapshot(_) => return,
+            | Change::Snapshot(_)
+            | Change::Recovery(_) => return,
         };
         let owners = devices
             .iter()

@@ -113,7 +113,11 @@ pub(super) async fn send_rosters(
         let own = page.items.into_iter().map(|filed| filed.wrap);
         let wraps = own.chain(spares.drain(..)).collect();
         let entries = std::mem::take(&mut entries);
-        let message = encode(&ToDevice::Rosters { entries, wraps });
+        let message = encode(&ToDevice::Rosters {
+            entries,
+            wraps,
+            stamps: Default::default(),
+        });
         outlet.send_data(message.into(), DataKind::Urgent).await?;
     }
     Ok(first.is_some())
@@ -258,7 +262,11 @@ async fn send_all_but_last_page(
 
 fn changes_alone(entries: Vec<PositionedEntry>) -> ToDevice {
     let wraps = Vec::new();
-    ToDevice::Rosters { entries, wraps }
+    ToDevice::Rosters {
+        entries,
+        wraps,
+        stamps: Default::default(),
+    }
 }
 
 /// Reading a young circle from here, and not from the log's start, keeps the read within the tail.

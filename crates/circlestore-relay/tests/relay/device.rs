@@ -202,7 +202,7 @@ impl Device {
 
     pub fn handle(&mut self, message: ToDevice) {
         match message {
-            ToDevice::Rosters { entries, wraps } => {
+            ToDevice::Rosters { entries, wraps, .. } => {
                 entries
                     .into_iter()
                     .for_each(|positioned| self.take_change(positioned));

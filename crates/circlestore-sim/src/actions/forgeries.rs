@@ -113,6 +113,7 @@ pub fn delivery(head: Position, entry: Entry) -> Vec<ToDevice> {
             ToDevice::Private(entries)
         } else {
             ToDevice::Rosters {
+                stamps: Default::default(),
                 entries,
                 wraps: Vec::new(),
             }

@@ -114,7 +114,7 @@ impl Members {
                 let exposed: Vec<_> = self.absent.keys().copied().filter(is_exposed).collect();
                 self.barred.extend(exposed);
             }
-            (_, Change::Key(_)) => {}
+            (_, Change::Key(_) | Change::Recovery(_)) => {}
             // Nobody can tell who made a forgotten invite, so an add that comes this late needs its pass.
             (_, Change::Snapshot(snapshot)) => {
                 for code in &snapshot.terms.forgets {
@@ -257,6 +257,13 @@ impl Members {
         };
         match (change, audience.circle()) {
             (Change::Key(_), _) => true,
+            (Change::Recovery(_), Some(circle)) if !self.admins.contains(&user) => {
+                let is_own_resume = |it: &circlestore_protocol::Resume| {
+                    it.source.is_none_or(|source| source == author)
+                };
+                self.manages(author, circle) || change.resume().is_some_and(is_own_resume)
+            }
+            (Change::Recovery(_), _) => self.admins.contains(&user),
             (Change::Snapshot(_), None) => self.admins.contains(&user),
             (Change::Snapshot(_), Some(circle)) => self.manages(author, circle),
             (Change::Store(change), _) => {

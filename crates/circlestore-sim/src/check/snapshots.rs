@@ -53,7 +53,7 @@ impl Checker {
         let snapshots = self.entries().filter_map(|(at, entry)| {
             match &entry.roster().filter(|it| it.audience == audience)?.change {
                 Change::Snapshot(snapshot) => Some((at, snapshot.terms.horizon.0)),
-                Change::Store(_) | Change::Circle(_) | Change::Key(_) => None,
+                Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Recovery(_) => None,
             }
         });
         snapshots.last().unwrap_or_default()

@@ -14,6 +14,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::Add { .. } => "add",
         Intent::Remove { .. } => "remove",
         Intent::Confirm { .. } => "confirm",
+        Intent::ConfirmMembers { .. } => "confirm-members",
         Intent::Rename { .. } => "rename",
         Intent::Close { .. } => "close",
         Intent::Revoke { .. } | Intent::RevokeLineage { .. } => "revoke",
@@ -80,6 +81,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
             json!({ "users": texts(users), "devices": texts(devices) })
         }
         Intent::Enter { circle, .. } => json!({ "circle": circle.to_string() }),
+        Intent::ConfirmMembers { audience, .. } => json!({ "audience": audience.to_string() }),
         Intent::Anchor(anchor) => json!({ "migration": anchor.applied_at.0 }),
         Intent::Restart(step) => json!({ "step": step.name() }),
         Intent::Create { name } => json!({ "name": name }),

@@ -205,7 +205,11 @@ fn a_device_stops_at_a_raise_that_it_cannot_follow_even_if_the_relay_sends_it_on
         if let ToDevice::Welcome { .. } = message {
             let (entry, wraps) = (entry.clone(), Vec::new());
             let entries = vec![PositionedEntry { position, entry }];
-            *message = ToDevice::Rosters { entries, wraps };
+            *message = ToDevice::Rosters {
+                entries,
+                wraps,
+                stamps: Default::default(),
+            };
         } else if let ToDevice::Block(_) = message {
             *message = ToDevice::Wait;
         }

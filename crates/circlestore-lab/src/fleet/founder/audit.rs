@@ -73,6 +73,7 @@ impl<'a> Founder<'a> {
                     ToDevice::Rosters {
                         entries,
                         wraps: more,
+                        ..
                     } => {
                         wraps.extend(more);
                         entries

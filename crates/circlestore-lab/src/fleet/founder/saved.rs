@@ -46,7 +46,7 @@ impl<'a> Founder<'a> {
                 let (mut changes, mut all_wraps) = (Vec::new(), Vec::new());
                 loop {
                     match self.pipeline.receive(&mut socket).await? {
-                        ToDevice::Rosters { entries, wraps } => {
+                        ToDevice::Rosters { entries, wraps, .. } => {
                             changes.extend(entries);
                             all_wraps.extend(wraps);
                         }

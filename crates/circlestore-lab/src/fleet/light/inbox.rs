@@ -51,7 +51,7 @@ impl Light {
                 let deliveries = self.open_circle_parts(entries, false, now)?;
                 self.private.extend(deliveries);
             }
-            ToDevice::Rosters { entries, wraps } => self.read_rosters(entries, &wraps, now)?,
+            ToDevice::Rosters { entries, wraps, .. } => self.read_rosters(entries, &wraps, now)?,
             ToDevice::Own(receipts) => receipts
                 .into_iter()
                 .for_each(|receipt| self.saved(receipt, now)),

@@ -224,7 +224,9 @@ fn snapshot_in(entry: &VerifiedEntry) -> Result<(crate::Head, &Snapshot), Denial
     let roster = roster.ok_or(Denial::Invalid)?;
     match &roster.change {
         Change::Snapshot(snapshot) => Ok((roster.seen, snapshot)),
-        Change::Store(_) | Change::Circle(_) | Change::Key(_) => Err(Denial::Invalid),
+        Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Recovery(_) => {
+            Err(Denial::Invalid)
+        }
     }
 }
 

@@ -35,7 +35,8 @@ impl StoreRoster {
                 StoreChange::Found { .. } | StoreChange::Join { .. } | StoreChange::Copy { .. },
             )
             | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..))
-            | Change::Snapshot(_) => false,
+            | Change::Snapshot(_)
+            | Change::Recovery(_) => false,
             // A reset may have taken back the migration that its author had applied.
             Change::Store(StoreChange::Anchor(_)) => {
                 (self.record.epochs.iter()).any(|it| it.voided_at > Some(seen))

@@ -226,10 +226,20 @@ impl StoreRoster {
         self.migrations[index].witnesses = witnesses;
     }
 
+    /// Forgets the migrations that had not applied by the position from which the store resumes.
+    pub(in crate::roster) fn drop_migrations_after(&mut self, cut: Position) {
+        let stays = |link: &MigrationLink| link.witnesses.iter().any(|(_, at)| *at <= cut);
+        let last = self.migrations.iter().rposition(stays);
+        self.migrations.truncate(last.map_or(0, |it| it + 1));
+    }
+
     /// Whether it has every link that can no longer have been replaced in `earlier`.
     pub(super) fn keeps_migrations_of(&self, earlier: &Self) -> bool {
         let is_enrolled = |link| self.witnesses_of(link).count() > 0;
-        let mut links = earlier.migrations.iter().enumerate();
+        // A resume may have dropped any link that had not applied by its cut.
+        let cut = (self.record.recoveries).lowest_cut_after(earlier.record.chain.last());
+        let links = earlier.migrations.iter().enumerate();
+        let mut links = links.filter(|(_, it)| it.had_applied_by(cut));
         links.all(|(index, was)| {
             let is_kept = (self.migrations.get(index)).is_some_and(|it| it.head == was.head);
             is_kept || !(was.is_settled() || is_enrolled(was))

@@ -1,8 +1,8 @@
 //! An entry of the log, in the words of an audit.
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, DeviceId, Intent, Invitee, KeyChange, Position, SealPurpose,
-    StoreChange, UserId, WriteId,
+    Audience, Change, CircleChange, DeviceId, Intent, Invitee, KeyChange, Position, RecoveryChange,
+    SealPurpose, StoreChange, UserId, WriteId,
 };
 use circlestore_rows::LoggedChange;
 use serde_json::{Value as Json, json};
@@ -159,6 +159,11 @@ pub(super) fn roster_audit_action(
             ("close", json!({ "closed": closed }))
         }
         Change::Store(StoreChange::Restart(step)) => ("restart", describe(&Intent::Restart(*step))),
+        Change::Recovery(RecoveryChange::Resume(resume)) => {
+            let source = resume.source.map(|it| it.to_string());
+            ("resume", json!({ "cut": resume.cut.0, "source": source }))
+        }
+        Change::Recovery(RecoveryChange::Confirm { .. }) => ("confirm-members", json!({})),
         Change::Circle(CircleChange::Enter { .. }) => ("enter", json!({})),
         Change::Store(StoreChange::Join { invite, .. }) => {
             ("join", json!({ "code": invite.to_string() }))

@@ -236,7 +236,7 @@ impl Greeting {
                 self.challenge = Some(nonce);
                 self.answer(store)
             }
-            (ToDevice::Rosters { entries, wraps }, ConnectionPurpose::Code(invited), true) => {
+            (ToDevice::Rosters { entries, wraps, .. }, ConnectionPurpose::Code(invited), true) => {
                 invited.read(entries)?;
                 for wrap in &wraps {
                     invited

@@ -259,7 +259,12 @@ impl Session {
     ) -> Result<Option<InboundMessage<PositionedEntry>>> {
         let step = |action, entries| Ok(Some(InboundMessage { action, entries }));
         match (message, self.is_welcome()) {
-            (ToDevice::Rosters { mut entries, wraps }, _) => {
+            (
+                ToDevice::Rosters {
+                    mut entries, wraps, ..
+                },
+                _,
+            ) => {
                 entries.retain(|positioned| {
                     !crate::sync::receive::rosters::is_known(
                         &sync_state.rosters,

@@ -152,7 +152,9 @@ fn read_change(
     }
     let revoked = match change {
         Change::Store(change) => batch.sync_state.rosters.store().revoked_by(change),
-        Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => BTreeSet::new(),
+        Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) | Change::Recovery(_) => {
+            BTreeSet::new()
+        }
     };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
     let horizon = batch.sync_state.rosters.horizon(Audience::Store);
@@ -259,6 +261,7 @@ fn read_change(
         }
         Change::Key(KeyChange::Open(opening)) => give_up_epochs(batch, *audience, &opening.void),
         Change::Snapshot(_) => snapshots::follow_snapshot(batch, *audience),
+        Change::Recovery(_) => Ok(()),
         Change::Store(StoreChange::Invite {
             keys,
             invitee: Invitee::PaperKey,
@@ -563,7 +566,8 @@ fn note_for_directory(
         }
         Change::Store(StoreChange::Revoke { .. } | StoreChange::Anchor(_))
         | Change::Key(_)
-        | Change::Snapshot(_) => {}
+        | Change::Snapshot(_)
+        | Change::Recovery(_) => {}
     }
 }
 

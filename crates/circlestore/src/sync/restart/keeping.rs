@@ -314,7 +314,11 @@ pub(in crate::sync) fn note_change(
             ..
         })
         | Change::Circle(CircleChange::Rename { epoch, name, .. }) => Some((*epoch, name.clone())),
-        Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => None,
+        Change::Store(_)
+        | Change::Circle(_)
+        | Change::Key(_)
+        | Change::Snapshot(_)
+        | Change::Recovery(_) => None,
     };
     let (database, kept) = (&*batch.database, KeptChange { first, name });
     database
