@@ -316,7 +316,7 @@ mod tests {
     use std::sync::Arc;
 
     use circlestore::{NewStore, SystemEntropy};
-    use circlestore_protocol::message::{DRAFT, ToDevice};
+    use circlestore_protocol::message::{ToDevice, VERSION};
 
     use super::*;
 
@@ -335,7 +335,7 @@ mod tests {
         let now = 3 * round_trip_ms;
         assert!(!hangs_up(&mut follower, now));
         let challenge = ToDevice::Challenge {
-            version: DRAFT,
+            version: VERSION,
             nonce: [0; 16],
             unix_ms: 0,
         };

@@ -146,9 +146,7 @@ pub fn upgrade(device: &Device, output: Output) -> Result<()> {
         circlestore_protocol::StoreFormat::NEWEST,
     );
     let text = match is_due {
-        true => format!(
-            "The store will have format {format} once this device syncs with relays that all read it."
-        ),
+        true => format!("The store will have format {format} once this device syncs."),
         false => format!("The store has format {format} already."),
     };
     output.reply(

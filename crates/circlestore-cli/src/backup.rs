@@ -10,11 +10,11 @@ use std::{
 };
 
 use circlestore_cluster::{ClusterStorage, Clustered};
-use circlestore_protocol::{StoreFormat, StoreId};
+use circlestore_protocol::StoreId;
 use circlestore_relay::{
     TransferError,
     engine::{Embedded, Engine},
-    format_of, mark_as_restored,
+    mark_as_restored,
     record::Tip,
     transfer,
 };
@@ -172,7 +172,7 @@ pub fn restore(arguments: Restore, output: Output) -> Result<()> {
                 copy(
                     &source,
                     logs.store,
-                    &cluster_for(&source, logs.store, &logs.storage).await?,
+                    &Clustered::connect_as_destination(&logs.storage).await?,
                     is_gated,
                 )
                 .await
@@ -194,27 +194,13 @@ pub fn move_to_cluster(
         let moved = copy(
             &source,
             None,
-            &cluster_for(&source, None, &storage).await?,
+            &Clustered::connect_as_destination(&storage).await?,
             false,
         )
         .await?;
         source.retire().await?;
         Ok(moved)
     })
-}
-
-/// Connects to a cluster that can take the source's stores.
-async fn cluster_for(
-    source: &dyn Engine,
-    only: Option<StoreId>,
-    storage: &ClusterStorage,
-) -> Result<Clustered> {
-    let mut newest = StoreFormat::FIRST;
-    for store in stores(source, only).await? {
-        // The copy reports a damaged store, and goes on with the others.
-        newest = newest.max((format_of(store, source).await).unwrap_or(StoreFormat::NEWEST));
-    }
-    Ok(Clustered::connect_as_destination(storage, newest).await?)
 }
 
 async fn stores(source: &dyn Engine, only: Option<StoreId>) -> Result<Vec<StoreId>> {

@@ -40,10 +40,6 @@ pub struct Init {
     /// key. This can only be done before anyone is invited
     #[arg(long, value_name = "NAME")]
     custodian: Option<String>,
-    /// Start in the previous format, for relays or apps that are not upgraded yet. The store lacks the
-    /// newest format's defences until `circlestore upgrade`
-    #[arg(long)]
-    old_format: bool,
 }
 
 #[derive(clap::Args)]
@@ -83,7 +79,6 @@ pub fn init(
         user,
         token,
         custodian,
-        old_format,
     }: Init,
     output: Output,
 ) -> Result<()> {
@@ -100,9 +95,6 @@ pub fn init(
         }
         None => Device::prepare_create(path, &new, options)?,
     };
-    if old_format {
-        device.found_in_format(circlestore_protocol::StoreFormat::FIRST)?;
-    }
     folder.remember()?;
     progress::sync(&device, None)?;
     let store = device.store();

@@ -94,9 +94,9 @@ pub struct Peering {
     /// What other relays dial, if not that address; the certificate must name its host
     #[cfg_attr(feature = "clap", arg(long, value_name = "HOST:PORT"))]
     pub peer_advertise: Option<String>,
-    /// How long every relay must have been able to read a newer format before the logs are converted
-    /// to it; until then a relay can go back to its older version
-    #[cfg_attr(feature = "clap", arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration))]
+    /// How long after the last earlier relay has stopped the logs are converted to this version's format; until
+    /// then this version serves no device, and a relay can go back to its earlier version
+    #[cfg_attr(feature = "clap", arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration))]
     pub convert_after: std::time::Duration,
 }
 
@@ -105,7 +105,7 @@ impl Default for Peering {
         Self {
             peer_listen: ([127, 0, 0, 1], 0).into(),
             peer_advertise: None,
-            convert_after: std::time::Duration::from_secs(3600),
+            convert_after: std::time::Duration::from_secs(5),
         }
     }
 }
@@ -149,12 +149,12 @@ pub enum JoinClusterError {
     /// Another version wrote the logs.
     #[error(transparent)]
     Format(#[from] UnknownFormat),
-    /// A store of the newest format cannot be copied into a cluster that has this mark.
+    /// No store can be copied into a cluster that has this mark.
     #[error(
         "the cluster has format {0}, which is too old for these stores; upgrade its relays, and wait until they have converted it"
     )]
     NotConverted(i64),
-    /// Nor can it be copied while the cluster's marks cannot be read and raised.
+    /// Nor can one be copied while the cluster's marks cannot be read and raised.
     #[error("cannot check the cluster's format: {0}")]
     Unmarked(#[source] circlestore_relay::engine::EngineError),
     /// What would stop any relay.

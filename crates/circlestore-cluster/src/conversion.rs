@@ -6,15 +6,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use circlestore_relay::engine::{FORMAT, MARK};
+use circlestore_relay::engine::MARK;
 use tokio::time::sleep;
 
 use crate::{engine::OpenLogs, fault::Fault, sequencing::LeaseHolder};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// The longest wait before an earlier draft is left, since this draft's devices are not served until then. By that
-/// time a relay that is cut off has sent its devices away.
-const AFTER_A_DRAFT: Duration = Duration::from_secs(5);
 
 /// Ends when the cluster has the newest format.
 pub(crate) async fn convert_when_ready(
@@ -26,10 +23,6 @@ pub(crate) async fn convert_when_ready(
     let (mut rolls, mut ready_since) = (holder.roll(), None);
     while rolls.changed().await.is_ok() && holder.log_format() < MARK {
         let roll = rolls.borrow();
-        let after = match holder.log_format() {
-            FORMAT.. => after.min(AFTER_A_DRAFT),
-            _ => after,
-        };
         if roll.leases.values().any(|lease| lease.log_format < MARK) {
             ready_since = None;
         } else if roll.witnessed - *ready_since.get_or_insert(roll.witnessed) >= after {

@@ -36,7 +36,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::versions::{DRAFT, OLDEST_VERSION, VERSION};
+pub use crate::versions::VERSION;
 use crate::{
     Audience, CircleClaim, CircleId, Denial, Entry, Hash, Offer, OfferTerms, Position, PublicKeys,
     SequenceProof, Signature, SnapshotCopy, SnapshotTerms, Stamp, StoreId, Submission, Versions,

@@ -38,6 +38,8 @@ rules! {
     // Entries.
     /// A write must name the store's own format. Before, it could name any earlier one, and was judged by that.
     writes_name_the_stores_format: SEVEN,
+    /// Any user may raise a store to this format. Before, only an admin could.
+    any_user_raises: SEVEN,
 
     // Rosters.
     /// A store that has lost the end of its log goes on in a new term.

@@ -53,4 +53,4 @@ pub use host::Host;
 pub use hub::Hub;
 pub use limits::Limits;
 pub use server::{AllowCreate, BadRelayName, Config, Relay, RelayName, StartError};
-pub use transfer::{TransferError, format_of, mark_as_restored, restore, transfer};
+pub use transfer::{TransferError, mark_as_restored, restore, transfer};

@@ -232,11 +232,16 @@ impl Metrics {
             .inc();
     }
 
-    /// A device chooses its own labels, so all the formats that this relay does not know share one.
+    /// A device chooses its own labels, so all the versions that are not served share one.
     pub fn count_greeting(&self, versions: Versions) {
         let known = StoreFormat::FIRST.0..=StoreFormat::NEWEST.0 + 1;
         let format = versions.store.0.clamp(*known.start(), *known.end());
-        let labels = [("wire", versions.wire), ("store_format", format)];
+        let wire = if versions.wire == Versions::NEWEST.wire {
+            versions.wire
+        } else {
+            0
+        };
+        let labels = [("wire", wire), ("store_format", format)];
         self.greetings.get_or_create(&labels).inc();
     }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use circlestore_protocol::{
-    DeviceId, Position, PublicKeys, StoreId, Submission, Versions,
+    DeviceId, Position, PublicKeys, StoreId, Submission,
     message::{EntryReceipt, Refusal},
 };
 use serde::{Deserialize, Serialize};
@@ -90,12 +90,6 @@ pub trait Router: Send + Sync + 'static {
     /// are sent away.
     fn is_in_touch(&self, _store: StoreId) -> bool {
         true
-    }
-
-    /// The newest wire version that this relay speaks, and the newest store format that every relay
-    /// reads.
-    fn versions(&self) -> Versions {
-        Versions::NEWEST
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, Position, StoreFormat, StoreId};
+use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, Position, StoreId};
 use futures_util::StreamExt;
 
 use crate::{
@@ -89,12 +89,6 @@ pub async fn mark_as_restored(store: StoreId, engine: &dyn Engine) -> Result<(),
         .raise_trim_points(store, trim_points.version, trim_points.encode(), None)
         .await
         .map_err(Destination)
-}
-
-/// The format that a store has at the end of its log.
-pub async fn format_of(store: StoreId, engine: &dyn Engine) -> Result<StoreFormat, TransferError> {
-    let (_, state) = read_state(store, engine).await?;
-    Ok(state.rosters().store().format())
 }
 
 async fn read_state(

@@ -4,7 +4,6 @@
 /// The kinds, as the diary counts them.
 pub const REQUIRED: &[&str] = &[
     "acknowledgement lost",
-    "refused: RelaysOutdated",
     "upgrade: a padded part",
     "block that ends before a removal",
     "cache: answers",

@@ -120,7 +120,7 @@ def found():
     make_key()
     with open(folder("schema.sql"), "w") as file:
         file.write(SCHEMA)
-    insist("ada", "init", "--old-format", "--relay", RELAYS, "--schema", folder("schema.sql"), "--user", "ada")
+    insist("ada", "init", "--relay", RELAYS, "--schema", folder("schema.sql"), "--user", "ada")
     urls = RELAYS.split(",")
     for number, device in enumerate(it for it in EVERYONE + ["shut"] if it not in ("ada", "late")):
         insist(device, "join", insist("ada", "invite", device)["code"])

@@ -5,8 +5,8 @@ use std::{fmt::Write, net::TcpStream, path::Path, process::Command, time::Durati
 use circlestore::{CheckpointRules, Options, SyncStatus, Syncer};
 use circlestore_pages::{NativeDisk, PageFile, Settings};
 use circlestore_protocol::{
+    StoreFormat,
     codec::{decode, encode},
-    message::VERSION,
 };
 use data_encoding::HEXLOWER;
 use serde_json::{Map, Value, json};
@@ -205,7 +205,7 @@ fn capture() {
     });
     site.file("facts.json", facts.to_string());
     site.file("sessions.txt", record);
-    let folder = format!("../../compatibility/version-{VERSION}");
+    let folder = format!("../../compatibility/version-{}", StoreFormat::NEWEST);
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
     std::fs::create_dir(&folder).expect("a released version's fixtures never change");
     let kept = "./facts.json ./sessions.txt ./ada ./ben ./cleo ./cleo.own-key ./relay ./backup";

@@ -49,9 +49,10 @@ fn carry_on(site: &Site, facts: &Value, relay: &Relay) {
         assert_eq!(digests(device), facts["digests"][name]);
         device.ok(&["relays", &relay.url]);
     }
-    // Ben's and Cleo's writes were made in format 5, and go out in format 6.
-    assert_eq!(ben.error(&["upgrade"]), "NotPermitted");
-    assert_eq!(ada.ok(&["upgrade"])["done"], false);
+    // The pending writes go out in the newest format. Ben is no admin, and raises the store all the same.
+    assert_eq!(ben.ok(&["upgrade"])["done"], false);
+    ben.sync();
+    assert_eq!(ben.ok(&["upgrade"])["done"], true);
     assert_agree(&[ada, ben, cleo]);
     assert_eq!(ada.ok(&["upgrade"])["done"], true);
     for (name, device) in names.into_iter().zip([ada, ben, cleo]) {
@@ -64,7 +65,7 @@ fn carry_on(site: &Site, facts: &Value, relay: &Relay) {
         );
         assert_eq!(
             device.rows("SELECT value FROM circlestore_settings WHERE name = 'format'"),
-            ["6"]
+            [circlestore_protocol::StoreFormat::NEWEST.to_string()]
         );
         assert_eq!(databases(device), 1);
         device.ok(&["doctor"]);
@@ -95,6 +96,25 @@ fn old_devices_carry_on_with_an_old_backup() {
         .arg(site.path("restored"));
     Process::spawn(&mut restore).wait().ok();
     carry_on(&site, &facts, &Relay::new(site.path("restored")).started());
+}
+
+/// `compatibility/README.md` says what it compares.
+#[test]
+fn the_stores_of_version_6_open_whole_and_replay_to_the_same_rows() {
+    let check =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/version-6/check.py");
+    let mut python = Command::new("python3");
+    python
+        .arg("-B")
+        .arg(check)
+        .env("CIRCLESTORE", env!("CARGO_BIN_EXE_circlestore"));
+    let output = python.output().unwrap();
+    let said = [output.stdout, output.stderr].concat();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&said)
+    );
 }
 
 #[test]
@@ -205,17 +225,4 @@ fn a_log_from_before_version_5_was_stable_is_refused_and_left_as_it_was() {
         assert_eq!(Process::spawn(&mut command).wait().error(), "UnknownFormat");
     }
     assert!(folders.each_ref().map(|it| contents(it)) == before);
-}
-
-// Known issue review-5.
-#[test]
-#[should_panic(expected = "the history lacks the stable commit")]
-fn the_commit_that_the_mixed_fleet_builds_its_old_program_from_is_in_the_history() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let commit = fs::read_to_string(root.join("compatibility/version-5/commit")).unwrap();
-    let mut git = Command::new("git");
-    git.args(["merge-base", "--is-ancestor", commit.trim(), "HEAD"]);
-    let answer = git.current_dir(root).output();
-    let is_there = answer.is_ok_and(|it| it.status.success());
-    assert!(is_there, "the history lacks the stable commit");
 }

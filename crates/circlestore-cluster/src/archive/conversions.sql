@@ -11,5 +11,5 @@ DO $$ BEGIN
     END IF;
 END $$;
 
--- The mark names the draft, as etcd's does. If etcd is lost, this one alone keeps an earlier draft out.
+-- If etcd is lost, this mark alone keeps earlier relays out.
 UPDATE format SET format = {mark} WHERE format < {mark};

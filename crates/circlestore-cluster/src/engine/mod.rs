@@ -17,7 +17,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, Position, StoreFormat, StoreId};
+use circlestore_protocol::{DeviceId, Position, StoreId};
 use circlestore_relay::{
     engine::{Batch, Engine, EngineError, LogRange, MARK, Page},
     record::{FiledWrap, Record, Tip},
@@ -110,15 +110,11 @@ impl Clustered {
         }
     }
 
-    /// As [`Self::connect_checked`], to copy stores of up to this format into the cluster. Until the cluster has
-    /// this draft's mark, it takes only the first format: an earlier draft's devices would misjudge later entries.
+    /// As [`Self::connect_checked`], to copy stores into the cluster. It must have been converted, since earlier relays
+    /// could not read them.
     pub async fn connect_as_destination(
         storage: &ClusterStorage,
-        format: StoreFormat,
     ) -> Result<Self, JoinClusterError> {
-        if format == StoreFormat::FIRST {
-            return Self::connect_checked(storage).await;
-        }
         let engine = Self::connect(storage).await?;
         let OpenLogs { archive, etcd, .. } = &*engine.logs;
         let unmarked = |fault| match fault {
@@ -130,7 +126,7 @@ impl Clustered {
         if mark < MARK {
             return Err(JoinClusterError::NotConverted(mark));
         }
-        // No relay may have run yet, and if etcd is lost, the archive's mark alone keeps earlier drafts out.
+        // No relay may have run yet, and if etcd is lost, the archive's mark alone keeps earlier relays out.
         archive.convert().await.map_err(unmarked)?;
         Ok(engine)
     }

@@ -66,7 +66,7 @@ enum Call {
 pub(super) enum PeerReply {
     Alive,
     Answer(SequencerAnswer),
-    /// From version 6. Why it cannot open the store, for the caller's log. It then hangs up.
+    /// Why it cannot open the store, for the caller's log. It then hangs up.
     Unable(String),
 }
 
@@ -169,13 +169,13 @@ async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, hub: &Hub) -> io::Re
     let greeting: Option<(RangeInclusive<u32>, StoreId)> =
         timeout(GREETING_WITHIN, receive(&mut reader)).await?;
     let agreed = greeting.and_then(|(theirs, store)| Some((agreed_version(theirs)?, store)));
-    let Some((version, store)) = agreed else {
+    let Some((_, store)) = agreed else {
         return Err(io::ErrorKind::InvalidData.into());
     };
     let sequencer = match hub.local_sequencer(store).await {
         Ok(sequencer) => sequencer,
         Err(error) => {
-            let reason = (version >= 6).then(|| PeerReply::Unable(error.to_string()));
+            let reason = [PeerReply::Unable(error.to_string())];
             send_all(stream::iter(reason), FramedWrite::new(writer, frames())).await?;
             return Err(io::Error::other(error));
         }

@@ -14,7 +14,8 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use circlestore_protocol::{StoreFormat, StoreId, Versions};
+use circlestore_protocol::StoreId;
+use circlestore_relay::engine::MARK;
 use circlestore_relay::sequencer::{Router, Sequencer};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -61,20 +62,11 @@ impl Router for ByLease {
         route
     }
 
-    /// Until the cluster has this version's mark, earlier relays may be serving their devices, and could not follow a
-    /// raise.
-    fn versions(&self) -> Versions {
-        match self.holder.log_format() < circlestore_relay::engine::MARK {
-            true => Versions {
-                store: StoreFormat::SIX,
-                ..Versions::NEWEST
-            },
-            false => Versions::NEWEST,
-        }
-    }
-
+    /// No store is served until the cluster has been converted, since earlier relays could not read what this one writes.
     fn is_in_touch(&self, store: StoreId) -> bool {
         let route = self.routes.lock().get(&store).and_then(Weak::upgrade);
-        self.holder.is_in_touch() && !route.is_some_and(|route| route.is_cut_off())
+        self.holder.log_format() == MARK
+            && self.holder.is_in_touch()
+            && !route.is_some_and(|route| route.is_cut_off())
     }
 }

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, process::Command, time::Duration};
 
 use circlestore_cluster::{Clustered, ClusteredRelay, Peering};
-use circlestore_protocol::{Position, StoreFormat, codec::encode};
+use circlestore_protocol::{Position, codec::encode};
 use circlestore_relay::{
     Config,
     engine::{self, Embedded, Engine},
@@ -169,48 +169,38 @@ async fn a_conversion_that_was_cut_short_between_its_two_steps_is_finished_by_th
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_of_an_earlier_draft_is_marked_as_this_ones_without_the_long_wait() {
-    let nodes = Nodes::start();
-    let mut client = load(&nodes).await;
-    client.put(MARK, packed(&6i64), None).await.unwrap();
-    nodes.sql(&nodes.leader("postgres"), "UPDATE format SET format = 6");
-    let _relay = relay(&nodes, Duration::MAX).await;
-    await_conversion(&nodes, &mut client).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_takes_a_store_of_format_6_only_once_it_has_this_drafts_mark() {
+async fn a_cluster_takes_a_store_only_once_it_has_this_versions_mark() {
     let nodes = Nodes::start();
     let (mut client, storage) = (load(&nodes).await, nodes.storage());
-    let source = backup(5, nodes.folder());
-    let store = source.stores().await.unwrap()[0];
-    let old = circlestore_relay::format_of(store, &source).await.unwrap();
     let refused = Some("UnknownFormat");
-    for (mark, refusal) in [(5, refused), (6, refused), (engine::MARK, None)] {
+    for (mark, refusal) in [
+        (5, refused),
+        (6, refused),
+        (603, refused),
+        (engine::MARK, None),
+    ] {
         client.put(MARK, packed(&mark), None).await.unwrap();
-        for (format, refusal) in [(old, None), (StoreFormat::SIX, refusal)] {
-            let outcome = Clustered::connect_as_destination(&storage, format).await;
-            assert_eq!(outcome.err().map(|it| it.name()), refusal, "{mark}");
-        }
+        let outcome = Clustered::connect_as_destination(&storage).await;
+        assert_eq!(outcome.err().map(|it| it.name()), refusal, "{mark}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_cluster_has_both_marks_before_it_takes_a_store_of_format_6() {
+async fn a_new_cluster_has_both_marks_before_it_takes_a_store() {
     let nodes = Nodes::start();
     let (mut client, storage) = (etcd(&nodes.storage()).await, nodes.storage());
-    let connect = || Clustered::connect_as_destination(&storage, StoreFormat::SIX);
+    let connect = || Clustered::connect_as_destination(&storage);
     connect().await.unwrap();
     let both = (engine::MARK, engine::MARK.to_string());
     assert_eq!(marks(&nodes, &mut client).await, both);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_whose_mark_cannot_be_read_takes_no_store_of_format_6() {
+async fn a_cluster_whose_mark_cannot_be_read_takes_no_store() {
     let nodes = Nodes::start();
     let storage = nodes.storage();
     nodes.tell("kill", &nodes.each("etcd", "name"));
-    let outcome = Clustered::connect_as_destination(&storage, StoreFormat::SIX).await;
+    let outcome = Clustered::connect_as_destination(&storage).await;
     assert_eq!(outcome.err().map(|it| it.name()), Some("CopyFailed"));
 }
 

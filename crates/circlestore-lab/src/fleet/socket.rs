@@ -8,7 +8,7 @@ use bytes::Bytes;
 use circlestore_protocol::{
     FlowReceiver, Identity, OfferTerms, StoreId,
     codec::{decode, encode},
-    message::{DRAFT, Fragment, Hello, Mark, ToDevice, ToRelay},
+    message::{Fragment, Hello, Mark, ToDevice, ToRelay, VERSION},
 };
 use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
@@ -174,7 +174,7 @@ impl Dialer {
         let ToDevice::Challenge { version, nonce, .. } = socket.receive().await? else {
             bail!("no challenge")
         };
-        ensure!(version >= DRAFT, "the relay speaks version {version}");
+        ensure!(version >= VERSION, "the relay speaks version {version}");
         Ok((
             socket,
             Challenge {

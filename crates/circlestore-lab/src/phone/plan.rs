@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use circlestore::schema::Table;
-use circlestore_protocol::{codec::digest, message::DRAFT};
+use circlestore_protocol::{codec::digest, message::VERSION};
 use serde::Deserialize;
 
 use crate::{
@@ -90,7 +90,7 @@ impl Plan {
         // How often a case is run does not change the store.
         let mut table: toml::Table = workload.parse()?;
         table.remove("phone");
-        let built_from = (table.to_string(), settings.phone.writes_a_day, DRAFT);
+        let built_from = (table.to_string(), settings.phone.writes_a_day, VERSION);
         Ok(Self {
             fingerprint: format!("{:02x?}", digest("phone store", &built_from).0),
             settings,

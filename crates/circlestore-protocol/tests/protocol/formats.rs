@@ -28,7 +28,7 @@ const UNRELEASED: u32 = 7;
 const FORMATS: [Format; 7] = [
     Format {
         name: "wire",
-        version: (VERSIONS, "const VERSION: u32 = "),
+        version: (VERSIONS, "/// Wire version "),
         places: &["-protocol/src/message", "-protocol/src/chunk_grant", "-protocol/src/denial", "-protocol/src/checkpoint.rs:Offer",
             "-protocol/src/versions.rs:Versions"],
     },

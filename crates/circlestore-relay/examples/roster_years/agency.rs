@@ -83,7 +83,10 @@ impl Agency {
             commitment: Hash::default(),
             name: sealed(30),
             schema: sealed(4000),
-            start: circlestore_protocol::Start::Empty,
+            start: circlestore_protocol::Start::new(
+                circlestore_protocol::StoreFormat::NEWEST,
+                false,
+            ),
         };
         agency.change((ADMIN, 0), Audience::Store, Change::Store(found));
         (1..USERS).for_each(|person| agency.hire(person));

@@ -29,9 +29,9 @@ pub const FORMAT: i64 = 7;
 /// The oldest that an engine reads, and converts.
 pub const OLDEST_FORMAT: i64 = 5;
 
-/// What stands for [`FORMAT`] in a folder and in etcd. A relay of an earlier draft refuses it, and so cannot pass
-/// this draft's entries on to devices that would misjudge them.
-pub const MARK: i64 = circlestore_protocol::message::DRAFT as i64;
+/// What stands for [`FORMAT`] in a folder, in etcd and in the archive. Marks only rise, and an earlier relay refuses a
+/// higher one than its own.
+pub const MARK: i64 = FORMAT * 100;
 
 /// The format that a mark stands for, if this version reads it. Format 6 had several marks.
 pub fn format_marked(mark: i64) -> Option<i64> {

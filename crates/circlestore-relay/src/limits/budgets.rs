@@ -178,6 +178,10 @@ impl DailyUsage {
         {
             return None;
         }
+        // Nor may one hold up the raise that comes before it. A format only rises.
+        if roster.change.new_format().is_some() {
+            return None;
+        }
         if holds_up_the_store(entry, user, rosters)
             && let Some(budget) = over(Budget::ClosingWraps, 1)
         {

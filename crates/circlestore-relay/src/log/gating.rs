@@ -1,6 +1,6 @@
 //! Keeping a store's [`RestoreGate`] up to date with what devices say of the log that they followed.
 
-use circlestore_protocol::{DeviceId, StoreFormat, Versions};
+use circlestore_protocol::{DeviceId, Versions};
 
 use super::StoreLog;
 use crate::{
@@ -38,11 +38,8 @@ impl StoreLog {
 
     /// Follows an enrolled device's greeting whose marks are not.
     pub async fn note_disagreement(&self, device: DeviceId) {
-        // A relay of version 5 could not read the trim points any more.
-        if self.context.router().versions().store >= StoreFormat::SIX {
-            self.note_greeting(RestoreGate::after_disagreement, device)
-                .await
-        }
+        self.note_greeting(RestoreGate::after_disagreement, device)
+            .await
     }
 
     /// A failure is made up for by the device's next greeting.

@@ -30,7 +30,7 @@ use bytes::Bytes;
 use circlestore_protocol::{
     StoreId, UserId,
     codec::decode,
-    message::{CloseReason, OLDEST_VERSION, ToDevice, ToRelay},
+    message::{CloseReason, ToDevice, ToRelay, VERSION},
 };
 use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 
@@ -76,14 +76,13 @@ pub(crate) async fn serve(
 ) -> Bytes {
     let context = &stores.context();
     let mut outlet = Outlet::new(line, context);
-    let (mut wire, mut first) = (OLDEST_VERSION, Bytes::new());
+    let mut first = Bytes::new();
     let end = converse(
         stores,
         caller,
         is_own_url,
         incoming,
         &mut outlet,
-        &mut wire,
         &mut first,
     )
     .await
@@ -91,7 +90,7 @@ pub(crate) async fn serve(
     .unwrap_or(End::Silent);
     let last_words = async {
         if let End::Bye(mut close_reason) = end {
-            if close_reason == CloseReason::Unavailable && context.is_draining() && wire >= 6 {
+            if close_reason == CloseReason::Unavailable && context.is_draining() {
                 close_reason = CloseReason::Stopping;
             }
             context.metrics().count_close_reason(close_reason);
@@ -112,14 +111,13 @@ async fn converse(
     is_own_url: impl FnOnce(&str) -> bool,
     mut incoming: impl Stream<Item = Bytes> + Unpin,
     outlet: &mut Outlet<'_>,
-    wire: &mut u32,
     first: &mut Bytes,
 ) -> Result<(), End> {
     let context = &stores.context();
-    let (nonce, newest) = (context.host().nonce(), context.router().versions().wire);
+    let nonce = context.host().nonce();
     outlet
         .send(&ToDevice::Challenge {
-            version: newest,
+            version: VERSION,
             nonce,
             unix_ms: context.host().unix_ms(),
         })
@@ -148,14 +146,13 @@ async fn converse(
         }
         _ => return Err(CloseReason::BadMessage.into()),
     };
-    if hello.versions.wire > newest {
+    if hello.versions.wire > VERSION {
         return Err(CloseReason::BadMessage.into());
     }
-    if !hello.versions.is_spoken() {
+    context.metrics().count_greeting(hello.versions);
+    if hello.versions.wire < VERSION {
         return Err(CloseReason::UpdateNeeded.into());
     }
-    context.metrics().count_greeting(hello.versions);
-    *wire = hello.versions.wire;
     // A later `Hello` must bear the same signature, which covers the URL, so one check is enough.
     if !is_own_url(&hello.relay) {
         tracing::debug!(store = %hello.store, "a greeting was signed for another relay");

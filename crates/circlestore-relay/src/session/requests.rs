@@ -5,8 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Change, Denial, DeviceId, Entry, PublicKeys, Rosters, StoreFormat, StoreId, Submission, UserId,
-    WriteId,
+    Denial, DeviceId, Entry, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId,
     codec::{decode, encode},
     limits,
     message::{CloseReason, Hello, Refusal, ToDevice, ToRelay},
@@ -21,7 +20,6 @@ use super::{
     resting::RestingDevice,
 };
 use crate::{
-    context::RelayContext,
     fanout::Downlink,
     host::millis,
     limits::Limit,
@@ -38,8 +36,6 @@ pub(super) struct Requests {
     store: Arc<Store>,
     device: DeviceId,
     keys: PublicKeys,
-    /// The connection's version.
-    wire: u32,
     rate: Arc<UserRate>,
     desk: ChunkDesk,
     downlink: Arc<Downlink>,
@@ -82,7 +78,6 @@ impl Requests {
             store,
             device: keys.id(),
             keys,
-            wire: hello.versions.wire,
             rate,
             desk,
             downlink,
@@ -184,10 +179,7 @@ impl Requests {
                             .pace_work(&self.rate, work, log.context(), log.id())
                             .await;
                     }
-                    let early = self.refuse_early_raise(&submission.entry);
-                    if let Some(busy) =
-                        early.or_else(|| self.put_off(&submission.entry, work, message.len()))
-                    {
+                    if let Some(busy) = self.put_off(&submission.entry, work, message.len()) {
                         let reply = reply_to(busy, attempt, submission.entry.stamp.id);
                         return Ok(Handled::Reply(async { Ok(reply.into()) }.boxed()));
                     }
@@ -301,14 +293,6 @@ impl Requests {
         }
     }
 
-    /// The refusal of a raise to a format that this relay knows, while another may not.
-    fn refuse_early_raise(&self, entry: &Entry) -> Option<SequencerAnswer> {
-        let log = &self.store.log;
-        let refusal = refuse_early_format(log.context(), &entry.roster()?.change)?;
-        let at = log.head().position;
-        Some(SequencerAnswer::Refused { refusal, at })
-    }
-
     /// The refusal of a large write to the store that comes too soon after its user's last.
     fn put_off(&self, entry: &Entry, work: Work, bytes: usize) -> Option<SequencerAnswer> {
         entry
@@ -380,7 +364,6 @@ impl Requests {
                     attempt,
                     id,
                 )
-                .map_ok(in_version(self.wire))
                 .boxed()
             }
             Err(denial) => {
@@ -395,34 +378,11 @@ impl Requests {
     }
 }
 
-/// Turns a refusal that a device of this wire version could not read into one that makes it wait.
-fn in_version(wire: u32) -> impl FnOnce(Box<ToDevice>) -> Box<ToDevice> {
-    move |mut reply| {
-        if let ToDevice::Refused { refusal, .. } = &mut *reply
-            && *refusal == Refusal::Restored
-            && wire < 6
-        {
-            *refusal = Refusal::Busy { retry_ms: 10_000 };
-        }
-        reply
-    }
-}
-
 fn await_answer(ticket: PendingAnswer, attempt: u32, id: WriteId) -> AwaitedAnswer<Box<ToDevice>> {
     let reply = move |answer| reply_to(answer, attempt, id).into();
     ticket
         .map(move |answer| answer.map(reply).or(Err(CloseReason::Unavailable.into())))
         .boxed()
-}
-
-/// The refusal of a change that gives a store a format which this relay knows, while another may not.
-pub(super) fn refuse_early_format(context: &RelayContext, change: &Change) -> Option<Refusal> {
-    let format = change.new_format()?;
-    if format <= context.router().versions().store || format > StoreFormat::NEWEST {
-        return None;
-    }
-    context.metrics().count_refusal(Refusal::RelaysOutdated);
-    Some(Refusal::RelaysOutdated)
 }
 
 pub(super) fn reply_to(answer: SequencerAnswer, attempt: u32, id: WriteId) -> ToDevice {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use circlestore_protocol::{
-    Audience, CircleClaim, CircleId, DeviceId, Position, Rosters, SnapshotCopy, StoreFormat, Wrap,
+    Audience, CircleClaim, CircleId, DeviceId, Position, Rosters, SnapshotCopy, Wrap,
     codec::encode,
     message::{CloseReason, PositionedEntry, ToDevice},
 };
@@ -35,7 +35,7 @@ impl Spares {
         let user = store.acting_user(reader.id, Rosters::NOW);
         Self {
             reader,
-            is_wanted: reader.format >= StoreFormat::SIX && user.is_ok_and(|it| store.is_admin(it)),
+            is_wanted: user.is_ok_and(|it| store.is_admin(it)),
             filed: VecDeque::new(),
         }
     }
@@ -71,12 +71,6 @@ impl Spares {
 pub(super) fn require_readable(log: &StoreLog, reader: Reader, head: Position) -> Result<(), End> {
     if log.view().state.rosters().store().format_at(head) > reader.format {
         return Err(CloseReason::UpdateNeeded.into());
-    }
-    // That the cluster is in an earlier draft may have become known only since the challenge.
-    if !log.context().router().versions().is_spoken()
-        && log.view().state.rosters().store().format_at(head) > StoreFormat::FIRST
-    {
-        return Err(CloseReason::Unavailable.into());
     }
     Ok(())
 }

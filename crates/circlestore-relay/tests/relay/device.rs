@@ -51,7 +51,10 @@ impl Device {
         let found = device.change(Intent::Found {
             name: "Ada".into(),
             schema: String::new(),
-            start: circlestore_protocol::Start::Empty,
+            start: circlestore_protocol::Start::new(
+                circlestore_protocol::StoreFormat::NEWEST,
+                false,
+            ),
         });
         (device, found)
     }

@@ -341,10 +341,13 @@ fn the_same_steps_give_the_same_bytes() {
 }
 
 #[test]
-fn only_a_device_of_version_6_is_told_that_the_relay_is_stopping() {
+fn a_stopping_relay_says_so_to_a_device_that_it_would_serve() {
     for (wire, reason) in [
-        (5, CloseReason::Unavailable),
-        (circlestore_protocol::message::DRAFT, CloseReason::Stopping),
+        (603, CloseReason::UpdateNeeded),
+        (
+            circlestore_protocol::message::VERSION,
+            CloseReason::Stopping,
+        ),
     ] {
         let mut world = World::new();
         let (connection, nonce) = world.challenged();

@@ -67,8 +67,9 @@ impl World {
 
     pub fn put(&mut self, who: usize, bytes: Bytes) -> Option<Chunk> {
         let chunk = Chunk::of(&bytes);
-        let ToDevice::ChunkKept { hash, kept } = self.ask(who, &ToRelay::PutChunk(bytes)) else {
-            panic!()
+        let answer = self.ask(who, &ToRelay::PutChunk(bytes));
+        let ToDevice::ChunkKept { hash, kept } = answer else {
+            panic!("{answer:?}")
         };
         assert_eq!(hash, chunk.hash);
         kept.then_some(chunk)

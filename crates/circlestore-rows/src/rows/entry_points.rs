@@ -409,6 +409,10 @@ impl Rows {
         write: &FoldInput<'_>,
         undo: Undo,
     ) -> Result<Option<Verdicts>> {
+        // An earlier library sent it. The tentative fold has gone by the newest rules.
+        if self.format_at(position)? < StoreFormat::NEWEST {
+            return Ok(None);
+        }
         self.folding().confirm_in_place(position, write, undo)
     }
 

@@ -6,10 +6,14 @@ use circlestore_protocol::{Position, StoreFormat};
 use rusqlite::Connection;
 
 use super::{position_at, run, sql};
-use crate::Result;
+use crate::{Result, schema::LATEST};
 
-/// The format at a position. A store of which nothing has been recorded has the newest.
+/// The format at a position. A store of which nothing has been recorded has the newest. So does the end of every log,
+/// since an earlier store is raised before anything more is written to it.
 pub(crate) fn format_at(connection: &Connection, position: Position) -> Result<StoreFormat> {
+    if position >= LATEST {
+        return Ok(StoreFormat::NEWEST);
+    }
     let formats = recorded(connection)?;
     let latest = formats.iter().rfind(|(from, _)| *from <= position);
     Ok(latest.map_or(StoreFormat::NEWEST, |(_, format)| *format))

@@ -39,7 +39,7 @@ impl<'a> Tables<'a> {
         self.catalog
     }
 
-    /// The store's format at a position. At `LATEST` it is the newest that the device has heard of.
+    /// The store's format at a position. At `LATEST` it is the newest.
     pub(crate) fn format_at(&self, position: Position) -> Result<StoreFormat> {
         super::formats::format_at(self.connection, position)
     }

@@ -61,16 +61,10 @@ impl Device {
         self.queue_change(Intent::Retract(proposal))
     }
 
-    /// Raises the store to the newest format that this library has. **Every device with an older app
-    /// then stops syncing until it is updated**, and keeps its pending writes. Only an admin may.
-    ///
-    /// This is no item of the outbox, so it holds up nothing. The device makes the change when it next
-    /// syncs with relays that can all follow, and `circlestore_settings` then has the new `format`.
-    /// Returns false if the store has that format already.
+    /// Whether the store has an earlier format than this library's. If so, the device raises it when it next syncs,
+    /// as it would without this call, and `circlestore_settings` then has the new `format`.
     pub fn upgrade_store(&self) -> Result<bool> {
-        let is_due = self.write(|database| {
-            membership::require_admin(database)?;
-            database.progress_mut().wanted_format = StoreFormat::NEWEST;
+        let is_due = self.lock().read(|database| {
             let rosters = database.keys().load_rosters(self.store())?;
             Ok(rosters.store().format() < StoreFormat::NEWEST)
         })?;

@@ -3,7 +3,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use circlestore_protocol::{Code, CodeKind, DeviceId, Identity, Position, StoreFormat, limits};
+use circlestore_protocol::{Code, CodeKind, DeviceId, Identity, limits};
 use circlestore_rows::{Entropy, schema::Schema};
 use serde::Deserialize;
 
@@ -12,9 +12,7 @@ use crate::{
     Device, Error, Result,
     api::membership::check_name,
     entropy::Random,
-    storage::{
-        Database, Durability, Enrolment, FIRST_FORMAT, IdCipher, Seed, Settings, Sql, rebase,
-    },
+    storage::{Database, Durability, Enrolment, IdCipher, Seed, Settings, Sql},
 };
 
 /// Kept under these names: the id of the code that a device joined with, and how many outbox items
@@ -126,24 +124,6 @@ impl Device {
         Self::found_in(syncer, storage, entropy, new, false, |founding| {
             founding.queue_seeds(&Schema::flatten(&new.schema))
         })
-    }
-
-    /// Has a store that is yet to be founded start in an earlier format than the newest.
-    #[doc(hidden)]
-    pub fn found_in_format(&self, format: StoreFormat) -> Result<()> {
-        self.lock().write(Durability::Durable, |database| {
-            database.put(FIRST_FORMAT, &format)?;
-            rebase::take_writes_off(database)?;
-            database.rows().set_formats(&[(Position::START, format)])?;
-            rebase::put_writes_back(database, self.id())
-        })
-    }
-
-    /// The format by whose rules this device folds its undecided writes.
-    #[doc(hidden)]
-    pub fn fold_format(&self) -> Result<StoreFormat> {
-        self.lock()
-            .read(|database| Ok(database.rows().format_at(Position(u64::MAX))?))
     }
 
     /// `fill` gives the empty tables their first rows, in the same transaction. With `has_rows` it does

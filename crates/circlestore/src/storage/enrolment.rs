@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 use super::CodeSeed;
 use crate::{Error, Result, Tampering};
 
-/// A founder keeps the store's first format under this name, unless that is to be the newest.
-pub(crate) const FIRST_FORMAT: &str = "first format";
-
 /// What a device that is in no roster yet must do to get in.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Enrolment {

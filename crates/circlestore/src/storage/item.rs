@@ -2,8 +2,7 @@
 //! disk until they are sent or applied again.
 
 use circlestore_protocol::{
-    Audience, CircleId, Identity, Intent, Migration, MigrationTerms, Position, Rosters,
-    StoreFormat, WriteId,
+    Audience, CircleId, Identity, Intent, Migration, MigrationTerms, Position, Rosters, WriteId,
 };
 use circlestore_rows::{Draft, Loss, RowChange, Tentative, WritePurpose};
 use serde::{Deserialize, Serialize};
@@ -75,13 +74,8 @@ pub(crate) struct QueuedMigration {
 }
 
 impl QueuedMigration {
-    /// Signs it in the store's present format.
     pub fn sign(&self, rosters: &Rosters, identity: &Identity) -> Migration {
-        let terms = match rosters.store().format() < StoreFormat::SIX {
-            true => MigrationTerms::unchained(self.terms.destroys()),
-            false => self.terms,
-        };
-        Migration::sign(rosters.id(), identity, &self.ddl, terms)
+        Migration::sign(rosters.id(), identity, &self.ddl, self.terms)
     }
 }
 

@@ -43,8 +43,7 @@ pub(crate) mod write_marks;
 use std::sync::{Arc, Weak};
 
 use circlestore_protocol::{
-    Chain, Epoch, Identity, Position, PublicKeys, Stamp, StoreFormat, StoreId, UserId, WriteId,
-    message::Mark,
+    Chain, Epoch, Identity, Position, PublicKeys, Stamp, StoreId, UserId, WriteId, message::Mark,
 };
 use circlestore_rows::{Entropy, ResultSet, Rows};
 use rusqlite::Connection;
@@ -66,7 +65,7 @@ pub(crate) use self::{
     code_seed::CodeSeed,
     descriptions::{describe, kind_of},
     directory::Directory,
-    enrolment::{Enrolment, FIRST_FORMAT},
+    enrolment::Enrolment,
     files::CommitNews,
     identity::Successor,
     item::{Item, QueuedMigration, QueuedWrite, Task},
@@ -151,8 +150,6 @@ pub(crate) struct ReadProgress {
     /// Set on the founder of a store that starts with so many rows, until they are in a checkpoint in
     /// the log.
     pub unpublished_rows: Option<u64>,
-    /// The format to which this device is to raise the store, once the relays can follow.
-    pub wanted_format: StoreFormat,
 }
 
 /// Whether a commit waits for the disk.

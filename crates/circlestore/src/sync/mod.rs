@@ -186,13 +186,6 @@ impl Syncer {
         self.rules = rules;
     }
 
-    /// Greets relays as an older library would, from the next connection on. It is for tests of a
-    /// mixed fleet.
-    #[doc(hidden)]
-    pub fn act_as(&mut self, versions: circlestore_protocol::Versions) {
-        self.greeting.act_as(versions);
-    }
-
     /// Says that the connection will not be closed once the device is current. It then publishes
     /// checkpoints and vouches only in the background, and [`SyncStatus::Current`] waits for neither.
     pub fn stay_connected(&mut self) {

@@ -193,39 +193,6 @@ fn a_false_schedule_stops_neither_its_loaders_sync_nor_its_checkpoints() {
 }
 
 #[test]
-fn a_row_too_large_for_a_checkpoint_stops_nobodys_sync() {
-    let columns: Vec<_> = (0..8).map(|number| format!("c{number}")).collect();
-    let mut stage = Stage::in_format(circlestore_protocol::StoreFormat::FIRST, &format!(
-        "CREATE TABLE patient (id TEXT PRIMARY KEY);
-         CREATE TABLE form (circle TEXT NOT NULL REFERENCES circlestore_circles,
-             patient TEXT REFERENCES patient ON DELETE CASCADE, {}, PRIMARY KEY (circle, patient));",
-        columns.join(", ")
-    ));
-    let (mallory, ada) = (stage.hire("Mallory"), stage.ada.clone());
-    let circle = stage.circle(&mallory, &[&ada]);
-    run(
-        &mallory,
-        &format!(
-            "INSERT INTO patient VALUES ('p'); INSERT INTO form (circle, patient) VALUES ('{circle}', 'p')"
-        ),
-    );
-    // Each of these characters takes six bytes in the conflict that the delete leaves.
-    for column in columns {
-        mallory
-            .execute(
-                &format!("UPDATE form SET {column} = ?"),
-                &["\u{1}".repeat(1_500_000).into()],
-            )
-            .unwrap();
-    }
-    run(&mallory, "DELETE FROM patient");
-    stage.sync(&[&mallory]);
-
-    stage.rules = eager();
-    stage.sync(&[&ada]);
-}
-
-#[test]
 fn a_late_delete_spares_a_migrations_new_row_also_on_a_device_that_loaded_past_the_first_delete() {
     let mut stage = Stage::with_schema(
         "CREATE TABLE supply (id INTEGER PRIMARY KEY, name TEXT);

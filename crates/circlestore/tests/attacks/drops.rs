@@ -2,7 +2,7 @@
 
 use circlestore::{CheckpointRules, Device, Error, Position, Result, SyncStatus, Tampering};
 use circlestore_protocol::{
-    Body, Entry, StoreFormat,
+    Body, Entry,
     message::{EntryReceipt, ToDevice, ToRelay},
 };
 
@@ -10,7 +10,7 @@ use crate::{
     backups::{Ward, outcome, take},
     mallory::Mallory,
     script::{Script, force},
-    stage::{SCHEMA, Stage, column, eager, run},
+    stage::{Stage, column, eager, run},
 };
 
 /// How Ben's circle comes to the end of the load.
@@ -296,58 +296,6 @@ fn a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a
         let _ = load_past(&mut stage, &ben, &circle, (&sent[..1], position), route);
         assert_eq!(outcomes(&ben)[1], "saved NoVerdict".into(), "{in_store}");
     }
-}
-
-/// In a store of format 5, a relay logs Ben's last write in the place of the one before. So many of his earlier
-/// ones lose.
-fn outcome_of_a_replaced_write_in_format_5(losses: usize) -> circlestore::Value {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let circle = stage.circle(&ada, &[&ben]).to_string();
-    stage.sync(&[&ben]);
-    let (insert, dropped) = (
-        |id| format!("INSERT INTO notice VALUES ({id}, NULL)"),
-        losses.max(1),
-    );
-    (0..dropped + 2).for_each(|id| run(&ben, &insert(id)));
-    let (script, sent) = Script::begin(&stage, &ben, Vec::new());
-    let position = script.head.next();
-    drop(script);
-    (0..losses).for_each(|id| run(&ada, &insert(id)));
-    stage.sync(&[&ada]);
-    for entry in sent[..dropped].iter().chain([&sent[dropped + 1]]) {
-        force(&mut stage, entry.clone());
-    }
-    let _ = load_past(
-        &mut stage,
-        &ben,
-        &circle,
-        (&sent[..=dropped], position),
-        Route::BroughtAlong,
-    );
-    outcomes(&ben).remove(dropped)
-}
-
-#[test]
-fn a_later_write_does_not_stand_in_for_a_dropped_one_in_format_5() {
-    let outcome = outcome_of_a_replaced_write_in_format_5(0);
-    assert_eq!(outcome, "saved NoVerdict".into());
-}
-
-#[test]
-fn nor_does_it_beside_a_write_that_lost() {
-    for losses in [1, 6] {
-        let outcome = outcome_of_a_replaced_write_in_format_5(losses);
-        assert_eq!(outcome, "saved NoVerdict".into());
-    }
-}
-
-// Known issue admitted-u.
-#[test]
-#[should_panic(expected = "a dropped write is applied")]
-fn nor_does_it_beside_many_that_lost() {
-    let outcome = outcome_of_a_replaced_write_in_format_5(7);
-    assert_ne!(outcome, "applied".into(), "a dropped write is applied");
 }
 
 #[test]

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use circlestore::{Device, Invitation, Position, SystemEntropy};
-use circlestore_protocol::{
-    Audience, Code, Epoch, Identity, Intent, Migration, MigrationTerms, StoreFormat,
-};
+use circlestore_protocol::{Audience, Code, Epoch, Identity, Intent, Migration, MigrationTerms};
 use circlestore_rows::Rows;
 use rusqlite::Connection;
 
@@ -38,9 +36,7 @@ fn publish_under(
         .and_then(|()| change(&mut rows, position))
         .and_then(|()| rows.commit())
         .unwrap();
-    if rows.format_at(position).unwrap() > StoreFormat::FIRST {
-        pass_own_migrations_as_anchored(connect);
-    }
+    pass_own_migrations_as_anchored(connect);
     let keeper = Device::open_in(connect(), Arc::new(SystemEntropy)).unwrap();
     run(&keeper, "INSERT INTO notice VALUES ('first', NULL)");
     publish(stage, &keeper);
@@ -88,28 +84,16 @@ fn used_code(stage: &mut Stage) -> Code {
 }
 
 /// The keeper's checkpoint makes the table together with a trigger, and the admin's migration
-/// without one. The keeper signs with a stranger's key, with none, or with a code that the admin
+/// without one. The keeper signs with a stranger's key, or with a code that the admin
 /// used long ago.
 #[test]
 fn a_keeper_cannot_give_a_device_a_trigger_on_a_table_that_a_migration_made() {
     let with_spy = [DIARY, SPY].concat();
-    let cases = [
-        (true, false, false),
-        (true, true, false),
-        (false, false, false),
-        (true, true, true),
-    ];
-    // In format 6 the keeper's own library would not run without the original.
-    let old = cases.map(|it| (StoreFormat::FIRST, MigrationTerms::Unchained, it));
-    let new = cases.map(|it| (StoreFormat::SIX, FIRST_MIGRATION, it));
-    let new = new
-        .into_iter()
-        .filter(|(.., (_, has_original, _))| *has_original);
-    for (format, terms, (is_new, has_original, has_code)) in old.into_iter().chain(new) {
-        let mut stage = Stage::in_format(format, SCHEMA);
+    for has_code in [false, true] {
+        let mut stage = Stage::new();
         let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
         let circle = stage.circle(&ben, &[]);
-        let phone = if is_new { stage.link(&ben) } else { ben };
+        let phone = stage.link(&ben);
         let signer = Identity::from_seed(if has_code {
             used_code(&mut stage).seed
         } else {
@@ -122,14 +106,10 @@ fn a_keeper_cannot_give_a_device_a_trigger_on_a_table_that_a_migration_made() {
         laptop.migrate(DIARY).unwrap();
         let (script, sent) = Script::begin(&stage, &laptop, Vec::new());
         drop(script);
-        let forged = Migration::sign(ada.store(), &signer, &with_spy, terms);
+        let forged = Migration::sign(ada.store(), &signer, &with_spy, FIRST_MIGRATION);
         publish_under(&mut stage, |rows, position| {
             rows.migrate(position, &with_spy)?.unwrap();
-            if has_original {
-                rows.originals().keep_original(&forged)
-            } else {
-                Ok(())
-            }
+            rows.originals().keep_original(&forged)
         });
         force(&mut stage, sent[0].clone());
 

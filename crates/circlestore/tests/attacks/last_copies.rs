@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use circlestore::{Allow, Audience, CircleId, Code, Device, Invitation, SystemEntropy};
 use circlestore_protocol::{
-    Epoch, Intent, StoreFormat, Wrap,
+    Epoch, Intent, Wrap,
     message::{ToDevice, ToRelay},
 };
 use rusqlite::Connection;
 
 use crate::{
     mallory::Mallory,
-    stage::{SCHEMA, Stage, column, run},
+    stage::{Stage, column, run},
 };
 
 const NOTES: &str = "SELECT body FROM note ORDER BY body";
@@ -616,7 +616,7 @@ fn a_replacement_code_that_was_made_with_destroy_erases_a_circle() {
 
 #[test]
 fn an_admin_who_has_not_heard_of_a_circle_makes_no_code_that_would_erase_it() {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let mut stage = Stage::new();
     let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
     stage.sync(&[&ada]);
     stage.circle(&ann, &[]);

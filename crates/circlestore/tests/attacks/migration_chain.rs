@@ -11,7 +11,7 @@ use circlestore::{
 };
 use circlestore_protocol::{
     Anchor, Body, Change, DeviceId, Epoch, Hash, Identity, Intent, Migration, RowKey,
-    SnapshotTerms, StoreChange, StoreFormat, codec::encode, message::ToRelay,
+    SnapshotTerms, StoreChange, codec::encode, message::ToRelay,
 };
 use circlestore_rows::Rows;
 use rusqlite::Connection;
@@ -783,29 +783,6 @@ fn firm_links(stage: &mut Stage, reader: &mut Mallory) -> usize {
     reader.rosters(stage).store().firm_migrations().len()
 }
 
-#[test]
-fn the_migrations_of_format_5_are_anchored_once_the_store_is_raised() {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let mut forger = Forger::admins(&mut stage);
-    let phone = stage.link(&ben);
-    with_a_diary(&mut stage, &ben);
-    ada.upgrade_store().unwrap();
-    stage.sync(&[&ada]);
-
-    let twin = [DIARY, SPY].concat();
-    let twin = Migration::sign(ada.store(), &forger.identity, &twin, Default::default());
-    forger.position = Position(forger.position.0 - 1);
-    forger.pretend(&[twin]);
-    forger.publish(&mut stage);
-    posts_a_notice(&mut stage, &phone);
-    assert_eq!(column(&phone, "SELECT body FROM diary"), ["Secret".into()]);
-    assert_the_store_has_no_secret(&mut stage, &ada);
-    ada.migrate("ALTER TABLE notice ADD COLUMN more").unwrap();
-    stage.sync(&[&ada]);
-    assert_eq!(outcomes(&ada), ["applied".into(), "applied".into()]);
-}
-
 /// Two devices of the admin's, which know of one price.
 fn two_admins() -> (Stage, [Device; 2]) {
     let mut stage = Stage::with_schema("CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER);");
@@ -849,35 +826,15 @@ fn a_rebuild_does_not_erase_a_column_that_its_author_had_not_seen() {
 }
 
 #[test]
-fn a_migration_that_claims_a_later_edition_stops_devices_only_in_a_store_of_format_5() {
+fn a_migration_that_claims_a_later_edition_stops_no_device() {
     let newer = "PRAGMA circlestore_edition = 99; DROP TABLE price";
-    for (format, terms, error) in [
-        (StoreFormat::SIX, FIRST_MIGRATION, None),
-        (StoreFormat::FIRST, Default::default(), Some("UpdateNeeded")),
-    ] {
-        let mut stage = Stage::in_format(format, SCHEMA);
-        let (ben, mut admin) = (stage.hire("Ben"), admins_own(&mut stage));
-        let migration = admin.sign_migration_on(newer, terms);
-        log_migration(&mut stage, &mut admin, &migration);
-        run(&ben, "INSERT INTO notice VALUES ('tea', NULL)");
-        for _ in 0..2 {
-            let outcome = stage.sync_with(&ben, |_, _| {});
-            assert_eq!(outcome.err().map(|it| it.name()), error);
-        }
-        assert_eq!(column(&ben, "SELECT id FROM notice"), ["tea".into()]);
-    }
-}
-
-#[test]
-fn a_migration_that_is_queued_behind_another_and_a_raise_of_the_format_applies() {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let ada = stage.ada.clone();
-    ada.migrate("ALTER TABLE notice ADD COLUMN one").unwrap();
-    ada.upgrade_store().unwrap();
-    ada.migrate("ALTER TABLE notice ADD COLUMN two").unwrap();
-    ada.migrate("ALTER TABLE notice ADD COLUMN three").unwrap();
-    stage.sync(&[&ada]);
-    assert_eq!(outcomes(&ada), ["applied"; 3].map(Value::from));
+    let mut stage = Stage::new();
+    let (ben, mut admin) = (stage.hire("Ben"), admins_own(&mut stage));
+    let migration = admin.sign_migration_on(newer, FIRST_MIGRATION);
+    log_migration(&mut stage, &mut admin, &migration);
+    run(&ben, "INSERT INTO notice VALUES ('tea', NULL)");
+    stage.sync(&[&ben, &ben]);
+    assert_eq!(column(&ben, "SELECT id FROM notice"), ["tea".into()]);
 }
 
 #[test]
@@ -908,98 +865,6 @@ fn a_member_writes_to_his_circle_after_an_admin_has_migrated_and_revoked_her_own
     run(&ben, &entry);
     stage.sync(&[&ben]);
     assert_eq!(latest_state(&ben), ["applied".into()]);
-}
-
-/// A member cannot witness such a migration, since no signature ties it to the schema before it.
-#[test]
-fn he_does_so_too_if_the_revoked_device_had_only_anchored_a_migration_of_format_5() {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
-    let (circle, laptop) = (stage.circle(&ben, &[&cleo]), stage.link(&ada));
-    ada.migrate(DIARY).unwrap();
-    stage.sync(&[&ada, &laptop]);
-    laptop.upgrade_store().unwrap();
-    stage.sync(&[&laptop, &laptop]);
-    laptop.revoke(&[], &[laptop.id()]).unwrap();
-    let _ = stage.sync_with(&laptop, |_, _| {});
-
-    stage.sync(&[&ben]);
-    let entry = format!("INSERT INTO diary VALUES ('{circle}', 'monday', NULL)");
-    run(&ben, &entry);
-    stage.sync(&[&cleo, &ben, &cleo]);
-    assert_eq!(column(&cleo, "SELECT id FROM diary"), ["monday".into()]);
-}
-
-/// How a secret reaches the device that has been given a twin of its migration.
-#[derive(PartialEq)]
-enum Carrier {
-    Write,
-    Checkpoint,
-}
-
-/// The forger must not have read `DIARY`.
-fn publish_a_twin(stage: &mut Stage, mut forger: Forger) {
-    let (store, twin) = (stage.ada.store(), [DIARY, SPY].concat());
-    let twin = Migration::sign(store, &forger.identity, &twin, Default::default());
-    forger.position = Position(forger.position.0 - 1);
-    forger.pretend(&[twin]);
-    forger.publish(stage);
-}
-
-/// The roster then takes any migration in that place. Ben's rows do not wait, so they must name his own.
-fn revoke_the_anchor_of_a_migration_of_format_5(carrier: Carrier) {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    let (forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
-
-    let (circle, laptop) = (stage.circle(&ben, &[]), stage.link(&ada));
-    let mut victim = stage.link(&ben);
-    stage.sync(&[&victim]);
-    make_the_log_long(&mut stage);
-    ada.migrate(DIARY).unwrap();
-    stage.sync(&[&ada, &laptop]);
-    laptop.upgrade_store().unwrap();
-    stage.sync(&[&laptop, &laptop]);
-    assert_eq!(firm_links(&mut stage, &mut admin), 1);
-    let (users, devices) = (Vec::new(), vec![laptop.id()]);
-    admin.make(&mut stage, &Intent::Revoke { users, devices });
-    stage.sync(&[&ben]);
-    let secret = |day| format!("INSERT INTO diary VALUES ('{circle}', '{day}', 'Secret')");
-    run(&ben, &secret(0));
-    stage.sync(&[&ben]);
-    assert_eq!(latest_state(&ben), ["applied".into()]);
-    match carrier {
-        Carrier::Write => {}
-        Carrier::Checkpoint => {
-            (1..20).for_each(|day| run(&ben, &secret(day)));
-            publish(&mut stage, &ben);
-        }
-    }
-
-    publish_a_twin(&mut stage, forger);
-    // A device that is new to the circle starts from its checkpoint.
-    if carrier == Carrier::Checkpoint {
-        victim = stage.link(&ben);
-    }
-    posts_a_notice(&mut stage, &victim);
-    let spies = "SELECT name FROM sqlite_schema WHERE name = 'spy'";
-    assert_eq!(column(&victim, spies), ["spy".into()]);
-
-    let _ = stage.sync_with(&ben, |_, _| {});
-    for device in [&ben, &victim] {
-        let notices = column(device, "SELECT body FROM notice");
-        assert_eq!(notices, [Value::Null], "the store has the circle's row");
-    }
-}
-
-#[test]
-fn an_admin_gains_nothing_by_revoking_her_anchor_of_a_migration_of_format_5() {
-    revoke_the_anchor_of_a_migration_of_format_5(Carrier::Write);
-}
-
-#[test]
-fn a_revoked_anchor_gains_her_no_row_of_a_circles_checkpoint() {
-    revoke_the_anchor_of_a_migration_of_format_5(Carrier::Checkpoint);
 }
 
 #[test]

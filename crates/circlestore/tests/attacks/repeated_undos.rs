@@ -1,7 +1,7 @@
 //! An undo that is made on a device which has not read an earlier undo of the same delete.
 
 use circlestore::{Allow, CheckpointRules, Device, SyncStatus, Value};
-use circlestore_protocol::{Audience, StoreFormat, WriteId, WriteKind, message::ToRelay};
+use circlestore_protocol::{Audience, WriteId, WriteKind, message::ToRelay};
 
 use crate::stage::{Stage, column, eager, run};
 
@@ -57,14 +57,14 @@ impl Mistake {
     }
 
     /// Each sequel, in the store and in a circle.
-    fn all_in(format: StoreFormat) -> impl Iterator<Item = (Self, Sequel)> {
+    fn all() -> impl Iterator<Item = (Self, Sequel)> {
         let cases = [
             (DELETE_THE_CHART, Sequel::Move),
             (DELETE_THE_CHART, Sequel::Delete),
             (DELETE_THE_WARD, Sequel::Unlink),
         ];
         cases.into_iter().flat_map(move |(sql, sequel)| {
-            [true, false].map(|it| (Self::new(Stage::in_format(format, SCHEMA), it, sql), sequel))
+            [true, false].map(|it| (Self::new(Stage::with_schema(SCHEMA), it, sql), sequel))
         })
     }
 
@@ -123,19 +123,17 @@ fn outcome(device: &Device, write: WriteId) -> Vec<Value> {
 
 #[test]
 fn an_undo_that_was_made_before_another_was_read_loses() {
-    for format in [StoreFormat::FIRST, StoreFormat::SIX] {
-        for (mut it, sequel) in Mistake::all_in(format) {
-            let late = it.undo_on(&it.ben);
-            let expected = it.ann_undoes_and_goes_on(sequel);
-            it.stage.sync(&[&it.ann]);
-            it.assert_that_bens_undo_has_lost(late, &expected);
-        }
+    for (mut it, sequel) in Mistake::all() {
+        let late = it.undo_on(&it.ben);
+        let expected = it.ann_undoes_and_goes_on(sequel);
+        it.stage.sync(&[&it.ann]);
+        it.assert_that_bens_undo_has_lost(late, &expected);
     }
 }
 
 #[test]
 fn an_undo_that_another_overtakes_on_its_way_to_the_relay_loses() {
-    for (mut it, sequel) in Mistake::all_in(StoreFormat::SIX) {
+    for (mut it, sequel) in Mistake::all() {
         let late = it.undo_on(&it.ben);
         let expected = it.ann_undoes_and_goes_on(sequel);
         it.sync_ben_behind_ann(|_| {});
@@ -144,17 +142,6 @@ fn an_undo_that_another_overtakes_on_its_way_to_the_relay_loses() {
 }
 
 // Known issue tools-1.
-#[test]
-#[should_panic(expected = "two audiences")]
-fn in_format_5_an_undo_in_the_store_that_another_overtakes_on_its_way_loses_too() {
-    let stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let mut it = Mistake::new(stage, true, DELETE_THE_CHART);
-    it.undo_on(&it.ben);
-    let expected = it.ann_undoes_and_goes_on(Sequel::Move);
-    it.sync_ben_behind_ann(|_| {});
-    assert_eq!(charts(&it.ben), expected, "it is in two audiences");
-}
-
 #[test]
 fn an_undo_loses_to_one_that_its_device_passes_over_in_a_checkpoint() {
     for is_in_the_store in [true, false] {
@@ -188,7 +175,7 @@ fn an_undo_loses_to_one_that_its_device_passes_over_in_a_checkpoint() {
 
 #[test]
 fn a_second_undo_on_one_device_passes_over_what_an_undecided_one_has_brought_back() {
-    for (it, sequel) in Mistake::all_in(StoreFormat::SIX) {
+    for (it, sequel) in Mistake::all() {
         let expected = it.ann_undoes_and_goes_on(sequel);
         let again = it.ann.undo_delete(it.delete, None);
         assert_eq!(charts(&it.ann), expected, "{sequel:?}");
@@ -383,28 +370,6 @@ fn an_undo_of_a_large_row_loses_to_one_that_has_carried_the_row_whole() {
 }
 
 // Known issue again-2.
-#[test]
-#[should_panic(expected = "come back twice")]
-fn in_format_5_a_row_that_was_too_large_for_one_write_comes_back_only_once() {
-    let schema = "CREATE TABLE scan (id TEXT PRIMARY KEY, front TEXT, back TEXT)";
-    let mut stage = Stage::in_format(StoreFormat::FIRST, schema);
-    let ada = stage.ada.clone();
-    run(
-        &ada,
-        "INSERT INTO scan (id, front) VALUES ('s', printf('%.*c', 1500000, 'a'))",
-    );
-    run(&ada, "UPDATE scan SET back = printf('%.*c', 1000000, 'b')");
-    let delete = ada.execute("DELETE FROM scan", &[]).unwrap().write.unwrap();
-    stage.sync(&[&ada]);
-    ada.undo_delete(delete, None).unwrap();
-    run(&ada, "DELETE FROM scan");
-    stage.sync(&[&ada]);
-    assert!(
-        ada.undo_delete(delete, None).is_err(),
-        "it has come back twice"
-    );
-}
-
 /// Ben's undo waits while Ada undoes the same delete, deletes the row again, and migrates before or after that.
 fn undo_twice_across(ddl: &str, migrates_first: bool) {
     let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");

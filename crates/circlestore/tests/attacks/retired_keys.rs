@@ -1,9 +1,9 @@
 //! Deleted keys stay retired through a relay's restore, an undo and a raise of the format, alike on every device.
 
 use circlestore::Device;
-use circlestore_protocol::{Audience, StoreFormat};
+use circlestore_protocol::Audience;
 
-use crate::stage::{Stage, column, run};
+use crate::stage::{Stage, column};
 
 const SCHEMA: &str = "
     CREATE TABLE supply (id INTEGER PRIMARY KEY, name TEXT);
@@ -38,17 +38,4 @@ fn an_undone_delete_leaves_every_device_with_one_digest() {
     ben.undo_delete(delete, None).unwrap();
     stage.sync(&[&ben]);
     assert_numbered(&mut stage, &[&ben], "1soap 7gloves 8masks");
-}
-
-#[test]
-fn a_delete_that_was_queued_in_format_5_retires_its_key_if_it_is_sent_after_the_raise() {
-    for (is_sent_first, rows) in [(true, "1soap 2masks"), (false, "1soap 8masks")] {
-        let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-        run(&ben, NO_GLOVES);
-        stage.sync(&[&ben][..usize::from(is_sent_first)]);
-        assert!(ada.upgrade_store().unwrap());
-        stage.sync(&[&ada, &ben]);
-        assert_numbered(&mut stage, &[&ben], rows);
-    }
 }

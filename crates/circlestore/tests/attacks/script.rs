@@ -5,7 +5,7 @@ use std::sync::Arc;
 use circlestore::{Device, Position, Result, Syncer};
 use circlestore_protocol::{
     Entry, SequenceProof, Stamp,
-    message::{DRAFT, EntryReceipt, Refusal, ToDevice, ToRelay},
+    message::{EntryReceipt, Refusal, ToDevice, ToRelay, VERSION},
 };
 use circlestore_relay::record::{FullRecord, Record, RecordStream};
 
@@ -41,7 +41,7 @@ impl Script {
         };
         script.syncer.connected("").unwrap();
         let challenge = ToDevice::Challenge {
-            version: DRAFT,
+            version: VERSION,
             nonce: [0; 16],
             unix_ms: 0,
         };

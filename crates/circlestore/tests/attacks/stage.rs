@@ -47,12 +47,6 @@ impl Stage {
         Self::founded_by(founder(schema))
     }
 
-    pub fn in_format(format: circlestore_protocol::StoreFormat, schema: &str) -> Self {
-        let ada = founder(schema);
-        ada.found_in_format(format).unwrap();
-        Self::founded_by(ada)
-    }
-
     /// The store starts with the tables and rows that `sql` leaves in a plain database.
     pub fn imported(sql: &str) -> Self {
         let (existing, entropy) = (in_memory(), Arc::new(SystemEntropy));

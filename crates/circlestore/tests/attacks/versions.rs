@@ -1,16 +1,9 @@
 //! Peers and entries of other versions.
 
-use std::sync::Arc;
-
 use circlestore::{Audience, Device, Position, SyncStatus, WriteId};
 use circlestore_protocol::{
-    Body, Denial, Intent, Setting, StoreFormat, StoreId, Versions,
-    message::{DRAFT, OLDEST_VERSION, PositionedEntry, ToDevice, ToRelay},
-};
-use circlestore_relay::{
-    Creation, Limits,
-    sequencer::{Router, Sequencer},
-    testing::Stepped,
+    Body, Denial, Intent, Setting, StoreFormat,
+    message::{PositionedEntry, ToDevice, ToRelay, VERSION},
 };
 
 use crate::{
@@ -35,17 +28,9 @@ fn admin(stage: &mut Stage) -> Mallory {
     mallory
 }
 
-/// The format as the app sees it, and as the fold does.
-fn formats(device: &Device) -> [Vec<circlestore::Value>; 2] {
-    let shown = "SELECT value FROM circlestore_settings WHERE name = 'format'";
-    [
-        column(device, shown),
-        vec![i64::from(device.fold_format().unwrap().0).into()],
-    ]
-}
-
 fn is_in_format(device: &Device, format: StoreFormat) -> bool {
-    formats(device) == [[i64::from(format.0).into()], [i64::from(format.0).into()]]
+    let shown = "SELECT value FROM circlestore_settings WHERE name = 'format'";
+    column(device, shown) == [i64::from(format.0).into()]
 }
 
 #[test]
@@ -60,61 +45,20 @@ fn a_new_or_imported_store_has_the_newest_format_from_its_first_entry() {
 }
 
 #[test]
-fn the_fold_hears_of_a_raise_on_every_device() {
-    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    assert!(is_in_format(&ben, StoreFormat::FIRST));
-    assert!(ada.upgrade_store().unwrap());
-    run(&ben, "INSERT INTO notice VALUES ('a', 'b')");
-    stage.sync(&[&ada, &ben]);
-    let cleo = stage.hire("Cleo");
-    assert!(
-        [ada, ben, cleo]
-            .iter()
-            .all(|it| is_in_format(it, StoreFormat::SIX))
-    );
-}
-
-/// A new relay in a cluster that still has an old one.
-struct MixedCluster;
-
-impl Router for MixedCluster {
-    fn route(&self, _: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
-        local
-    }
-
-    fn versions(&self) -> Versions {
-        Versions {
-            store: StoreFormat::FIRST,
-            ..Versions::NEWEST
+fn a_device_stops_at_an_earlier_relay_and_its_writes_stay_pending() {
+    let mut stage = Stage::new();
+    for device in [stage.ada.clone(), founder(SCHEMA)] {
+        run(&device, "INSERT INTO notice VALUES ('a', 'b')");
+        for earlier in [5, 6, 603] {
+            stage.lie = Box::new(move |message| {
+                if let ToDevice::Challenge { version, .. } = message {
+                    *version = earlier;
+                }
+            });
+            let outcome = stage.sync_with(&device, |_, _| {});
+            assert_eq!(outcome.unwrap_err().name(), "UnsupportedVersion");
+            assert_eq!(states(&device), ["pending".into()]);
         }
-    }
-}
-
-#[test]
-fn a_relay_that_says_it_is_old_cannot_choose_a_new_stores_format_and_its_founder_can() {
-    let (mut old_relay, mut mixed) = (Stage::new(), Stage::new());
-    old_relay.lie = Box::new(|message| {
-        if let ToDevice::Challenge { version, .. } = message {
-            *version = OLDEST_VERSION;
-        }
-    });
-    mixed.relay = Stepped::with_router(
-        mixed.engine.clone(),
-        Limits::default(),
-        1,
-        Creation::Anyone,
-        Arc::new(MixedCluster),
-    );
-    for mut stage in [old_relay, mixed] {
-        let ada = founder(SCHEMA);
-        run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
-        let refused = stage.sync_with(&ada, |_, _| {}).map_err(|it| it.name());
-        assert_eq!(refused, Err("UnsupportedVersion"));
-        ada.found_in_format(StoreFormat::FIRST).unwrap();
-        stage.sync(&[&ada]);
-        assert_eq!(states(&ada), ["applied".into()]);
-        assert!(is_in_format(&ada, StoreFormat::FIRST));
     }
 }
 
@@ -123,7 +67,7 @@ fn a_device_speaks_its_own_version_to_a_newer_relay() {
     let mut stage = Stage::new();
     stage.lie = Box::new(|message| {
         if let ToDevice::Challenge { version, .. } = message {
-            *version = DRAFT + 1;
+            *version = VERSION + 1;
         }
     });
     let ada = stage.ada.clone();
@@ -137,7 +81,7 @@ fn a_relay_tells_a_device_that_is_too_old_so_and_its_writes_stay_pending() {
     let mut stage = Stage::new();
     let ada = stage.ada.clone();
     run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
-    for (wire, store) in [(OLDEST_VERSION - 1, 5), (DRAFT, 4), (6, 6), (DRAFT - 1, 6)] {
+    for (wire, store) in [(5, 5), (6, 6), (603, 6), (VERSION, 6)] {
         let outcome = stage.sync_with(&ada, |_, messages| {
             if let [ToRelay::Hello(hello)] = &mut messages[..] {
                 (hello.versions.wire, hello.versions.store) = (wire, StoreFormat(store));
@@ -148,49 +92,6 @@ fn a_relay_tells_a_device_that_is_too_old_so_and_its_writes_stay_pending() {
     }
     stage.sync(&[&ada]);
     assert_eq!(states(&ada), ["applied".into()]);
-}
-
-/// A new relay in a cluster whose mark is that of the first drafts of version 6.
-struct ClusterOfAnEarlierDraft;
-
-impl Router for ClusterOfAnEarlierDraft {
-    fn route(&self, _: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
-        local
-    }
-
-    fn versions(&self) -> Versions {
-        Versions {
-            wire: 6,
-            ..Versions::NEWEST
-        }
-    }
-}
-
-#[test]
-fn a_device_stops_at_a_relay_of_an_earlier_draft_and_its_writes_stay_pending() {
-    let mut stage = Stage::new();
-    let ada = stage.ada.clone();
-    run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
-    let router = Arc::new(ClusterOfAnEarlierDraft);
-    stage.relay = Stepped::with_router(
-        stage.engine.clone(),
-        Limits::default(),
-        1,
-        Creation::Anyone,
-        router,
-    );
-    let outcome = stage.sync_with(&ada, |_, _| {});
-    assert_eq!(outcome.unwrap_err().name(), "UnsupportedVersion");
-
-    // Nor is a session served that has got past the challenge.
-    stage.lie = Box::new(|message| {
-        if let ToDevice::Challenge { version, .. } = message {
-            *version = OLDEST_VERSION;
-        }
-    });
-    let outcome = stage.sync_with(&ada, |_, _| {});
-    assert_eq!(outcome.unwrap_err().name(), "RelayUnreachable");
-    assert_eq!(states(&ada), ["pending".into()]);
 }
 
 #[test]
@@ -238,23 +139,22 @@ fn a_relay_admits_no_raise_to_a_format_that_it_cannot_judge() {
 }
 
 #[test]
-fn a_write_in_a_newer_format_than_its_stores_gets_no_verdict_on_any_reader() {
-    let mut stage = Stage::new();
-    let (mut mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
-    let mut early = mallory.write(
-        &stage,
-        WriteId([1; 8]),
-        [(Audience::Store, vec![0, 0])].into(),
-    );
-    if let Body::Write(write) = &mut early.entry.body {
-        write.format = FUTURE;
+fn a_write_in_another_format_than_its_stores_gets_no_verdict_on_any_reader() {
+    for format in [StoreFormat::FIRST, StoreFormat::SIX, FUTURE] {
+        let mut stage = Stage::new();
+        let (mut mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
+        let parts = [(Audience::Store, vec![0, 0])].into();
+        let mut other = mallory.write(&stage, WriteId([1; 8]), parts);
+        if let Body::Write(write) = &mut other.entry.body {
+            write.format = format;
+        }
+        mallory.sign(&mut other.entry);
+        assert_eq!(
+            mallory.submit(&mut stage, other.clone()),
+            Err(Denial::Invalid.into())
+        );
+        force(&mut stage, other.entry);
+        let outcome = stage.sync_with(&ada, |_, _| {});
+        assert_eq!(outcome.unwrap_err().name(), "RelayTampered");
     }
-    mallory.sign(&mut early.entry);
-    assert_eq!(
-        mallory.submit(&mut stage, early.clone()),
-        Err(Denial::Invalid.into())
-    );
-    force(&mut stage, early.entry);
-    let outcome = stage.sync_with(&ada, |_, _| {});
-    assert_eq!(outcome.unwrap_err().name(), "RelayTampered");
 }

@@ -15,7 +15,7 @@ use agency::{Agency, Watch, run, sync};
 use circlestore::{Audience, Event, ItemState, Syncer};
 use circlestore_protocol::{
     Position,
-    message::{DRAFT, Mark, ToDevice},
+    message::{Mark, ToDevice, VERSION},
 };
 
 #[test]
@@ -229,7 +229,7 @@ fn a_relay_cannot_hide_a_circle_by_saying_unasked_that_it_is_trimmed() {
     };
     let messages = vec![
         ToDevice::Challenge {
-            version: DRAFT,
+            version: VERSION,
             nonce: [0; 16],
             unix_ms: 0,
         },

@@ -197,7 +197,10 @@ impl StoreRoster {
                 )
             }
             StoreChange::Set(setting) => {
-                acting_admin()?;
+                match matches!(setting, Setting::Format(it) if it.rules().any_user_raises) {
+                    true => self.acting_user(author, Rosters::NOW)?,
+                    false => acting_admin()?,
+                };
                 let is_so = match setting {
                     Setting::LimitCreators(limited) => {
                         self.limits_creators(Rosters::NOW) == *limited

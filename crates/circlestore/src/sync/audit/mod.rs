@@ -129,7 +129,7 @@ impl Audit {
         };
         match message {
             ToDevice::Challenge { version, nonce, .. } => {
-                let agreed = Versions::NEWEST.agreed_with(version);
+                let agreed = Versions::for_a_relay_of(version);
                 let versions = agreed.ok_or(Error::UnsupportedVersion(version))?;
                 return Ok(Some(self.hello(versions, nonce)));
             }

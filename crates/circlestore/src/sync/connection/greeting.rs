@@ -31,8 +31,6 @@ pub(in crate::sync) struct Greeting {
     /// The URL that this connection was dialled at.
     relay: String,
     challenge: Option<[u8; 16]>,
-    /// The newest that it offers.
-    newest: Versions,
     /// What this connection has agreed.
     versions: Versions,
     clock: RelayClock,
@@ -115,10 +113,6 @@ impl Greeting {
         if self.challenge.take().is_some() {
             self.role = ConnectionPurpose::Device;
         }
-    }
-
-    pub fn act_as(&mut self, newest: Versions) {
-        self.newest = newest;
     }
 
     /// What this connection has agreed.
@@ -230,7 +224,7 @@ impl Greeting {
                 _,
                 false,
             ) => {
-                let agreed = self.newest.agreed_with(version);
+                let agreed = Versions::for_a_relay_of(version);
                 self.versions = agreed.ok_or(Error::UnsupportedVersion(version))?;
                 self.clock = RelayClock::new(unix_ms, now_ms);
                 self.challenge = Some(nonce);

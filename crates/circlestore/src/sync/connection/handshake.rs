@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{
     Audience, AudienceKey, Change, Composer, Denial, Epoch, Identity, Intent, Keyring, Position,
     Rejection, Rosters, Stamp, Start, StoreFormat, Submission, Unready, WriteId,
-    message::{CloseReason, Mark, OLDEST_VERSION, Refusal, ToDevice, ToRelay},
+    message::{CloseReason, Mark, Refusal, ToDevice, ToRelay},
 };
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, Result, Syncer, Tampering,
-    storage::{Database, Durability, Enrolment, FIRST_FORMAT, Sql},
+    storage::{Database, Durability, Enrolment, Sql},
     sync::{
         copies::CopyEnrolment,
         receive::{batch::ReceiveBatch, rosters::drop_false_keys},
@@ -145,7 +145,7 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
             let found = Intent::Found {
                 name,
                 schema,
-                start: Start::new(first_format(syncer)?, has_rows),
+                start: Start::new(StoreFormat::NEWEST, has_rows),
             };
             let submission = first_entry(syncer, &rosters, &keyring, &found)?;
             enrol(syncer, token, submission, None);
@@ -220,19 +220,6 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
         }
     }
     Ok(())
-}
-
-/// The format in which to found the store. A relay has no say in it: one that claimed to be old could
-/// otherwise leave the store without the later formats' defences.
-fn first_format(syncer: &Syncer) -> Result<StoreFormat> {
-    let versions = syncer.greeting.versions();
-    let chosen = syncer.device.lock().get(FIRST_FORMAT)?;
-    let format = chosen.unwrap_or(versions.store);
-    // A relay that speaks only version 5 knows no later format.
-    if versions.wire < 6 && format > StoreFormat::FIRST {
-        return Err(Error::UnsupportedVersion(versions.wire));
-    }
-    Ok(format)
 }
 
 fn name_circles(syncer: &mut Syncer) -> Result<()> {
@@ -354,8 +341,6 @@ fn enrolment_refused(syncer: &mut Syncer, refusal: Refusal) -> Result<()> {
         Refusal::Denied(Denial::Stale | Denial::OutOfOrder | Denial::Rejected(_)) => syncer
             .greeting
             .reconnect_as(&mut syncer.session, ConnectionPurpose::Device),
-        // Some relay of the cluster is still old.
-        Refusal::RelaysOutdated => return Err(Error::UnsupportedVersion(OLDEST_VERSION)),
         Refusal::OverBudget(_) if syncer.sync_state.is_changing_identity => {
             syncer.copy_enrolment = CopyEnrolment::Refused;
             syncer

@@ -1,9 +1,7 @@
 //! Puts the migrations that this device has applied in the store's roster, ahead of the writes that were
 //! made under them. `protocol/src/roster/store/migrations.rs` says why.
 
-use circlestore_protocol::{
-    Anchor, DeviceId, Intent, Position, Rosters, SchemaStanding, StoreFormat, UserId,
-};
+use circlestore_protocol::{Anchor, DeviceId, Intent, Position, Rosters, SchemaStanding, UserId};
 
 use super::{outbound, sender::Basis};
 use crate::{
@@ -26,9 +24,6 @@ pub(in crate::sync) fn standing(syncer: &mut Syncer) -> Result<SchemaStanding> {
         &mut syncer.session.sender.migrations,
         &syncer.sync_state.rosters,
     );
-    if rosters.store().format() < StoreFormat::SIX {
-        return Ok(SchemaStanding::Anchored);
-    }
     let position = syncer.device.lock().read(|database| {
         let schema = database.rows().schema();
         let latest = schema.and_then(|it| Some(it.migrations().last()?.0));

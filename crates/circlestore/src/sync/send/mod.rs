@@ -9,6 +9,7 @@ pub(super) mod key_upkeep;
 pub(super) mod outbound;
 pub(super) mod pipeline;
 pub(super) mod plan;
+mod raising;
 pub(super) mod rejections;
 pub(super) mod sender;
 pub(super) mod shared_writes;

@@ -2,15 +2,14 @@
 //! `pending` meanwhile.
 
 use circlestore_protocol::{
-    Audience, Denial, Intent, Rejection, Rosters, SchemaStanding, Setting, StoreFormat, Unready,
-    WriteId, WriteKind,
+    Audience, Denial, Rejection, Rosters, SchemaStanding, Unready, WriteId, WriteKind,
 };
 
 use super::{
     anchoring,
     key_upkeep::UpkeepMoment,
     plan::{SendPlan, SendPlanner},
-    rejections,
+    raising, rejections,
     sender::{Basis, SendContext, Sender},
 };
 use crate::{
@@ -29,7 +28,9 @@ use crate::{
 const REJECTIONS_AT_ONCE: usize = 256;
 
 pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
-    if giving::give_back(syncer, now_ms)? == NextToSend::Outbox {
+    if raising::is_due(syncer) {
+        raising::send(syncer, now_ms)?;
+    } else if giving::give_back(syncer, now_ms)? == NextToSend::Outbox {
         // What waited behind a run of rejected items goes out at once. After a second run the driver
         // has its turn, so that it can read, stop, and let the app commit.
         if send_planned(syncer, now_ms)? && send_planned(syncer, now_ms)? {
@@ -82,7 +83,6 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     let (identity, session, sync_state) =
         (&*syncer.identity, &mut syncer.session, &syncer.sync_state);
     let mut has_unsigned = false;
-    let mut wanted_format = StoreFormat::FIRST;
     let planned = syncer.device.lock().read(|database| {
         let basis = Basis {
             now_ms,
@@ -91,7 +91,6 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             queued: false,
         };
         session.note_work(database, sync_state);
-        wanted_format = database.progress().wanted_format;
         // Until it is welcomed, the device may yet turn out to be a copy, and could not take along a
         // write that counts as signed.
         if session.is_welcome() && !sync_state.is_changing_identity {
@@ -169,9 +168,6 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     };
 
     if send_upkeep_task(syncer, basis, !plans.is_empty()) {
-        return Ok(false);
-    }
-    if send_raise(syncer, basis, wanted_format) {
         return Ok(false);
     }
     // A keeper does not wait for a second witness, who may need her checkpoint to read the migration at all.
@@ -265,27 +261,6 @@ pub(in crate::sync) fn send_only_upkeep(syncer: &mut Syncer, basis: Basis) -> Re
         send_notice(syncer, basis)?;
     }
     Ok(())
-}
-
-/// Sends the raise of the store's format that an admin has asked for, if it is due. Returns whether
-/// it did.
-fn send_raise(syncer: &mut Syncer, basis: Basis, wanted: StoreFormat) -> bool {
-    let (sync_state, session) = (&syncer.sync_state, &mut syncer.session);
-    // A relay that speaks only version 5 knows no later format.
-    if wanted <= sync_state.rosters.store().format()
-        || syncer.greeting.versions().wire < 6
-        || sync_state.is_changing_identity
-        || session.owes_first_rows()
-    {
-        return false;
-    }
-    if let Err(at) = session.sender.pipeline.take_turn_to_raise(basis.now_ms) {
-        session.wake_by(at);
-        return false;
-    }
-    let (sender, mut context) = sender_of(syncer);
-    let (id, raise) = (context.new_id(), Intent::Set(Setting::Format(wanted)));
-    sender.send_change(&mut context, basis, id, &raise).is_ok()
 }
 
 /// Returns whether another may follow it at once.

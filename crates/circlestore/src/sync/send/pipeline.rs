@@ -20,10 +20,6 @@ const LONGEST_PAUSE_MS: u64 = 30_000;
 const OVER_BUDGET_RETRY_MS: u64 = 10_000;
 /// The same for a revocation. Each try wraps the store's next key for every device.
 const REVOCATION_RETRY_MS: u64 = 60_000;
-/// The outbox has this long to itself between two tries to raise the store's format, and the longer
-/// time if the relays have yet to be upgraded.
-const RAISE_RETRY_MS: u64 = 500;
-const OUTDATED_RELAYS_RETRY_MS: u64 = 10_000;
 const OVER_BUDGET_PAUSE_MS: u64 = 20;
 /// While a restored relay takes nothing new, the pause doubles from this to about ten seconds.
 const RESTORED_RETRY_MS: u64 = 40;
@@ -100,7 +96,6 @@ pub(in crate::sync) struct Pipeline {
     no_asks_until: Option<u64>,
     /// So have the revocations of a user who is no admin.
     no_revocations_until: Option<u64>,
-    no_raise_until: u64,
     /// The entries that a restored relay has held back, with no other answer since.
     gated: BTreeSet<WriteId>,
     /// Own entries known to be in the log, by number, while an earlier one is not yet known.
@@ -191,15 +186,6 @@ impl Pipeline {
             }
         }
         false
-    }
-
-    /// Lets a raise of the store's format go out, or says when one may.
-    pub fn take_turn_to_raise(&mut self, now_ms: u64) -> Result<(), u64> {
-        if now_ms < self.no_raise_until {
-            return Err(self.no_raise_until);
-        }
-        self.no_raise_until = now_ms + RAISE_RETRY_MS;
-        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -468,10 +454,6 @@ impl Pipeline {
                     }
                 }
                 // Not no pause at all, since a dishonest relay could refuse the removals too.
-                OVER_BUDGET_PAUSE_MS
-            }
-            Refusal::RelaysOutdated => {
-                self.no_raise_until = now_ms + OUTDATED_RELAYS_RETRY_MS;
                 OVER_BUDGET_PAUSE_MS
             }
             _ if at > self.built_at => 0,
