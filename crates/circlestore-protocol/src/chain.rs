@@ -139,6 +139,11 @@ impl Chain {
         require(holds, Denial::GuardFailed)
     }
 
+    /// The last write that had no summary. In the store's chain, no migration is later than that.
+    pub fn last_without_summary(&self) -> Position {
+        self.summaries.barrier()
+    }
+
     /// Whether some write after this position had a tag that the chain no longer remembers.
     pub fn has_forgotten_tags(&self, after: Position) -> bool {
         self.summaries.has_forgotten_since(after)

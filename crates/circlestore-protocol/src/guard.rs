@@ -240,6 +240,10 @@ impl RecentSummaries {
         self.barrier > after || later.any(|(tag, _)| tags.contains(tag))
     }
 
+    pub fn barrier(&self) -> Position {
+        self.barrier
+    }
+
     pub fn has_forgotten_since(&self, after: Position) -> bool {
         self.forgotten > after
     }

@@ -139,6 +139,9 @@ pub enum ToRelay {
         /// It was made while the device was offline. If it is for everyone, it may be told to wait
         /// for room.
         queued: bool,
+        /// How far the device had folded the store when it sealed the entry. A write is refused if a migration has
+        /// come since. With `None` it is saved all the same, and may lose for that.
+        folded: Option<Position>,
         /// The entry.
         submission: Submission,
     },
@@ -301,6 +304,8 @@ pub enum Refusal {
     /// From version 6. The log may have lost its end, so what is new waits until the admins' and the
     /// managers' devices have shown that it has not, or until a restart.
     Restored,
+    /// There may be a migration at this position, which the device must fold first. It then converts the write.
+    UnreadMigration(Position),
 }
 
 /// What a relay counts for each user, day by day.

@@ -133,6 +133,7 @@ impl Session {
                 let submission = self.device.try_write(&[STORE], None, 100).unwrap();
                 self.wire
                     .send(&ToRelay::Submit {
+                        folded: None,
                         attempt: 0,
                         queued: false,
                         submission,

@@ -220,6 +220,7 @@ impl Metrics {
             Refusal::Busy { .. } => "Busy".into(),
             Refusal::OverBudget(_) => "OverBudget".into(),
             Refusal::Trimmed(_) => "Trimmed".into(),
+            Refusal::UnreadMigration(_) => "UnreadMigration".into(),
             Refusal::SequenceTaken(_) => "SequenceTaken".into(),
             other => format!("{other:?}"),
         };

@@ -21,6 +21,8 @@ pub enum Request {
         signer: PublicKeys,
         /// The entry.
         submission: Box<Submission>,
+        /// How far its device had folded the store, if it has said.
+        folded: Option<Position>,
         /// What has become of what it relies on outside the log.
         holding: Holding,
         /// How its relay is coping.

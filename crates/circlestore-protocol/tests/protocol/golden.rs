@@ -111,6 +111,7 @@ fn vectors() -> String {
             submission: log.entries[0].clone(),
         },
         ToRelay::Submit {
+            folded: None,
             attempt: 3,
             queued: false,
             submission: Submission {
@@ -344,6 +345,7 @@ fn vectors_of_version_6() -> String {
     [
         line(Refusal::RelaysOutdated),
         line(Refusal::Restored),
+        line(Refusal::UnreadMigration(Position(9))),
         line(CloseReason::Stopping),
         line(log.write(bob, &[circle.into()])),
         line(name),

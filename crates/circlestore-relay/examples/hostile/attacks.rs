@@ -335,6 +335,7 @@ fn composer<'a>(fleet: &'a Fleet, her: &'a Member) -> Composer<'a> {
 
 fn submit(submission: Submission) -> ToRelay {
     ToRelay::Submit {
+        folded: None,
         attempt: 0,
         queued: false,
         submission,

@@ -121,6 +121,7 @@ pub async fn revoke(target: &Target, attacker: &Member) -> (Duration, Duration) 
     let wrapping = connected.elapsed();
     for submission in [revocation, opening] {
         let request = ToRelay::Submit {
+            folded: None,
             attempt: 0,
             queued: false,
             submission,

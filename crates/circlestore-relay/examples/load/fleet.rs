@@ -79,6 +79,7 @@ impl Fleet {
             &[part],
         );
         encode(&ToRelay::Submit {
+            folded: None,
             attempt: 0,
             queued: false,
             submission: submission.unwrap(),
@@ -212,6 +213,7 @@ impl Builder {
             Some(session) => (
                 session,
                 ToRelay::Submit {
+                    folded: None,
                     attempt: 0,
                     queued: false,
                     submission,

@@ -102,10 +102,11 @@ impl Admission {
             Request::Submit {
                 signer,
                 submission,
+                folded,
                 holding,
                 load,
             } => self
-                .submit(signer, *submission, holding, load, moment)
+                .submit(signer, *submission, folded, holding, load, moment)
                 .unwrap_or_else(|refusal| {
                     (
                         SequencerAnswer::Refused {
@@ -122,6 +123,7 @@ impl Admission {
         &mut self,
         signer: PublicKeys,
         Submission { entry, wraps }: Submission,
+        folded: Option<Position>,
         holding: Holding,
         load: RelayLoad,
         moment: Moment,
@@ -152,6 +154,10 @@ impl Admission {
         let gate = self.trim_points.gate.as_ref();
         if gate.is_some_and(|it| it.holds_back(self.rosters(), &entry, moment.unix_ms)) {
             return Err(Refusal::Restored);
+        }
+        let migration = self.state.latest_migration();
+        if entry.sequence_proof().is_some() && folded.is_some_and(|it| it < migration) {
+            return Err(Refusal::UnreadMigration(migration));
         }
         // Only the store's writes go to every device. A checkpoint is what relieves an overload.
         let is_for_everyone = entry

@@ -158,6 +158,7 @@ impl Requests {
                 ToRelay::Submit {
                     attempt,
                     queued,
+                    folded,
                     submission,
                 } => {
                     let is_paced =
@@ -186,6 +187,7 @@ impl Requests {
                     self.submit(
                         attempt,
                         submission,
+                        folded,
                         self.load(if is_paced { message.len() } else { 0 }),
                     )
                     .await
@@ -327,6 +329,7 @@ impl Requests {
         &self,
         attempt: u32,
         Submission { entry, wraps }: Submission,
+        folded: Option<circlestore_protocol::Position>,
         load: RelayLoad,
     ) -> AwaitedAnswer<Box<ToDevice>> {
         let (log, id) = (&self.store.log, entry.stamp.id);
@@ -357,6 +360,7 @@ impl Requests {
                         .ask(Request::Submit {
                             signer: self.keys,
                             submission,
+                            folded,
                             holding,
                             load,
                         })

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use bytes::Bytes;
 use circlestore_protocol::{
     Audience, Chain, Change, Denial, DeviceId, Position, Rosters, SequenceProof, SnapshotArchive,
-    StoreFormat, StoreId, VerifiedEntry, WriteId, message::EntryReceipt,
+    StoreFormat, StoreId, VerifiedEntry, WriteId, WriteKind, message::EntryReceipt,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,9 @@ pub(crate) struct LogState {
     usage: DailyUsage,
     #[serde(skip)]
     recent: RecentReceipts,
+    /// A snapshot does not say which of the store's writes were admins', so this starts from the last that anyone could have made.
+    #[serde(skip)]
+    latest_migration: Position,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -71,6 +74,7 @@ impl LogState {
             catalogue,
             usage,
             recent,
+            latest_migration: Position::START,
         }
     }
 
@@ -107,6 +111,22 @@ impl LogState {
     /// An audience's chain of writes, once it has had one.
     pub fn chain(&self, audience: Audience) -> Option<&Chain> {
         self.chains.get(&audience)
+    }
+
+    /// No migration is later than this. A relay knows one as an admin's write to the store alone that has no summary.
+    pub fn latest_migration(&self) -> Position {
+        self.latest_migration
+    }
+
+    fn may_be_a_migration(&self, entry: &VerifiedEntry, position: Position) -> bool {
+        let store = self.rosters.store();
+        entry.write().is_some_and(|write| {
+            write.kind == WriteKind::Changes
+                && !write.is_spanning()
+                && (write.part(Audience::Store)).is_some_and(|part| part.summary.is_none())
+                && (store.acting_user(entry.author, position))
+                    .is_ok_and(|user| store.is_admin_at(user, position))
+        })
     }
 
     /// How many devices have joined, less those that the roster has forgotten.
@@ -190,6 +210,9 @@ impl LogState {
     fn apply(&mut self, entry: &VerifiedEntry, saved_at: u64) -> Result<(), Denial> {
         let charge = Charge::of(entry, &self.rosters);
         let position = self.tip.position.next();
+        if self.may_be_a_migration(entry, position) {
+            self.latest_migration = position;
+        }
         match entry.write() {
             Some(write) => {
                 for part in write.parts() {
@@ -259,7 +282,10 @@ impl LogState {
 
     /// The state in a snapshot of this store, unless that is damaged or in another version's form.
     pub fn restore(store: StoreId, snapshot: &[u8]) -> Option<Self> {
-        checked::decode(SNAPSHOT, snapshot).filter(|state: &Self| state.rosters.id() == store)
+        let mut state: Self = checked::decode(SNAPSHOT, snapshot)?;
+        let chain = state.chain(Audience::Store);
+        state.latest_migration = chain.map(Chain::last_without_summary).unwrap_or_default();
+        (state.rosters.id() == store).then_some(state)
     }
 }
 

@@ -188,6 +188,7 @@ fn queued_writes_to_the_store_are_let_in_at_a_pace_and_no_others_wait() {
         world.send(
             bob,
             &ToRelay::Submit {
+                folded: None,
                 attempt: 1,
                 queued: true,
                 submission: submission.clone(),

@@ -293,6 +293,7 @@ impl Link {
         let mut positions = vec![Position::START; submissions.len()];
         for submission in submissions {
             self.send(&ToRelay::Submit {
+                folded: None,
                 attempt: 0,
                 queued: false,
                 submission,

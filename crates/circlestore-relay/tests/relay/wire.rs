@@ -100,6 +100,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         submission: Submission,
     ) -> Option<ToDevice> {
         self.send(&ToRelay::Submit {
+            folded: None,
             attempt: 1,
             queued: false,
             submission,

@@ -174,6 +174,7 @@ impl World {
         self.send(
             who,
             &ToRelay::Submit {
+                folded: None,
                 attempt: 1,
                 queued: false,
                 submission: submission.clone(),

@@ -58,6 +58,7 @@ impl Checker {
                 Refusal::OverBudget(budget) => format!("refused: over the budget of {budget:?}"),
                 Refusal::RelaysOutdated => "refused: RelaysOutdated".to_owned(),
                 Refusal::SequenceTaken(_) => "refused: SequenceTaken".to_owned(),
+                Refusal::UnreadMigration(_) => "refused: UnreadMigration".to_owned(),
                 // No pause for a backlog of offline writes is shorter.
                 Refusal::Busy { retry_ms: 250.. } => {
                     "refused: for a quarter of a second or more".to_owned()

@@ -224,6 +224,7 @@ impl Mallory {
         relay.send(
             connection,
             encode(&ToRelay::Submit {
+                folded: None,
                 attempt: 0,
                 queued: false,
                 submission,

@@ -66,6 +66,7 @@ impl Script {
                 attempt,
                 queued,
                 submission,
+                ..
             } = message
             {
                 self.attempt = attempt;

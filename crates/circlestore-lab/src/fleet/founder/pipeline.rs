@@ -87,6 +87,7 @@ impl<'a> Pipeline<'a> {
                 let next = &submissions[sent..submissions.len().min(positions.len() + WINDOW)];
                 socket
                     .send(next.iter().map(|it| ToRelay::Submit {
+                        folded: None,
                         attempt: 0,
                         queued: false,
                         submission: it.clone(),

@@ -254,6 +254,7 @@ impl Light {
                     let queued = item.queued;
                     self.outbox.in_flight += 1;
                     self.outgoing.push(ToRelay::Submit {
+                        folded: None,
                         attempt: self.outbox.attempt,
                         queued,
                         submission,

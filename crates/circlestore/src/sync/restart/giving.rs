@@ -252,6 +252,7 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
 fn basis_of(database: &Database, now_ms: u64) -> Basis {
     let progress = database.progress();
     Basis {
+        folded: database.progress().data.position,
         now_ms,
         last: progress.last,
         cursor: progress.roster.position,

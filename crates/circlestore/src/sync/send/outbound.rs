@@ -88,6 +88,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             now_ms,
             last: database.progress().last,
             cursor: database.progress().roster.position,
+folded: database.progress().data.position,
             queued: false,
         };
         session.note_work(database, sync_state);

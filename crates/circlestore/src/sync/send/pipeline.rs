@@ -73,6 +73,8 @@ pub(in crate::sync) struct Pipeline {
     refused_alone: BTreeSet<WriteId>,
     /// Where the log ended when a guard last failed.
     guard_failed_at: Position,
+    /// The migration for which a write was last refused.
+    unread_migration: Position,
     /// How many fewer entries may be in flight since then. Each one that is saved gives one back.
     withheld_flights: usize,
     /// Whether this connection has saved an entry.
@@ -132,6 +134,11 @@ impl Pipeline {
     /// Until the device has folded this far, a guard that it makes may fail as the last one did.
     pub fn guard_failed_at(&self) -> Position {
         self.guard_failed_at
+    }
+
+    /// Until the device has folded this far, the relay takes none of its writes.
+    pub fn unread_migration(&self) -> Position {
+        self.unread_migration
     }
 
     pub fn has_saved(&self) -> bool {
@@ -424,6 +431,9 @@ impl Pipeline {
         }
         if refusal == Denial::Stale.into() {
             self.count_delay();
+        }
+        if let Refusal::UnreadMigration(position) = refusal {
+            self.unread_migration = position.min(at);
         }
         if refusal == Denial::GuardFailed.into() {
             self.failed_guards = self.failed_guards.saturating_add(1);

@@ -595,6 +595,9 @@ impl SendPlanner<'_> {
         if let Some(rejection) = self.cause_to_reject(item, audiences) {
             return Ok(self.reject(rejection));
         }
+        if self.database.progress().data.position < pipeline.unread_migration() {
+            return Ok(None);
+        }
         if write.is_doomed() {
             return self.withdrawn(item, &[]).map(Some);
         }

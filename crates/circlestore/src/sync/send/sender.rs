@@ -62,6 +62,8 @@ pub(in crate::sync) struct Basis {
     pub now_ms: u64,
     pub last: Stamp,
     pub cursor: Position,
+    /// The data cursor. The outbox's writes are converted to the schema that holds there.
+    pub folded: Position,
     /// Whether the item in hand was made offline.
     pub queued: bool,
 }
@@ -252,6 +254,7 @@ impl Sender {
         context.outgoing.push(ToRelay::Submit {
             attempt: pipeline.attempt(),
             queued: basis.queued,
+            folded: Some(basis.folded),
             submission,
         });
     }
