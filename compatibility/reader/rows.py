@@ -23,6 +23,8 @@ def read_body(body, is_of_store, format):
             content["losses_seen"] = cursor.read("LossesSeen")
         if cursor.has_more():
             content["terms"] = cursor.read("PartConditions")
+        if cursor.has_more():
+            content["additions"] = cursor.read("Additions")
     assert not cursor.has_more()
     return kind, content
 

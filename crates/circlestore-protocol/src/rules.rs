@@ -48,6 +48,8 @@ rules! {
     // Migrations and late writes.
     /// A late write is converted by its writer. A reader follows only renames, added columns and drops.
     writers_convert_late_writes: SEVEN,
+    /// A part of a write may end with further conditions, and say what its conflicts are to keep.
+    parts_have_additions: SEVEN,
 
     // Deletes and undos.
     /// The fold files deleted rows, and an undo names them.

@@ -52,8 +52,8 @@ pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};
 pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative, Undo};
 pub use key::ReplacedParents;
 pub use part::{
-    BadPart, Correction, LossesSeen, OpenedPart, PartConditions, Read, ReadThrough, Restored,
-    RowChange, Undisputed, WritePurpose,
+    Additions, BadPart, Correction, LossesSeen, OpenedPart, PartConditions, Read, ReadThrough,
+    Restored, RowChange, Undisputed, WritePurpose,
 };
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;

@@ -78,6 +78,22 @@ pub struct PartConditions {
     /// For a store's part that tells of [lost deletes](crate::LostDeletes), and has no changes.
     #[serde(skip)]
     pub lost_deletes: Option<Vec<u8>>,
+    /// What format 7 has added. It travels after the rest, and only if there is any.
+    #[serde(skip)]
+    pub additions: Additions,
+}
+
+/// The conditions that a part of format 5 or 6 cannot have.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Additions {
+    /// For a write that its device has converted across a migration: the values, change by change, from which it has
+    /// worked out others. It loses as `SchemaChanged` if a row has others by then. The list may end early.
+    pub expected: Vec<Read>,
+    /// The indexes, in ascending order, of the changes that only follow from what its author did. If it loses, its
+    /// conflicts leave them out, and a retry works them out again.
+    pub implied: Vec<u32>,
+    /// What its conflicts have in their place. An update may set columns of the primary key here.
+    pub meant: Vec<(RowChange, Read)>,
 }
 
 /// What no new write has touched, of all that a lost part writes. Only the order can have changed that.
@@ -303,17 +319,28 @@ impl OpenedPart {
             bytes = pack(bytes, &self.losses_seen);
         }
         if has_terms {
-            pack(bytes, &self.terms)
-        } else {
-            bytes
+            bytes = pack(bytes, &self.terms);
         }
+        if self.has_additions() {
+            bytes = pack(bytes, &self.terms.additions);
+        }
+        bytes
+    }
+
+    pub(crate) fn has_additions(&self) -> bool {
+        self.terms.additions != Additions::default()
     }
 
     /// Parses bytes from a peer. They must be the part's own encoding, with column numbers of 32 bits,
     /// so that machines of every width accept the same.
     pub fn decode(bytes: &[u8]) -> Result<Self, BadPart> {
         let part = Self::parse(bytes)?;
-        let fits = have_narrow_columns(part.changes.iter(), part.terms.reads.iter());
+        let Additions {
+            expected, meant, ..
+        } = &part.terms.additions;
+        let changes = part.changes.iter().chain(meant.iter().map(|it| &it.0));
+        let reads = (part.terms.reads.iter().chain(expected)).chain(meant.iter().map(|it| &it.1));
+        let fits = have_narrow_columns(changes, reads);
         match fits && part.encode() == bytes {
             true => Ok(part),
             false => Err(BadPart),
@@ -333,6 +360,9 @@ impl OpenedPart {
         }
         if !bytes.is_empty() {
             part.terms = take(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            part.terms.additions = take(&mut bytes)?;
         }
         if bytes.is_empty() {
             Ok(part)

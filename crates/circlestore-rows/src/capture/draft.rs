@@ -16,7 +16,7 @@ use crate::{
     part::brief,
     schema::{ColumnId, LATEST, OnDelete, Reference, Table},
     state::{catalog::Catalog, conflicts, edit::RowEdit, tables::Tables},
-    value::Row,
+    value::{Row, pack},
 };
 
 /// One local transaction, as net row changes. It has no parts if it changed nothing.
@@ -51,6 +51,27 @@ impl Draft {
             minted: minted.into_iter().collect(),
             ..Self::default()
         }
+    }
+
+    /// Its bytes in a device's folder.
+    pub fn encode(&self) -> Vec<u8> {
+        let bytes = pack(Vec::new(), self);
+        if !self.parts.values().any(OpenedPart::has_additions) {
+            return bytes;
+        }
+        (self.parts.values()).fold(bytes, |bytes, part| pack(bytes, &part.terms.additions))
+    }
+
+    /// The reverse of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let damaged = |_| Error::Damaged("outbox");
+        let (mut draft, mut rest): (Self, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+        for part in draft.parts.values_mut() {
+            if !rest.is_empty() {
+                (part.terms.additions, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            }
+        }
+        Ok(draft)
     }
 
     /// `tables` are as they were before the edits.

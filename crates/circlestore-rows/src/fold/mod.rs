@@ -213,7 +213,9 @@ impl<'a> Fold<'a> {
     /// The part, unless readers of the store's format could not parse it.
     fn if_parsed<'p>(&self, part: Option<&'p OpenedPart>) -> Result<Option<&'p OpenedPart>> {
         let is_a_refill = part.is_some_and(|it| it.terms.purpose == crate::WritePurpose::Refill);
-        let is_unknown = is_a_refill && !self.is_in_format_6()?;
+        let is_unknown = is_a_refill && !self.is_in_format_6()?
+            || part.is_some_and(OpenedPart::has_additions)
+                && !self.tables.rules_at(self.position)?.parts_have_additions;
         Ok(part.filter(|_| !is_unknown))
     }
 

@@ -100,8 +100,10 @@ impl Fold<'_> {
                 correction: _,
                 lost_deletes: _,
                 rewrites_seen,
+                additions,
             } = &part.terms;
-            (&part.changes, reads, strict, purpose, rewrites_seen)
+            let asked = (&part.changes, reads, strict, purpose, rewrites_seen);
+            (asked, additions)
         }
         let parts = write.by_audience().into_iter();
         let asked: Vec<_> = parts.map(|(of, part)| (of, part.map(asked))).collect();

@@ -261,7 +261,9 @@ pub(super) fn load_outbox(database: &mut Database) -> Result<()> {
 
 /// Reads a queued write's changes. Its parts name only the earlier writes that have not applied.
 pub(crate) fn draft_of(database: &Database, item: &Item) -> Result<Draft> {
-    let mut draft: Draft = stored(database.rows.connection(), "draft", item.seq)?;
+    let sql = "SELECT draft FROM circlestore__queue WHERE seq = ?";
+    let mut select = database.rows.connection().prepare_cached(sql)?;
+    let mut draft = Draft::decode(&select.query_row([item.seq], |row| row.get::<_, Vec<u8>>(0))?)?;
     for part in draft.parts.values_mut() {
         part.after.retain(|id| !database.outbox.has_applied(*id));
     }
@@ -325,7 +327,7 @@ pub(super) fn push_applied(
         inserted: encode(&draft.inserted),
         footprint: encode(&applied.footprint),
         undo: stored_undo::store(database.connection(), seq, &applied.undo)?,
-        draft: encode(draft),
+        draft: draft.encode(),
     };
     let task = Task::Write(QueuedWrite::of(draft));
     push_item(database, id, task, Showing::of(applied), columns, content)?;
@@ -806,7 +808,7 @@ pub(crate) fn doom_write(
     database
         .run(
             "UPDATE circlestore__queue SET task = ?, draft = ? WHERE seq = ?",
-            (encode(&item.task), encode(&draft), item.seq),
+            (encode(&item.task), draft.encode(), item.seq),
         )
         .map(drop)
 }

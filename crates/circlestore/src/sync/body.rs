@@ -197,6 +197,7 @@ impl ReturnedPart {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every body is changes")]
 pub(super) enum PartBody {
     Changes(OpenedPart),
     Migration(Migration),

@@ -16,6 +16,7 @@ pub(super) fn is_due(syncer: &Syncer) -> bool {
 pub(super) fn send(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     let basis = syncer.device.lock().read(|database| {
         Ok(Basis {
+            folded: database.progress().data.position,
             now_ms,
             last: database.progress().last,
             cursor: database.progress().roster.position,
