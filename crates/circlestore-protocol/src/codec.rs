@@ -44,6 +44,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
     }
 }
 
+/// Decodes the first fields of a record, whatever follows them.
+pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
+    Ok(postcard::take_from_bytes(bytes)?.0)
+}
+
 /// Decodes bytes whose meaning every reader must agree on. They must be the value's own encoding,
 /// because postcard accepts a padded length of up to as many bits as the machine has.
 ///

@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Anchor, Audience, AudienceKey, Body, Chain, Change, CircleChange, CircleId, Denial, DeviceId,
-    Entry, Epoch, Guard, Head, Identity, Invitee, KeyChange, Keyring, LostChange, Motion,
-    MovedWrites, Opening, Part, PartSlot, Pass, PassRecord, Position, PublicKeys, Rejection,
-    RequiredWrap, RestartStep, Right, Role, RosterChange, Rosters, SealPurpose, Setting, Signature,
-    SnapshotTerms, Stamp, Start, StoreChange, StoreFormat, Subject, Submission, Summary, UserId,
-    Wrap, Write, WriteId, WriteKind, WritesHash, limits, map_on_all_cores,
+    Entry, Epoch, Guard, Head, Identity, Invitee, KeyChange, Keyring, Motion, MovedWrites, Opening,
+    Part, PartSlot, Pass, PassRecord, Position, PublicKeys, Rejection, RequiredWrap, RestartStep,
+    Right, Role, RosterChange, Rosters, SealPurpose, Setting, Signature, SnapshotTerms, Stamp,
+    Start, StoreChange, StoreFormat, Subject, Submission, Summary, UserId, Wrap, Write, WriteId,
+    WriteKind, WritesHash, limits, map_on_all_cores,
 };
 
 /// A roster change as its author means it, with no key or epoch in it. The fields are those of
@@ -411,16 +411,6 @@ impl Composer<'_> {
         }
         let wraps = Self::wraps(required, key_of, rng);
         Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
-    }
-
-    /// Builds, decides and signs the entry that gives a roster change back to a restored log.
-    pub fn give_back(
-        &self,
-        stamp: Stamp,
-        lost: LostChange<'_>,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Submission, Unready> {
-        crate::returning::compose(self, stamp, lost, rng)
     }
 
     pub(crate) fn on_current_rosters(

@@ -61,8 +61,6 @@ mod replay;
 #[deny(clippy::wildcard_enum_match_arm)]
 mod restart;
 #[deny(clippy::wildcard_enum_match_arm)]
-mod returning;
-#[deny(clippy::wildcard_enum_match_arm)]
 mod roster;
 mod rules;
 mod short_forms;
@@ -97,7 +95,7 @@ pub use rand_core::{self, CryptoRng};
 pub use recovery::*;
 pub use replay::{AuthorSequences, GivenBack, SequenceNumbers, SequenceProof, WritesHash};
 pub use restart::{CoveredWrites, FirstSigned, RestartStep, ReturnedWrite};
-pub use returning::LostChange;
+
 pub use roster::*;
 pub use rules::Rules;
 pub use signature::Signature;

@@ -121,29 +121,6 @@ impl FirstSigned {
         }
     }
 
-    /// For the change that enrolled a device: the entry by which that device gives it back itself, to a
-    /// log that it cannot read yet.
-    pub fn enrol_again(
-        &self,
-        store: crate::StoreId,
-        identity: &crate::Identity,
-    ) -> crate::Submission {
-        let roster = RosterChange {
-            audience: Audience::Store,
-            seen: Head::default(),
-            store_seen: Position::START,
-            first_keys: Vec::new(),
-            change: self.change.clone(),
-            returned: Some(self.clone().into()),
-        };
-        let stamp = Stamp::first(self.stamp.id);
-        let entry = Entry::sign(store, identity, stamp, Body::Roster(roster.into()));
-        crate::Submission {
-            entry,
-            wraps: Vec::new(),
-        }
-    }
-
     /// Whether `change` asks for the same. It may differ in what belonged to the lost log: positions,
     /// the epoch that seals a name, and the devices of its own author.
     pub fn means(&self, change: &Change) -> bool {
@@ -263,5 +240,16 @@ impl CoveredWrites {
     /// near it, and a device that is falsely said to have reached it still has numbers left.
     pub fn highest_at(position: Position) -> u64 {
         position.0.saturating_mul(1 << 24).min(1 << 62)
+    }
+}
+
+impl Entry {
+    /// Whether it is of a kind that only restarts made. Old logs have these, and relays admit none.
+    pub fn belongs_to_a_restart(&self) -> bool {
+        use crate::WriteKind::{Handover, Restated, Returned};
+        let is_step = |change: &Change| matches!(change, Change::Store(StoreChange::Restart(_)));
+        (self.roster()).is_some_and(|it| it.returned.is_some() || is_step(&it.change))
+            || (self.write())
+                .is_some_and(|it| matches!(it.kind, Returned(_) | Restated(_) | Handover))
     }
 }

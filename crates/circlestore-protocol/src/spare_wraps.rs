@@ -1,16 +1,10 @@
-//! Copies of a new member's wraps, which admins keep in case the relay is restored from an older backup.
+//! Reading the wraps that an earlier release gave back with an add after a restart.
 //!
-//! An admin who gives an add back has no key to wrap, and all who had one may be gone. So she gives back the
-//! wrap that first came with it, which only its recipient can open. Its epoch may have been lost too, so a
-//! **spare wrap** also carries the links that lead back from that epoch to the ones before.
+//! A **spare wrap** holds the wrap that first came with the add, and the links that lead back from its epoch.
 
 use bytes::Bytes;
 
-use crate::{
-    AudienceKey, Change, CircleChange, DeviceId, Epoch, Identity, Position, RosterChange, Rosters,
-    SealPurpose, Sealed, UserId, Wrap,
-    codec::{decode, encode},
-};
+use crate::{AudienceKey, Epoch, Identity, SealPurpose, Sealed, Wrap, codec::decode};
 
 /// The first wrap's epoch and bytes, then the links, the latest first.
 type Contents = (Epoch, Bytes, Vec<(Epoch, Sealed)>);
@@ -48,45 +42,5 @@ impl Wrap {
             keys.extend(key.map(|key| (*earlier, key)));
         }
         keys
-    }
-}
-
-impl Rosters {
-    /// The devices whose wraps from the change at `position` the devices of `keeper` are to keep. Hers are
-    /// not among them, since she must be able to erase a key.
-    pub fn spares_for(
-        &self,
-        keeper: UserId,
-        roster: &RosterChange,
-        position: Position,
-    ) -> Vec<DeviceId> {
-        let users = match &roster.change {
-            Change::Circle(CircleChange::Add { users, .. }) => &users[..],
-            Change::Circle(CircleChange::Confirm { user, .. }) => std::slice::from_ref(user),
-            _ => &[],
-        };
-        let others = users.iter().filter(|it| **it != keeper);
-        let principals = others
-            .filter_map(|it| self.store().user(*it))
-            .flat_map(|it| it.principals.iter().rev().copied());
-        let has_one = |id: &DeviceId| {
-            self.store().principal(*id).is_some_and(|it| it.is_device())
-                && [position, Self::NOW]
-                    .into_iter()
-                    .all(|at| self.access(*id, roster.audience, at).is_some())
-        };
-        principals.filter(has_one).take(Wrap::SPARES).collect()
-    }
-
-    /// The spare form of a wrap, unless that is empty.
-    pub fn spare_of(&self, wrap: Wrap) -> Option<Wrap> {
-        if wrap.bytes.len() != Wrap::BYTES {
-            return Some(wrap).filter(Wrap::is_spare);
-        }
-        let epochs = self.epochs(wrap.audience)?.iter().rev();
-        let links = (epochs.filter(|it| it.epoch <= wrap.epoch)).flat_map(|it| &it.back);
-        let contents: Contents = (wrap.epoch, wrap.bytes, links.take(LINKS).cloned().collect());
-        let bytes = encode(&contents).into();
-        Some(Wrap { bytes, ..wrap })
     }
 }

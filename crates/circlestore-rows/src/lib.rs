@@ -44,7 +44,7 @@ pub use capture::{
     LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet, Undeleting,
     UndoPlanner,
 };
-pub use capture::{Corrector, LooseRow, LooseRows, PuttingBack, Reorderer, Restater};
+pub use capture::{LooseRow, LooseRows, PuttingBack};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;
 pub use error::{Error, Result};
@@ -58,12 +58,11 @@ pub use part::{
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;
 pub use state::conflicts::NewConflicts;
-pub use state::former_circle::FormerCircle;
-pub use state::former_state::{FormerState, NumberedWrite};
+
 pub use state::lost::Losses;
-pub use state::lost_deletes::LostDeletes;
+
 pub use state::originals::Originals;
-pub use state::replaced_parents::{FormerDeletes, Replacements};
+
 pub use state::sequences::{LatestWrite, MadeAt, Sequences};
 pub use value::Value;
 pub use verdict::{Loss, LossDetail, Verdicts};

@@ -103,14 +103,6 @@ impl MergeRule {
         }
     }
 
-    /// Whether the column has the value of whichever update was logged last.
-    pub(crate) fn goes_by_order_alone(self) -> bool {
-        match self {
-            Self::Later => true,
-            Self::First | Self::Sum => false,
-        }
-    }
-
     /// What an update carries of the column as its author found it, given its `value` and a way to
     /// get its version. NULL takes no bytes.
     pub(crate) fn read(

@@ -72,10 +72,10 @@ pub struct PartConditions {
     /// If there is any, a strict part is judged by values alone.
     #[serde(skip)]
     pub restated_by: Vec<WriteId>,
-    /// For a part that [corrects](crate::Corrector) a circle. It travels ahead of the part.
+    /// For a part that corrects a circle. It travels ahead of the part.
     #[serde(skip)]
     pub correction: Option<Correction>,
-    /// For a store's part that tells of [lost deletes](crate::LostDeletes), and has no changes.
+    /// For a store's part that tells of lost deletes, and has no changes.
     #[serde(skip)]
     pub lost_deletes: Option<Vec<u8>>,
     /// What format 7 has added. It travels after the rest, and only if there is any.

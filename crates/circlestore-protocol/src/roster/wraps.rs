@@ -70,35 +70,6 @@ impl Rosters {
         self.names_all_but_later(&holders, recipients, position)
     }
 
-    /// The same for a change that also names devices or codes which have ended since.
-    ///
-    /// A snapshot may forget those, so readers could disagree about this. Only the change's giver asks it.
-    pub(crate) fn names_ended_devices(
-        &self,
-        (circle, users): (CircleId, &[UserId]),
-        recipients: &Hash,
-    ) -> bool {
-        /// Each run of these costs a digest of all the devices.
-        const MOST_ENDED: usize = 24;
-        let holders = self.key_holders(circle, users.iter().copied(), Self::NOW);
-        let theirs =
-            (users.iter().filter_map(|it| self.store.user(*it))).flat_map(|it| &it.principals);
-        let ends = theirs.filter_map(|id| Some((self.store.principal(*id)?.span.until?, *id)));
-        let mut ended = Vec::from_iter(ends);
-        ended.sort_unstable();
-        let ended = &ended[ended.len().saturating_sub(MOST_ENDED)..];
-        // It names none that had ended in the backup, and none whose lost end has come back just ahead of it.
-        (1..=ended.len())
-            .flat_map(|it| ended.windows(it))
-            .any(|run| {
-                let mut then =
-                    Vec::from_iter(run.iter().map(|it| it.1).chain(holders.iter().copied()));
-                then.sort_unstable();
-                digest("recipients", &then) == *recipients
-                    || self.names_all_but_later(&then, recipients, Self::NOW)
-            })
-    }
-
     fn names_all_but_later(
         &self,
         holders: &[DeviceId],

@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use circlestore_protocol::{
-    Audience, Change, CoveredWrites, Denial, DeviceId, KeyChange, OtherCopies, Part, Position,
-    PublicKeys, Rejection, RosterChange, Rosters, SequenceNumbers, StoreChange, StoreFormat,
-    Submission, UserId, VerifiedEntry, Wrap, Write, WriteKind, limits,
+    Audience, Change, Denial, DeviceId, KeyChange, OtherCopies, Part, Position, PublicKeys,
+    Rejection, RosterChange, Rosters, SequenceNumbers, StoreChange, StoreFormat, Submission,
+    UserId, VerifiedEntry, Wrap, Write, limits,
     message::{Budget, Refusal},
 };
 
@@ -137,6 +137,7 @@ impl Admission {
         }
         let bytes = encoded_len(&*entry);
         require(bytes <= limits::ENTRY_BYTES, Denial::Invalid)?;
+        require(!entry.belongs_to_a_restart(), Denial::Invalid)?;
         let mut last = self
             .state
             .last(entry.author)
@@ -242,11 +243,7 @@ impl Admission {
                 .catalogue()
                 .check(self.rosters(), entry.author, part.audience, &write.kind)
         })?;
-        if let WriteKind::Restated(covered) = &write.kind {
-            let highest = CoveredWrites::highest_at(self.next());
-            let is_sane = |it: &CoveredWrites| it.write_sequence.max(it.count) <= highest;
-            require(covered.iter().all(is_sane), Denial::Invalid)?;
-        }
+
         // Another device may have given this write back, or a later one. Readers compare it with the
         // store's numbers as well as with those of its own audiences.
         if write.has_sequence() && self.rosters().restarts().latest().is_some() {

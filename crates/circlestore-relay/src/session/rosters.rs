@@ -1,9 +1,7 @@
 //! Moving a device's roster cursor, at `Hello` and while live alike.
 
-use std::collections::VecDeque;
-
 use circlestore_protocol::{
-    Audience, CircleClaim, CircleId, DeviceId, Position, Rosters, SnapshotCopy, Wrap,
+    Audience, CircleClaim, CircleId, Position, Rosters, SnapshotCopy,
     codec::encode,
     message::{CloseReason, PositionedEntry, ToDevice},
 };
@@ -17,55 +15,6 @@ use crate::{
 const LEAST_PIECE_BYTES: usize = 1 << 10;
 /// The most snapshots that a device is asked for at once.
 const SNAPSHOTS_AT_ONCE: usize = 64;
-/// The most spare wraps that an admin's device is sent at once. Each may cost a read of the engine.
-const SPARES_AT_ONCE: usize = 128;
-
-/// The latest wraps of other users that go with the changes which an admin's device has been sent. It keeps
-/// them, in case those changes have to be given back.
-struct Spares {
-    reader: Reader,
-    is_wanted: bool,
-    filed: VecDeque<(Position, DeviceId)>,
-}
-
-impl Spares {
-    fn for_reader(log: &StoreLog, reader: Reader) -> Self {
-        let view = log.view();
-        let store = view.state.rosters().store();
-        let user = store.acting_user(reader.id, Rosters::NOW);
-        Self {
-            reader,
-            is_wanted: user.is_ok_and(|it| store.is_admin(it)),
-            filed: VecDeque::new(),
-        }
-    }
-
-    fn note(&mut self, log: &StoreLog, entries: &[PositionedEntry]) {
-        if !self.is_wanted {
-            return;
-        }
-        let view = log.view();
-        for PositionedEntry { position, entry } in entries {
-            let spares = |it| (view.state.rosters()).spares_for(self.reader.user, it, *position);
-            let recipients = entry.roster().into_iter().flat_map(spares);
-            self.filed.extend(recipients.map(|it| (*position, it)));
-        }
-        (self.filed).drain(..self.filed.len().saturating_sub(SPARES_AT_ONCE));
-    }
-
-    async fn read(self, log: &StoreLog, outlet: &mut Outlet<'_>) -> Result<Vec<Wrap>, End> {
-        let mut spares = Vec::new();
-        for (position, recipient) in self.filed {
-            let (before, lane) = (Position(position.0 - 1), outlet.lane(ReadLane::Greeting));
-            let page = (outlet.await_read(log.wraps(recipient, before, position, lane))).await?;
-            let view = log.view();
-            let wraps = page.items.into_iter().map(|filed| filed.wrap);
-            spares.extend(wraps.filter_map(|it| view.state.rosters().spare_of(it)));
-        }
-        Ok(spares)
-    }
-}
-
 /// Fails if by `head` the store has a format that the reader does not know. It would stop by itself
 /// at the raise, but might first fail to decode a later entry, and blame the relay.
 pub(super) fn require_readable(log: &StoreLog, reader: Reader, head: Position) -> Result<(), End> {
@@ -91,9 +40,9 @@ pub(super) async fn send_rosters(
     let plan = RosterPlan::new(&log.view(), reader, claims, cursor, head)?;
     let head = plan.head;
     require_readable(log, reader, head)?;
-    let mut spares = Spares::for_reader(log, reader);
-    let (mut entries, first) = send_plan(log, plan, &mut spares, outlet).await?;
-    let mut spares = spares.read(log, outlet).await?;
+
+    let (mut entries, first) = send_plan(log, plan, outlet).await?;
+
     // A wrap only ever comes with a change that its recipient sees.
     let mut wraps_after = first.map(|before| before.max(cursor));
     while let Some(after) = wraps_after {
@@ -104,8 +53,7 @@ pub(super) async fn send_rosters(
             .last()
             .map(|filed| filed.position)
             .filter(|_| !page.is_last);
-        let own = page.items.into_iter().map(|filed| filed.wrap);
-        let wraps = own.chain(spares.drain(..)).collect();
+        let wraps = page.items.into_iter().map(|filed| filed.wrap).collect();
         let entries = std::mem::take(&mut entries);
         let message = encode(&ToDevice::Rosters {
             entries,
@@ -127,7 +75,7 @@ pub(super) async fn send_changes_alone(
     outlet: &mut Outlet<'_>,
 ) -> Result<(), End> {
     let plan = RosterPlan::for_revoked(&log.view(), reader, cursor, head, circles_head);
-    match send_plan(log, plan, &mut Spares::for_reader(log, reader), outlet).await? {
+    match send_plan(log, plan, outlet).await? {
         (entries, Some(_)) => outlet.send(&changes_alone(entries)).await,
         (_, None) => Ok(()),
     }
@@ -168,12 +116,12 @@ pub(super) fn snapshots_due(log: &StoreLog, reader: Reader) -> Option<ToDevice> 
 async fn send_plan(
     log: &StoreLog,
     plan: RosterPlan,
-    spares: &mut Spares,
+
     outlet: &mut Outlet<'_>,
 ) -> Result<(Vec<PositionedEntry>, Option<Position>), End> {
     let from_store_snapshot = plan.store_snapshot.is_some();
     send_snapshots(log, Vec::from_iter(plan.store_snapshot), outlet).await?;
-    let (entries, first) = send_all_but_last_page(log, plan.changes, spares, outlet).await?;
+    let (entries, first) = send_all_but_last_page(log, plan.changes, outlet).await?;
     if plan.circle_snapshots.is_empty() {
         return Ok((
             entries,
@@ -186,8 +134,7 @@ async fn send_plan(
             .await?;
     }
     send_snapshots(log, plan.circle_snapshots, outlet).await?;
-    let (entries, _) =
-        send_all_but_last_page(log, plan.changes_after_snapshots, spares, outlet).await?;
+    let (entries, _) = send_all_but_last_page(log, plan.changes_after_snapshots, outlet).await?;
     Ok((entries, Some(Position::START)))
 }
 
@@ -223,7 +170,7 @@ async fn send_snapshots(
 async fn send_all_but_last_page(
     log: &StoreLog,
     mut log_ranges: Vec<LogRange>,
-    spares: &mut Spares,
+
     outlet: &mut Outlet<'_>,
 ) -> Result<(Vec<PositionedEntry>, Option<Position>), End> {
     let (mut entries, mut first) = (Vec::new(), None);
@@ -239,7 +186,7 @@ async fn send_all_but_last_page(
             .into_iter()
             .map(|record| record.showing(|_| true))
             .collect();
-        spares.note(log, &entries);
+
         if page.is_last {
             break;
         }

@@ -210,16 +210,7 @@ impl Device {
                     .into_iter()
                     .for_each(|positioned| self.take_change(positioned));
                 for wrap in wraps {
-                    if wrap.recipient != self.id() {
-                        // Only an admin's device is sent those, and only of other users' devices in circles.
-                        let store = self.rosters.store();
-                        let user = store.principal(self.id()).unwrap().user;
-                        let recipient = store.principal(wrap.recipient).unwrap();
-                        assert!(wrap.is_spare() && wrap.audience.circle().is_some());
-                        assert!(store.is_admin(user) && recipient.is_device());
-                        assert_ne!(recipient.user, user);
-                        continue;
-                    }
+                    assert_eq!(wrap.recipient, self.id());
                     assert!(
                         self.rosters
                             .epochs(wrap.audience)

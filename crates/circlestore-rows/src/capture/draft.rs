@@ -166,22 +166,6 @@ impl Draft {
     }
 }
 
-/// One audience's edits as a part, whether or not the rows that they reference are there.
-pub(super) fn part_of(
-    tables: Tables<'_>,
-    audience: Audience,
-    edits: Vec<RowEdit>,
-) -> Result<OpenedPart> {
-    let mut part = OpenedPart::default();
-    part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
-    for edit in edits {
-        part.terms.reads.push(read(tables, audience, &edit, false)?);
-        part.changes
-            .extend(change(&tables.catalog().schema()[edit.table], edit));
-    }
-    Ok(part)
-}
-
 /// SQLite gives a dropped column its default in a new or replaced row, and a moved row brings its
 /// old value along. Neither is sent.
 fn leave_dropped_columns(table: &Table, RowEdit { old, new, .. }: &mut RowEdit) {

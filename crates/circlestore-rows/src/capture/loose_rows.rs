@@ -13,13 +13,12 @@ use super::{
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    OpenedPart, Result, RowChange,
+    Result,
     key::Key,
     schema::LATEST,
     state::{
-        conflicts::{content, row_content},
+        conflicts::row_content,
         edit::RowEdit,
-        former_state::FormerState,
         kept::{Content, Redoing},
         tables::Tables,
     },
@@ -64,6 +63,34 @@ impl<'a> LooseRows<'a> {
         Self { tables }
     }
 
+    /// Fails if damage has left a row that names no audience, since [`Self::copy`] would pass over it.
+    /// Tentative writes must be undone.
+    pub fn check_audiences(&self) -> Result<()> {
+        let catalog = self.tables.catalog();
+        if catalog.installing() {
+            return Ok(());
+        }
+        for table in (catalog.schema().tables.iter()).filter(|it| it.past.dropped.is_none()) {
+            let Some(audience) = table.audience else {
+                continue;
+            };
+            let column = crate::schema::quote(&table.columns[audience.column].name);
+            let select = format!(
+                "SELECT DISTINCT {column} FROM {}",
+                crate::schema::quote(&table.name)
+            );
+            let mut select = self.tables.connection().prepare(&select)?;
+            let mut rows = select.query([])?;
+            while let Some(row) = rows.next()? {
+                let text = row.get_ref(0)?.as_str();
+                if !text.is_ok_and(|it| it.parse::<Audience>().is_ok()) {
+                    return Err(crate::Error::Damaged("audience column"));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Visits the table and the content of each row of an audience that stands at `position`.
     pub fn copy(
         &self,
@@ -80,29 +107,6 @@ impl<'a> LooseRows<'a> {
             })?;
         }
         Ok(())
-    }
-
-    /// The changes of a part that the former log had at `position`, each with the content that its conflict would have.
-    pub fn of_former_part(
-        &self,
-        audience: Audience,
-        position: Position,
-        part: &OpenedPart,
-    ) -> Result<Vec<LooseRow>> {
-        let former = FormerState::new(self.tables).schema(audience)?;
-        let schema = former.as_ref().unwrap_or(self.tables.catalog().schema());
-        let describe = |(change, read): (&RowChange, _)| {
-            let table = schema.table(change.table());
-            LooseRow {
-                audience,
-                position,
-                table: table
-                    .map(|it| it.name_at(position).into())
-                    .unwrap_or_default(),
-                content: content(table, position, change, read),
-            }
-        };
-        Ok(part.changes_and_reads().map(describe).collect())
     }
 
     /// Whether its table has the row, with the same values.

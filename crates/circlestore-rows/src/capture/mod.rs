@@ -3,7 +3,7 @@
 mod actions;
 pub(crate) mod authorizer;
 mod cascades;
-mod correcting;
+
 mod counters;
 mod deferring;
 mod departures;
@@ -22,8 +22,7 @@ pub(crate) mod plain_copy;
 pub(crate) mod reads;
 pub(crate) mod recorder;
 mod renumbering;
-mod reordering;
-mod restating;
+
 mod restore;
 mod sandbox;
 pub(crate) mod splitting;
@@ -46,7 +45,4 @@ pub(crate) use sandbox::Sandbox;
 pub use splitting::FirstRows;
 pub use sql::ResultSet;
 
-pub use correcting::Corrector;
-pub use reordering::Reorderer;
-pub use restating::Restater;
 pub use undeleting::Undeleting;

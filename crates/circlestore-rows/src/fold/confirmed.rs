@@ -20,7 +20,6 @@ use crate::{
         deletions::Deletions,
         digest::Digests,
         edit::RowEdit,
-        former_state::FormerState,
         reference_history::{Gone, ReferenceHistory},
         tables::Tables,
     },
@@ -106,7 +105,6 @@ impl Folding<'_> {
                 effect.complete(&confirmed.fold, part)?;
                 confirmed.note_missed_deletes(effect.audience, part, &effect.merged)?;
                 confirmed.note_returns(effect.audience, part, &effect.merged)?;
-                confirmed.note_applied_in_former(effect.audience, part, &effect.merged.edits)?;
             }
             confirmed.adopt(effect)?;
         }
@@ -197,7 +195,7 @@ impl Confirmed<'_> {
             Ok((applied, merged)) => {
                 self.note_missed_deletes(audience, &applied, &merged)?;
                 self.note_returns(audience, &applied, &merged)?;
-                self.note_applied_in_former(audience, part.unwrap_or(&applied), &merged.edits)?;
+
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
             }
@@ -205,7 +203,7 @@ impl Confirmed<'_> {
                 let kept = part.map(|part| self.fold.as_kept(audience, part, failure.loss));
                 let (kept, kept_as) = kept.transpose()?.unzip();
                 let (part, kept_as) = (kept.as_deref(), kept_as.unwrap_or(failure.loss));
-                part.map_or(Ok(()), |it| self.note_lost_in_former(audience, it))?;
+
                 let spared = part.filter(|_| is_admitted);
                 if let Some(kept) = spared.and_then(|it| self.fold.spare(audience, it, kept_as)) {
                     self.follow(audience, store_deaths, kept)?;
@@ -341,7 +339,7 @@ impl Confirmed<'_> {
         if rows.is_empty() {
             return Ok(());
         }
-        self.note_resolved_in_former(audience, rows)?;
+
         let digest = self.digests.of(audience);
         rows.iter().for_each(|row| digest.remove_conflict(row));
         self.fold
@@ -428,7 +426,7 @@ impl Confirmed<'_> {
             });
         }
         self.account_for(audience, &merged.edits)?;
-        FormerState::new(self.fold.tables).follow(audience, self.origin.position, &merged.edits)?;
+
         if !merged.is_a_move {
             let deletions = Deletions {
                 edits: &merged.edits,

@@ -1,11 +1,11 @@
 //! What the fold does for a circle whose lost writes come back after a restart.
 //!
 //! The store's deletes have come back ahead of them, so they meet other rows than they did at first. They
-//! keep their verdicts all the same, and a member then [corrects](crate::Corrector) what the order has done.
+//! keep their verdicts all the same, and a member then corrects what the order has done.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::borrow::Cow;
 
-use circlestore_protocol::{Audience, Position, UserId};
+use circlestore_protocol::{Audience, UserId};
 
 use super::{
     Fold,
@@ -16,20 +16,13 @@ use super::{
     verdict,
 };
 use crate::{
-    Loss, OpenedPart, Read, ReadThrough, Result, RowChange, Undisputed, WritePurpose,
-    key::Key,
+    Loss, OpenedPart, Read, Result, RowChange, Undisputed, WritePurpose,
     part::Refiled,
-    schema::Table,
     state::{
         conflicts::{Conflict, Origin},
         deleted_parents::{DeletedParents, parent_keys},
-        edit::RowEdit,
-        former_circle::{FormerCircle, RowMark, WriteMark},
-        former_state::FormerState,
-        kept::Redoing,
         reference_history::Gone,
     },
-    value::Row,
 };
 
 impl Fold<'_> {
@@ -186,184 +179,4 @@ impl Confirmed<'_> {
         (self.origin, self.remains) = (own, None);
         recorded.map(drop)
     }
-
-    /// The circle's former state, if it lacks this write.
-    fn former_lacking_it(&self, audience: Audience) -> Result<Option<FormerCircle<'_>>> {
-        let (tables, position) = (self.fold.tables, self.origin.position);
-        let former = FormerCircle::new(tables, audience);
-        let lacks_it = audience != Audience::Store
-            && FormerState::new(tables).expects(audience, position)?
-            && former.standing()?.is_some();
-        Ok(lacks_it.then_some(former))
-    }
-
-    fn redoing(&self) -> Result<Redoing> {
-        let position = self.origin.position;
-        Ok(Redoing::Folding(
-            position,
-            self.fold.tables.format_at(position)?,
-        ))
-    }
-
-    /// Readies the former state for the edits of a part that has applied. It comes before they follow those.
-    pub(super) fn note_applied_in_former(
-        &self,
-        audience: Audience,
-        part: &OpenedPart,
-        edits: &[RowEdit],
-    ) -> Result<()> {
-        let tables = self.fold.tables;
-        if audience == Audience::Store {
-            if part.is_a_reordering() {
-                return FormerState::new(tables).follow_reordering(self.origin.position, edits);
-            }
-            FormerState::new(tables).follow_values(self.origin.position, part)?;
-        }
-        if let Some(correction) = &part.terms.correction {
-            return match FormerCircle::new(tables, audience).defers_to(correction.read)? {
-                true => self.defer_to(audience, part, edits),
-                false => self.yield_to(audience, correction.read, edits),
-            };
-        }
-        if part.terms.given_back.is_some() {
-            let former = FormerCircle::new(tables, audience);
-            if !former.yielded_rows()?.is_empty() {
-                keys_of(self.rows_reached(audience, part, edits)?)
-                    .try_for_each(|key| former.take_row_back(&key))?;
-            }
-        }
-        let Some(former) = self.former_lacking_it(audience)? else {
-            return Ok(());
-        };
-        // Only a member who had read it knows which deletes it had come before.
-        if part.terms.given_back.is_some() {
-            former.contest(keys_of(self.rows_reached(audience, part, edits)?))?;
-        }
-        former.follow_deaths(Position(self.origin.position.0 - 1))?;
-        former.mark_write(self.origin.write, WriteMark::IsNew)?;
-        let deletes = (part.changes.iter()).filter(|it| matches!(it, RowChange::Delete { .. }));
-        former.contest(deletes.filter_map(|it| tables.key_named_by(audience, it)))?;
-        for edit in edits {
-            let (table, Some(row)) = (&tables.catalog().schema()[edit.table], edit.row()) else {
-                continue;
-            };
-            let had_row = FormerState::new(tables)
-                .row(audience, table, row)?
-                .is_some();
-            let mark = match edit.new.is_some() && had_row == edit.old.is_some() {
-                true => RowMark::Followed,
-                false => RowMark::Contested,
-            };
-            former.mark_row(&Key::primary(table, row), mark)?;
-            (edit.new.iter()).try_for_each(|new| former.mark_values(table, new))?;
-        }
-        Ok(())
-    }
-
-    /// Follows the removal of these rows of `circlestore_conflicts` in the former state.
-    pub(super) fn note_resolved_in_former(&self, audience: Audience, rows: &[Row]) -> Result<()> {
-        let Some(former) = self.former_lacking_it(audience)? else {
-            return Ok(());
-        };
-        let by = self.redoing()?;
-        let filed = rows.iter().map(|row| self.fold.tables.read_filed(row, by));
-        former.follow_resolving(filed.collect::<Result<_>>()?)
-    }
-
-    /// The former rows may hold a part that has lost this time. No correction must bring it in by halves.
-    pub(super) fn note_lost_in_former(&self, audience: Audience, part: &OpenedPart) -> Result<()> {
-        let (tables, write) = (self.fold.tables, self.origin.write);
-        if let Some(former) = self.former_lacking_it(audience)? {
-            // As for one that applies, only a member who had read it knows what it had met.
-            if part.terms.undisputed.is_some() {
-                former.contest(keys_of(self.rows_reached(audience, part, &[])?))?;
-            }
-            return former.mark_write(write, WriteMark::IsNew);
-        }
-        let former = FormerCircle::new(tables, audience);
-        // A move that is withdrawn does not say which rows it had moved.
-        let is_a_move = part.terms.purpose == WritePurpose::Move && part.changes.is_empty();
-        let had_applied = match former.write_mark(write)? {
-            Some(WriteMark::HadLost | WriteMark::WasResolved) => false,
-            Some(WriteMark::SentAgain) => {
-                FormerState::new(tables).take_inserts_back(audience, part)?;
-                // Another rewind folds it again, and by then a later write may have entered the same rows.
-                former.mark_write(write, WriteMark::HadLost)?;
-                true
-            }
-            Some(WriteMark::KeepsConflicts | WriteMark::IsNew) | None => {
-                part.terms.given_back.is_some()
-            }
-        };
-        if !had_applied || !former.is_known()? {
-            return Ok(());
-        } else if is_a_move {
-            return former.outdate();
-        }
-        former.contest(keys_of(self.rows_reached(audience, part, &[])?))
-    }
-
-    /// Leaves to a member who had read further the rows that she has corrected, unless the two agree on them
-    /// and this device has no conflict about them.
-    fn defer_to(&self, audience: Audience, part: &OpenedPart, edits: &[RowEdit]) -> Result<()> {
-        let tables = self.fold.tables;
-        let former = FormerCircle::new(tables, audience);
-        former.follow_deaths(self.origin.position)?;
-        let orphans = former.orphans()?;
-        let filed =
-            (orphans.iter()).filter_map(|it| tables.key_named_by(audience, &it.orphan.change));
-        let filed = BTreeSet::from_iter(filed);
-        for (table, like) in self.rows_reached(audience, part, edits)? {
-            let key = Key::primary(table, &like);
-            let was = FormerState::new(tables).row(audience, table, &like)?;
-            if was.is_none() || was != tables.row(table, &like)? || filed.contains(&key) {
-                former.contest([key])?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Follows a correction from an earlier log, while the log still lacks some of the former rows' writes. A former
-    /// row that is just what it has updated had not been corrected in the log that this device has left.
-    fn yield_to(&self, audience: Audience, read: ReadThrough, edits: &[RowEdit]) -> Result<()> {
-        let tables = self.fold.tables;
-        let former = FormerCircle::new(tables, audience);
-        if !former.is_later_than(read)? {
-            return Ok(());
-        }
-        for edit in edits {
-            let table = &tables.catalog().schema()[edit.table];
-            if let (Some(old), Some(_)) = (&edit.old, &edit.new)
-                && FormerState::new(tables).row(audience, table, old)?.as_ref() == Some(old)
-            {
-                former.yield_row(&Key::primary(table, old))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// The rows that a part names, files, resolves or has edited. Only their keys are certain.
-    fn rows_reached(
-        &self,
-        audience: Audience,
-        part: &OpenedPart,
-        edits: &[RowEdit],
-    ) -> Result<Vec<(&Table, Row)>> {
-        let (tables, mut changes) = (self.fold.tables, part.changes.clone());
-        changes.extend(part.refiled_changes().cloned());
-        for position in BTreeSet::from_iter(part.terms.purpose.resolved()) {
-            for kept in tables.kept(audience, position, &(0..u32::MAX))? {
-                let redo = kept.redo(tables, self.redoing()?)?.ok().flatten();
-                changes.extend(redo.map(|it| it.change));
-            }
-        }
-        let named = (changes.iter()).filter_map(|it| tables.row_named_by(audience, it));
-        let schema = tables.catalog().schema();
-        let edited = (edits.iter()).filter_map(|it| Some((&schema[it.table], it.row()?.clone())));
-        Ok(named.chain(edited).collect())
-    }
-}
-
-fn keys_of(rows: Vec<(&Table, Row)>) -> impl Iterator<Item = Key> {
-    (rows.into_iter()).map(|(table, row)| Key::primary(table, &row))
 }

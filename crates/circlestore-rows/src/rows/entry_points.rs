@@ -50,55 +50,6 @@ impl Rows {
         Originals::new(self.tables())
     }
 
-    /// The rows that this device had before a restart.
-    pub fn former_state(&self) -> crate::FormerState<'_> {
-        crate::FormerState::new(self.tables())
-    }
-
-    /// What is kept beside a circle's former rows.
-    pub fn former_circle(&self, audience: Audience) -> crate::FormerCircle<'_> {
-        crate::FormerCircle::new(self.tables(), audience)
-    }
-
-    /// The store's deletes that restated rows stand for.
-    pub fn lost_deletes(&self) -> crate::LostDeletes<'_> {
-        crate::LostDeletes::new(self.tables())
-    }
-
-    /// Compares a circle, which stands at `now`, with its former state. `None` if the device cannot tell what
-    /// the circle should hold.
-    pub fn corrector(
-        &self,
-        audience: Audience,
-        now: Position,
-    ) -> Result<Option<crate::Corrector<'_>>> {
-        crate::Corrector::new(self.tables(), audience, now)
-    }
-
-    /// Plans the writes that bring those rows back.
-    pub fn restater(&self) -> crate::Restater<'_> {
-        crate::Restater::new(self.tables())
-    }
-
-    /// Plans the writes that put back what lost writes had left in their first order.
-    pub fn reorderer(&self) -> crate::Reorderer<'_> {
-        crate::Reorderer::new(self.tables())
-    }
-
-    /// The deletes that circles follow, for a device that is about to leave a log which it has read up to `through`.
-    pub fn former_deletes(&self, through: Position) -> Result<crate::FormerDeletes> {
-        crate::FormerDeletes::read(self.tables(), through)
-    }
-
-    /// The store values that have died and been born again since the restart at `restart`.
-    pub fn replacements(
-        &self,
-        former: &crate::FormerDeletes,
-        restart: Position,
-    ) -> Result<crate::Replacements> {
-        former.replacements(self.tables(), restart)
-    }
-
     /// Copies rows out of their tables, and plans the writes that put such copies back.
     pub fn loose_rows(&self) -> crate::LooseRows<'_> {
         crate::LooseRows::new(self.tables())

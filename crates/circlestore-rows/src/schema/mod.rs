@@ -76,7 +76,7 @@ use install::StepKind;
 pub(crate) use install::sorting;
 pub use key_history::TrueSummary;
 pub use mark::SchemaMark;
-pub use migrate::meanings::MigrationMeaning;
+
 pub use model::*;
 pub use notes::{Difference, SchemaNote};
 pub(crate) use past::LATEST;

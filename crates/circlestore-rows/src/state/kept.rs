@@ -116,11 +116,6 @@ impl Kept {
         })
     }
 
-    /// Whether a write's delete has caused it: it is a row that was set aside, or an update that found none.
-    pub(crate) fn is_an_orphan(&self) -> bool {
-        !self.is_by_a_migration && (self.is_set_aside() || self.error == "RowDeleted")
-    }
-
     /// Whether it is a row that went with its parent, and not a change that had no effect.
     pub(crate) fn is_set_aside(&self) -> bool {
         self.error == "ParentDeleted"

@@ -12,20 +12,19 @@ pub(crate) mod displaced;
 pub(crate) mod earlier_rows;
 pub(crate) mod edit;
 pub(crate) mod formats;
-pub(crate) mod former_circle;
-pub(crate) mod former_deaths;
-pub(crate) mod former_state;
+
 pub(crate) mod imposters;
 pub(crate) mod index_edits;
 pub(crate) mod kept;
 pub(crate) mod lost;
-pub(crate) mod lost_deletes;
+
 mod lost_migrations;
 pub(crate) mod originals;
 pub(crate) mod orphans;
+
 pub(crate) mod reference_history;
 pub(crate) mod renewals;
-pub(crate) mod replaced_parents;
+
 mod resolved;
 pub(crate) mod retired_keys;
 pub(crate) mod returns;

@@ -1,16 +1,12 @@
-//! The conflicts that a delete can cause in a circle, as values and not as text: a row that was set aside,
-//! and an update that found no row. In this form they can be compared between two logs, and filed again.
+//! The parents that a set-aside row keeps, and the rows that a change names.
 
-use circlestore_protocol::{Audience, UserId, WriteId};
-use serde::{Deserialize, Serialize};
+use circlestore_protocol::Audience;
+use serde::Deserialize;
 use serde_json::{Map, Value as Json};
 
-use super::{
-    kept::{Content, Kept, Redoing},
-    tables::{Tables, read_row},
-};
+use super::tables::Tables;
 use crate::{
-    Error, Read, Result, RowChange, Value,
+    RowChange,
     key::Key,
     schema::{LATEST, Table},
     value::Row,
@@ -23,91 +19,7 @@ pub(crate) struct Parent {
     pub(crate) content: Map<String, Json>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Orphan {
-    /// The write that it is filed under.
-    pub(crate) write: WriteId,
-    pub(crate) author: UserId,
-    /// An insert of the row, or the update.
-    pub(crate) change: RowChange,
-    /// Zero for each `sum` column to which the update adds its value.
-    pub(crate) read: Read,
-    /// Inserts of the deleted store rows that it keeps, which may be for others of its write.
-    pub(crate) parents: Vec<RowChange>,
-}
-
-/// A row of `circlestore_conflicts`, as far as it can be read.
-pub(crate) struct Filed {
-    pub(crate) kept: Kept,
-    pub(crate) write: WriteId,
-    /// The key of the row that it concerns.
-    pub(crate) key: Option<Key>,
-    /// `None` for another kind of conflict, and for any that a migration has left.
-    pub(crate) orphan: Option<Orphan>,
-}
-
 impl<'a> Tables<'a> {
-    /// All of an audience's conflicts.
-    pub(crate) fn filed(&self, audience: Audience) -> Result<Vec<Filed>> {
-        let select =
-            "SELECT * FROM circlestore_conflicts WHERE audience = ? ORDER BY position, ordinal";
-        let mut select = self.connection().prepare_cached(select)?;
-        let rows = select.query_and_then([audience.to_string()], read_row)?;
-        rows.map(|row| self.read_filed(&row?, Redoing::Drafting))
-            .collect()
-    }
-
-    pub(crate) fn read_filed(&self, row: &Row, by: Redoing) -> Result<Filed> {
-        let text = |column: usize| row.get(column).and_then(Value::as_text);
-        let parsed = || {
-            Some((
-                Kept::of(row)?,
-                text(3)?.parse().ok()?,
-                text(4)?.parse().ok()?,
-            ))
-        };
-        let (kept, write, author) = parsed().ok_or(Error::Damaged("record of conflicts"))?;
-        let redo = kept.redo(*self, by)?.ok().flatten();
-        let key = (redo.as_ref()).and_then(|it| self.key_named_by(kept.audience, &it.change));
-        let parents = self.read_parents(text(9), kept.position, by)?;
-        let orphan = redo.filter(|_| kept.is_an_orphan()).map(|redo| Orphan {
-            write,
-            author,
-            change: redo.change,
-            read: (redo.amounts.iter().map(|&id| (id, Value::Integer(0)))).collect(),
-            parents,
-        });
-        Ok(Filed {
-            kept,
-            write,
-            key,
-            orphan,
-        })
-    }
-
-    /// The inserts of those parents in the lists that still fit the schema.
-    pub(crate) fn read_parents<'l>(
-        &self,
-        lists: impl IntoIterator<Item = &'l str>,
-        position: circlestore_protocol::Position,
-        by: Redoing,
-    ) -> Result<Vec<RowChange>> {
-        let parse = |list| serde_json::from_str::<Vec<Parent>>(list).unwrap_or_default();
-        let mut inserts = Vec::new();
-        for parent in lists.into_iter().flat_map(parse) {
-            let content = Content {
-                audience: Audience::Store,
-                position,
-                table: &parent.table,
-                columns: &parent.content,
-                is_a_whole_row: true,
-            };
-            let redo = content.redo("insert", *self, by)?.ok().flatten();
-            inserts.extend(redo.map(|it| it.change));
-        }
-        Ok(inserts)
-    }
-
     /// The change's table, and a row with its key. For an insert that is the whole row, with the defaults
     /// of the columns that it lacks. `None` if the audience has no such table.
     pub(crate) fn row_named_by(
@@ -131,17 +43,5 @@ impl<'a> Tables<'a> {
     pub(crate) fn key_named_by(&self, audience: Audience, change: &RowChange) -> Option<Key> {
         let (table, row) = self.row_named_by(audience, change)?;
         Some(Key::primary(table, &row))
-    }
-}
-
-/// The insert of a row, without the values of dropped columns.
-pub(crate) fn insert_of(table: &Table, row: &Row) -> RowChange {
-    let value = |id: usize| match table.keeps(id, LATEST) {
-        true => row[id].clone(),
-        false => Value::Null,
-    };
-    RowChange::Insert {
-        table: table.id,
-        values: table.sent_columns(LATEST).map(value).collect(),
     }
 }

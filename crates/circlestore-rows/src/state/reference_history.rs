@@ -45,7 +45,7 @@ pub(crate) enum HistoryPage {
     },
     /// A deleted row that something could reference.
     Remains(TableId, Row),
-    /// What an admin has told of a [lost log's deletes](crate::LostDeletes). No verdict depends on it. It is here so
+    /// What an admin has told of a lost log's deletes. No verdict depends on it. It is here so
     /// that a checkpoint takes no member past it.
     Told(Vec<u8>),
 }

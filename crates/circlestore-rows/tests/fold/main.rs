@@ -35,7 +35,7 @@ mod plain_answers;
 mod plain_sqlite;
 mod random_rebuilds;
 mod rebuilds;
-mod reordering;
+
 mod replays;
 mod resolving;
 mod retired_keys;

@@ -56,19 +56,8 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
     set_awaited(database, audience, earlier.max(Some(position)))
 }
 
-/// Lists as voided the audience's former rows that are not in their tables. Tentative writes must be undone.
-pub(crate) fn keep_unreturned(database: &Database, audience: Audience) -> Result<()> {
-    let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, TRUE, ?, ?, NULL)";
-    let mut insert = database.connection().prepare_cached(insert)?;
-    let (name, now) = (audience.to_string(), database.progress().data.position);
-    let list = |row: LooseRow| {
-        let values = (&name, row.position.0.cast_signed(), row.table, row.content);
-        Ok(insert.execute(values).map(drop)?)
-    };
-    Ok(database.rows().restater().lacking(audience, now, list)?)
-}
-
 /// Lists one change of a write as voided. Like a conflict it can be read, and is not restored.
+#[expect(dead_code, reason = "for following a resumed log")]
 pub(crate) fn keep_change(database: &Database, change: &LooseRow, error: &str) -> Result<()> {
     let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, TRUE, ?, ?, ?)";
     let (name, at) = (change.audience.to_string(), change.position.0.cast_signed());
@@ -85,6 +74,7 @@ pub(crate) fn note_reset(database: &Database, audience: Audience, since: Positio
 }
 
 /// Lists all that is held over of an audience that will not come back, each row once.
+#[expect(dead_code, reason = "for following a resumed log")]
 pub(crate) fn void_all(database: &Database, audience: Audience) -> Result<()> {
     let repeats = "DELETE FROM circlestore__held_over WHERE audience = ?1 AND error IS NULL AND id NOT IN
                      (SELECT max(id) FROM circlestore__held_over WHERE audience = ?1 AND error IS NULL

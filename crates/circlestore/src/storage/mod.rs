@@ -18,8 +18,9 @@ pub(crate) mod held_over;
 pub(crate) mod identity;
 pub(crate) mod in_use;
 mod item;
-pub(crate) mod kept_entries;
+
 mod keys;
+pub(crate) mod legacy_kept;
 pub(crate) mod merges;
 pub(crate) mod names;
 mod new_code;
@@ -29,7 +30,7 @@ pub(crate) mod overtaken;
 pub(crate) mod places;
 pub(crate) mod rebase;
 mod shared;
-pub(crate) mod spare_wraps;
+
 mod sql;
 pub(crate) mod staging;
 mod stored_undo;
@@ -38,7 +39,6 @@ mod unapplied;
 pub(crate) mod undos;
 mod witnessed;
 mod write_ids;
-pub(crate) mod write_marks;
 
 use std::sync::{Arc, Weak};
 
@@ -552,7 +552,7 @@ impl Database {
         ])?;
         self.clear(&["_transfers", "_chunks", "_tails"])?;
         self.directory().clear()?;
-        self.kept_entries().forget_all()?;
+        legacy_kept::forget(self, circlestore_protocol::Audience::Store)?;
         self.forget(IMPORT_REQUEST)?;
         self.forget(outbox::LAST_SEQ)?;
         self.progress = ReadProgress::default();
@@ -568,10 +568,6 @@ impl Database {
 
     pub fn keys(&self) -> KeyTables<'_> {
         KeyTables::of(self.connection())
-    }
-
-    pub fn kept_entries(&self) -> kept_entries::KeptEntries<'_> {
-        kept_entries::KeptEntries::of(self.connection())
     }
 
     /// The time of day by this device's clock.

@@ -1,7 +1,7 @@
 //! The outbox: this device's writes and roster changes, unsealed and in order, from `pending` to
 //! their outcome.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use circlestore_protocol::{
     Audience, CircleId, Position, WriteId,
@@ -649,26 +649,6 @@ pub(crate) fn withdraw_verdict(database: &Database, id: WriteId) -> Result<Optio
         0 => Ok(None),
         _ => database.awaited().give_up_verdict(id),
     }
-}
-
-/// Takes back the verdict of a write that a restored log may lack for good, since a copy of the device has
-/// used its sequence number. The app is shown it as unknown.
-pub(crate) fn doubt_verdict(database: &Database, id: WriteId) -> Result<Option<Event>> {
-    let sql = "UPDATE circlestore__finished SET state = 'lost', error = 'DeviceCopied'
-               WHERE id = ? AND state IN ('applied', 'saved')";
-    let event = Event::Outbox {
-        id,
-        state: ItemState::Unknown,
-        error: Some(Loss::DeviceCopied.name()),
-    };
-    Ok((database.run(sql, [id.to_string()])? > 0).then_some(event))
-}
-
-/// When each item that the outbox still lists was made, whether it is queued or finished.
-pub(crate) fn times_of_items(database: &Database) -> Result<BTreeSet<u64>> {
-    let sql = "SELECT id FROM circlestore__finished UNION ALL SELECT id FROM circlestore__queue";
-    let times = database.select(sql, [], |row| Ok(database.time_of_write(parsed(row, 0)?)))?;
-    Ok(times.into_iter().collect())
 }
 
 /// Deletes a finished item, and returns whether there was one. Its `seq` is never given out again: a

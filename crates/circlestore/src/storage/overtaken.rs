@@ -42,12 +42,6 @@ pub(crate) fn note_items(
     keep(database, unaware.filter(|it| overtakes(it)))
 }
 
-/// The same for any item, saved or not, as the device leaves the log that they were made in.
-pub(crate) fn note_all(database: &Database, overtakes: impl Fn(&Item) -> bool) -> Result<()> {
-    let items = database.outbox().items().iter();
-    keep(database, items.filter(|it| overtakes(it)))
-}
-
 fn keep<'a>(database: &Database, items: impl Iterator<Item = &'a Item>) -> Result<()> {
     let mut noted = BTreeSet::from_iter(items.map(|it| it.seq));
     if noted.is_empty() {

@@ -146,7 +146,7 @@ pub(crate) fn verify_checksum(copy: &mut Database, load: &impl Serialize) -> Res
 /// have hashes or signatures of their own.
 fn checksum(copy: &mut Database, load: &impl Serialize) -> Result<Hash> {
     let mut except = carried_tables()?;
-    let large = DOWNLOADS.iter().chain(&super::kept_entries::KEPT_WRITES);
+    let large = DOWNLOADS.iter().chain(&super::legacy_kept::KEPT_WRITES);
     except.extend(large.map(|name| name.to_string()));
     let records = copy.rows.hash_of_records(&except)?;
     Ok(digest("staging copy", &(records, load)))
@@ -288,7 +288,7 @@ fn carried_tables() -> Result<Vec<String>> {
         .query_map([], |row| row.get(0))?
         .collect::<Result<_, _>>()?;
     let is_loaded =
-        |name: &str| DOWNLOADS.contains(&name) || super::kept_entries::KEPT_WRITES.contains(&name);
+        |name: &str| DOWNLOADS.contains(&name) || super::legacy_kept::KEPT_WRITES.contains(&name);
     names.retain(|name| !is_loaded(name));
     names.push(circlestore_rows::Rows::LAST_TICKS.into());
     Ok(names)

@@ -13,7 +13,7 @@ use circlestore_rows::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::storage::{SealedManifest, kept_entries::SignedPart};
+use crate::storage::SealedManifest;
 
 const CHANGES: u8 = 0;
 const MIGRATION: u8 = 1;
@@ -31,6 +31,13 @@ const COVERING: u8 = 10;
 const RETURNED_TO_RESTATED: u8 = 11;
 /// It leaves room for further kinds of body.
 const MARKED: u8 = 16;
+
+/// One audience's part of a write as its author signed it, with the key that opens it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SignedPart {
+    pub entry: circlestore_protocol::Entry,
+    pub key: [u8; 32],
+}
 
 /// The body of a part that gives another back.
 #[derive(Serialize, Deserialize)]
@@ -60,32 +67,6 @@ pub(super) struct ReturnedPart {
 }
 
 impl ReturnedPart {
-    pub fn encode(&self) -> Vec<u8> {
-        let rest = self.encode_rest();
-        let body = match self.restated_by.is_empty() {
-            true => rest,
-            false => encode(&(RETURNED_TO_RESTATED, &self.restated_by, rest)),
-        };
-        marked(self.mark, body)
-    }
-
-    fn encode_rest(&self) -> Vec<u8> {
-        if let Some((replaced, undisputed)) = self.replaced.as_ref().zip(self.undisputed) {
-            return encode(&(
-                RETURNED_UNDISPUTED,
-                self,
-                replaced,
-                &self.renumbered,
-                undisputed,
-            ));
-        }
-        match (&self.replaced, &self.renumbered) {
-            (Some(replaced), Some(named)) => encode(&(RETURNED_RESTORE, self, replaced, named)),
-            (Some(replaced), None) => encode(&(RETURNED_TO_CIRCLE, self, replaced)),
-            (None, _) => encode(&(RETURNED, self)),
-        }
-    }
-
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mark, body) = split_mark(bytes).map_or((None, bytes), |(it, body)| (Some(it), body));
         Some(Self {
@@ -246,15 +227,6 @@ impl PartBody {
 
     pub fn of_migration(migration: &Migration) -> Vec<u8> {
         encode(&(MIGRATION, migration))
-    }
-
-    pub fn of_lost_deletes(telling: &[u8]) -> Vec<u8> {
-        [&[LOST_DELETES], telling].concat()
-    }
-
-    /// For the write that ends a restating, in format 6. `times` has one for each author whom that covers.
-    pub fn covering(times: &[u64], body: &[u8]) -> Vec<u8> {
-        encode(&(COVERING, times, body))
     }
 
     /// The reverse of [`Self::covering`], if the part is of that kind.

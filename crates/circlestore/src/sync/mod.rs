@@ -20,13 +20,14 @@ mod audit;
 mod body;
 mod connection;
 mod copies;
+mod legacy_restarts;
 mod load;
 mod merger;
 mod publish;
 mod receive;
 mod relay_clock;
 mod reloading;
-mod restart;
+
 mod revocation;
 mod send;
 mod shrinker;
@@ -289,7 +290,7 @@ impl Syncer {
         match self.apply(verify(std::mem::take(steps), &self.sync_state.rosters)?) {
             Err(crate::Error::RelayRolledBack) => {
                 let latest = self.sync_state.rosters.restarts().latest().map(|it| it.id);
-                restart::rewind::look_at_restored_log(self, latest).map(ControlFlow::Break)
+                legacy_restarts::look_at_restored_log(self, latest).map(ControlFlow::Break)
             }
             applied => applied.map(ControlFlow::Continue),
         }
@@ -828,10 +829,7 @@ impl Syncer {
     /// A device that would sooner replay is offered checkpoints once it cannot, and may have to
     /// refuse some.
     fn to_state(&self, terms: OfferTerms) -> Option<OfferTerms> {
-        // Former rows that are to be restated must follow each write, which a checkpoint would pass over.
-        let may_load = self.rules.load
-            && !self.sync_state.is_replaying
-            && !self.sync_state.recovery.may_restate_store();
+        let may_load = self.rules.load && !self.sync_state.is_replaying;
         Some(terms).filter(|terms| may_load || terms.only_trim_point || !terms.refused.is_empty())
     }
 

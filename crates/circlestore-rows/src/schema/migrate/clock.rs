@@ -65,14 +65,6 @@ pub(in crate::schema) fn dated(ddl: &str, unix_ms: u64) -> String {
     }
 }
 
-/// The text without what [`dated`] has added.
-pub(super) fn undated(ddl: &str) -> String {
-    let Some((before, rest)) = ddl.split_once(&format!("PRAGMA {PRAGMA} = ")) else {
-        return ddl.to_owned();
-    };
-    [before, rest.split_once(';').map_or(rest, |it| it.1)].concat()
-}
-
 /// The time, if this is the statement that gives it.
 pub(in crate::schema) fn declared_by(statement: Statement) -> Option<u64> {
     let is_it = statement.is(0, TK_PRAGMA)

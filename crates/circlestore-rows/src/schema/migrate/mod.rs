@@ -18,7 +18,7 @@ mod earlier_copies;
 mod implied_rebuilds;
 pub(super) mod lengths;
 pub(super) mod lineage;
-pub(super) mod meanings;
+
 pub(super) mod places;
 pub(super) mod price;
 pub(super) mod renames;

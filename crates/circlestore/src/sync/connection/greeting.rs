@@ -5,8 +5,8 @@
 //! these takes a connection.
 
 use circlestore_protocol::{
-    Audience, Change, CircleClaim, FirstSigned, Identity, Keyring, OfferTerms, Position, Rosters,
-    SnapshotCopy, StoreChange, StoreId, Versions,
+    Audience, Change, CircleClaim, Identity, Keyring, OfferTerms, Position, Rosters, SnapshotCopy,
+    StoreChange, StoreId, Versions,
     message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -15,13 +15,13 @@ use crate::{
     Error, Result, Tampering,
     storage::FirstSchema,
     sync::{
+        legacy_restarts::Unchecked,
         receive::{
             inbound::{InboundAction, InboundMessage, verify},
             rosters::{RosterOrder, is_known, refusal_of, require_readable},
             snapshots::{first_schema_in, refusal},
         },
         relay_clock::RelayClock,
-        restart::rewind::Unchecked,
     },
 };
 
@@ -62,8 +62,7 @@ pub(in crate::sync) enum ConnectionPurpose {
     /// To read the rosters of a log that is not the one which the device has followed. The device's own
     /// keys stand in the place of a code.
     RestoredLog(Box<Invited>),
-    /// To give such a log the device's own enrolment.
-    EnrolAgain(Box<ToRelay>),
+
     /// With what the code was shown, which the device goes on from once it has joined.
     Enrol(Box<ToRelay>, Option<Box<Invited>>),
 }
@@ -82,10 +81,7 @@ pub(in crate::sync) struct Invited {
     pub signer: Option<circlestore_protocol::DeviceId>,
     /// The latest restart whose own entry has been read.
     pub last_restart: Option<circlestore_protocol::WriteId>,
-    /// Where a restored log has the device's latest entry, by the relay's word.
-    pub last_own: Option<Position>,
-    /// The changes that have been read behind a restart, each with its first form if it was given back.
-    pub after_a_restart: Vec<(Position, Audience, Option<Box<FirstSigned>>)>,
+
     pub snapshot_pieces: SnapshotPieces,
 }
 
@@ -113,11 +109,6 @@ impl Greeting {
         if self.challenge.take().is_some() {
             self.role = ConnectionPurpose::Device;
         }
-    }
-
-    /// What this connection has agreed.
-    pub fn versions(&self) -> Versions {
-        self.versions
     }
 
     pub fn await_again(&mut self) {
@@ -243,22 +234,13 @@ impl Greeting {
                 shown.read(entries)?;
                 GreetingStep::Nothing
             }
-            (ToDevice::Own(receipts), ConnectionPurpose::RestoredLog(shown), true) => {
-                let last = receipts.iter().map(|it| it.position).max();
-                shown.last_own = shown.last_own.max(last);
-                GreetingStep::Nothing
-            }
+
             (
-                ToDevice::OwnProofs(_) | ToDevice::Offer(_) | ToDevice::Probe(_),
+                ToDevice::Own(_) | ToDevice::OwnProofs(_) | ToDevice::Offer(_) | ToDevice::Probe(_),
                 ConnectionPurpose::RestoredLog(_),
                 true,
             ) => GreetingStep::Nothing,
-            (ToDevice::Saved(_), ConnectionPurpose::EnrolAgain(_), true) => {
-                GreetingStep::Enrolled(None)
-            }
-            (ToDevice::Refused { .. }, ConnectionPurpose::EnrolAgain(_), true) => {
-                return Err(Error::RelayRolledBack);
-            }
+
             (
                 ToDevice::SnapshotBytes(bytes),
                 ConnectionPurpose::Code(invited) | ConnectionPurpose::RestoredLog(invited),
@@ -285,9 +267,7 @@ impl Greeting {
             ) => match std::mem::take(&mut self.role) {
                 ConnectionPurpose::Code(invited) => GreetingStep::Join(invited, head),
                 ConnectionPurpose::RestoredLog(shown) => GreetingStep::Restored(shown, head),
-                ConnectionPurpose::Device
-                | ConnectionPurpose::Enrol(..)
-                | ConnectionPurpose::EnrolAgain(_) => GreetingStep::Nothing,
+                ConnectionPurpose::Device | ConnectionPurpose::Enrol(..) => GreetingStep::Nothing,
             },
             (ToDevice::Saved(_), ConnectionPurpose::Enrol(_, invited), true) => {
                 GreetingStep::Enrolled(invited.take())
@@ -323,9 +303,7 @@ impl Greeting {
                 hello.rosters_only = true;
                 GreetingStep::Send(ToRelay::Hello(hello))
             }
-            ConnectionPurpose::Enrol(message, _) | ConnectionPurpose::EnrolAgain(message) => {
-                GreetingStep::Send((**message).clone())
-            }
+            ConnectionPurpose::Enrol(message, _) => GreetingStep::Send((**message).clone()),
         }
     }
 }
@@ -350,8 +328,7 @@ impl Invited {
             last_actor: None,
             signer: None,
             last_restart: None,
-            last_own: None,
-            after_a_restart: Vec::new(),
+
             snapshot_pieces: SnapshotPieces::default(),
         })
     }
@@ -393,10 +370,7 @@ impl Invited {
             let applied = self.rosters.apply(&entry, position);
             applied.map_err(|denial| refusal_of(&self.rosters, &entry, position, denial))?;
             require_readable(&self.rosters)?;
-            if let Some(roster) = entry.roster().filter(|_| self.last_restart.is_some()) {
-                let change = (position, roster.audience, roster.returned.clone());
-                self.after_a_restart.push(change);
-            }
+
             let Some(roster) = entry.roster().filter(|it| it.audience == Audience::Store) else {
                 continue;
             };

@@ -18,8 +18,8 @@ use crate::{
     storage::{Database, Durability, Enrolment, Sql},
     sync::{
         copies::CopyEnrolment,
+        legacy_restarts,
         receive::{batch::ReceiveBatch, rosters::drop_false_keys},
-        restart::rewind,
         revocation,
     },
 };
@@ -57,7 +57,7 @@ pub(in crate::sync) fn greet(
     if let ToDevice::EarlierRestart(restart) = message {
         // A code's cursor is not the device's, and is moments old.
         if syncer.greeting.is_for_device() {
-            rewind::require_read(syncer, restart)?;
+            legacy_restarts::require_read(syncer, restart)?;
         }
         return Ok(None);
     }
@@ -68,7 +68,7 @@ pub(in crate::sync) fn greet(
         GreetingStep::Nothing => {}
         GreetingStep::PassOn(message) => {
             if let ToDevice::Rosters { entries, .. } = &message
-                && rewind::looks_at_restart_among(syncer, entries)?
+                && legacy_restarts::looks_at_restart_among(syncer, entries)?
             {
                 return Ok(None);
             }
@@ -76,7 +76,7 @@ pub(in crate::sync) fn greet(
         }
         GreetingStep::SayHello => {
             let cursors = syncer.cursors()?;
-            rewind::note_hello(syncer, cursors.roster.position)?;
+            legacy_restarts::note_hello(syncer, cursors.roster.position)?;
             syncer.say_hello(cursors);
         }
         GreetingStep::Send(message) => syncer.session.outgoing.push(message),
@@ -94,7 +94,9 @@ pub(in crate::sync) fn greet(
             .greeting
             .reconnect_as(&mut syncer.session, ConnectionPurpose::Code(invited)),
         GreetingStep::Refused(refusal, _) => enrolment_refused(syncer, refusal)?,
-        GreetingStep::Restored(shown, head) => rewind::follow_if_restarted(syncer, &shown, head)?,
+        GreetingStep::Restored(shown, head) => {
+            legacy_restarts::follow_if_restarted(syncer, &shown, head)?
+        }
     }
     Ok(None)
 }
@@ -162,11 +164,11 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
                 .reconnect_as(&mut syncer.session, ConnectionPurpose::Code(invited));
         }
         (CloseReason::UnknownDevice, None) if syncer.greeting.is_for_a_restored_log() => {
-            rewind::enrol_again(syncer)?
+            return Err(Error::RelayRolledBack);
         }
-        (CloseReason::RolledBack, _) if is_device => rewind::look_at_restored_log(syncer, None)?,
+
         (CloseReason::Restarted(id), _) if is_device => {
-            rewind::look_at_restored_log(syncer, Some(id))?
+            legacy_restarts::look_at_restored_log(syncer, Some(id))?
         }
         (CloseReason::UnknownDevice, None) if !is_device => {
             return Err(Rejection::InviteEnded.into());

@@ -32,7 +32,6 @@ pub(in crate::sync) struct Session {
     pub outgoing: Outgoing,
     pub sender: Sender,
     pub own_signatures: OwnSignatures,
-    pub giving: crate::sync::restart::giving::Giving,
 
     pub publisher: Publisher,
     pub vouching: Vouching,
@@ -192,8 +191,7 @@ impl Session {
         self.owes_first_rows = database.progress().unpublished_rows.is_some();
         self.has_work = !database.outbox().items().is_empty()
             || sync_state.is_changing_identity
-            || self.owes_first_rows
-            || self.giving.is_busy();
+            || self.owes_first_rows;
     }
 
     /// Follows a `Hello` that states this data cursor, and answers no question.

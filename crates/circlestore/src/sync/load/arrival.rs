@@ -14,7 +14,6 @@ use crate::{
         connection::phase::EndReason,
         publish::witness,
         receive::{batch::ReceiveBatch, circles, verdicts},
-        restart::reordering,
         send::hidden_circles,
         sync_state::CircleState,
     },
@@ -119,7 +118,6 @@ fn move_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.sync_state.retry_states.remove(&Audience::Store);
     transfer::take_transfer(batch, Audience::Store)?;
 
-    reordering::note_gap(batch.database, target.position)?;
     verdicts::learn_loaded_verdicts(batch, target.position)?;
     batch.report_progress(Audience::Store, target.position);
     batch.session.end(EndReason::StoreLoaded);

@@ -709,12 +709,7 @@ pub(in crate::sync) fn hold_block_for_purge(
     {
         return Ok(false);
     }
-    // So does keeping a last copy. A staging copy would purge nothing, and the block be held back again.
-    for circle in &left {
-        if crate::sync::restart::last_copy::is_here(batch, *circle)? {
-            return Ok(false);
-        }
-    }
+
     let limit = batch.size_rule.limit(batch.database)?;
     let limit = limit.saturating_mul(ROWS_IN_ORDER_FOR_A_CHANGE);
     if limit == u64::MAX || batch.database.rows().count_rows_with_audiences(limit + 1)? <= limit {

@@ -74,7 +74,7 @@ pub(in crate::sync) fn begin(batch: &mut ReceiveBatch<'_>) -> Result<()> {
 pub(in crate::sync) fn begin_after_reset(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     if batch.sync_state.rereading.is_none() {
         batch.take_writes_off()?;
-        batch.database.rows().former_state().check_audiences()?;
+        batch.database.rows().loose_rows().check_audiences()?;
     }
     begin(batch)
 }

@@ -156,9 +156,7 @@ fn fetch_joined_circles(
         if !is_in || waits || !session.fetching.insert(circle) {
             continue;
         }
-        let may_load = rules.load
-            && !sync_state.is_replaying
-            && !sync_state.recovery.has_former_rows(audience);
+        let may_load = rules.load && !sync_state.is_replaying;
         session
             .outgoing
             .push(if load.is_surveyed || !(may_load || load.must_survey) {

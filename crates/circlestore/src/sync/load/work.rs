@@ -28,7 +28,6 @@ use crate::{
         copies,
         publish::witness,
         receive::{batch::ReceiveBatch, circles, writes},
-        restart::last_copy,
         sync_state::{CircleState, SyncState},
     },
 };
@@ -366,10 +365,7 @@ impl Load {
         {
             return Ok(());
         }
-        // So is one whose rows must first be copied.
-        if last_copy::is_here(batch, circle)? {
-            return Ok(());
-        }
+
         let rows = batch.database.rows_mut();
         rows.purge(circle)?;
         self.to_scrub

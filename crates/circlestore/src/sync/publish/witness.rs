@@ -11,9 +11,7 @@ use super::export;
 use crate::{
     Error, Event, Result,
     storage::{Agreed, SealedManifest, Sql},
-    sync::{
-        body::PartBody, load::transfer::Transfer, receive::batch::ReceiveBatch, restart::handover,
-    },
+    sync::{body::PartBody, load::transfer::Transfer, receive::batch::ReceiveBatch},
 };
 
 /// Whether the audience was loaded, or is being loaded, from a checkpoint that a reset has made
@@ -61,8 +59,8 @@ pub(in crate::sync) fn witness(
         | WriteKind::Withdrawn
         | WriteKind::RejectionNotice
         | WriteKind::Returned(_)
-        | WriteKind::Restated(_) => Ok(()),
-        WriteKind::Handover => handover::read(batch, position, entry),
+        | WriteKind::Restated(_)
+        | WriteKind::Handover => Ok(()),
         WriteKind::Pin => read_pin(batch, position, entry.author, audience),
         WriteKind::Manifest(manifest) => {
             read_manifest(batch, position, entry, audience, manifest, body)

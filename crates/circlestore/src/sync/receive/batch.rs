@@ -22,9 +22,8 @@ use crate::{
     storage::{CheckpointState, Database, Settings, Task, held_over, outbox, rebase, traces},
     sync::{
         connection::{handshake, session::Session},
-        copies,
+        copies, legacy_restarts,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
-        restart::{covered, reordering},
         revocation,
         send::{hidden_circles, rejections},
         sync_state::SyncState,
@@ -244,13 +243,11 @@ impl<'a> ReceiveBatch<'a> {
         if state != ItemState::Rejected {
             super::expected_writes::count_through(self, id)?;
         }
-        let is_dismissed = state == ItemState::Lost && reordering::has_queued(self, id)?;
+
         self.prepare_to_finish(id, state);
         self.events
             .extend(outbox::finish_item(self.database, id, state, error)?);
-        if is_dismissed {
-            outbox::dismiss(self.database, id)?;
-        }
+
         Ok(())
     }
 
@@ -258,7 +255,8 @@ impl<'a> ReceiveBatch<'a> {
     /// other copy of the device can have put it in the log, or can yet do so, and no device can give it back.
     pub fn finish_unsent(&mut self, id: WriteId, rejection: Rejection) -> Result<()> {
         let item = self.database.outbox().item(id);
-        let may_come_back = item.map_or(Ok(false), |it| covered::may_be_given_back(self, it))?;
+        let may_come_back =
+            item.is_some_and(|it| legacy_restarts::may_be_given_back(&self.sync_state.rosters, it));
         if !may_come_back
             && !item.is_some_and(|item| {
                 copies::is_in_doubt(

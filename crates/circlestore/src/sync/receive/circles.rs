@@ -11,11 +11,10 @@ use circlestore_protocol::{
 use super::{batch::ReceiveBatch, sequences, verdicts};
 use crate::{
     AudienceState, Event, Result,
-    storage::{CheckpointState, Sql, held_over},
+    storage::{CheckpointState, Sql, held_over, legacy_kept},
     sync::{
         body::PartBody,
         load::{first_trim_points, loader, retry_state, tails, transfer},
-        restart::{keeping, last_copy},
         revocation,
         send::hidden_circles,
         sync_state::{CircleLoad, CircleState, SyncState},
@@ -113,7 +112,7 @@ pub(in crate::sync) fn open_in_circle(
     if !batch.sync_state.can_decide(part.audience, part.epoch) {
         return Ok(None);
     }
-    keeping::note_write(batch, position, entry, part, &body)?;
+
     sequences::count_write(batch.database, batch.sync_state, part, position, entry)?;
     if let Some((checkpoint_state, chain)) = batch.checkpoint_state(part.audience) {
         chain.extend_with_part(entry, part, position);
@@ -313,17 +312,12 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
 
 pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
     batch.take_writes_off()?;
-    let is_last_copy = last_copy::is_here(batch, circle)?;
-    if is_last_copy {
-        last_copy::keep(batch, circle)?;
-    } else {
-        held_over::forget(batch.database, circle.into())?;
-    }
+    held_over::forget(batch.database, circle.into())?;
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
     hidden_circles::forget_tally(batch, circle)?;
     first_trim_points::forget_circle(batch.database, circle)?;
-    keeping::forget_circle(batch, circle, is_last_copy)?;
+    legacy_kept::forget(batch.database, circle.into())?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;
     batch.sync_state.held.remove(&circle);

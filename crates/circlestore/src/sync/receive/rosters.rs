@@ -14,13 +14,12 @@ use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, Task, held_over, outbox, overtaken, rebase, spare_wraps},
+    storage::{FirstSchema, Sql, Task, held_over, outbox, overtaken, rebase},
     sync::{
         connection::phase::EndReason,
         copies,
         load::{rereading, retry_state},
         publish::witness,
-        restart,
         sync_state::OWED_TO_CODES,
     },
 };
@@ -109,9 +108,6 @@ pub(in crate::sync) fn read_rosters(
     }
     follow_formats(batch)?;
     wraps.iter().try_for_each(|wrap| read_wrap(batch, wrap))?;
-    for audience in restart::rewind::adopt_former_keys(batch)? {
-        follow_new_keys(batch, audience)?;
-    }
     Ok(())
 }
 
@@ -127,8 +123,7 @@ pub(in crate::sync) fn complete_rosters(batch: &mut ReceiveBatch<'_>, through: M
         }
         batch.session.note_rosters_complete();
     }
-    let sync_state = &mut *batch.sync_state;
-    (sync_state.recovery).note_restarts(batch.database, &sync_state.rosters)
+    Ok(())
 }
 
 fn read_change(
@@ -157,9 +152,7 @@ fn read_change(
         }
     };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
-    let horizon = batch.sync_state.rosters.horizon(Audience::Store);
-    let snapshot_of = (audience.circle()).filter(|_| matches!(change, Change::Snapshot(_)));
-    let before = snapshot_of.and_then(|it| batch.sync_state.rosters.circle(it).cloned());
+
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
     batch.unsaved.rosters.extend(rows);
@@ -186,15 +179,6 @@ fn read_change(
         batch.unsaved.members.extend(audience.circle());
     }
     note_keys_owed_to_codes(batch, entry, *audience, change)?;
-    restart::keeping::note_change(batch, position, entry)?;
-    if let (Audience::Store, Change::Snapshot(snapshot)) = (audience, change) {
-        restart::forgotten::note_snapshot(batch.database, horizon, &snapshot.terms)?;
-    }
-    if let Some((circle, before)) = snapshot_of.zip(before) {
-        restart::forgotten_members::note_snapshot(batch, circle, &before, true)?;
-    }
-    let sync_state = &mut *batch.sync_state;
-    (sync_state.recovery).follow_change(batch.database, &sync_state.rosters, (position, entry))?;
 
     if entry.author == batch.identity.id() {
         batch.note_own(EntryReceipt {
@@ -586,9 +570,6 @@ pub(in crate::sync) fn drop_false_keys(
 }
 
 fn read_wrap(batch: &mut ReceiveBatch<'_>, wrap: &Wrap) -> Result<()> {
-    if wrap.is_spare() && wrap.recipient != batch.identity.id() {
-        return spare_wraps::keep(batch.database, wrap);
-    }
     let (audience, sync_state) = (wrap.audience, &mut *batch.sync_state);
     if sync_state.keyring.get(audience, wrap.epoch).is_some() {
         return Ok(());

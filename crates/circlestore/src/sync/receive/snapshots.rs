@@ -71,7 +71,6 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
         .map(|chain| chain.last())
         .unwrap_or_default();
     let was_enrolled = rosters.store().principal(me).is_some();
-    let before = (audience.circle()).and_then(|it| Some((it, rosters.circle(it)?.clone())));
 
     let adopted = rosters.adopt(copy, me, followed);
     let Some(Adopted { rows, .. }) = adopted.map_err(|denial| refusal(position, denial))? else {
@@ -86,15 +85,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
         Audience::Circle(circle) => copies::finish_creation(batch, circle)?,
     }
     copies::give_up_changes_behind(batch, audience, position)?;
-    crate::sync::restart::keeping::note_snapshot(batch, audience)?;
-    if audience == Audience::Store {
-        crate::sync::restart::forgotten::clear(batch.database)?;
-    }
-    if let Some((circle, before)) = before {
-        crate::sync::restart::forgotten_members::note_snapshot(batch, circle, &before, false)?;
-    }
-    let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);
-    recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;
+
     batch.unsaved.rosters.extend(rows);
     batch.sync_state.unsettled = batch.sync_state.unsettled.max(Some(position));
     rosters::drop_false_keys(batch, audience, Epoch(0))?;

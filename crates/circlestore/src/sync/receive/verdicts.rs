@@ -9,7 +9,7 @@ use super::{batch::ReceiveBatch, circles, expected_writes, own_writes, reopened}
 use crate::{
     ItemState, Result,
     storage::{Awaited, outbox},
-    sync::{restart::keeping, sync_state::SyncState},
+    sync::sync_state::SyncState,
 };
 
 /// The store and its ready circles have been loaded to `target`.
@@ -29,7 +29,6 @@ pub(in crate::sync) fn learn_loaded_verdicts(
         expected_writes::count_through(batch, *id)?;
     }
     for (id, position, losses_seen) in passed {
-        keeping::note_own_unread(batch, id, position, Some(target))?;
         let (ready, hidden): (Vec<_>, Vec<_>) = losses_seen.into_iter().partition(|(it, _)| {
             it.circle().is_none_or(|circle| {
                 shows_past(batch.sync_state, &batch.identity, circle, position)
@@ -204,14 +203,6 @@ pub(in crate::sync) fn take_loaded_verdict(
     reached: Position,
     loss: Option<Loss>,
 ) -> Result<()> {
-    // A checkpoint may have passed over its other parts, which must be kept for a restart too.
-    let item = batch.database.outbox().item(id);
-    if let Some(item) = item.filter(|it| it.task.written().len() > 1)
-        && let Some(position) =
-            (batch.database.kept_entries().position_in_circle(id)?).or(item.saved)
-    {
-        keeping::note_own_unread(batch, id, position, Some(reached))?;
-    }
     let cause = match loss {
         Some(Loss::AnotherPartLost) => {
             let circles = batch.sync_state.held.keys().map(|it| Audience::from(*it));

@@ -18,7 +18,6 @@ use crate::{
         copies,
         load::{last_verdicts, loader, rereading, transfer},
         publish::witness,
-        restart::keeping,
         revocation,
         sync_state::SyncState,
     },
@@ -125,7 +124,7 @@ pub(in crate::sync) fn fold_block(
     }
     batch.database.progress_mut().data = through;
     batch.report_progress(Audience::Store, through.position);
-    keeping::forget_old(batch)?;
+
     copies::finish_identity_change(batch)?;
     circles::settle_circles(batch)
 }
@@ -216,17 +215,11 @@ fn fold(
             witness::witness(batch, position, entry, write, *audience, body)
         });
     }
-    if let WriteKind::Restated(_) = write.kind {
-        batch.session.giving.note_restated();
-    }
-    if write.returned().is_some() && entry.author != batch.identity.id() {
-        batch.session.giving.note_given_by_another();
-    }
+
     if opened.is_empty()
         && write.has_sequence()
         && copies::is_own_in_block(batch, entry.author, entry.stamp.id)
     {
-        keeping::note_own_unread(batch, entry.stamp.id, position, None)?;
         return verdicts::await_verdict(
             batch,
             entry.stamp.id,
@@ -268,7 +261,7 @@ fn open_ready_parts(
                     &batch.database.progress().chain,
                     batch.database.rows().schema(),
                 )?;
-                keeping::note_write(batch, position, entry, part, &body)?;
+
                 sequences::count_write(batch.database, batch.sync_state, part, position, entry)?;
                 batch
                     .database

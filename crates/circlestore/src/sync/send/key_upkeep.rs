@@ -336,14 +336,7 @@ fn answerable_asks(sync_state: &SyncState) -> BTreeMap<(Audience, Epoch), Vec<De
 
 /// An expired code opens no session, but would go on being given every new key.
 fn expired_codes(sync_state: &SyncState, me: DeviceId, now: u64) -> Option<Intent> {
-    let (store, restart) = (
-        sync_state.rosters.store(),
-        sync_state.rosters.restarts().latest(),
-    );
-    // A lost join may have used one, and a restored relay holds back no cancelling by a device that is restarting it.
-    if restart.is_some_and(|it| it.author == me && !it.has_resumed()) {
-        return None;
-    }
+    let store = sync_state.rosters.store();
     let is_admin = store.is_admin(store.principal(me)?.user);
     let is_ours_to_end = |code: &Principal| match code.kind {
         PrincipalKind::Invite { maker, .. } if maker == me => code.has_expired(now),

@@ -15,13 +15,7 @@ use super::{
 use crate::{
     Device, Error, ItemState, Result, Tampering,
     storage::{Database, Durability, Task, outbox},
-    sync::{
-        Syncer,
-        body::PartBody,
-        publish::export,
-        receive::batch::ReceiveBatch,
-        restart::giving::{self, NextToSend},
-    },
+    sync::{Syncer, body::PartBody, publish::export, receive::batch::ReceiveBatch},
 };
 
 /// How many items one transaction rejects.
@@ -30,12 +24,10 @@ const REJECTIONS_AT_ONCE: usize = 256;
 pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     if raising::is_due(syncer) {
         raising::send(syncer, now_ms)?;
-    } else if giving::give_back(syncer, now_ms)? == NextToSend::Outbox {
+    } else if send_planned(syncer, now_ms)? && send_planned(syncer, now_ms)? {
         // What waited behind a run of rejected items goes out at once. After a second run the driver
         // has its turn, so that it can read, stop, and let the app commit.
-        if send_planned(syncer, now_ms)? && send_planned(syncer, now_ms)? {
-            syncer.session.wake_by(now_ms);
-        }
+        syncer.session.wake_by(now_ms);
     }
 
     let current = syncer.session.delivered() >= syncer.session.head();
@@ -252,16 +244,6 @@ folded: database.progress().data.position,
         }
     }
     Ok(false)
-}
-
-/// For a device whose outbox waits until it has caught up: it still asks for what it needs to get there.
-pub(in crate::sync) fn send_only_upkeep(syncer: &mut Syncer, basis: Basis) -> Result<()> {
-    if !send_upkeep_task(syncer, basis, false)
-        && syncer.sync_state.in_need_of_a_full_checkpoint().is_some()
-    {
-        send_notice(syncer, basis)?;
-    }
-    Ok(())
 }
 
 /// Returns whether another may follow it at once.

@@ -22,7 +22,6 @@ use crate::{
     },
     sync::{
         body::{PartBody, may_be_tagged_as_an_undo},
-        restart::old_adds,
         sync_state::SyncState,
     },
 };
@@ -575,8 +574,7 @@ impl SendPlanner<'_> {
     }
 
     fn plan_change(&self, item: &Item, intent: &Intent) -> Result<Option<SendPlan>> {
-        let is_superseded = overtaken::has(self.database, item)?
-            || old_adds::is_superseded(&self.sync_state.rosters, item, self.identity.id());
+        let is_superseded = overtaken::has(self.database, item)?;
         Ok(match is_superseded {
             true => self.reject(Rejection::Superseded),
             false => Some(SendPlan::Change(intent.clone())),
@@ -640,13 +638,8 @@ impl SendPlanner<'_> {
             .map(|it| planner.position_of(it))
             .transpose()?
             .flatten();
-        // After a rewind the item's own position says nothing of what its device had read. An undo before its
-        // delete has reversed an earlier one.
-        let read_through = match self.sync_state.recovery.predates_a_rewind(item) {
-            true => delete.unwrap_or(Position::START),
-            false => item.made_at,
-        };
-        if planner.is_overtaken((audience, part), read_through, delete)? {
+
+        if planner.is_overtaken((audience, part), item.made_at, delete)? {
             let losses = [item.showing.losses(), &[(audience, Loss::AlreadyResolved)]].concat();
             return self.withdrawn(item, &losses).map(Some);
         }
@@ -676,12 +669,11 @@ impl SendPlanner<'_> {
     /// A cause counts if it has held at any time since the write was made, even if it has ended. Another
     /// copy of the device may have told its user `rejected` meanwhile, and that leaves no trace in the log.
     fn cause_to_reject(&self, item: &Item, audiences: &[Audience]) -> Option<Rejection> {
-        let (rosters, recovery) = (&self.sync_state.rosters, &self.sync_state.recovery);
+        let rosters = &self.sync_state.rosters;
         let user = self.database.progress().user.unwrap_or_default();
-        let since = |it| item.rights_needed_after().max(recovery.seen_by(item, it));
-        let circles = || {
-            (audiences.iter()).filter_map(|it| Some((rosters.circle(it.circle()?)?, since(*it))))
-        };
+        let since = item.rights_needed_after();
+        let circles =
+            || (audiences.iter()).filter_map(|it| Some((rosters.circle(it.circle()?)?, since)));
         let is_read_only = |it: &Audience| rosters.is_read_only(self.identity.id(), *it);
         if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
             Some(Rejection::AccessLost)
@@ -994,7 +986,7 @@ impl SendPlanner<'_> {
     /// A write made before a removal is not sent after it, even if the user has been added again.
     fn has_lost_access(&self, audience: Audience, item: &Item) -> bool {
         let rosters = &self.sync_state.rosters;
-        let since = (item.made_at).max(self.sync_state.recovery.seen_by(item, audience));
+        let since = item.made_at;
         let left = |circle| {
             Some(
                 rosters
