@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""Takes the stores of restarts.tar.zst through a recovery with the present program. See make_restarts.py.
+
+    check_restarts.py [STAGE...]
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+from rig import Device, Failed, Relay, settle  # noqa: E402
+
+ARCHIVE = Path(__file__).resolve().parent / "restarts.tar.zst"
+TASKS = "SELECT audience, id FROM task"
+VOIDED = "SELECT audience, content ->> 'id' FROM circlestore_voided_rows WHERE table_name = 'task'"
+
+
+def pairs(device: Device, sql: str) -> set[tuple[str, str]]:
+    return {(audience, task) for audience, task in device.rows(sql)}
+
+
+def try_to_sync(devices: list[Device]) -> None:
+    for device in devices:
+        with suppress(Failed):
+            device.run("sync", "--timeout", 3)
+
+
+def check(root: Path) -> None:
+    facts = json.loads((root / "expected.json").read_text())
+    team, written = facts["team"], {(audience, task) for audience, task in facts["tasks"]}
+    everyone = [Device(root / it) for it in ["ada", "ben", "cleo", "dan", "fay", "gus"]]
+    ada, ben, cleo, dan, fay, gus = everyone
+    with Relay(root / "relay") as relay:
+        for device in everyone:
+            device.run("relays", relay.url)
+        if root.name != "ended":
+            try_to_sync(everyone)
+            ada.run("restart")
+            try_to_sync(everyone * 2)
+            ada.run("restart", "--end")
+            try_to_sync(everyone)
+        settle(*everyone)
+        ben.write(f"INSERT INTO task VALUES ('{team}', 'afterwards')")
+        settle(ben, *everyone)
+
+    shown = pairs(ben, TASKS)
+    assert (team, "afterwards") in shown, "the circle takes no write"
+    # An ended restart takes nothing back, so a write that only its author had may be listed instead.
+    listed = pairs(cleo, VOIDED) & {(team, "read by nobody else")} if root.name == "ended" else set()
+    assert written <= shown | listed, f"these are lost: {written - shown - listed}"
+    in_the_store = {it for it in shown if it[0] == "store"}
+    for device in everyone:
+        wanted = shown if device in (ben, cleo, gus) else in_the_store
+        assert pairs(device, TASKS) == wanted, f"{device.name} shows {pairs(device, TASKS)}"
+        assert device.rows("SELECT qty FROM supply") == [[100 - len(in_the_store)]], "a write has applied twice"
+        assert not pairs(device, VOIDED) & wanted, f"{device.name} lists rows that are back"
+        assert device.digests().items() <= ben.digests().items(), f"{device.name} has other digests"
+        assert device.run("doctor")["intact"], f"{device.name}'s rows do not match their digests"
+
+
+failures = 0
+with tempfile.TemporaryDirectory() as scratch:
+    subprocess.run(["tar", "-I", "zstd --long", "-xf", str(ARCHIVE), "-C", scratch, *sys.argv[1:]], check=True)
+    for store in sorted(Path(scratch).iterdir()):
+        try:
+            check(store)
+            print(f"{store.name} holds")
+        except (AssertionError, Failed) as failure:
+            failures += 1
+            print(f"FAILED: {store.name}: {failure}")
+sys.exit(failures > 0)
