@@ -605,7 +605,7 @@ impl Composer<'_> {
                 if self.rosters.relies_on(user) {
                     return Err(Denial::from(Rejection::WouldDestroy).into());
                 }
-                match self.rosters.store().format() < StoreFormat::SIX {
+                match !self.rosters.store().rules().has_safe_replacements {
                     true => code(keys, expires, Invitee::Replacement { user }),
                     false => code(keys, expires, Invitee::SafeReplacement { user }),
                 }

@@ -202,7 +202,8 @@ impl Write {
         match self.kind {
             WriteKind::Changes => true,
             WriteKind::Withdrawn => {
-                self.format >= StoreFormat::SIX && self.parts().any(|it| it.other_copies.is_some())
+                self.format.rules().losses_are_final
+                    && self.parts().any(|it| it.other_copies.is_some())
             }
             _ => false,
         }
@@ -258,7 +259,7 @@ impl Write {
                 self.parts().all(|it| it.other_copies.is_some())
             }
             WriteKind::RejectionNotice | WriteKind::Handover => {
-                self.in_store && self.format >= StoreFormat::SIX
+                self.in_store && self.format.rules().losses_are_final
             }
             _ => true,
         };

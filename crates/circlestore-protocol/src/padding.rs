@@ -23,7 +23,7 @@ impl StoreFormat {
     /// ```
     pub fn pad(self, body: &[u8]) -> Vec<u8> {
         let mut padded = body.to_vec();
-        if self >= Self::SIX {
+        if self.rules().pads {
             padded.push(END);
             padded.resize(padded.len().next_multiple_of(STEP), 0);
         }
@@ -32,7 +32,7 @@ impl StoreFormat {
 
     /// The body of a part that has been opened, unless it lacks the padding that it must have.
     pub fn unpad(self, mut opened: Vec<u8>) -> Option<Vec<u8>> {
-        if self >= Self::SIX {
+        if self.rules().pads {
             let last = opened.iter().rposition(|byte| *byte != 0);
             opened.truncate(last.filter(|last| opened[*last] == END)?);
         }
@@ -42,7 +42,7 @@ impl StoreFormat {
     /// What is sealed for a name.
     pub(crate) fn pad_name(self, name: &str) -> Vec<u8> {
         let mut padded = name.as_bytes().to_vec();
-        if self >= Self::SIX {
+        if self.rules().pads {
             padded.resize(padded.len().next_multiple_of(STEP), NAME_PADDING);
         }
         padded

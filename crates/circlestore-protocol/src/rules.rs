@@ -35,11 +35,62 @@ macro_rules! rules {
 }
 
 rules! {
-    // Entries.
+    // Format 6: entries and checkpoints.
+    /// Parts and names are padded.
+    pads: SIX,
+    /// A withdrawn write can say that no other copy of it applies, and a write can tell of a rejection.
+    losses_are_final: SIX,
+    /// Checkpoints hold times as numbers.
+    packs_times: SIX,
+
+    // Format 6: rosters.
+    /// A call for consent covers migrations that erase data in circles.
+    consent_covers_migrations: SIX,
+    /// Where consent is required, one admin can neither take a circle's last keys nor trust a keeper.
+    consent_covers_circles_and_keepers: SIX,
+    /// A replacement code can be one that is refused if it would erase a circle.
+    has_safe_replacements: SIX,
+    /// A user who leaves the store is no keeper if she comes back.
+    leaving_ends_keeping: SIX,
+    /// A revocation is stale if its author had not seen all the devices that descend from those that it names.
+    revocations_see_descendants: SIX,
+    /// Whoever may admit to a circle may remove from it, and the end of her wait for a pass is no departure.
+    admitters_remove: SIX,
+    /// No removal may make its read-only author the circle's manager.
+    readers_take_no_circle: SIX,
+    /// Only an appointed manager signs a circle's snapshots.
+    managers_sign_snapshots: SIX,
+    /// A migration names the schema that it follows, and is anchored in the store's roster.
+    migrations_are_chained: SIX,
+
+    // Format 6: rows.
+    /// Only the inserts of an edit that read no row are merged into a row with their key.
+    only_edits_merge: SIX,
+    /// A part loses if its own cascade takes a row that it writes.
+    cascades_spare_written_rows: SIX,
+    /// A row cannot grow beyond a bound, and a large one is brought back by refills.
+    rows_are_bounded: SIX,
+    /// Of a lost part's changes that name no table or no key, only the first is kept.
+    keeps_one_shapeless_change: SIX,
+    /// The reference history follows rebuilds, and keys that stop being unique.
+    history_follows_migrations: SIX,
+    /// A migration is checked for what it links to circles, and for what it does to merge rules and keys.
+    checks_continuity: SIX,
+    /// A late change loses where it cannot be converted exactly.
+    converts_exactly: SIX,
+
+    // Format 7: entries, and what an author could choose.
     /// A write must name the store's own format. Before, it could name any earlier one, and was judged by that.
     writes_name_the_stores_format: SEVEN,
     /// Any user may raise a store to this format. Before, only an admin could.
     any_user_raises: SEVEN,
+    /// A change must bear the marks that were optional in format 6, so that its author cannot choose the rules from
+    /// before them: those in a migration's salt, and in the first keys of a new circle or of a call for consent.
+    marks_are_required: SEVEN,
+    /// Changing a cascading reference of a circle's row takes the right to delete that row.
+    new_parents_need_the_right_to_delete: SEVEN,
+    /// A migration cannot reorder the columns of a table with circles' rows.
+    circle_columns_keep_their_order: SEVEN,
 
     // Rosters.
     /// A store that has lost the end of its log goes on in a new term.

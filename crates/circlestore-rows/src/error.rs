@@ -110,15 +110,6 @@ pub enum Error {
     /// The schema to install breaks a rule.
     #[error(transparent)]
     Schema(#[from] SchemaErrors),
-    /// The store's schema needs a newer library. The device stays before that migration until it
-    /// has one.
-    #[error(
-        "the store's schema follows edition {edition} of the rules, which is newer than this app; update the app"
-    )]
-    UpdateNeeded {
-        /// The edition of the schema rules.
-        edition: u32,
-    },
     /// A checkpoint does not parse, breaks a rule, or does not lead to the digest that it states.
     #[error("the checkpoint is not valid: {0}; load another, or replay the log")]
     BadCheckpoint(&'static str),
@@ -201,7 +192,6 @@ impl Error {
             Self::UnknownTable(_) => "UnknownTable",
             Self::RolledBack | Self::MigrationAbandoned => "RolledBack",
             Self::Schema(errors) => errors.name(),
-            Self::UpdateNeeded { .. } => "UpdateNeeded",
             Self::BadCheckpoint(_) => "BadCheckpoint",
             Self::ExportOvertaken => "ExportOvertaken",
             Self::ReferenceHistoryPruned => "ReferenceHistoryPruned",

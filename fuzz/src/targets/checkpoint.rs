@@ -67,7 +67,7 @@ fn load(rows: &mut Rows, (audience, mode): Way, runs: &[Vec<u8>], digest: Hash) 
         match import.step(rows, &mut |_, run, _| Ok(Some(runs[run].clone()))) {
             Ok(ImportStep::More) => {}
             Ok(ImportStep::Done) => break true,
-            Err(Error::BadCheckpoint(_) | Error::UpdateNeeded { .. }) => break false,
+            Err(Error::BadCheckpoint(_)) => break false,
             other => panic!("{other:?}"),
         }
     };

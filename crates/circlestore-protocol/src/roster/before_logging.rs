@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::{CircleRoster, PrincipalKind, Rosters, snapshot};
 use crate::{
     Change, CircleChange, Denial, DeviceId, Invitee, Motion, Position, Rejection, Role,
-    RosterChange, StoreChange, StoreFormat, UserId, denial::require,
+    RosterChange, StoreChange, UserId, denial::require,
 };
 
 impl Rosters {
@@ -23,7 +23,7 @@ impl Rosters {
         roster: &RosterChange,
     ) -> Result<(), Denial> {
         // The other admins would believe that their circles' tables are safe.
-        let has_a_gap = self.store.format() >= StoreFormat::SIX
+        let has_a_gap = self.store.rules().consent_covers_migrations
             && snapshot::requires_consent(&roster.change)
             && !snapshot::covers_migrations(roster);
         require(!has_a_gap, Denial::Invalid)?;
@@ -131,7 +131,7 @@ impl Rosters {
         let Some(admin) = store.acting_user(author, Self::NOW).ok().filter(is_bound) else {
             return false;
         };
-        if store.format() < StoreFormat::SIX {
+        if !store.rules().consent_covers_circles_and_keepers {
             return false;
         }
         let is_taken = |circle: &CircleRoster, users: &[UserId], has_removed: bool| {

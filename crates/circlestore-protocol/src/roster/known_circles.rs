@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{CircleRoster, Rosters, RowKey, StoreRoster, snapshot::appointed_by};
 use crate::{
-    Audience, CircleId, Denial, DeviceId, Hash, Position, Rejection, SignerLink, StoreFormat,
-    UserId, VerifiedEntry,
+    Audience, CircleId, Denial, DeviceId, Hash, Position, Rejection, SignerLink, UserId,
+    VerifiedEntry,
     codec::{digest, prefix},
     denial::require,
 };
@@ -121,8 +121,7 @@ impl Rosters {
         let short = (own.into_iter().map(describe)).filter(|it| it.managers.len() <= MOST_MANAGERS);
         let store = self.known_store(&salted);
         let circles: Vec<_> = short.take(MOST_CIRCLES).chain(store).collect();
-        // An app that reads only format 5 could not parse the link.
-        if circles.is_empty() || self.store.format() < StoreFormat::SIX {
+        if circles.is_empty() {
             return KnownCircles::default();
         }
         let restarts = self.restarts().all().iter();

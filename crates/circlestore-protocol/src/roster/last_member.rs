@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use super::{CircleRoster, Period, Rosters, StoreRoster};
 use crate::{
-    CircleChange, CircleId, Denial, DeviceId, Head, Position, Rejection, Role, StoreFormat, UserId,
+    CircleChange, CircleId, Denial, DeviceId, Head, Position, Rejection, Role, UserId,
     denial::require,
 };
 
@@ -92,7 +92,7 @@ impl CircleRoster {
     ) -> Result<(), Denial> {
         let actor = store.acting_user(author, position)?;
         let is_bound = store.record.chain.last() < position
-            && store.format() >= StoreFormat::SIX
+            && store.rules().consent_covers_circles_and_keepers
             && store.binds_to_consent(actor)
             && users != [actor]
             && self.role(store, actor, position) != Some(Role::Manager);

@@ -36,7 +36,7 @@ pub(super) struct Deferred {
 pub(super) fn is_too_large(table: &Table, row: &Row, format: StoreFormat) -> bool {
     let mut columns = table.sent_columns(LATEST);
     columns.any(|id| bytes_in([&row[id]]) > limits::WRITE_BYTES as u64)
-        || format >= StoreFormat::SIX && is_beyond_a_refill(table, LATEST, row)
+        || format.rules().rows_are_bounded && is_beyond_a_refill(table, LATEST, row)
 }
 
 /// Takes values out of the inserts until each row, and each cycle of rows, fits in a write. What

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use circlestore_protocol::{Audience, StoreFormat, WriteId};
+use circlestore_protocol::{Audience, WriteId};
 
 use super::{
     Draft,
@@ -22,7 +22,6 @@ use super::{
 use crate::{
     Error, Result, WritePurpose,
     key::Key,
-    schema::LATEST,
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
     value::{Row, pack},
 };
@@ -130,10 +129,7 @@ impl<'a> RestorePlanner<'a> {
             Step::Fill(deferred) => {
                 let edits = self.filling(deferred)?;
                 // The values may be another user's, so they must not pass for an edit of this one's.
-                match self.tables.format_at(LATEST)? >= StoreFormat::SIX {
-                    true => (edits, WritePurpose::Refill),
-                    false => (edits, WritePurpose::Edit),
-                }
+                (edits, WritePurpose::Refill)
             }
         };
         let tables = self.tables;

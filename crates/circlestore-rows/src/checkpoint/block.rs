@@ -82,7 +82,7 @@ impl BlockWriter {
                 self.columns.push(ColumnWriter::default());
             }
             let column = &mut self.columns[index];
-            let text = value.as_text().filter(|_| self.format >= StoreFormat::SIX);
+            let text = value.as_text().filter(|_| self.format.rules().packs_times);
             match text.and_then(times::digits_of) {
                 Some((layout, digits)) => column.push_time(layout, digits),
                 None => column.push(value),

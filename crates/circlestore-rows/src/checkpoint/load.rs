@@ -18,7 +18,7 @@ use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::check_value,
     order::SortKey,
-    schema::{LATEST, Schema, Table, TableId, TextRules, edition},
+    schema::{LATEST, Schema, Table, TableId, TextRules},
     state::{
         catalog::Catalog,
         conflicts,
@@ -415,7 +415,6 @@ fn lift(tables: Tables<'_>, RowEdit { table, old, new }: RowEdit) -> Result<()> 
 /// Checks the definitions as if they had come in the log. Those that the device has must be the
 /// same.
 fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Result<()> {
-    edition::require_known(definitions, rows.format_at(crate::schema::LATEST)?)?;
     let rules = TextRules::of(rows.format_at(position)?);
     let history = rows.catalog().schema().history();
     let accepted = match history.last() {

@@ -59,7 +59,7 @@ impl<'a> Fold<'a> {
             .rewrites()
             .iter()
             .any(|it| it.table == table.id && it.conversion.is_some());
-        Ok((is_converted && self.is_in_format_6()?).then_some(table))
+        Ok((is_converted && self.rules()?.converts_exactly).then_some(table))
     }
 
     pub(super) fn clear_dropped(&self, table: &Table, row: &mut Row) {

@@ -223,7 +223,7 @@ impl<'a> RowMerge<'a> {
     /// Whether the part's inserts may be merged into rows. An undo, a restore or a move carries a
     /// whole row, which would be counted twice or overwrite another.
     fn may_merge(&self) -> Result<bool> {
-        Ok(self.is_an_edit || !self.fold.is_in_format_6()?)
+        Ok(self.is_an_edit || !self.fold.rules()?.only_edits_merge)
     }
 
     /// Takes a row out of the merged rows, unless it is gone already.

@@ -28,6 +28,7 @@ mod permission;
 mod reach;
 mod reads;
 mod references;
+mod reparenting;
 mod restarts;
 mod restored;
 mod rewriting;
@@ -38,7 +39,7 @@ mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, DeviceId, Position, StoreFormat, UserId, WriteId};
+use circlestore_protocol::{Audience, DeviceId, Position, UserId, WriteId};
 
 use crate::{
     Error, Loss, LossDetail, OpenedPart, Result,
@@ -140,9 +141,9 @@ struct Fold<'a> {
 }
 
 impl<'a> Fold<'a> {
-    /// Whether the rules of format 6 hold at this position, whichever format the write names.
-    fn is_in_format_6(&self) -> Result<bool> {
-        Ok(self.tables.format_at(self.position)? >= StoreFormat::SIX)
+    /// The rules at this position.
+    fn rules(&self) -> Result<circlestore_protocol::Rules> {
+        self.tables.rules_at(self.position)
     }
 
     fn lost(&self) -> Lost<'a> {
@@ -213,7 +214,7 @@ impl<'a> Fold<'a> {
     /// The part, unless readers of the store's format could not parse it.
     fn if_parsed<'p>(&self, part: Option<&'p OpenedPart>) -> Result<Option<&'p OpenedPart>> {
         let is_a_refill = part.is_some_and(|it| it.terms.purpose == crate::WritePurpose::Refill);
-        let is_unknown = is_a_refill && !self.is_in_format_6()?
+        let is_unknown = is_a_refill && !self.rules()?.rows_are_bounded
             || part.is_some_and(OpenedPart::has_additions)
                 && !self.tables.rules_at(self.position)?.parts_have_additions;
         Ok(part.filter(|_| !is_unknown))
@@ -320,6 +321,7 @@ impl<'a> Fold<'a> {
                 )?;
             }
         }
+        merge.permit_new_parents()?;
         merge.settle_references(store_deaths)?;
         merge.permit_resolving(&part.terms.purpose)?;
         let merged = merge.finish();

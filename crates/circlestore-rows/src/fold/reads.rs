@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use circlestore_protocol::{Audience, StoreFormat};
+use circlestore_protocol::Audience;
 
 use super::merge::RowMerge;
 use crate::{
@@ -108,9 +108,7 @@ impl RowMerge<'_> {
     /// Whether an insert is merged into a row that has its key. One whose key the library made has a
     /// `read`, and was never meant to meet a row.
     pub(super) fn merges_insert(&self, table: &Table, read: &Read) -> Result<bool> {
-        Ok(table.merges_inserts
-            && (read.is_empty()
-                || self.fold.tables.format_at(self.fold.position)? < StoreFormat::SIX))
+        Ok(table.merges_inserts && (read.is_empty() || !self.fold.rules()?.only_edits_merge))
     }
 
     /// The row after an insert of its key, in a table that merges those. The insert carries `count`

@@ -3,7 +3,7 @@
 //! All cascades run to their end, then surviving children are nulled, then the rest may object.
 //! Each stage's result is a set, so it does not matter which of two paths reaches a row first.
 
-use circlestore_protocol::{Audience, Position, StoreFormat};
+use circlestore_protocol::{Audience, Position};
 
 use super::{
     Fold,
@@ -113,7 +113,7 @@ impl RowMerge<'_> {
         let edit = &self.rows[child];
         let is_written = edit.new.is_some() && edit.new != edit.old;
         let is_spared = removed == Removed::SetAside && self.sets_orphans_aside();
-        if is_written && !is_spared && self.fold.is_in_format_6()? {
+        if is_written && !is_spared && self.fold.rules()?.cascades_spare_written_rows {
             return Err(self.broken(Loss::ParentMissing, id, "which this write deletes"));
         }
         Ok(())
@@ -258,7 +258,10 @@ impl Fold<'_> {
         let parent = catalog.reference(id).parent;
         match rewrites.find(|it| it.table == parent && it.is_rebuilt && it.position > self.position)
         {
-            Some(first) => Ok(self.tables.format_at(first.position)? < StoreFormat::SIX),
+            Some(first) => Ok(!self
+                .tables
+                .rules_at(first.position)?
+                .history_follows_migrations),
             None => Ok(false),
         }
     }

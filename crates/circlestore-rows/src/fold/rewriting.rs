@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, CircleId, Position, StoreFormat};
+use circlestore_protocol::{Audience, CircleId, Position};
 use rusqlite::Connection;
 
 use super::{
@@ -218,7 +218,7 @@ impl<'a> Rewriting<'a> {
         Ok(Self {
             tables,
             position,
-            is_careful: tables.format_at(position)? >= StoreFormat::SIX,
+            is_careful: tables.rules_at(position)?.history_follows_migrations,
             lifted: Vec::new(),
             confirmed,
             audience,

@@ -126,7 +126,7 @@ impl Fold<'_> {
         let size = |row: &Row| bytes_in(columns().map(|id| &row[id]));
         if size(new) <= ROW_BYTES
             || !columns().any(|id| old[id] != new[id] && is_long(table, self.position, &new[id]))
-            || !self.is_in_format_6()?
+            || !self.rules()?.rows_are_bounded
         {
             return Ok(());
         }

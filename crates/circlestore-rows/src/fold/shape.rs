@@ -125,7 +125,7 @@ impl Fold<'_> {
             table.is_none_or(|it| key.iter().all(Value::is_null) && it.sent_key().next().is_some())
         };
         if part.changes.iter().filter(|it| is_shapeless(it)).count() < 2
-            || !self.is_in_format_6()?
+            || !self.rules()?.keeps_one_shapeless_change
         {
             return Ok(Cow::Borrowed(part));
         }
@@ -156,7 +156,7 @@ impl Fold<'_> {
         // An earlier reference may have been dropped meanwhile.
         let is_referenced_again = || -> Result<bool> {
             Ok(last > first
-                && self.is_in_format_6()?
+                && self.rules()?.converts_exactly
                 && Originals::new(self.tables).is_revised(last)?)
         };
         Ok(table.audience.is_none()

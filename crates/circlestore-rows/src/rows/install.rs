@@ -8,7 +8,7 @@ use rusqlite::config::DbConfig;
 use crate::{
     Result, Rows,
     local::create_planned,
-    schema::{Schema, edition, quote, search},
+    schema::{Schema, quote, search},
     state::{catalog::INSTALLING, deletions, sql},
 };
 
@@ -36,7 +36,6 @@ impl Rows {
     /// Creates the store's first schema, inside a transaction. Any earlier one goes, with all its
     /// rows.
     pub fn install(&mut self, ddl: &str) -> Result<()> {
-        edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
         let schema = Schema::check(ddl)?;
         self.uninstall()?;
         self.change_schema(&schema, schema.install_sql())

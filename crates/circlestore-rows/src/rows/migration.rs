@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, MigrationTerms, Position, StoreFormat};
+use circlestore_protocol::{Audience, MigrationTerms, Position};
 use rusqlite::Connection;
 
 use super::budget::{Budget, too_costly};
@@ -13,7 +13,7 @@ use crate::{
     fold::{FoldSavepoint, MigrationBound, StoreEffects, check_value},
     schema::{
         MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, TextRules,
-        edition, new_keys, quote, sorting,
+        new_keys, quote, sorting,
     },
     state::{
         displaced::as_stored,
@@ -32,8 +32,7 @@ impl Rows {
     /// Applies the migration at `position`, with tentative writes undone. The inner error is a
     /// verdict: every reader refuses the same migrations, and a refused one changes nothing.
     ///
-    /// [`Error::UpdateNeeded`] is no verdict: the device must not read past this position. Nor is
-    /// [`Error::MigrationAbandoned`]: the transaction is gone, and the verdict comes when it is repeated.
+    /// [`Error::MigrationAbandoned`] is no verdict: the transaction is gone, and the verdict comes when it is repeated.
     pub fn migrate(&mut self, position: Position, ddl: &str) -> Result<Result<(), SchemaErrors>> {
         self.migrate_with(position, ddl, false)
     }
@@ -56,9 +55,8 @@ impl Rows {
         ddl: &str,
         terms: MigrationTerms,
     ) -> Result<Result<(), SchemaErrors>> {
-        edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
         let format = self.format_at(position)?;
-        let is_revised_thrice = terms.is_revised_thrice() && format >= StoreFormat::SIX;
+        let is_revised_thrice = terms.is_revised_thrice() && format.rules().migrations_are_chained;
         let rules = TextRules {
             format,
             is_revised_twice: terms.is_revised_twice(),
@@ -75,9 +73,14 @@ impl Rows {
         {
             return Ok(Err(errors));
         }
-        if rules.format < StoreFormat::SIX {
+        if !format.rules().checks_continuity {
             (steps.iter_mut()).for_each(|step| step.sql = new_keys::in_format_5(&step.sql));
         } else if let Err(errors) = schema.check_continuity(self.catalog.schema(), ddl) {
+            return Ok(Err(errors));
+        }
+        if format.rules().circle_columns_keep_their_order
+            && let Err(errors) = schema.check_column_order(self.catalog.schema(), ddl)
+        {
             return Ok(Err(errors));
         }
         if rules.is_revised_thrice {
@@ -119,7 +122,6 @@ impl Rows {
         } else {
             &mut spare
         };
-        // The format may be raised before it gets to the log, and the newest has the strictest rules.
         let (mut schema, rules) = (self.catalog.schema().clone(), TextRules::NEWEST);
         for ddl in earlier {
             if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position, rules) {
@@ -128,16 +130,11 @@ impl Rows {
         }
         let (migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
         migrated.check_continuity(&schema, ddl)?;
+        migrated.check_column_order(&schema, ddl)?;
         migrated.check_replaces_no_view(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
         migrated.check_counts_on_no_deleted_key(&schema, ddl)?;
         migrated.check_copies_keep_keys_retired(&schema, ddl)?;
-        if !self
-            .format_at(position)
-            .is_ok_and(|it| it >= StoreFormat::SIX)
-        {
-            migrated.check_keys_of_replays(&schema, ddl)?;
-        }
         Ok(migrated)
     }
 
@@ -321,7 +318,10 @@ impl Rows {
     /// unique. The reference history cannot follow a value that several rows share, so they all die in it.
     fn values_of_ended_keys(&self, schema: &Schema) -> Result<Vec<Gone>> {
         let (before, mut ended) = (self.catalog.schema(), Vec::new());
-        if self.format_at(schema.latest_position())? < StoreFormat::SIX {
+        if !self
+            .rules_at(schema.latest_position())?
+            .history_follows_migrations
+        {
             return Ok(ended);
         }
         for id in schema.references_to_ended_keys(before) {

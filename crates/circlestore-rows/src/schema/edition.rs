@@ -5,13 +5,11 @@
 //! `PRAGMA circlestore_edition = N;`, which stays in the schema's history. The app does not write
 //! that line: [`marked`] adds it before the definitions are signed.
 //!
-//! Any admin or publisher could write that line, and so stop every reader. From store format 6 on, a later
-//! edition therefore needs a later format, which relays check. Without that, the line is simply wrong.
-
-use circlestore_protocol::StoreFormat;
+//! Any admin or publisher could write that line, so it stops no reader. A later edition needs a later
+//! store format, which relays check. Without that, the line is simply wrong.
 
 use super::parse::{annotation::Annotation, source::SchemaSource};
-use crate::{Error, Result, schema::MergeRule};
+use crate::schema::MergeRule;
 
 /// The edition of definitions that name none.
 const FIRST: u32 = 1;
@@ -34,17 +32,6 @@ fn split_line(definitions: &str) -> Option<(u32, &str)> {
 /// How many bytes the line takes, if the text starts with one.
 pub(super) fn line_length(definitions: &str) -> usize {
     split_line(definitions).map_or(0, |(_, rest)| definitions.len() - rest.len())
-}
-
-/// Fails, without a verdict, if only a newer library can judge these definitions. `format` is the latest
-/// that the store is known to have.
-pub(crate) fn require_known(definitions: &str, format: StoreFormat) -> Result<()> {
-    match split_line(definitions) {
-        Some((edition, _)) if edition > latest() && format < StoreFormat::SIX => {
-            Err(Error::UpdateNeeded { edition })
-        }
-        _ => Ok(()),
-    }
 }
 
 /// Whether the text starts with the line of an edition that this library has.
@@ -85,12 +72,12 @@ fn with_line(sql: &str, needed: u32) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::schema::{Schema, recorded};
+    use crate::schema::Schema;
 
     const TABLE: &str = "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER /* merge: sum */);";
 
     #[test]
-    fn a_text_that_needs_a_later_edition_gets_its_line_once_and_stops_this_library() {
+    fn a_text_that_needs_a_later_edition_gets_its_line_once() {
         let edition = latest() + 1;
         let newer = with_line(TABLE, edition);
         assert_eq!(
@@ -99,12 +86,6 @@ mod tests {
         );
         assert_eq!(with_line(&newer, edition), newer);
         assert_eq!(with_line(&format!("{LINE_START}1;{TABLE}"), edition), newer);
-        for text in [recorded(&newer, Default::default()), newer] {
-            assert_eq!(
-                require_known(&text, StoreFormat::FIRST).unwrap_err().name(),
-                "UpdateNeeded"
-            );
-        }
     }
 
     #[test]

@@ -257,13 +257,6 @@ impl Problem {
                 "concurrent writes would then overwrite each other, and apps would not notice",
                 "state the rule in its definition, or drop the old one in an earlier migration",
             ),
-            Self::ChangesKeyOfCircles => unsupported(
-                &format!(
-                    "`{subject}` must keep its type and stay unique, since circles' rows have referenced it"
-                ),
-                "in format 5, a device that joins a circle would not find the parents of its older rows",
-                "raise the store's format with `upgrade` first",
-            ),
             Self::RepeatedKeyColumn => unsupported(
                 &format!("a key or a reference of `{subject}` names a column twice"),
                 "a change carries each value of its key once",
@@ -328,6 +321,13 @@ impl Problem {
                 &format!("the store's rows break a rule: {detail}"),
                 "a migration runs on the rows at its place in the log, whole or not at all",
                 "change or delete those rows, in the migration or before it, and migrate again",
+            ),
+            Self::MovesColumnInCircles(column) => unsupported(
+                &format!(
+                    "this moves `{column}` to another place, in a table that can hold circles' rows"
+                ),
+                "an app that reads `SELECT *` by position would get another of a circle's values there",
+                "keep the columns in their order, and put new ones at the end",
             ),
             Self::ErasesInCircles(dropped) => explanation(
                 WouldDestroy,

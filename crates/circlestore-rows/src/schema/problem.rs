@@ -64,7 +64,6 @@ pub(super) enum Problem {
     CountsOnDeletedKeys(String),
     /// The name of the table that is replaced.
     ReplacedByEarlierCopy(String),
-    ChangesKeyOfCircles,
     RepeatedKeyColumn,
     /// What an audience column must be.
     BadAudienceColumn(&'static str),
@@ -87,6 +86,8 @@ pub(super) enum Problem {
     BrokenByRows(LossDetail),
     /// The table, or the table and its column.
     ErasesInCircles(String),
+    /// The table and the column.
+    MovesColumnInCircles(String),
     AddsGeneratedColumn,
     /// What the added column must be.
     BadAddedColumn(&'static str),

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use circlestore_protocol::{
-    Audience, CircleId, DeviceId, Identity, Migration, MigrationTerms, Position, UserId, WriteId,
+    Audience, CircleId, DeviceId, Identity, Migration, MigrationTerms, Position, StoreFormat,
+    UserId, WriteId,
 };
 use circlestore_rows::{
     Draft, Entropy, FoldInput, Loss, OpenedPart, Result, RosterView, Rows, Undo, Value, Verdicts,
@@ -214,6 +215,28 @@ impl Device {
     pub fn migrate(&mut self, ddl: &str) {
         self.try_migrate(ddl)
             .unwrap_or_else(|errors| panic!("{errors}"));
+    }
+
+    /// Makes the log up to the next entry one of format 6, and what follows one of the newest format.
+    pub fn raise_after_the_next_entry(&self) {
+        let raise = self.position.next().next();
+        let formats = [
+            (Position::START, StoreFormat::SIX),
+            (raise, StoreFormat::NEWEST),
+        ];
+        self.rows.set_formats(&formats).unwrap();
+    }
+
+    /// For what the newest format refuses.
+    pub fn migrate_in_format_6(&mut self, ddl: &str) {
+        self.raise_after_the_next_entry();
+        self.migrate(ddl);
+    }
+
+    /// Folds a write that this library's own check may refuse, as an earlier one made it.
+    pub fn write_unchecked(&mut self, sql: &str) {
+        let entry = Entry::new(self.draft(sql).unwrap().parts);
+        assert_eq!(self.loss(&entry), None);
     }
 
     /// Also keeps its original, with the terms that a new migration has.

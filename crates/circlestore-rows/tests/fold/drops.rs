@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::Audience;
 use circlestore_rows::{ImportMode, Loss, OpenedPart, RowChange, Value, schema::TableId};
 
 use crate::{
@@ -333,21 +333,4 @@ fn a_conflict_is_restored_under_the_names_of_today_and_without_what_has_been_dro
             .name(),
         "CannotRestore"
     );
-}
-
-#[test]
-fn definitions_of_a_newer_edition_get_no_verdict_in_a_store_of_format_5() {
-    let (mut device, _) = agency();
-    let formats = [(Position::START, circlestore_protocol::StoreFormat::FIRST)];
-    device.rows.set_formats(&formats).unwrap();
-    let newer = "PRAGMA circlestore_edition = 2; ALTER TABLE note ADD CHECK (slug > '')";
-    assert_eq!(
-        device.rows.migrate(Position(9), newer).unwrap_err().name(),
-        "UpdateNeeded"
-    );
-    assert_eq!(
-        device.rows.install(newer).unwrap_err().name(),
-        "UpdateNeeded"
-    );
-    assert_eq!(device.read("SELECT name FROM client"), ["Ada"]);
 }

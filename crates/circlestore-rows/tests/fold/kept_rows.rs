@@ -40,6 +40,12 @@ fn a_restore_converts_the_values_of_a_column_that_has_been_moved() {
         member.device.rows.set_formats(&formats).unwrap();
         let delete = member.write("DELETE FROM patient");
         member.migrate(MOVE_COLUMNS);
+        let raise = (member.device.position.next(), StoreFormat::NEWEST);
+        member
+            .device
+            .rows
+            .set_formats(&[formats[0], raise])
+            .unwrap();
         assert_eq!(member.restore(delete.id), Ok(()));
         let rows = member.device.read("SELECT name, mg FROM patient, med");
         assert_eq!(rows, ["Rosa Diaz|500.0"]);
@@ -275,17 +281,6 @@ fn a_replay_finds_the_parents_of_their_time_after_a_once_referenced_column_has_s
         member.write("INSERT INTO patient VALUES ('twin', '1'), ('r', '3'), ('v', '3')");
         member.write("DELETE FROM patient WHERE id IN ('r', 's')");
         member.assert_a_newcomer_agrees();
-    }
-}
-
-#[test]
-fn an_admin_of_a_store_in_format_5_cannot_queue_a_migration_that_its_replays_would_not_follow() {
-    let mut device = numbered_patients().device;
-    let formats = [(Position::START, StoreFormat::FIRST)];
-    device.rows.set_formats(&formats).unwrap();
-    for ddl in [retyping(), unlinking() + &without_unique("*")] {
-        let preview = (device.rows).preview_migration(&[], &ddl, Position(9));
-        assert!(preview.unwrap_err().to_string().contains("have referenced"));
     }
 }
 

@@ -88,7 +88,7 @@ fn a_row_beyond_the_bound_that_was_set_aside_can_be_restored() {
     device.rows.set_formats(&formats[..1]).unwrap();
     device.write(FIRST_ROWS);
     for column in 'a'..='e' {
-        device.write(&fill(column, 2_000_000));
+        device.write_unchecked(&fill(column, 2_000_000));
     }
     device.rows.set_formats(&formats).unwrap();
     let delete = device.write("DELETE FROM patient");
@@ -110,8 +110,8 @@ fn with_rows_beyond_the_bound() -> Device {
     device.write(&FIRST_ROWS.replace("patient VALUES (1)", "patient (id) VALUES (1), (2)"));
     for column in 'a'..='e' {
         let sql = format!("UPDATE form SET {column} = hex(zeroblob(1000000))");
-        device.write(&sql);
-        device.write(&(sql.replace("form", "patient") + " WHERE id = 1"));
+        device.write_unchecked(&sql);
+        device.write_unchecked(&(sql.replace("form", "patient") + " WHERE id = 1"));
     }
     formats.push((device.position, StoreFormat::SIX));
     device.rows.set_formats(&formats).unwrap();

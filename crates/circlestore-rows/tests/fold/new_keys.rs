@@ -192,7 +192,7 @@ fn two_circles_may_hold_the_same_hidden_key() {
 fn an_insert_gets_no_list_of_columns_that_a_migration_has_rearranged_in_circles() {
     let circle = "circle TEXT NOT NULL REFERENCES circlestore_circles";
     let mut device = Device::new(&format!("CREATE TABLE log ({circle}, a, b)"), &[A]);
-    device.migrate(&format!(
+    device.migrate_in_format_6(&format!(
         "CREATE TABLE new_log ({circle}, b, a); INSERT INTO new_log SELECT circle, b, a FROM log;
          DROP TABLE log; ALTER TABLE new_log RENAME TO log"
     ));

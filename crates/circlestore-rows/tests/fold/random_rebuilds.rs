@@ -44,7 +44,7 @@ fn rebuild(rng: &mut Rng, schema: &Schema, table: &Table) -> String {
         let gone = rng.usize(3..table.columns.len() + 2);
         kept.retain(|&id| id != gone || table.is_key(id));
     }
-    if rng.bool() {
+    if rng.bool() && table.audience.is_none() {
         rng.shuffle(&mut kept[..3]);
     }
     let (mut items, mut names, mut values) = (Vec::new(), Vec::new(), Vec::new());

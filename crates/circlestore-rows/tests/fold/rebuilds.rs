@@ -414,7 +414,8 @@ fn an_insert_that_goes_by_the_order_of_a_rearranged_circle_table_is_refused() {
     witness
         .device
         .make("INSERT INTO note VALUES ($A, 'n3', NULL, 'Good', 1, 2)");
-    witness.migrate(&rebuild_note("score INTEGER, title TEXT", "title, score"));
+    let without_title = rebuild_note("score INTEGER, more", "score");
+    witness.migrate(&without_title.replace("title, ", ""));
     for sql in [
         "INSERT INTO note VALUES ($A, 'n3', NULL, 'Good', 1)",
         "WITH n(a, b, c, d, e) AS (SELECT * FROM note) INSERT INTO tag SELECT d, 1 FROM n",
@@ -423,7 +424,7 @@ fn an_insert_that_goes_by_the_order_of_a_rearranged_circle_table_is_refused() {
     }
     let entry = witness
         .device
-        .make("INSERT INTO note (circle, id, title) VALUES ($A, 'n3', 'Good')");
+        .make("INSERT INTO note (circle, id, more) VALUES ($A, 'n3', 'Good')");
     assert_eq!(witness.fold(entry), None);
     witness.assert_every_route_agrees();
 }

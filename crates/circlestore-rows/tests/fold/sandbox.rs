@@ -474,6 +474,8 @@ fn assert_keeps_its_meaning(query: &str, ddl: &str) {
         "INSERT INTO van VALUES ('v', 'open'); INSERT INTO note VALUES ($A, 'secret', 'open')",
     );
     let before = device.read(query);
+    // Format 6 allows more migrations, and its stores go on with what they did.
+    device.raise_after_the_next_entry();
     if device.try_migrate(ddl).is_ok() && device.draft(query).is_ok() {
         assert_eq!(device.read(query), before, "the app reads the secret");
     }
@@ -482,11 +484,44 @@ fn assert_keeps_its_meaning(query: &str, ddl: &str) {
 const SWAP: &str = "CREATE TABLE next (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, topic TEXT, label TEXT);
     INSERT INTO next SELECT circle, topic, label FROM note; DROP TABLE note; ALTER TABLE next RENAME TO note";
 
-// Known issue migrations-7.
 #[test]
-#[should_panic(expected = "the app reads the secret")]
-fn a_rebuild_does_not_change_what_a_star_shows_in_each_place() {
-    assert_keeps_its_meaning("SELECT * FROM note", SWAP);
+fn a_rebuild_cannot_move_a_column_of_a_circle_table() {
+    let circle = "circle TEXT PRIMARY KEY REFERENCES circlestore_circles";
+    for (columns, copied, is_allowed) in [
+        ("topic TEXT, label TEXT", "topic, label", false),
+        (
+            "leak TEXT, label TEXT, topic TEXT",
+            "topic, label, topic",
+            false,
+        ),
+        (
+            "label TEXT, leak TEXT, topic TEXT",
+            "label, label, topic",
+            false,
+        ),
+        (
+            "label TEXT, topic TEXT, more TEXT",
+            "label, topic, label",
+            true,
+        ),
+        ("title TEXT, topic TEXT", "label, topic", true),
+        ("topic TEXT", "topic", true),
+    ] {
+        let schema = format!("CREATE TABLE note ({circle}, label TEXT, topic TEXT)");
+        let mut device = Device::new(&schema, &[A]);
+        device.write("INSERT INTO note VALUES ($A, 'secret', 'open')");
+        let ddl = format!(
+            "CREATE TABLE next ({circle}, {columns}); INSERT INTO next SELECT circle, {copied} FROM note;
+             DROP TABLE note; ALTER TABLE next RENAME TO note"
+        );
+        let previewed = device
+            .rows
+            .preview_migration(&[], &ddl, device.position.next());
+        assert_eq!(previewed.is_ok(), is_allowed, "{columns}");
+        let refusal = device.try_migrate(&ddl).err().map(|it| it.to_string());
+        assert_eq!(refusal.is_none(), is_allowed, "{columns}: {refusal:?}");
+        assert!(refusal.is_none_or(|it| it.contains("keep the columns in their order")));
+    }
 }
 
 #[test]
@@ -526,7 +561,7 @@ fn after_a_rebuild_a_query_may_sort_by_the_number_of_a_column_that_has_not_moved
     let schema = "CREATE TABLE van (id TEXT PRIMARY KEY, plate TEXT);
         CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, label TEXT, topic TEXT)";
     let mut device = Device::new(schema, &[A]);
-    device.migrate(SWAP);
+    device.migrate_in_format_6(SWAP);
     for query in [
         "SELECT * FROM note ORDER BY 1",
         "SELECT DISTINCT n.* FROM main.note AS n JOIN van GROUP BY 1 ORDER BY (1) DESC, topic",
@@ -565,7 +600,7 @@ fn a_renamed_and_rebuilt_table_may_be_sorted_by_the_number_of_a_column_that_has_
     for migrations in [[rename, &swap_later], [SWAP, rename]] {
         let mut device = Device::new(&table("note"), &[A]);
         for ddl in migrations {
-            device.migrate(ddl);
+            device.migrate_in_format_6(ddl);
         }
         assert!(device.draft("SELECT * FROM memo ORDER BY 1").is_ok());
         let moved = "SELECT * FROM memo ORDER BY 2";
@@ -574,11 +609,11 @@ fn a_renamed_and_rebuilt_table_may_be_sorted_by_the_number_of_a_column_that_has_
 
     // Here the query may have been written for the table that had the name before.
     let mut device = Device::new(&table("memo"), &[A]);
-    device.migrate(&format!(
+    device.migrate_in_format_6(&format!(
         "DROP TABLE memo; {}; ALTER TABLE note RENAME TO memo",
         table("note")
     ));
-    device.migrate(&swap_later);
+    device.migrate_in_format_6(&swap_later);
     let query = "SELECT * FROM memo ORDER BY 1";
     assert_eq!(device.refusal(query), "SqlNotAllowed");
 }
@@ -633,7 +668,7 @@ fn no_spelling_of_a_number_or_a_star_sorts_by_a_column_that_has_moved() {
         let is_rebuilt = (device.try_migrate(&rebuild_of_note("topic, label, x, y"))).is_ok();
         if !is_rebuilt {
             device = with_two_notes("");
-            device.migrate(&rebuild_of_note("topic, label, x, y"));
+            device.migrate_in_format_6(&rebuild_of_note("topic, label, x, y"));
         }
         if device.draft(&query).is_ok() && device.read(&query) != before {
             changed.push(query);
@@ -795,7 +830,7 @@ fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_reb
     }
     let schema = "CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, label TEXT, topic TEXT)";
     let mut device = Device::new(schema, &[A]);
-    device.migrate(SWAP);
+    device.migrate_in_format_6(SWAP);
     for query in [
         "SELECT topic FROM (SELECT * FROM note ORDER BY 3 LIMIT 1)",
         "SELECT * FROM note ORDER BY length(label), (+3) DESC",

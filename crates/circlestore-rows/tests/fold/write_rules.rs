@@ -1,6 +1,6 @@
 //! Append-only tables, authors, delete rules, and each way round them.
 
-use circlestore_protocol::{Position, UserId};
+use circlestore_protocol::{Position, StoreFormat, UserId};
 use circlestore_rows::{Draft, Loss, Restored, WritePurpose, schema::Schema};
 
 use crate::{
@@ -368,24 +368,68 @@ fn rules_that_cannot_hold_are_refused() {
     }
 }
 
-// Known issue admitted-y.
+/// Only managers delete a `note`. A `folder` has no rule of its own.
+const FILED_NOTES: &str = "CREATE TABLE patient (id TEXT PRIMARY KEY);
+    CREATE TABLE folder (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+        patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id));
+    CREATE TABLE note ( /* delete: managers */ /* merge: upsert */
+        circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, body TEXT, folder TEXT,
+        patient TEXT REFERENCES patient ON DELETE CASCADE, seen_by TEXT REFERENCES patient ON DELETE SET NULL,
+        PRIMARY KEY (circle, id), FOREIGN KEY (circle, folder) REFERENCES folder ON DELETE CASCADE)";
+const FILED_ROWS: &str = "INSERT INTO patient VALUES ('p'), ('q');
+    INSERT INTO folder VALUES ($A, 'full', 'p'), ($A, 'empty', 'p');
+    INSERT INTO note (circle, id, folder, patient) VALUES ($A, 'n', 'full', 'p')";
+
 #[test]
-#[should_panic(expected = "the row has left its table")]
 fn a_member_cannot_have_a_protected_row_set_aside_by_naming_a_parent_that_never_existed() {
-    let schema = "CREATE TABLE patient (id TEXT PRIMARY KEY);
-        CREATE TABLE note ( /* delete: managers */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
-            patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id))";
-    let (mut reader, mut liar) = (Device::new(schema, &[A]), Device::new(schema, &[A]));
-    liar.fold(
-        &reader.write("INSERT INTO patient VALUES ('p'); INSERT INTO note VALUES ($A, 'n', 'p')"),
-    );
-    liar.write("INSERT INTO patient VALUES ('made up')");
-    reader.fold(
-        &liar.make("UPDATE note SET patient = 'made up'; INSERT INTO patient VALUES ('other')"),
-    );
-    assert_eq!(
-        reader.read("SELECT id FROM note"),
-        ["n"],
-        "the row has left its table"
-    );
+    for (format, notes) in [(StoreFormat::NEWEST, 1), (StoreFormat::SIX, 0)] {
+        for table in ["note", "folder"] {
+            let [mut reader, mut liar] = [(); 2].map(|()| Device::new(FILED_NOTES, &[A]));
+            reader
+                .rows
+                .set_formats(&[(Position::START, format)])
+                .unwrap();
+            liar.fold(&reader.write(FILED_ROWS));
+            liar.write("INSERT INTO patient VALUES ('made up')");
+            let sql = format!(
+                "UPDATE {table} SET patient = 'made up'; INSERT INTO patient VALUES ('other')"
+            );
+            reader.fold(&liar.unchecked(BEN, &sql));
+            assert_eq!(
+                reader.read("SELECT id FROM note").len(),
+                notes,
+                "{table} in format {format}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_new_parent_takes_the_right_to_delete_the_row_and_all_that_hangs_on_it() {
+    for (author, sql, verdict) in [
+        (BEN, "UPDATE note SET patient = 'q'", REFUSED),
+        (BEN, "UPDATE note SET folder = 'empty'", REFUSED),
+        (
+            BEN,
+            "UPDATE folder SET patient = 'q' WHERE id = 'full'",
+            REFUSED,
+        ),
+        (
+            BEN,
+            "REPLACE INTO note (circle, id, patient) VALUES ($A, 'n', 'q')",
+            REFUSED,
+        ),
+        (
+            BEN,
+            "UPDATE folder SET patient = 'q' WHERE id = 'empty'",
+            None,
+        ),
+        (BEN, "UPDATE note SET body = 'well', seen_by = 'q'", None),
+        (BEN, "UPDATE note SET patient = NULL", None),
+        (MAY, "UPDATE note SET patient = 'q', folder = 'empty'", None),
+    ] {
+        let mut device = Device::new(FILED_NOTES, &[A]);
+        device.write(FILED_ROWS);
+        assert_eq!(device.by(author, sql), verdict, "{sql}");
+    }
 }

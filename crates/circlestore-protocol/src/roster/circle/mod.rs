@@ -11,7 +11,7 @@ use thin_vec::ThinVec;
 use self::periods::Periods;
 use super::{Period, RosterCore, Rosters, SortedMap, StoreRoster};
 use crate::{
-    CircleChange, Denial, DeviceId, Epoch, Position, Rejection, Role, Sealed, StoreFormat, UserId,
+    CircleChange, Denial, DeviceId, Epoch, Position, Rejection, Role, Sealed, UserId,
     denial::require,
 };
 
@@ -459,7 +459,7 @@ impl CircleRoster {
         // An author has not left when her wait for a pass ends. That can come after `decided_at` when both are
         // given back after a restart.
         let ends_by_entering = |period: &Period| {
-            store.format_at(position) >= StoreFormat::SIX
+            store.rules_at(position).admitters_remove
                 && self.is_barred(actor, period.from)
                 && (self.periods(actor).iter()).any(|next| Some(next.from) == period.until)
         };
@@ -562,13 +562,13 @@ impl CircleRoster {
                     // A custodian who is left alone removes a former member in order to vouch for her new keys.
                     let may = role_since(*decided_at)? == Role::Manager
                         || users[..] == [actor]
-                        || store.format_at(position) >= StoreFormat::SIX
+                        || store.rules_at(position).admitters_remove
                             && require_admitter(*decided_at).is_ok();
                     require(may, Rejection::NotPermitted)?;
                 }
                 spare_custodian(users)?;
                 require(
-                    store.format_at(position) < StoreFormat::SIX
+                    !store.rules_at(position).readers_take_no_circle
                         || !self.would_pass_to_reader(store, actor, users, position),
                     Rejection::NotPermitted,
                 )?;

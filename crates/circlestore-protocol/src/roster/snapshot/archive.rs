@@ -13,7 +13,7 @@ use super::{NO_KEYS, adds_managers, lets_any_member_sign, passes_in, users_named
 use crate::{
     Audience, Change, CircleChange, CircleId, CodeKind, Denial, DeviceId, Entry, FirstSigned,
     Invitee, MemberTag, Period, Position, Principal, PrincipalKind, PublicKeys, RosterChange,
-    Rosters, SignerLink, SnapshotCopy, StoreChange, StoreFormat, UserId, VerifiedEntry,
+    Rosters, SignerLink, SnapshotCopy, StoreChange, UserId, VerifiedEntry,
     codec::{decode, encode},
     limits,
 };
@@ -287,8 +287,7 @@ impl Archived {
     /// present manager as one. A link that was made before such an add needs it, if she signs the next snapshot.
     fn keep_only_lines_to_signers(&mut self, rosters: &Rosters, audience: Audience) {
         let mut ends = Vec::from_iter(self.links.len().checked_sub(1));
-        // No link names a circle in format 5.
-        if rosters.store.format() >= StoreFormat::SIX
+        if rosters.store.rules().managers_sign_snapshots
             && let Some(circle) = audience.circle().and_then(|it| rosters.circle(it))
         {
             for user in circle.listed(Rosters::NOW) {

@@ -21,7 +21,7 @@ use super::{CircleRoster, Epochs, RosterCore, Rosters, StoreRoster};
 use crate::{
     Audience, Change, CircleChange, Denial, DeviceId, Fingerprint, Hash, KeyLink, MemberTag,
     Position, Rejection, Right, Role, RosterChange, Setting, SignerLink, Snapshot, SnapshotTerms,
-    StoreChange, StoreFormat, UserId, codec::encode, denial::require, limits,
+    StoreChange, UserId, codec::encode, denial::require, limits,
 };
 
 /// Every follower hashes the whole roster at a snapshot, so a large one waits for more changes: one
@@ -163,7 +163,11 @@ impl Rosters {
     ) -> Vec<Option<Fingerprint>> {
         let keys_of = |user: &UserId| self.store.user(*user)?.first_keys_at(position);
         let actor = self.store.acting_user(author, position).ok();
-        let rule = (self.store.format_at(position) >= StoreFormat::SIX).then_some(STRICTER_RULE);
+        let rule = self
+            .store
+            .rules_at(position)
+            .managers_sign_snapshots
+            .then_some(STRICTER_RULE);
         if let Change::Circle(CircleChange::Create { .. }) = change {
             let members = actor.map(|it| self.store.first_members(it, position));
             members.iter().flatten().map(keys_of).chain(rule).collect()
@@ -195,7 +199,8 @@ impl Rosters {
         position: Position,
     ) -> bool {
         let keys = self.first_keys(author, roster.audience, &roster.change, position);
-        let without_rule = keys.strip_suffix(&[STRICTER_RULE]);
+        let may_omit = !self.store.rules_at(position).marks_are_required;
+        let without_rule = keys.strip_suffix(&[STRICTER_RULE]).filter(|_| may_omit);
         roster.first_keys == keys || Some(&roster.first_keys[..]) == without_rule
     }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::{StoreRoster, is_name};
 use crate::{
     Change, CircleChange, Denial, DeviceId, Epoch, Invitee, KeyChange, Motion, Period, Position,
-    PublicKeys, Rejection, Right, Rosters, Setting, Start, StoreChange, StoreFormat, StoreId,
-    UserId, denial::require, limits,
+    PublicKeys, Rejection, Right, Rosters, Setting, Start, StoreChange, StoreId, UserId,
+    denial::require, limits,
 };
 
 impl StoreRoster {
@@ -68,7 +68,8 @@ impl StoreRoster {
             }
             Change::Store(StoreChange::Revoke { devices, .. }) => {
                 has_author_gained()
-                    || self.format() >= StoreFormat::SIX && self.has_new_descendant(devices, seen)
+                    || self.rules().revocations_see_descendants
+                        && self.has_new_descendant(devices, seen)
             }
             Change::Store(
                 StoreChange::Invite { .. }
@@ -209,7 +210,7 @@ impl StoreRoster {
                     Setting::Consent(threshold) => {
                         self.consent.threshold() == *threshold
                             && (threshold.is_none()
-                                || self.format() < StoreFormat::SIX
+                                || !self.rules().consent_covers_migrations
                                 || self.consent.covering_migrations_at(Rosters::NOW).is_some())
                     }
                     Setting::Format(format) => *format <= self.format(),
@@ -224,7 +225,7 @@ impl StoreRoster {
                 )?;
                 self.check_right(store, author, &change)?;
                 // Only a relay can tell whether a revocation would cost a circle.
-                let may_take_a_circle = self.format() >= StoreFormat::SIX
+                let may_take_a_circle = self.rules().consent_covers_circles_and_keepers
                     && self.binds_to_consent(admin)
                     && !self.others_ended_by(admin, &change).is_empty();
                 require(
@@ -276,7 +277,7 @@ impl StoreRoster {
             }
             // New circles are wrapped for the custodian unasked, so her keys are never an admin's
             // to choose again.
-            Invitee::SafeReplacement { .. } if self.format() < StoreFormat::SIX => {
+            Invitee::SafeReplacement { .. } if !self.rules().has_safe_replacements => {
                 Err(Denial::Invalid)
             }
             Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
@@ -393,7 +394,9 @@ impl StoreRoster {
             StoreChange::Set(Setting::Consent(threshold)) => {
                 threshold.is_none() || *threshold > self.consent.threshold()
             }
-            StoreChange::Keeper { trusted, .. } => *trusted && self.format() >= StoreFormat::SIX,
+            StoreChange::Keeper { trusted, .. } => {
+                *trusted && self.rules().consent_covers_circles_and_keepers
+            }
             StoreChange::Found { .. }
             | StoreChange::Join { .. }
             | StoreChange::Copy { .. }

@@ -268,7 +268,7 @@ impl StoreRoster {
         let principals = self.user(user).map_or(&[][..], |user| &user.principals);
         if !principals.iter().any(|id| self.is_live_and_lasting(*id)) {
             self.user_mut(user).leave(position);
-            if self.format() >= crate::StoreFormat::SIX {
+            if self.rules().leaving_ends_keeping {
                 self.user_mut(user).stop_keeping(position);
             }
         }

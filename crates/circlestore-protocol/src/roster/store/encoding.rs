@@ -9,7 +9,6 @@ use serde::{
 };
 
 use super::StoreRoster;
-use crate::StoreFormat;
 
 /// The fields that every format has.
 #[derive(Serialize)]
@@ -20,7 +19,7 @@ struct ReadCommonFields(#[serde(deserialize_with = "StoreRoster::deserialize")] 
 
 impl Serialize for StoreRoster {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.format() < StoreFormat::SIX {
+        if !self.rules().migrations_are_chained {
             (CommonFields(self),).serialize(serializer)
         } else {
             (CommonFields(self), &self.migrations).serialize(serializer)
@@ -46,7 +45,7 @@ impl<'de> Visitor<'de> for Fields {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<StoreRoster, A::Error> {
         let missing = |index| A::Error::invalid_length(index, &self);
         let ReadCommonFields(mut roster) = fields.next_element()?.ok_or_else(|| missing(0))?;
-        if roster.format() >= StoreFormat::SIX {
+        if roster.rules().migrations_are_chained {
             roster.migrations = fields.next_element()?.ok_or_else(|| missing(1))?;
         }
         Ok(roster)

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::StoreRoster;
 use crate::{
-    Anchor, Denial, DeviceId, Hash, MigrationTerms, Position, Rejection, Rosters, StoreFormat,
-    StoreId, UserId, denial::require,
+    Anchor, Denial, DeviceId, Hash, MigrationTerms, Position, Rejection, Rosters, StoreId, UserId,
+    denial::require,
 };
 
 /// One migration in the chain.
@@ -100,9 +100,12 @@ impl StoreRoster {
         positions.max().unwrap_or_default()
     }
 
-    /// Whether a migration may have such terms at a position. One of format 5 can come back after a restart.
+    /// Whether a migration may have such terms at a position. In format 6, one of format 5 could come back after a restart.
     pub fn takes_terms(&self, terms: MigrationTerms, position: Position) -> bool {
-        let is_early = |position| self.format_at(position) < StoreFormat::SIX;
+        if self.rules_at(position).marks_are_required {
+            return terms.is_revised_four_times();
+        }
+        let is_early = |position| !self.rules_at(position).migrations_are_chained;
         let has_restarted = self.restarts.all().iter().any(|it| it.position < position);
         match terms.follows() {
             Some(_) => !is_early(position),
@@ -192,7 +195,7 @@ impl StoreRoster {
         author: DeviceId,
         anchor: &Anchor,
     ) -> Result<(), Denial> {
-        require(self.format() >= StoreFormat::SIX, Denial::Invalid)?;
+        require(self.rules().migrations_are_chained, Denial::Invalid)?;
         let user = self.acting_user(author, Rosters::NOW)?;
         let index = self.index_after(anchor.follows).ok_or(Denial::Stale)?;
         let Some(firm @ [link, ..]) = self.firm_migrations().get(index..) else {

@@ -56,7 +56,7 @@ impl TextRules {
             is_revised_twice: false,
             is_revised_thrice: false,
             is_revised_four_times: false,
-            writes_searches: format >= StoreFormat::SIX,
+            writes_searches: format.rules().migrations_are_chained,
         }
     }
 }

@@ -134,7 +134,7 @@ impl Confinement {
                 after.writes.insert(kind.clone(), footprint.clone());
             }
         }
-        if format >= StoreFormat::SIX && position > Position::START && report.is_clean() {
+        if format.rules().checks_continuity && position > Position::START && report.is_clean() {
             links::check(draft, &footprints, position, report);
             change.check_indexes(&footprints, report);
         }

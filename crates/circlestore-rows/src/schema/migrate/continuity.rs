@@ -81,32 +81,6 @@ impl Schema {
         ended.into_values().collect()
     }
 
-    /// Refuses the latest migration if the reference history of format 5 could not follow it.
-    pub(crate) fn check_keys_of_replays(
-        &self,
-        before: &Self,
-        ddl: &str,
-    ) -> Result<(), SchemaErrors> {
-        let (mut report, ended) = (
-            ProblemReport::default(),
-            self.references_to_ended_keys(before),
-        );
-        for (id, reference) in self.references_from_circles(before) {
-            let (old, new) = (&before[reference.parent], &self[reference.parent]);
-            let mut columns = reference.parent_columns.iter().map(|it| it.column);
-            let is_retyped = |id: usize| {
-                !old.columns[id]
-                    .affinity
-                    .stores_like(new.columns[id].affinity)
-            };
-            if ended.contains(&id) || columns.clone().any(is_retyped) {
-                let column = columns.find(|&id| !new.is_audience_column(id));
-                report.add_in(0, new, column, Problem::ChangesKeyOfCircles);
-            }
-        }
-        report.conclude(ddl)
-    }
-
     /// Those that `before` has or has had, to tables that remain.
     fn references_from_circles<'a>(
         &self,

@@ -11,6 +11,7 @@
 
 pub(super) mod added_column;
 pub(crate) mod clock;
+mod column_order;
 mod continuity;
 mod data;
 pub(super) mod drops;
