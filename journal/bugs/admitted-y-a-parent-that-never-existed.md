@@ -1,6 +1,6 @@
 # admitted-y: a member can have a protected row set aside
 
-Status: open.
+Status: fixed in format 7. Changing a cascading reference of a circle's row takes the right to delete it and what hangs on it (`fold/reparenting.rs`). The rest of this page is from before that.
 
 **How it showed.** A table lets members update its rows, and only managers delete them. A member with a modified library sends a spanning write that points a row at a store parent which never existed. The orphan rule sets the row aside.
 Its content is kept, and only a manager can dismiss it. It can be restored once that parent has been inserted.

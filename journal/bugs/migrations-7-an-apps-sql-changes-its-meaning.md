@@ -1,6 +1,6 @@
 # migrations-7: an admin can change which column an app's query reads
 
-Status: partly fixed.
+Status: fixed in format 7, where a rebuild cannot reorder a circle table's columns (`schema/migrate/column_order.rs`). Dropping a column still moves the later ones up, and takes `--destroy`. The rest of this page is from before that.
 
 **How it shows.** An app publishes a value that it reads, and a migration makes the same query return a circle's secret instead.
 

@@ -1,6 +1,6 @@
 # `./run upgrade` could not build its old side
 
-Status: partly fixed.
+Status: fixed. `./run upgrade` now starts from version 6, whose commit is in the history.
 
 **How it showed.** `compatibility/version-5/commit` names dd9e0119, which is not in the history.
 

@@ -42,7 +42,7 @@ pub enum Command {
     Backup(Box<backup::Backup>),
     /// Copy a backup to a relay's folder or to a cluster
     Restore(Box<backup::Restore>),
-    /// As an admin, raise the store to the newest format; older apps then stop until they are updated
+    /// Say whether the store has the newest format; if not, the next sync raises it
     Upgrade,
     /// Read the log again at the next sync, if this device has loaded false rows; it keeps its outbox
     Reload,

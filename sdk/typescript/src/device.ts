@@ -284,8 +284,8 @@ export class Device {
   }
 
   /**
-   * Raises the store to this library's newest format, once every relay can follow. Older apps then stop
-   * syncing until they are updated. Only an admin may. Returns false if it has that format already.
+   * Whether the store has an earlier format than this library's. If so, the device raises it when it next
+   * syncs, as it would without this call.
    */
   upgradeStore(): Promise<boolean> {
     return this.#run("upgradeStore");

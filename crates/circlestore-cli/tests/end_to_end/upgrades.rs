@@ -1,4 +1,4 @@
-//! What version 5 wrote, in the hands of this version.
+//! What earlier versions wrote, in the hands of this version.
 
 use std::{fs, path::Path, process::Command};
 
@@ -29,8 +29,10 @@ fn unpack_folders_of(version: &str) -> Site {
     site
 }
 
-fn unpack() -> (Site, Value) {
-    let site = unpack_folders_of("version-5");
+const EARLIER_VERSIONS: [u32; 2] = [5, 6];
+
+fn unpack(version: u32) -> (Site, Value) {
+    let site = unpack_folders_of(&format!("version-{version}"));
     let facts = serde_json::from_slice(&fs::read(site.path("facts.json")).unwrap());
     (site, facts.unwrap())
 }
@@ -82,20 +84,24 @@ fn carry_on(site: &Site, facts: &Value, relay: &Relay) {
 
 #[test]
 fn old_devices_carry_on_with_an_old_relays_folder() {
-    let (site, facts) = unpack();
-    carry_on(&site, &facts, &site.relay());
+    for version in EARLIER_VERSIONS {
+        let (site, facts) = unpack(version);
+        carry_on(&site, &facts, &site.relay());
+    }
 }
 
 #[test]
 fn old_devices_carry_on_with_an_old_backup() {
-    let (site, facts) = unpack();
-    let mut restore = circlestore(&["restore", "--json", "--nothing-lost"]);
-    restore
-        .arg(site.path("backup"))
-        .arg("--data")
-        .arg(site.path("restored"));
-    Process::spawn(&mut restore).wait().ok();
-    carry_on(&site, &facts, &Relay::new(site.path("restored")).started());
+    for version in EARLIER_VERSIONS {
+        let (site, facts) = unpack(version);
+        let mut restore = circlestore(&["restore", "--json", "--nothing-lost"]);
+        restore
+            .arg(site.path("backup"))
+            .arg("--data")
+            .arg(site.path("restored"));
+        Process::spawn(&mut restore).wait().ok();
+        carry_on(&site, &facts, &Relay::new(site.path("restored")).started());
+    }
 }
 
 /// `compatibility/README.md` says what it compares.
@@ -119,20 +125,22 @@ fn the_stores_of_version_6_open_whole_and_replay_to_the_same_rows() {
 
 #[test]
 fn a_converted_folder_has_the_tables_of_a_new_one() {
-    let (site, _) = unpack();
-    site.device("ada").status();
-    let fresh = Site::new();
-    let relay = fresh.relay();
-    let sql = "SELECT group_concat(sql, ';' ORDER BY name) FROM sqlite_schema WHERE tbl_name LIKE 'circlestore%'";
-    let [converted, new] = [site.device("ada"), fresh.store(&relay.url, NOTES)]
-        .map(|it| ask(&it.folder.join("circlestore.db"), sql));
-    assert_eq!(converted, new);
+    for version in EARLIER_VERSIONS {
+        let (site, _) = unpack(version);
+        site.device("ada").status();
+        let fresh = Site::new();
+        let relay = fresh.relay();
+        let sql = "SELECT group_concat(sql, ';' ORDER BY name) FROM sqlite_schema WHERE tbl_name LIKE 'circlestore%'";
+        let [converted, new] = [site.device("ada"), fresh.store(&relay.url, NOTES)]
+            .map(|it| ask(&it.folder.join("circlestore.db"), sql));
+        assert_eq!(converted, new);
+    }
 }
 
 /// The conversion only appends to SQLite's write-ahead log, so a crash leaves some start of that.
 #[test]
 fn a_log_is_wholly_old_or_wholly_new_wherever_its_conversion_is_cut_short() {
-    let (site, _) = unpack();
+    let (site, _) = unpack(5);
     let (converting, crashed) = (site.path("converting"), site.path("crashed"));
     copy_folder(&site.path("backup"), &converting);
     let _open = Embedded::open_existing(&converting).unwrap();

@@ -1,4 +1,4 @@
-//! A cluster whose etcd and PostgreSQL hold what version 5 wrote.
+//! A cluster whose etcd and PostgreSQL hold what an earlier version wrote.
 
 use std::{net::SocketAddr, process::Command, time::Duration};
 
@@ -27,9 +27,9 @@ fn packed(value: &impl serde::Serialize) -> Vec<u8> {
     [&bytes, &blake3::hash(&bytes).as_bytes()[..8]].concat()
 }
 
-async fn load(nodes: &Nodes) -> Client {
+async fn load(nodes: &Nodes, version: i64) -> Client {
     let mut client = etcd(&nodes.storage()).await;
-    for line in std::fs::read_to_string(fixtures(5).join("etcd.txt"))
+    for line in std::fs::read_to_string(fixtures(version).join("etcd.txt"))
         .unwrap()
         .lines()
     {
@@ -40,7 +40,7 @@ async fn load(nodes: &Nodes) -> Client {
             .unwrap();
     }
     let dump = Command::new("zcat")
-        .arg(fixtures(5).join("archive.sql.gz"))
+        .arg(fixtures(version).join("archive.sql.gz"))
         .output();
     let script = nodes.folder().join("archive.sql");
     std::fs::write(&script, dump.unwrap().stdout).unwrap();
@@ -100,7 +100,7 @@ async fn append(nodes: &Nodes, client: &mut Client, log: &mut Log) -> bool {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_keeps_the_old_format_while_an_old_relay_holds_a_lease_and_then_converts() {
     let nodes = Nodes::start();
-    let (mut client, mut log) = (load(&nodes).await, Log::default());
+    let (mut client, mut log) = (load(&nodes, 5).await, Log::default());
     (0..2 * WRITES).for_each(|_| drop(log.write(10)));
 
     // A lease as version 5 writes it: it reads format 5, is settled, and has nothing to add.
@@ -157,9 +157,26 @@ async fn a_cluster_keeps_the_old_format_while_an_old_relay_holds_a_lease_and_the
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_6_is_converted_and_still_holds_its_logs() {
+    let nodes = Nodes::start();
+    let (mut client, mut log) = (load(&nodes, 6).await, Log::default());
+    (0..2 * WRITES).for_each(|_| drop(log.write(10)));
+    let _relay = relay(&nodes, Duration::ZERO).await;
+    await_conversion(&nodes, &mut client).await;
+    assert!(append(&nodes, &mut client, &mut log).await);
+
+    let engine = Clustered::connect_checked(&nodes.storage()).await.unwrap();
+    let source = backup(6, nodes.folder());
+    let copy = Embedded::open(&nodes.folder().join("copy")).unwrap();
+    let store = source.stores().await.unwrap()[0];
+    let end = transfer(store, &engine, &copy).await.unwrap();
+    assert_eq!(end, source.head(store).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_conversion_that_was_cut_short_between_its_two_steps_is_finished_by_the_next_relay() {
     let nodes = Nodes::start();
-    let (mut client, mut log) = (load(&nodes).await, Log::default());
+    let (mut client, mut log) = (load(&nodes, 5).await, Log::default());
     (0..2 * WRITES).for_each(|_| drop(log.write(10)));
     client.put(MARK, packed(&engine::MARK), None).await.unwrap();
     assert!(append(&nodes, &mut client, &mut log).await);
@@ -171,7 +188,7 @@ async fn a_conversion_that_was_cut_short_between_its_two_steps_is_finished_by_th
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_takes_a_store_only_once_it_has_this_versions_mark() {
     let nodes = Nodes::start();
-    let (mut client, storage) = (load(&nodes).await, nodes.storage());
+    let (mut client, storage) = (load(&nodes, 5).await, nodes.storage());
     let refused = Some("UnknownFormat");
     for (mark, refusal) in [
         (5, refused),
@@ -207,7 +224,7 @@ async fn a_cluster_whose_mark_cannot_be_read_takes_no_store() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_archive_from_before_version_5_was_stable_is_refused() {
     let nodes = Nodes::start();
-    load(&nodes).await;
+    load(&nodes, 5).await;
     let first = include_str!("../../../../compatibility/before-version-5/first-record.txt");
     let (store, record) = first.trim().split_once(' ').unwrap();
     let replace = format!(

@@ -355,7 +355,7 @@ fn a_supervisor_of_2000_circles_stays_within_the_default_budgets() {
         world.read(bob);
         let roster = RosterChange {
             audience,
-            seen: Head::default(),
+            seen: world[bob].rosters.chain(audience).unwrap().head(),
             store_seen: Default::default(),
             first_keys: (world[bob].rosters).first_keys(
                 world[bob].id(),

@@ -112,6 +112,8 @@ fn a_write_stays_until_all_its_audiences_and_the_store_are_covered() {
         "blocks from the store's trim point on are whole"
     );
     world.full_checkpoint(ADA, STORE);
+    // A session that has fallen behind the trim point is ended.
+    world.read_all();
     world.outlive_retention();
     assert!(!world.has(in_ward) && !world.has(in_store) && world.has(spanning));
 

@@ -1,4 +1,4 @@
-//! The folders that version 5 wrote are converted on a disk that fails at each step in turn.
+//! The folders that earlier versions wrote are converted on a disk that fails at each step in turn.
 
 use std::{path::Path, process::Command, sync::Arc};
 
@@ -39,9 +39,18 @@ fn layout(image: Image) -> (u32, String) {
 
 #[test]
 fn a_folder_is_wholly_old_or_wholly_new_wherever_its_conversion_is_cut_short() {
+    cut_short_the_conversions_of(5);
+}
+
+#[test]
+fn so_is_a_folder_of_version_6() {
+    cut_short_the_conversions_of(6);
+}
+
+fn cut_short_the_conversions_of(version: u32) {
     let scratch = tempfile::tempdir().unwrap();
-    let archive =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/version-5/folders.tar.gz");
+    let archive = format!("../../compatibility/version-{version}/folders.tar.gz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
     let mut tar = Command::new("tar");
     assert!(
         tar.arg("-xzf")
@@ -61,7 +70,7 @@ fn a_folder_is_wholly_old_or_wholly_new_wherever_its_conversion_is_cut_short() {
         let (expected, mut synced) = (view(&device), disk.halt());
         synced.lose_all_unsynced();
         let layouts = [layout(old(0)), layout(synced)];
-        assert_eq!((layouts[0].0, layouts[1].0), (5, 6));
+        assert_eq!((layouts[0].0, layouts[1].0), (version, 7));
 
         for failure in [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full] {
             for step in 0.. {
