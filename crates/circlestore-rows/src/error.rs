@@ -85,6 +85,11 @@ pub enum Error {
         "the statement's expressions and subqueries nest too deeply; split it into simpler ones"
     )]
     TooDeep,
+    /// The search index of this name lacks rows, since indexing them is too much work.
+    #[error(
+        "the search index {0} lacks rows, since the query that fills it is too much work; search again to go on filling it, or index the columns that its trigger looks up"
+    )]
+    IndexIncomplete(String),
     /// The statements take another number of parameters.
     #[error("{given} parameters do not match the SQL; give one for each placeholder")]
     WrongParameters {
@@ -185,6 +190,7 @@ impl Error {
             Self::NothingToUndo { .. } => "NothingToUndo",
             Self::CannotMove { .. } => "CannotMove",
             Self::InvalidText => "InvalidText",
+            Self::IndexIncomplete(_) => "TooCostly",
             Self::InvalidSql(_) | Self::TooDeep | Self::WrongParameters { .. } => "InvalidSql",
             Self::SqlNotAllowed(_) => "SqlNotAllowed",
             Self::BadLocal(crate::BadLocal::Syntax(_)) => "InvalidSql",

@@ -31,6 +31,7 @@ mod membership;
 mod monitoring;
 mod restoring;
 mod rust_guides;
+mod searches;
 mod sharing;
 mod shell;
 mod sizes;

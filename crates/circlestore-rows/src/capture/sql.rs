@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use rusqlite::{Batch, Statement, fallible_iterator::FallibleIterator, params_from_iter};
+use rusqlite::{
+    Batch, Connection, Statement, fallible_iterator::FallibleIterator, params_from_iter,
+};
 
 use super::{
     Sandbox,
@@ -107,13 +109,24 @@ pub(crate) fn query(
 ) -> Result<ResultSet> {
     check_rowids(tables, sandbox, sql)?;
     let may_be_several = sql.trim_end().trim_end_matches(';').contains(';');
-    if state::in_transaction(tables.connection()) || !may_be_several {
-        return run_app_sql(tables, sandbox, StatementOrigin::AppQuery, sql, params);
+    let run = || run_app_sql(tables, sandbox, StatementOrigin::AppQuery, sql, params);
+    match may_be_several {
+        true => on_one_snapshot(tables.connection(), run),
+        false => run(),
     }
-    state::run(tables.connection(), "BEGIN")?;
-    let result = run_app_sql(tables, sandbox, StatementOrigin::AppQuery, sql, params);
-    if state::in_transaction(tables.connection()) {
-        state::run(tables.connection(), "ROLLBACK")?;
+}
+
+pub(crate) fn on_one_snapshot<T>(
+    connection: &Connection,
+    read: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    if state::in_transaction(connection) {
+        return read();
+    }
+    state::run(connection, "BEGIN")?;
+    let result = read();
+    if state::in_transaction(connection) {
+        state::run(connection, "ROLLBACK")?;
     }
     result
 }

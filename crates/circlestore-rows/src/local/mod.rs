@@ -3,6 +3,7 @@
 //! Neither can touch a verdict. Their names have prefixes that no schema may use, nothing of theirs
 //! is attached to a synced table, not even a trigger, and the fold never reads them.
 
+mod backlog;
 pub(crate) mod declaration;
 pub(crate) mod edits;
 mod external_content;

@@ -5,6 +5,9 @@
 //! and a trigger that failed on one device would decide a verdict there. So a commit compares the
 //! index with the rows whose keys were touched, or with all rows if a table was changed in some
 //! other way. An index that [keeps no copy of its text](super::external_content) has its own way.
+//!
+//! A commit has only so many steps for this. The rows that it leaves go to a [backlog](super::backlog),
+//! and an index that has one cannot be searched.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,13 +15,16 @@ use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CommittedText, Occasion, Touches, external_content::ExternalContent, touches::KeyShape,
+    CommittedText, Occasion, Touches,
+    backlog::{Backlog, FeedRow, read_source},
+    external_content::ExternalContent,
+    touches::KeyShape,
 };
 use crate::{
-    Error, Result, Value,
+    Error, Loss, Result, Value,
     schema::{
         ColumnId, Schema, Table, TableId, quote,
-        search::{Feed, SearchPlan, create_keys_sql, drop_sql, keys_table},
+        search::{Feed, SearchPlan, create_keys_sql, drop_sql, is_mentioned, is_named, keys_table},
     },
     state::{
         self,
@@ -65,8 +71,6 @@ struct SearchIndex {
 
 /// The primary keys of the changed rows, by table name.
 type TouchedKeys = BTreeMap<String, Vec<Row>>;
-/// A feed's number, and the primary key of one row of its table.
-type FeedRow = (u32, Row);
 
 impl Searches {
     pub(crate) fn load(
@@ -176,6 +180,49 @@ impl Searches {
         Ok(())
     }
 
+    /// The indexes that `sql` may read, of those that can have a backlog.
+    fn named_in<'a>(&'a self, sql: &'a str) -> impl Iterator<Item = &'a SearchIndex> {
+        (self.all.iter()).filter(|it| it.content.is_none() && is_mentioned(&it.name, sql))
+    }
+
+    pub(crate) fn may_be_read_by(&self, sql: &str) -> bool {
+        self.named_in(sql).next().is_some()
+    }
+
+    /// Fails if `sql` may read an index that lacks rows.
+    pub(crate) fn require_whole(&self, db: &Connection, sql: &str) -> Result<()> {
+        for search in self.named_in(sql) {
+            if !search.feeds.is_empty()
+                && !search.backlog(db).is_empty()?
+                && is_named(&search.name, sql)
+            {
+                return Err(Error::IndexIncomplete(search.name.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Spends one commit's steps on the backlog of each index that `sql` may read. Returns whether that
+    /// has shortened any.
+    pub(crate) fn work_off(&self, db: &Connection, schema: &Schema, sql: &str) -> Result<bool> {
+        let mut has_advanced = false;
+        for search in self.named_in(sql).filter(|it| is_named(&it.name, sql)) {
+            search.steps.reset(STEPS_A_COMMIT);
+            let backlog = search.backlog(db);
+            if !backlog.is_surveyed()? {
+                search.level_all(db, schema)?;
+                has_advanced = true;
+            }
+            while let Some(source) = backlog.pop()? {
+                if !search.keep_or_remove(db, &source)? && !search.add(db, &source)? {
+                    break;
+                }
+                has_advanced = true;
+            }
+        }
+        Ok(has_advanced)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.all.is_empty()
     }
@@ -198,11 +245,11 @@ impl Searches {
 
 impl IndexedColumns {
     fn feed(&self, schema: &Schema, names: Vec<String>) -> Option<Feed> {
-        let table = schema
-            .table(self.table)
-            .filter(|it| it.past.dropped.is_none())?;
+        let declared = schema.table(self.table)?;
+        let table = schema.table_in_place_of(declared)?;
         let value = |&id: &ColumnId| {
-            let column = table.columns.get(id).filter(|it| it.past.dropped.is_none());
+            let column = declared.columns.get(id);
+            let column = column.and_then(|it| table.column_in_place_of(declared, it));
             column.map_or("NULL".to_owned(), |column| quote(&column.name))
         };
         let values: Vec<_> = self.columns.iter().map(value).collect();
@@ -211,6 +258,13 @@ impl IndexedColumns {
 }
 
 impl SearchIndex {
+    fn backlog<'a>(&'a self, db: &'a Connection) -> Backlog<'a> {
+        Backlog {
+            db,
+            keys: &self.keys,
+        }
+    }
+
     fn tables(&self) -> impl Iterator<Item = TableId> {
         let feeds = self.feeds.iter();
         feeds.flat_map(|feed| feed.table.iter().chain(&feed.also_reads).copied())
@@ -239,25 +293,28 @@ impl SearchIndex {
                 unindexed.push(source);
             }
         }
-        unindexed.iter().try_for_each(|it| self.add(db, it))
+        unindexed
+            .iter()
+            .try_for_each(|it| self.add(db, it).map(drop))
     }
 
     /// Rows that have no entries yet are indexed as they are read, so filling an empty index takes
     /// little memory.
     fn level_all(&self, db: &Connection, schema: &Schema) -> Result<()> {
-        let mut sources = Vec::new();
-        let mut indexed = db.prepare(&format!("SELECT DISTINCT feed, key FROM {}", self.keys))?;
-        for row in indexed.query_map([], |row| row.try_into())? {
-            let (number, key): (u32, Vec<u8>) = row?;
-            sources.push((number, postcard::from_bytes(&key).or(Err(DAMAGED))?));
-        }
+        self.backlog(db).clear()?;
+        let indexed = format!(
+            "SELECT DISTINCT feed, key FROM {} WHERE feed >= 0",
+            self.keys
+        );
+        let sources =
+            (db.prepare(&indexed)?.query_and_then([], read_source)?).collect::<Result<_>>()?;
         self.level_sources(db, sources)?;
         for (number, feed) in (0..).zip(&self.feeds) {
             let add_if_new = |key: Row| {
                 let source = (number, key);
                 match self.indexed_hash(db, &source)? {
                     Some(_) => Ok(()),
-                    None => self.add(db, &source),
+                    None => self.add(db, &source).map(drop),
                 }
             };
             let Some(table) = feed.table.map(|id| &schema[id]) else {
@@ -280,7 +337,10 @@ impl SearchIndex {
         let Some(indexed) = self.indexed_hash(db, source)? else {
             return Ok(false);
         };
-        if indexed == hash(&self.entries(db, source)?) {
+        if self
+            .entries(db, source)?
+            .is_some_and(|it| hash(&it) == indexed)
+        {
             return Ok(true);
         }
         let forget = format!(
@@ -298,11 +358,14 @@ impl SearchIndex {
         Ok(false)
     }
 
-    /// An entry that FTS refuses is left out, as one is whose rowid is taken or is no integer.
-    fn add(&self, db: &Connection, source: &FeedRow) -> Result<()> {
-        let entries = self.entries(db, source)?;
+    /// An entry that FTS refuses is left out, as one is whose rowid is taken or is no integer. Returns false if the
+    /// source has gone to the backlog instead.
+    fn add(&self, db: &Connection, source: &FeedRow) -> Result<bool> {
+        let Some(entries) = self.entries(db, source)? else {
+            return self.backlog(db).push(source).map(|()| false);
+        };
         let Some(feed) = self.feed(source).filter(|_| !entries.is_empty()) else {
-            return Ok(());
+            return Ok(true);
         };
         let columns: Vec<_> = feed.columns.iter().map(|it| quote(it)).collect();
         let (values, columns) = (vec!["?"; columns.len()].join(", "), columns.join(", "));
@@ -320,14 +383,14 @@ impl SearchIndex {
                     .execute((source.0, &key, id, hash))?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// A row for which the feed fails, or is too much work, has no entries. Another device may have written it, and it
-    /// must not stop this one's commits.
-    fn entries(&self, db: &Connection, source: &FeedRow) -> Result<Vec<Row>> {
+    /// `None` if they are too much work for now. A row for which the feed fails has no entries: another device may have
+    /// written it, and it must not stop this one's commits.
+    fn entries(&self, db: &Connection, source: &FeedRow) -> Result<Option<Vec<Row>>> {
         let Some(feed) = self.feed(source) else {
-            return Ok(Vec::new());
+            return Ok(Some(Vec::new()));
         };
         // FTS would refuse a rowid's second entry. A join that lacks its condition gives enough of them to fill the memory.
         let rowid = (feed.columns.iter()).position(|it| it.eq_ignore_ascii_case("rowid"));
@@ -337,14 +400,25 @@ impl SearchIndex {
             _ => true,
         };
         let select = || {
-            db.prepare_cached(&feed.select)?
-                .query_and_then(params_from_iter(&source.1), read_row)?
-                .take(ENTRIES_A_ROW)
+            let mut select = db.prepare_cached(&feed.select)?;
+            // Such a key is of a table that this one has replaced.
+            if select.parameter_count() != source.1.len() {
+                return Ok(Vec::new());
+            }
+            let mut rows = select.query_and_then(params_from_iter(&source.1), read_row)?;
+            let entries = (rows.by_ref().take(ENTRIES_A_ROW))
                 .filter(|entry| entry.as_ref().map_or(true, &mut is_first))
-                .collect()
+                .collect::<Result<_>>()?;
+            match rows.next() {
+                None => Ok(entries),
+                Some(_) => Err(Loss::TooCostly.because("one row has too many entries")),
+            }
         };
         self.steps.add(STEPS_A_ROW);
-        Ok(unless_refused(self.steps.run(select))?.unwrap_or_default())
+        match self.steps.run(select) {
+            Err(error) if error.name() == Loss::TooCostly.name() => Ok(None),
+            outcome => Ok(Some(unless_refused(outcome)?.unwrap_or_default())),
+        }
     }
 
     fn indexed_hash(&self, db: &Connection, (number, key): &FeedRow) -> Result<Option<i64>> {

@@ -257,7 +257,14 @@ impl Rows {
     /// Runs statements that only read, on one snapshot. It needs no transaction, and takes no write
     /// lock. Each statement takes as many of `params`, in order, as it has placeholders.
     pub fn query(&self, sql: &str, params: &[Value]) -> Result<ResultSet> {
-        sql::query(self.tables(), &self.sandbox, sql, params)
+        let query = || sql::query(self.tables(), &self.sandbox, sql, params);
+        if !self.searches.may_be_read_by(sql) {
+            return query();
+        }
+        sql::on_one_snapshot(&self.connection, || {
+            self.searches.require_whole(&self.connection, sql)?;
+            query()
+        })
     }
 
     /// Whether every statement compiles and only reads, so that [`query`](Self::query) can run
@@ -307,6 +314,7 @@ impl Rows {
         sql::check_rowids(self.tables(), &self.sandbox, sql)?;
         let sql = self.catalog.schema().rewrite(sql);
         self.level_searches_for(&sql)?;
+        self.complete_searches_for(&sql)?;
         sql::run_app_sql(
             self.tables(),
             &self.sandbox,

@@ -99,6 +99,18 @@ impl Rows {
         )
     }
 
+    /// Indexes some of the rows for lack of which `sql` fails as
+    /// [`IndexIncomplete`](crate::Error::IndexIncomplete), inside a transaction. Returns whether it could.
+    pub fn index_more_for(&self, sql: &str) -> Result<bool> {
+        (self.searches).work_off(&self.connection, self.catalog.schema(), sql)
+    }
+
+    /// A write holds the database, so it gets only one commit's steps for the indexes that it reads.
+    pub(super) fn complete_searches_for(&self, sql: &str) -> Result<()> {
+        let require_whole = || self.searches.require_whole(&self.connection, sql);
+        require_whole().or_else(|_| self.index_more_for(sql).and_then(|_| require_whole()))
+    }
+
     /// Repeats here what has been noted in `original`, of which this database is a copy. Its local
     /// tables and search indexes also become those that `original` has now.
     pub fn repeat_edits_of(&mut self, original: &Self) -> Result<()> {

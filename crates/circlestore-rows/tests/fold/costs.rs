@@ -376,7 +376,7 @@ fn held_for_a_view(view: &str) -> i64 {
     device.commit();
     assert_eq!(device.read("SELECT count(*) FROM found"), ["8"]);
     drop(device);
-    let hash = "SELECT DISTINCT hash FROM circlestore__keys_of_found";
+    let hash = "SELECT DISTINCT hash FROM circlestore__keys_of_found WHERE feed >= 0";
     connect().query_one(hash, [], |row| row.get(0)).unwrap()
 }
 

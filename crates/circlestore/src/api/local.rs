@@ -1,6 +1,18 @@
 //! What stays on this device: local tables, and search indexes over synced rows.
 
-use crate::{Device, Result};
+use crate::{Device, Error, Result};
+
+/// How many commits one search may spend on an index that lacks rows. Each takes a few seconds at most.
+const COMMITS_A_SEARCH: usize = 20;
+
+impl Error {
+    pub(crate) fn is_for_lack_of_indexing(&self) -> bool {
+        matches!(
+            self,
+            Self::Rows(circlestore_rows::Error::IndexIncomplete(_))
+        )
+    }
+}
 
 impl Device {
     /// Creates, alters or drops local tables and search indexes, all or none. With `IF NOT EXISTS`
@@ -22,5 +34,16 @@ impl Device {
     /// ```
     pub fn declare_local(&self, ddl: &str) -> Result<()> {
         self.write(|database| Ok(database.rows_mut().declare_local(ddl)?))
+    }
+
+    /// Goes on filling the search indexes that `sql` reads. Others get the database between its commits.
+    pub(crate) fn complete_indexes_for(&self, sql: &str) -> Result<()> {
+        for _ in 0..COMMITS_A_SEARCH {
+            let mut locked = self.lock_for_commit()?;
+            if !locked.finish_request(|database| Ok(database.rows().index_more_for(sql)?))? {
+                break;
+            }
+        }
+        Ok(())
     }
 }

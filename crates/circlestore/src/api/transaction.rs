@@ -53,7 +53,11 @@ pub struct FullRebase {
 impl Device {
     /// Reads the confirmed rows, with this device's undecided writes on top.
     pub fn query(&self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
-        self.lock().query(|rows| rows.query(sql, parameters))
+        let query = || self.lock().query(|rows| rows.query(sql, parameters));
+        query().or_else(|error| match error.is_for_lack_of_indexing() {
+            true => self.complete_indexes_for(sql).and_then(|()| query()),
+            false => Err(error),
+        })
     }
 
     /// As [`Self::query`], for a thread that must not wait, such as an event loop's. It gives

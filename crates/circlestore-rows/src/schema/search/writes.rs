@@ -70,10 +70,23 @@ pub(in crate::schema) fn in_trigger(sql: &str, plans: &[SearchPlan]) -> Option<S
 impl SearchPlan {
     /// It may be true of a text that does not use the index.
     pub(crate) fn is_mentioned_in(&self, sql: &str) -> bool {
-        // A quote in a name is written twice.
-        let mut pieces = self.name.split(['"', '\'', '`']);
-        pieces.all(|piece| piece.is_empty() || mentions(sql, piece))
+        is_mentioned(&self.name, sql)
     }
+}
+
+/// Whether this index's name stands in `sql` where a table's can. It is slower than [`is_mentioned`].
+pub(crate) fn is_named(index: &str, sql: &str) -> bool {
+    let source = SchemaSource::new(sql);
+    let text = source.whole();
+    (0..text.tokens.len())
+        .any(|at| text.may_name_a_table(at) && text.name(at).eq_ignore_ascii_case(index))
+}
+
+/// Whether `sql` may name this index.
+pub(crate) fn is_mentioned(index: &str, sql: &str) -> bool {
+    // A quote in a name is written twice.
+    let mut pieces = index.split(['"', '\'', '`']);
+    pieces.all(|piece| piece.is_empty() || mentions(sql, piece))
 }
 
 #[derive(PartialEq)]

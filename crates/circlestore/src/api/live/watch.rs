@@ -76,7 +76,20 @@ impl Device {
             return;
         }
         self.0.watches.turn.run(|| {
-            for (query, answer) in self.run_stale_queries() {
+            let mut news = self.run_stale_queries();
+            // An error is news only once, so an index that can never be filled is tried only once.
+            for (query, answer) in &mut news {
+                if answer
+                    .as_ref()
+                    .as_ref()
+                    .is_err_and(Error::is_for_lack_of_indexing)
+                    && let Some(query) = query.upgrade()
+                {
+                    *answer = Arc::new(self.query(&query.sql, &query.parameters));
+                    query.keep(answer.clone(), TableSet::All);
+                }
+            }
+            for (query, answer) in news {
                 query
                     .upgrade()
                     .iter()
@@ -127,7 +140,9 @@ impl LiveQuery {
         let known = match &*self.latest.lock() {
             Some(run) if !run.reads.is_affected_by(changed) => return None,
             // The schema may have changed with everything else.
-            Some(run) if *changed != TableSet::All && run.answer.is_ok() => Some(run.reads.clone()),
+            Some(run) if *changed != TableSet::All && run.reads != TableSet::All => {
+                Some(run.reads.clone())
+            }
             _ => None,
         };
         let answer = Arc::new(rows.query(&self.sql, &self.parameters).map_err(Error::from));
