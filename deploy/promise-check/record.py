@@ -655,7 +655,7 @@ class Run:
             if self.now() > boss.looked + 4:
                 boss.look()
                 for user in boss.view["waiting"]:
-                    boss.order("confirm", "circle", "confirm", user)
+                    boss.order("confirm", "circle", "confirm", user, "--unverified")
                 for circle, in boss.rows("SELECT id FROM circlestore_circles WHERE closed"):
                     boss.order("close", "circle", "reopen", circle)
             change_members(boss, dice)

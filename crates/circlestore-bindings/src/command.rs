@@ -115,6 +115,8 @@ pub enum Command {
     ConfirmUser {
         user: String,
         safety_number: Option<String>,
+        #[serde(default)]
+        unverified: bool,
     },
     SetAdmin {
         user: String,

@@ -240,9 +240,13 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::ConfirmUser {
             user,
             safety_number,
+            unverified,
         } => {
-            let confirmed =
-                device.confirm_user(device.find_user(&user)?, safety_number.as_deref())?;
+            let user = device.find_user(&user)?;
+            let confirmed = match safety_number.as_deref() {
+                None if unverified => device.confirm_user_unverified(user)?,
+                number => device.confirm_user(user, number)?,
+            };
             confirmed
                 .last()
                 .map_or(Reply::Nothing, |last| last.id.into())

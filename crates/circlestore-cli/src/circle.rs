@@ -52,6 +52,9 @@ pub enum CircleCommand {
         /// Fail unless her keys have this number, which she reads out to you
         #[arg(long, value_name = "NUMBER")]
         safety_number: Option<String>,
+        /// Do without that number, although an admin could then be posing as her
+        #[arg(long, conflicts_with = "safety_number")]
+        unverified: bool,
     },
     /// Show the pass of an invited person whom you have added to circles, to give to her yourself
     Pass {
@@ -155,7 +158,8 @@ pub fn run(device: &Device, command: CircleCommand, output: Output) -> Result<()
         CircleCommand::Confirm {
             user,
             safety_number,
-        } => confirm(device, &user, safety_number.as_deref(), output),
+            unverified,
+        } => confirm(device, &user, safety_number.as_deref(), unverified, output),
         CircleCommand::Rename { circle, name } => output.queued(
             device.rename_circle(device.find_circle(&circle)?, &name)?,
             format_args!("rename {circle} to {name}"),
@@ -259,8 +263,21 @@ fn warn_of_changed_keys(device: &Device, names: &[String], output: Output) -> Re
     Ok(())
 }
 
-fn confirm(device: &Device, name: &str, safety_number: Option<&str>, output: Output) -> Result<()> {
-    let confirm = || device.confirm_user(device.find_user(name)?, safety_number);
+fn confirm(
+    device: &Device,
+    name: &str,
+    safety_number: Option<&str>,
+    unverified: bool,
+    output: Output,
+) -> Result<()> {
+    if safety_number.is_none() && !unverified {
+        output.hint("Pass --safety-number NUMBER, or else --unverified.");
+        return Err(Error::NoSafetyNumber.into());
+    }
+    let confirm = || match unverified {
+        true => device.confirm_user_unverified(device.find_user(name)?),
+        false => device.confirm_user(device.find_user(name)?, safety_number),
+    };
     let confirmed = match confirm() {
         // She has usually joined a moment ago, and this device may not have heard.
         Err(Error::NothingToConfirm(_) | Error::UnknownUser(_) | Error::WrongSafetyNumber)

@@ -50,7 +50,7 @@ pub struct Join {
     /// Use these relays, and not those in the code
     #[arg(long = "relay", value_name = "URL", value_delimiter = ',')]
     relays: Vec<String>,
-    /// Refuse a code of any other kind. Without it, all but an invite need a yes at a terminal
+    /// Refuse a code of any other kind. Without it, all but an invite need a yes at a terminal, and a script refuses them
     #[arg(long, value_name = "KIND", env = "CIRCLESTORE_EXPECT")]
     expect: Option<Expect>,
     /// Also enter the circles that a manager put you in, with the pass that she gave you
@@ -212,19 +212,6 @@ pub fn join(
             others.join(", ")
         ),
     };
-    // Nobody has said that this code is her own, and a script may show neither the text nor stderr.
-    let warning = (code.kind != CodeKind::Invite && expect == ExpectedCode::Any).then(|| {
-        format!(
-            "The code was {noun}, not an invite. {company}\n\
-             To refuse such codes, pass --expect invite. To accept one without this warning, pass --expect {}.", code.kind
-        )
-    });
-    if let Some(warning) = &warning {
-        eprintln!(
-            "{} {warning}",
-            console::style("Warning:").for_stderr().yellow().bold()
-        );
-    }
     let first_text = |sql: &str, parameters: &[Value]| -> Result<Option<String>> {
         let rows = device.query(sql, parameters)?.rows;
         Ok(rows.first().and_then(|row| row[0].as_text()).map(printable))
@@ -258,7 +245,6 @@ pub fn join(
         "device": id.to_string(),
         "kind": code.kind.name(),
         "other_devices": others,
-        "warning": warning,
         "safety_number": safety_number,
         "custodian": custodian,
     });
@@ -269,14 +255,18 @@ pub fn join(
     )
 }
 
-/// A person can be asked whether a code is her own. A script cannot, and is told in the reply which
-/// kind it had.
+/// A person can be asked whether a code is her own. A script cannot, so it takes only an invite.
 fn ask_what_is_expected(code: &Code, output: Output) -> Result<ExpectedCode> {
     let has_person =
         !output.json && std::io::stdin().is_terminal() && std::io::stderr().is_terminal();
     let question = match code.kind {
-        _ if !has_person => return Ok(ExpectedCode::Any),
-        CodeKind::Invite => return Ok(ExpectedCode::Any),
+        CodeKind::Invite => return Ok(ExpectedCode::Invite),
+        kind if !has_person => {
+            output.hint(format_args!(
+                "If this code is your own, pass --expect {kind}."
+            ));
+            return Ok(ExpectedCode::Invite);
+        }
         CodeKind::Link => {
             "This code is a link: the device that made it will read all that this one does.\n\
              Did you make it yourself, on a device of your own? [y/N] "

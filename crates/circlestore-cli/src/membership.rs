@@ -48,7 +48,7 @@ pub fn replace(
     )?;
     output.hint(
         "Her old devices work until it is used. If one may be stolen: circlestore revoke --device ID\n\
-         The managers of her circles then take her back with: circlestore circle confirm USER",
+         The managers of her circles then take her back with: circlestore circle confirm USER --safety-number NUMBER",
  );
     Ok(())
 }

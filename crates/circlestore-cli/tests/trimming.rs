@@ -66,7 +66,7 @@ fn no_write_is_lost_or_doubled_while_a_failing_cluster_trims() {
     });
 
     let newcomer = site.device("newcomer");
-    newcomer.ok(&["join", &newcomers_code]);
+    newcomer.ok(&["join", "--expect", "link", &newcomers_code]);
     let everyone = [&everyone[..], &[&newcomer]].concat();
     assert_agree(&everyone);
     assert_eq!(eve.outcome(&offline), "applied");

@@ -256,17 +256,19 @@ impl Core {
     }
 
     /// Takes a user with new keys back into every circle that this user manages. Returns the last
-    /// outbox id.
-    #[uniffi::method(default(safety_number = None))]
+    /// outbox id. It needs the safety number that she reads out, or else `unverified`.
+    #[uniffi::method(default(safety_number = None, unverified = false))]
     pub async fn confirm_user(
         &self,
         user: String,
         safety_number: Option<String>,
+        unverified: bool,
     ) -> Result<String> {
         self.queue
             .run(Command::ConfirmUser {
                 user,
                 safety_number,
+                unverified,
             })
             .await
     }

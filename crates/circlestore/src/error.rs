@@ -54,6 +54,10 @@ pub enum Error {
          else has used a replacement code in her name, so confirm nothing and tell another admin"
     )]
     WrongSafetyNumber,
+    #[error(
+        "an admin could have used this user's replacement code; ask her to read out her safety number and pass it, or else say that she is unverified"
+    )]
+    NoSafetyNumber,
     #[error("no open proposal has the id {0}; sync, and look in circlestore_proposals")]
     UnknownProposal(Position),
     #[error("{name:?} could be any of {}; use one of those ids", ids.join(", "))]
@@ -305,7 +309,7 @@ impl Error {
             Self::UnknownUser(_) => "UnknownUser",
             Self::UnknownCircle(_) => "UnknownCircle",
             Self::NothingToConfirm(_) => "NothingToConfirm",
-            Self::WrongSafetyNumber => "WrongSafetyNumber",
+            Self::WrongSafetyNumber | Self::NoSafetyNumber => "WrongSafetyNumber",
             Self::UnknownProposal(_) => "UnknownProposal",
             Self::AmbiguousName { .. } => "AmbiguousName",
             Self::ResetWouldDestroy { .. }

@@ -372,7 +372,7 @@ def recoverer(kind):
             insist(state["new"], "revoke", "--device", state["device"])
             insist(state["new"], "sync")
         elif rows("ada", f"SELECT 1 FROM circlestore_waiting WHERE circle = '{state['ward']}'"):
-            insist("ada", "circle", "confirm", state["user"])
+            insist("ada", "circle", "confirm", state["user"], "--unverified")
         insist("ada", "sync")
     def check(state):
         secret = write("ada", state)
@@ -490,7 +490,7 @@ for device, follower in followers.items():
 together([(lambda it: insist(it, "sync"), it) for it in TEAM + OTHERS])
 for follower in followers.values():
     follower.kill()
-insist("newcomer", "join", insist("ada", "link")["code"])
+insist("newcomer", "join", "--expect", "link", insist("ada", "link")["code"])
 together([(record_ending, it) for it in ["ada", "newcomer"] + TEAM + OTHERS])
 note("truth", "newcomer", items=rows("newcomer", "SELECT token, who, n, count(*) FROM item GROUP BY who, n, token"),
      marks=rows("newcomer", "SELECT token FROM mark"), notes=rows("newcomer", "SELECT token FROM note"),

@@ -161,7 +161,7 @@ insist("ada", "restart", "--end")
 insist("ada", "sync")
 for it in followers.values():
     it.kill()
-insist("newcomer", "join", insist("w1", "link")["code"])
+insist("newcomer", "join", "--expect", "link", insist("w1", "link")["code"])
 together([(record_ending, it) for it in EVERYONE + ["newcomer"]])
 note("truth", "newcomer", **{name: rows("newcomer", sql) for name, sql in {
     "items": "SELECT token, added FROM item", "totals": "SELECT * FROM total", "recent": "SELECT * FROM recent", "format": FORMAT,

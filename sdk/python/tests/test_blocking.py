@@ -199,7 +199,7 @@ class Blocking(RelayCase):
         self.ada.saved(replacement.id)
         new = self.enterContext(Device.join(self.folder / "new", replacement.code, expect="replacement"))
         vault = self.enterContext(Device.join(self.folder / "vault", paper.code, expect="paper"))
-        self.assertEqual(vault.verdict(vault.confirm_user("Bo")).state, "applied")
+        self.assertEqual(vault.verdict(vault.confirm_user("Bo", unverified=True)).state, "applied")
         new.sync()
         self.assertEqual(new.query("SELECT name FROM circlestore_circles"), [{"name": "Own"}])
 

@@ -230,8 +230,11 @@ export class Device {
     return this.#run("nameCustodian", { name });
   }
 
-  /** Takes a user with new keys back into every circle that this user manages. Returns the last outbox id. */
-  confirmUser(user: string, options: { safetyNumber?: string } = {}): Promise<string> {
+  /**
+   * Takes a user with new keys back into every circle that this user manages. Returns the last outbox id.
+   * It needs the safety number that she reads out, or else `unverified`.
+   */
+  confirmUser(user: string, options: { safetyNumber?: string; unverified?: boolean } = {}): Promise<string> {
     return this.#run("confirmUser", { user }, options);
   }
 

@@ -47,16 +47,13 @@ fn join_says_which_kind_of_code_it_had_and_refuses_the_one_that_was_not_expected
         cleo.error(&["join", "--expect", "invite", &link]),
         "WrongKindOfCode"
     );
-    let mut insisting = cleo.plain(&["join", &link]);
-    let ran = insisting.env("CIRCLESTORE_EXPECT", "invite").output();
-    assert!(!ran.unwrap().status.success());
-    let second = cleo.ok(&["join", &link]);
+    assert_eq!(cleo.error(&["join", &link]), "WrongKindOfCode");
+    let second = cleo.ok(&["join", "--expect", "link", &link]);
     assert_eq!(
         (&second["kind"], &second["other_devices"]),
         (&json!("link"), &json!([first["device"]]))
     );
     let ghosts = first["device"].as_str().unwrap();
-    assert!(first["warning"].is_null() && second["warning"].as_str().unwrap().contains(ghosts));
     let checked = cleo.ok(&["doctor"]);
     assert_eq!(
         (&checked["linked_by"], &checked["other_devices"]),
@@ -64,7 +61,7 @@ fn join_says_which_kind_of_code_it_had_and_refuses_the_one_that_was_not_expected
     );
     assert!(cleo.text(&["doctor"]).contains(ghosts));
     assert!(
-        cleo.text(&["join", &link])
+        cleo.text(&["join", "--expect", "link", &link])
             .contains(first["device"].as_str().unwrap())
     );
 

@@ -243,7 +243,8 @@ fn a_join_that_is_killed_again_and_again_enrols_one_device_with_everything() {
             site.device(&format!("phone{number}")),
             ada.field(&["link"], "code"),
         );
-        let (joined, kills) = despite_kills(&phone, &["join", &code], &mut random);
+        let (joined, kills) =
+            despite_kills(&phone, &["join", "--expect", "link", &code], &mut random);
         assert!(kills > 0 && joined.ok()["user"] == ada.status()["user"]);
         assert_eq!((phone.count("item"), phone.count("note")), (10_000, 20));
         assert_agree(&[&ada, &phone]);

@@ -259,7 +259,7 @@ fn a_paper_key_that_stays_in_the_outbox_is_printed() {
     ada.ok(&["relays", &relay.url]);
     ada.sync();
     site.device("again")
-        .ok(&["join", &code, "--relay", &relay.url]);
+        .ok(&["join", "--expect", "paper", &code, "--relay", &relay.url]);
 }
 
 #[test]
@@ -269,7 +269,10 @@ fn a_store_whose_init_was_cut_short_can_still_get_its_custodian() {
     let ada = site.store(&relay.url, NOTES);
     let code = ada.field(&["paper-key", "--custodian", "vault"], "code");
     let vault = site.device("vault");
-    assert_eq!(vault.field(&["join", &code], "custodian"), "vault");
+    assert_eq!(
+        vault.field(&["join", "--expect", "paper", &code], "custodian"),
+        "vault"
+    );
 }
 
 #[test]

@@ -75,6 +75,8 @@ fn carry_on(site: &Site, facts: &Value, relay: &Relay) {
     let spare = site.device("spare");
     spare.ok(&[
         "join",
+        "--expect",
+        "paper",
         facts["paper_key"].as_str().unwrap(),
         "--relay",
         &relay.url,
@@ -196,7 +198,7 @@ fn a_paper_key_works_as_a_person_might_type_it_and_a_later_version_is_named() {
         .replace('-', " ")
         .replace('0', "O")
         .replace('1', "l");
-    spare.ok(&["join", &typed]);
+    spare.ok(&["join", "--expect", "paper", &typed]);
 }
 
 /// The files that hold data, and their bytes. SQLite and the locks make the others as they need them.

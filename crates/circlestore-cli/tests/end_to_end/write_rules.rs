@@ -85,7 +85,11 @@ fn an_author_keeps_her_rows_on_a_new_phone_and_her_name_after_she_has_left() {
 
     let again = ada.enrol(&["invite", "--replace", "ben"], "new phone");
     ada.sync();
-    ada.change(&["circle", "confirm", "ben"]);
+    assert_eq!(
+        ada.error(&["circle", "confirm", "ben"]),
+        "WrongSafetyNumber"
+    );
+    ada.change(&["circle", "confirm", "ben", "--unverified"]);
     again.sync();
     again.write("UPDATE note SET body = 'mine'");
     again.sync();

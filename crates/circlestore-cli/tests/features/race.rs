@@ -245,7 +245,12 @@ impl Race<'_> {
             self.site.file("key", [0xa7; 32]),
         );
         let run = |words: &[&str]| joiner.ok(&[words, &["--key-file", &key]].concat());
-        run(&["join", &self.ben.field(&["link"], "code")]);
+        run(&[
+            "join",
+            "--expect",
+            "link",
+            &self.ben.field(&["link"], "code"),
+        ]);
         run(&[
             "local",
             &format!(

@@ -187,7 +187,8 @@ impl Device {
         let device = Self {
             folder: self.folder.with_file_name(folder),
         };
-        device.ok(&["join", &self.field(making_code, "code")]);
+        let code = self.field(making_code, "code");
+        device.ok(&["join", "--expect", code.split('_').nth(1).unwrap(), &code]);
         self.sync();
         device
     }

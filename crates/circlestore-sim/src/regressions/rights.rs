@@ -69,10 +69,9 @@ fn a_returning_managers_add_applies_if_she_was_confirmed_just_before_she_heard_o
         let returned = world.phones.len() - 1;
 
         world.take_offline(returned);
-        world.change(
-            FOUNDER,
-            |device| Ok(device.confirm_user(nurse, None)?[0].id),
-        )?;
+        world.change(FOUNDER, |device| {
+            Ok(device.confirm_user_unverified(nurse)?[0].id)
+        })?;
         world.settle()?;
         let add = world.queue(returned, |device| {
             device.add_members(circle, &[hired], false)

@@ -74,14 +74,24 @@ impl Device {
     /// Takes a user whose keys have changed back into every circle that this user manages and that
     /// is waiting for her, in the role that she had. There is one outbox item for each circle.
     ///
-    /// Ask her first, in person or by a call. If she reads out her safety number, pass it, and the
-    /// call fails unless those are the keys that this device has for her. A confirmation is for
+    /// Ask her first, in person or by a call. Pass the safety number that she reads out: the
+    /// call fails unless it is that of the keys that this device has for her. A confirmation is for
     /// those keys only, and is rejected if they change again before it is saved.
     pub fn confirm_user(
         &self,
         user: UserId,
         safety_number: Option<&str>,
     ) -> Result<Vec<Confirmation>> {
+        self.confirm(user, Some(safety_number.ok_or(Error::NoSafetyNumber)?))
+    }
+
+    /// As [`Self::confirm_user`], with no safety number. If an admin has used the user's replacement
+    /// code herself, this lets her read those circles.
+    pub fn confirm_user_unverified(&self, user: UserId) -> Result<Vec<Confirmation>> {
+        self.confirm(user, None)
+    }
+
+    fn confirm(&self, user: UserId, safety_number: Option<&str>) -> Result<Vec<Confirmation>> {
         let sql = "SELECT waiting.circle, keys_changed, safety_number
                    FROM circlestore_waiting AS waiting
                    JOIN circlestore_users ON id = waiting.user

@@ -177,7 +177,7 @@ impl Story {
             }
             (22..24, _) => {
                 self.removals.retain(|(_, it), _| *it != user);
-                let confirmations = device.confirm_user(user, None)?;
+                let confirmations = device.confirm_user_unverified(user)?;
                 (self.adds).extend(confirmations.iter().map(|it| (who, it.id)));
                 format!("confirms u{index}")
             }

@@ -170,9 +170,12 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Names a custodian, who reads every circle, and makes her paper key. Only before the first invite or circle. */
     suspend fun nameCustodian(name: String): Invitation = acquired { core.nameCustodian(name) }
 
-    /** Takes a user with new keys back into every circle that this user manages. Returns the last outbox id. */
-    suspend fun confirmUser(user: String, safetyNumber: String? = null): String = dispatched {
-        core.confirmUser(user, safetyNumber)
+    /**
+     * Takes a user with new keys back into every circle that this user manages. Returns the last outbox id.
+     * It needs the safety number that she reads out, or else `unverified`.
+     */
+    suspend fun confirmUser(user: String, safetyNumber: String? = null, unverified: Boolean = false): String = dispatched {
+        core.confirmUser(user, safetyNumber, unverified)
     }
 
     /** Appoints a user as an admin, or stands her down. Only an admin may. */
