@@ -24,8 +24,11 @@ pub struct Init {
     )]
     relays: Vec<String>,
     /// SQLite DDL; any INSERT statements in it become the store's first rows
-    #[arg(long, value_name = "FILE", required_unless_present = "from")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["from", "no_tables"])]
     schema: Option<PathBuf>,
+    /// Start with no tables, for an app whose migrations make them all
+    #[arg(long, conflicts_with_all = ["schema", "from"])]
+    no_tables: bool,
     /// An existing SQLite database, whose rows the store starts with. It is only read. Its schema
     /// becomes the store's, unless --schema gives another
     #[arg(long, value_name = "FILE")]
@@ -75,6 +78,7 @@ pub fn init(
     Init {
         relays,
         schema,
+        no_tables: _,
         from,
         user,
         token,
@@ -84,9 +88,9 @@ pub fn init(
 ) -> Result<()> {
     let new = NewStore {
         relays,
-        schema: schema.map_or(Ok(String::new()), |it| input::file(&it))?,
+        schema: schema.map_or(Ok(String::new()), |it| input::schema(&it))?,
         user,
-        token,
+        token: token.map(|it| it.trim_start_matches('\u{feff}').trim().to_owned()),
     };
     let (path, options) = (&folder.path, folder.options()?);
     let device = match &from {

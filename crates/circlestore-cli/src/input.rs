@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use circlestore::{Error, schema::Schema};
+
 use crate::{CommandFailure, Result};
 
 pub fn file(path: &Path) -> Result<String> {
@@ -9,6 +11,12 @@ pub fn file(path: &Path) -> Result<String> {
         path: path.into(),
         source,
     })
+}
+
+pub fn schema(path: &Path) -> Result<String> {
+    let sql = file(path)?;
+    Schema::proofread(&sql).map_err(Error::from)?;
+    Ok(sql)
 }
 
 pub fn stdin() -> Result<String> {

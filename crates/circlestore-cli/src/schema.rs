@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::{Output, Result, input, output::counted};
 
 pub fn check(file: &Path, output: Output) -> Result<()> {
-    let sql = input::file(file)?;
+    let sql = input::schema(file)?;
     let schema = Schema::check(&Schema::flatten(&sql)).map_err(Error::from)?;
     let notes = Schema::notes(&sql);
     let listed: String = notes.iter().map(|note| format!("{note}\n\n")).collect();

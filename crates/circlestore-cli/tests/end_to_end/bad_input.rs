@@ -362,3 +362,39 @@ fn a_device_names_a_relay_that_talks_nonsense_and_keeps_its_writes() {
     ada.sync();
     assert_eq!(ada.outcome(&write), "applied");
 }
+
+#[test]
+fn a_file_that_sqlite_would_misread_is_refused_with_the_cause() {
+    let site = Site::new();
+    let relay = site.relay();
+    let (ada, file) = (site.device("ada"), site.path("file.sql"));
+    let init = ["init", "--relay", &relay.url, "--user", "ada"];
+    ada.ok(&[&init[..], &["--no-tables"]].concat());
+    let path = file.to_str().unwrap();
+    for (text, cause) in [
+        ("", "no statement"),
+        ("\u{feff}-- to do\r\n;", "no statement"),
+        ("-- notes\rCREATE TABLE a (b);\r", "carriage return"),
+        (
+            "CREATE TABLE a (b);\r-- more\rCREATE TABLE c (d);",
+            "carriage return",
+        ),
+        (
+            "CREATE TABLE a (b\u{a0}TEXT\u{a0}PRIMARY KEY)",
+            "no-break space",
+        ),
+    ] {
+        std::fs::write(&file, text).unwrap();
+        for ran in [
+            ada.run(&["migrate", path]),
+            ada.run(&["schema", "check", path]),
+            (site.device("ben")).run(&[&init[..], &["--schema", path]].concat()),
+        ] {
+            assert_eq!(ran.error(), "UnsupportedSchema", "{text:?}");
+            assert!(ran.stdout.contains(cause), "{text:?}: {}", ran.stdout);
+        }
+    }
+    let unusual = "/* -- \r */ CREATE TABLE a (\"b\u{a0}c\" DEFAULT '\u{a0}');\r-- the end\r";
+    std::fs::write(&file, unusual).unwrap();
+    ada.change(&["migrate", path]);
+}

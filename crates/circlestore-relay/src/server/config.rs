@@ -138,7 +138,8 @@ fn parse_http_url(text: &str) -> Result<url::Url, &'static str> {
 }
 
 fn read_token(path: &Path) -> io::Result<String> {
-    let token = std::fs::read_to_string(path)?.trim().to_owned();
+    let text = std::fs::read_to_string(path)?;
+    let token = text.trim_start_matches('\u{feff}').trim().to_owned();
     if token.is_empty() {
         Err(io::ErrorKind::UnexpectedEof.into())
     } else {

@@ -105,6 +105,21 @@ impl Problem {
                 MUST_INSTALL,
                 "look for a stray character, or a quote or a comment that is never closed",
             ),
+            Self::NoStatement => unsupported(
+                "the text has no statement",
+                "it would seem to apply, and change nothing",
+                "check that this is the right file, and that it has been saved",
+            ),
+            Self::CommentRunsOn => unsupported(
+                "this comment's line ends in a carriage return alone",
+                "SQLite would take the lines after it for part of the comment",
+                "save the file with LF or CRLF line ends",
+            ),
+            Self::UnusualSpace => unsupported(
+                "this is a no-break space, or another that is not a plain one",
+                "SQLite would take it and the words around it for one name",
+                "type a plain space in its place, or quote the name if it is meant",
+            ),
             Self::InvalidSql(message) => {
                 unsupported(message, MUST_INSTALL, "correct the statement")
             }

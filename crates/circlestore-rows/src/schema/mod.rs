@@ -46,6 +46,7 @@ mod parse;
 mod past;
 mod private_names;
 mod problem;
+mod proofreading;
 mod report;
 mod rewrite;
 mod scratch;

@@ -31,6 +31,9 @@ pub(super) enum Problem {
     NoPrimaryKey,
 
     Unreadable,
+    NoStatement,
+    CommentRunsOn,
+    UnusualSpace,
     /// The message of SQLite or of the parser.
     InvalidSql(String),
     /// The limit that was passed.

@@ -137,6 +137,10 @@ impl Device {
         fill: impl FnOnce(Founding<'_>) -> Result<()>,
     ) -> Result<Self> {
         check_name(&new.user)?;
+        // An imported schema is as SQLite has read it, and an empty one is for an app that migrates.
+        if !has_rows && !new.schema.is_empty() {
+            Schema::proofread(&new.schema)?;
+        }
         let file = Schema::flatten(&new.schema);
         Schema::check(&file)?;
         let (schema, _) = Schema::split(&file);

@@ -131,10 +131,14 @@ impl Device {
     /// As [`Self::migrate`]. With [`Allow::DESTROY`] it may erase data in every circle, seen or
     /// not.
     pub fn migrate_with(&self, ddl: &str, Allow { destroy }: Allow) -> Result<WriteId> {
-        let ddl = &*Schema::prepare_migration(ddl, self.0.entropy.unix_ms());
+        let (written, ddl) = (
+            ddl,
+            &*Schema::prepare_migration(ddl, self.0.entropy.unix_ms()),
+        );
         if ddl.len() > limits::WRITE_BYTES {
             return Err(Error::WriteTooLarge(ddl.len()));
         }
+        Schema::proofread(written)?;
         let salt = self.random().bytes();
         self.enqueue(|database, id| {
             membership::require_admin(database)?;

@@ -1,0 +1,49 @@
+//! Slips that an editor leaves in a file of SQL, and that SQLite would read as something else with no error.
+//!
+//! Only a file's author is held to this, so it decides no verdict.
+
+use super::{
+    Schema, SchemaErrors, parse::source::SchemaSource, problem::Problem, report::ProblemReport,
+};
+
+impl Schema {
+    /// Fails if a schema or a migration has no statement, hides one in a comment by its line ends, or has a
+    /// name that only looks like two words.
+    pub fn proofread(sql: &str) -> Result<(), SchemaErrors> {
+        let (source, mut report) = (SchemaSource::new(sql), ProblemReport::default());
+        let mut gap_start = 0;
+        let tokens = source.whole().tokens.iter().map(|it| (it.start, it.end));
+        for (start, end) in tokens.chain([(sql.len(), sql.len())]) {
+            if let Some(at) = return_in_a_comment(&sql[gap_start..start]) {
+                report.add(gap_start + at, Problem::CommentRunsOn);
+            }
+            let token = &sql[start..end];
+            if !token.ends_with(['\'', '"', '`', ']'])
+                && let Some(at) = token.find(|it: char| it.is_whitespace() || it == '\u{200b}')
+            {
+                report.add(start + at, Problem::UnusualSpace);
+            }
+            gap_start = end;
+        }
+        if report.is_clean() && source.problems.is_empty() && source.statements().is_empty() {
+            report.add(0, Problem::NoStatement);
+        }
+        report.conclude(sql)
+    }
+}
+
+/// Where a `--` comment goes on past a carriage return, in text that holds only comments and spaces.
+fn return_in_a_comment(gap: &str) -> Option<usize> {
+    let mut at = 0;
+    while let Some(offset) = gap[at..].find(['-', '/']) {
+        at += offset;
+        let is_a_line = gap[at..].starts_with("--");
+        let ending = if is_a_line { "\n" } else { "*/" };
+        let comment = gap[at..].split_inclusive(ending).next()?;
+        if is_a_line && let Some(offset) = comment.trim_end().find('\r') {
+            return Some(at + offset);
+        }
+        at += comment.len();
+    }
+    None
+}
