@@ -38,7 +38,6 @@ fn each_command_prints_its_documented_shape() {
             "device",
             "kind",
             "other_devices",
-            "warning",
             "safety_number",
             "custodian"
         ]
