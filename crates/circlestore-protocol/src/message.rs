@@ -204,9 +204,6 @@ pub enum ToRelay {
         /// About how long the probe waited for the device's own work, and not for the network.
         busy_ms: u32,
     },
-    /// From version 6: the device has no roster change left to give back in the open restart. A restored relay
-    /// that has been waiting for it goes on. There is no answer.
-    ChangesGivenBack,
     /// Says what the device has of a log that may have lost its end. Answered by `Standing`.
     Report(Box<crate::Report>),
 }
@@ -301,8 +298,7 @@ pub enum Refusal {
     OverBudget(Budget),
     /// From version 6. It would raise the store to a format that some relay does not read yet.
     RelaysOutdated,
-    /// From version 6. The log may have lost its end, so what is new waits until the admins' and the
-    /// managers' devices have shown that it has not, or until a restart.
+    /// The log may have lost its end, so the entry must wait. A [`Standing`](crate::Standing) says for what.
     Restored,
     /// There may be a migration at this position, which the device must fold first. It then converts the write.
     UnreadMigration(Position),

@@ -226,6 +226,11 @@ pub struct Standing {
     pub store: StoreStanding,
     /// Its history and the log's are the same up to here, which is at most its roster cursor.
     pub shared: Position,
+    /// Where the log had ended before the first loss that the device has not followed. The log has every
+    /// entry up to here or to `shared`, whichever is less, that the device takes to be in it.
+    pub intact: Position,
+    /// The lowest cut of the store's resumes that it has not followed, or `shared` if that is less.
+    pub cut: Position,
     /// The rosters whose changes after these positions it should return.
     pub wanted: Vec<(Audience, Position)>,
     /// The resumes that it may sign as they are.

@@ -23,6 +23,9 @@ pub(crate) struct Metrics {
     pub resting_devices: Gauge,
     pub open_stores: Gauge,
     pub stopped_stores: Gauge,
+    pub stores_awaiting_restart: Gauge,
+    pub recovery_reports: Counter,
+    pub resumes: Counter,
     pub saved: Counter,
     pub throttled: Counter,
     pub throttled_users: ThrottledUsers,
@@ -76,6 +79,21 @@ impl Metrics {
                 r,
                 "stopped_stores",
                 "Stores stopped by a damaged or rolled-back log",
+            ),
+            stores_awaiting_restart: new(
+                r,
+                "stores_awaiting_restart",
+                "Open stores that may have lost the end of their log, and wait for an admin",
+            ),
+            recovery_reports: new(
+                r,
+                "recovery_reports",
+                "Times that a device has said what it has of such a log",
+            ),
+            resumes: new(
+                r,
+                "resumes",
+                "Stores and circles that this relay's sequencers have resumed",
             ),
             saved: new(r, "saved_entries", "Entries that this relay appended"),
             refused: new(

@@ -131,9 +131,10 @@ pub(crate) async fn close_idle_stores(stores: Weak<OpenStores>, host: Arc<dyn Ho
         let Some(stores) = stores.upgrade() else {
             return;
         };
-        stores
-            .slots
-            .lock()
-            .retain(|_, slot| is_in_use(slot) || !slot.was_idle.swap(true, Ordering::Relaxed));
+        let holds_reports =
+            |slot: &StoreSlot| slot.store.get().is_some_and(|it| it.log.holds_reports());
+        stores.slots.lock().retain(|_, slot| {
+            is_in_use(slot) || holds_reports(slot) || !slot.was_idle.swap(true, Ordering::Relaxed)
+        });
     }
 }

@@ -2,11 +2,11 @@
 //! back.
 
 use circlestore_protocol::{
-    Audience, DeviceId, Entry, Position, Rosters, StoreId, Wrap,
+    Audience, DeviceId, Entry, Extended, Position, Rosters, SourceState, StoreId, Term, Wrap,
     codec::{decode, digest},
     message::{EntryReceipt, Mark, PositionedEntry},
 };
-use serde::{Deserialize, Serialize, Serializer, ser::SerializeTuple};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeTuple};
 
 /// What a record and a wrap take in memory beside their encodings, with their places in the
 /// indexes.
@@ -14,6 +14,9 @@ pub(crate) const RECORD_WEIGHT: usize = 560;
 
 /// A hash of a store's whole log up to one record. It catches damage and mix-ups; signatures catch
 /// forgery.
+///
+/// Its first half is the link of the record's [`Mark`], which the sequencer replaces by a stamp. The
+/// second half changes with it, so that the exclusive or of the two is still that of the hash's halves.
 pub type LogHash = [u8; 16];
 
 /// The end of a log.
@@ -60,8 +63,34 @@ impl RecordStream {
     }
 }
 
+/// The key of a log's stamps. No device is ever sent it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StampSecret(pub [u8; 32]);
+
+impl std::fmt::Debug for StampSecret {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("StampSecret")
+    }
+}
+
+/// What a record tells relays beside its entry. Few records have one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordNote {
+    /// Its position, if it comes after records that have been lost. It is then a roster change that a
+    /// device has returned, or the store's resume.
+    pub position: Option<Position>,
+    /// Which of those two it is.
+    pub is_returned: bool,
+    /// They replace the log's terms from the first of these on.
+    pub terms: Vec<Term>,
+    /// In the first record that has a stamp.
+    pub secret: Option<StampSecret>,
+    /// With a source's first pin: the audience's state at the cut.
+    pub source_state: Option<SourceState>,
+}
+
 /// An admitted entry.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Record {
     /// The log that it was appended to. An engine appends it to no other.
     pub previous: Tip,
@@ -73,10 +102,34 @@ pub struct Record {
     /// When it was admitted, in seconds since 1970, by its sequencer's clock. Audits and daily
     /// budgets read it.
     pub saved_at: u64,
+    /// It is encoded with `saved_at`, so that a record which has none keeps the bytes of version 6.
+    pub note: Option<Box<RecordNote>>,
     /// The entry, with no part hidden.
     pub entry: Entry,
     /// The hash of the store's id and all of the above.
     pub link: LogHash,
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.fields(), self.link).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (previous, priors, ends, Extended(saved_at, note), entry, link) =
+            Deserialize::deserialize(deserializer)?;
+        Ok(Self {
+            previous,
+            priors,
+            ends,
+            saved_at,
+            note,
+            entry,
+            link,
+        })
+    }
 }
 
 impl Record {
@@ -94,6 +147,7 @@ impl Record {
             priors,
             ends,
             saved_at,
+            note: None,
             entry,
             link: LogHash::default(),
         };
@@ -101,9 +155,27 @@ impl Record {
         record
     }
 
+    /// The same record with a note.
+    pub fn with_note(mut self, store: StoreId, note: RecordNote) -> Self {
+        if note != RecordNote::default() {
+            self.note = Some(note.into());
+            self.link = self.hash(store);
+        }
+        self
+    }
+
+    /// Gives its mark another link, and keeps it intact.
+    pub(crate) fn set_mark(&mut self, mark: Mark) {
+        let (first, second) = self.link.split_at_mut(mark.link.len());
+        for ((old, check), new) in first.iter_mut().zip(second).zip(mark.link) {
+            *check ^= std::mem::replace(old, new) ^ new;
+        }
+    }
+
     /// Its place in the log.
     pub fn position(&self) -> Position {
-        self.previous.position.next()
+        let noted = self.note.as_ref().and_then(|note| note.position);
+        noted.unwrap_or(self.previous.position.next())
     }
 
     /// The log that ends with it.
@@ -116,7 +188,11 @@ impl Record {
 
     /// Whether it is as the sequencer made it.
     pub fn is_intact(&self, store: StoreId) -> bool {
-        self.link == self.hash(store)
+        let folded = |link: LogHash| {
+            let link = u128::from_le_bytes(link);
+            (link ^ (link >> 64)) as u64
+        };
+        folded(self.link) == folded(self.hash(store))
     }
 
     /// Whether `bytes` are a record from before format 5 was declared stable. Such a log has the same number,
@@ -173,19 +249,18 @@ impl Record {
     }
 
     fn hash(&self, store: StoreId) -> LogHash {
-        prefix(
-            &digest(
-                "record",
-                &(
-                    store,
-                    self.previous,
-                    &self.priors,
-                    &self.ends,
-                    self.saved_at,
-                    &self.entry,
-                ),
-            )
-            .0,
+        prefix(&digest("record", &(store, self.fields())).0)
+    }
+
+    /// All that comes before the link.
+    fn fields(&self) -> impl Serialize {
+        let saved_at = Extended(self.saved_at, self.note.as_ref());
+        (
+            self.previous,
+            &self.priors,
+            &self.ends,
+            saved_at,
+            &self.entry,
         )
     }
 }
@@ -271,6 +346,6 @@ pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("every sequence has a known length")
 }
 
-fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
+pub(crate) fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
     std::array::from_fn(|index| bytes[index])
 }

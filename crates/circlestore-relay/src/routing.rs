@@ -4,13 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use circlestore_protocol::{
-    DeviceId, Position, PublicKeys, StoreId, Submission,
+    DeviceId, Position, PublicKeys, Report, Standing, StoreId, Submission,
     message::{EntryReceipt, Refusal},
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::limits::RelayLoad;
+use crate::{limits::RelayLoad, state::Halts};
 
 /// What a session asks of a sequencer, which believes it: only relays may send one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,26 @@ pub enum Request {
     },
     /// Let this device open the store's closed epoch.
     AskReservation(DeviceId),
+    /// Take note of what a device has of a log that may have lost its end.
+    Report {
+        /// The device, which has signed its session's challenge. It need not be in the roster.
+        device: DeviceId,
+        /// What its relay has found of [`Report::roster`].
+        mark: MarkCheck,
+        /// The report.
+        report: Box<Report>,
+    },
+}
+
+/// Whether a log has the record that a device's mark is of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MarkCheck {
+    /// It has, or had until it was trimmed.
+    OnTheLog,
+    /// Its position is beyond the log's end, or in a part that has been lost.
+    Lacking,
+    /// The log has another record there.
+    Forked,
 }
 
 /// Whether what an entry relies on is safe from trimming: a manifest's
@@ -53,7 +73,7 @@ impl Holding {
 }
 
 /// What a sequencer says, once all that it rests on is durable.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SequencerAnswer {
     /// The entry is in the log.
     Saved(EntryReceipt),
@@ -69,6 +89,8 @@ pub enum SequencerAnswer {
         /// 0 if the reservation is the device's. Otherwise when to ask again, in milliseconds.
         retry_ms: u32,
     },
+    /// Answers [`Request::Report`]. The asker makes the halts durable.
+    Standing(Box<Standing>, Box<Halts>),
 }
 
 /// An answer to come. If its sender is dropped, nobody knows whether the entry was saved: the

@@ -11,7 +11,7 @@ use crate::{
     engine::{Batch, Engine, EngineError, LogRange, RECEIPTS, Upload},
     log::{replay, usable_state},
     record::{Record, RecordStream, Tip},
-    state::{CopyMark, LogState, RestoreGate, TrimPoints},
+    state::{CopyMark, LogState, TrimPoints},
 };
 use TransferError::{Damaged, Destination, Diverged, Incomplete, LostChunk, Source};
 
@@ -67,8 +67,7 @@ pub async fn transfer(
 
 /// As [`transfer`], from a backup that may lack the end of the log.
 ///
-/// The destination's relays then take no write until the admins' and the managers' devices have shown that
-/// nothing is missing, or an admin has restarted the store.
+/// The store is then stopped: its relays take nothing until an admin has resumed it.
 pub async fn restore(
     store: StoreId,
     backup: &dyn Engine,
@@ -77,14 +76,11 @@ pub async fn restore(
     copy(store, backup, destination, true).await
 }
 
-/// Makes a store wait as [`restore`] does, because its engine may have lost the end of its log. No relay
+/// Stops a store as [`restore`] does, because its engine may have lost the end of its log. No relay
 /// may be running.
 pub async fn mark_as_restored(store: StoreId, engine: &dyn Engine) -> Result<(), TransferError> {
     let (mut trim_points, state) = read_state(store, engine).await?;
-    trim_points.gate = Some(RestoreGate::after_restore(
-        &state,
-        trim_points.gate.as_ref(),
-    ));
+    trim_points.halts.stop(&state);
     engine
         .raise_trim_points(store, trim_points.version, trim_points.encode(), None)
         .await
@@ -150,7 +146,7 @@ async fn copy(
             through: end.position,
         });
         if may_lack_its_end {
-            finished.gate = Some(RestoreGate::after_restore(&state, finished.gate.as_ref()));
+            finished.halts.stop(&state);
         }
         destination
             .raise_trim_points(store, version, finished.encode(), anchor)
@@ -368,7 +364,9 @@ impl Transfer<'_> {
                 .map(|(_, manifest)| manifest);
             for listing in &checkpoints.listings {
                 let position = listing.position;
-                if trim_points.stands_on(audience, position) || first_rows == Some(position) {
+                let is_only_copy =
+                    [first_rows, state.source_checkpoint(audience)].contains(&Some(position));
+                if trim_points.stands_on(audience, position) || is_only_copy {
                     for hash in listing.chunks.iter() {
                         if !self.make_sure_of(listing.publisher, *hash).await? {
                             lost.get_or_insert(position);

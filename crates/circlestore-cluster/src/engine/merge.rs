@@ -102,7 +102,7 @@ impl OpenLogs {
                 Sequel::Trimmed(start) => return Err(Fault::Behind(start)),
                 Sequel::End { .. } => break,
             };
-            reached.0 += batch.len() as u64;
+            reached = batch.last().map_or(reached, |it| it.record.position());
             search.in_batch(&batch, &mut page.items);
             page = cut(search, page);
         }

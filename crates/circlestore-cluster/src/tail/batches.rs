@@ -6,10 +6,10 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use circlestore_protocol::{DeviceId, Entry, Position};
+use circlestore_protocol::{DeviceId, Entry, Extended, Position};
 use circlestore_relay::{
     engine::Batch,
-    record::{FiledWrap, FullRecord, LogHash, Record, Tip},
+    record::{FiledWrap, FullRecord, LogHash, Record, RecordNote, Tip},
 };
 use etcd_client::KeyValue;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use crate::{
 struct Following<'a> {
     priors: Cow<'a, [Position]>,
     ends: Cow<'a, [DeviceId]>,
-    saved_at: u64,
+    saved_at: Extended<Cow<'a, RecordNote>>,
     entry: Cow<'a, Entry>,
     link: LogHash,
     wraps: Cow<'a, [FiledWrap]>,
@@ -38,7 +38,10 @@ pub(super) fn pack_batch(batch: &Batch, format: i64) -> Vec<u8> {
     let records = batch.iter().map(|full| Following {
         priors: Cow::Borrowed(&full.record.priors),
         ends: Cow::Borrowed(&full.record.ends),
-        saved_at: full.record.saved_at,
+        saved_at: Extended(
+            full.record.saved_at,
+            full.record.note.as_deref().map(Cow::Borrowed),
+        ),
         entry: Cow::Borrowed(&full.record.entry),
         link: full.record.link,
         wraps: Cow::Borrowed(&full.wraps),
@@ -56,7 +59,8 @@ pub(super) fn unpack_batch(kept: &KeyValue) -> Result<Batch, Fault> {
             previous,
             priors: it.priors.into_owned(),
             ends: it.ends.into_owned(),
-            saved_at: it.saved_at,
+            saved_at: it.saved_at.0,
+            note: it.saved_at.1.map(|note| note.into_owned().into()),
             entry: it.entry.into_owned(),
             link: it.link,
         };

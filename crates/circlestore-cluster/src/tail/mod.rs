@@ -294,7 +294,9 @@ fn full_records_after<'a>(
     let mut full_records = Batch::new();
     for batch in batches {
         for full_record in batches::unpack_batch(batch)? {
-            if full_record.record.previous.position.0 == after.0 + full_records.len() as u64 {
+            let reached = full_records.last().map_or(after, |it| it.record.position());
+            let record = &full_record.record;
+            if (record.previous.position..record.position()).contains(&reached) {
                 full_records.push(full_record);
             }
         }

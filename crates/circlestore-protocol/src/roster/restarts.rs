@@ -97,6 +97,13 @@ impl Restarts {
         require(changes_something, Denial::Unchanged)
     }
 
+    /// Ends the one that is open, if any is.
+    pub(super) fn end(&mut self, position: Position) {
+        if let Some(latest) = self.0.last_mut() {
+            latest.until.get_or_insert(position);
+        }
+    }
+
     pub(super) fn enact(&mut self, entry: &VerifiedEntry, step: RestartStep, position: Position) {
         let begun = |stage| Restart {
             id: entry.stamp.id,

@@ -13,6 +13,8 @@ use crate::{
 pub struct Resumption {
     /// Where it is.
     pub position: Position,
+    /// The position of the change before it in the same roster.
+    pub previous: Position,
     /// The device that signed it.
     pub author: DeviceId,
     /// Whether that was an admin's or a manager's. The source's checkpoint then needs no vouch.
@@ -236,6 +238,7 @@ impl Rosters {
         let is_countersigned = self.may_countersign(author, audience, position);
         if let (Audience::Store, RecoveryChange::Resume(resume)) = (audience, change) {
             self.store.drop_migrations_after(resume.cut);
+            self.store.restarts.end(position);
             if !self.store.rules().logs_have_terms {
                 (self.store.formats).push((position, crate::StoreFormat::SEVEN));
             }
@@ -248,6 +251,7 @@ impl Rosters {
                 record.epochs.close(position);
                 record.recoveries.resumes.push(Resumption {
                     position,
+                    previous: record.chain.last(),
                     author,
                     is_countersigned,
                     resume,

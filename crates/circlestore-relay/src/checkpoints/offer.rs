@@ -100,11 +100,11 @@ pub(crate) fn latest_checkpoint_entry(
 }
 
 /// A reader that is before this position cannot replay the audience. The writes have been trimmed,
-/// or the store started with rows that no write holds.
+/// or lost, or the store started with rows that no write holds.
 pub(crate) fn replays_from(view: &LogView, audience: Audience) -> Position {
     let first_rows = view.state.catalogue().first_rows(audience);
     let first_pin = first_rows.map_or(Position::START, |(pin, _)| pin);
-    view.trim_points.trimmed(audience).max(first_pin)
+    (view.trim_points.trimmed(audience).max(first_pin)).max(view.state.cut(audience))
 }
 
 /// An offer with no manifests yet.
@@ -144,11 +144,7 @@ fn horizon(view: &LogView) -> Position {
         .rfind(|it| it.voided_at.is_none())
         .map(|it| it.through.position);
     let limit = reference_history_limit(&view.state, &view.trim_points);
-    // A member who corrects her circle needs the store's deletes since the restart. If that is never ended, they
-    // stay for as long as the log's entries do.
-    let restart = (view.state.rosters().restarts()).open_at(circlestore_protocol::Rosters::NOW);
-    let restart = restart.filter(|it| it.position > replays_from(view, Audience::Store));
-    (limit.min(latest.unwrap_or_default())).min(restart.map_or(limit, |it| it.position))
+    limit.min(latest.unwrap_or_default())
 }
 
 fn positions(load_plan: &[&Listing]) -> Vec<Position> {
@@ -269,8 +265,16 @@ impl<'a, 'b> Choice<'a, 'b> {
         let is_start = first_rows.is_some_and(|(_, manifest)| manifest == listing.position);
         let is_vouched = listing.vouch.is_some_and(|vouch| vouch <= self.roster);
         let (reader, pin) = (self.asker.reader, listing.through.position);
+        let is_from_source = self.view.state.source_checkpoint(audience) == Some(listing.position)
+            && (self.rosters()).may_load_from_source(
+                audience,
+                listing.publisher,
+                pin,
+                self.position,
+            );
         is_only_way
             || is_start
+            || is_from_source
             || is_vouched
             || self
                 .rosters()
@@ -342,7 +346,11 @@ impl<'a, 'b> Choice<'a, 'b> {
         // The limit falls when someone comes back to a deserted circle. That circle may then be unable
         // to load, but it must not take the only route to the store away from everyone.
         let is_indispensable = |it: &Listing| {
-            !self.can_replay() && (self.view.trim_points).stands_on(Audience::Store, it.position)
+            let is_from_source =
+                self.view.state.source_checkpoint(Audience::Store) == Some(it.position);
+            !self.can_replay()
+                && (is_from_source
+                    || (self.view.trim_points).stands_on(Audience::Store, it.position))
         };
         let fits = |it: &&Listing| {
             it.voided_at.is_none()

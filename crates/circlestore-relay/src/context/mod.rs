@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use circlestore_protocol::StoreId;
+use circlestore_protocol::{StoreId, codec::digest};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
@@ -52,6 +52,8 @@ pub(crate) struct RelayContext {
     passing_on: Semaphore,
     alarms: Mutex<BTreeMap<StoreId, Alarm>>,
     draining: AtomicBool,
+    /// The id of the terms in which this process appends.
+    term: [u8; 8],
 }
 
 impl RelayContext {
@@ -67,6 +69,7 @@ impl RelayContext {
         let reads = ReadQueue::new(limits.backlog_reads);
         Self {
             catch_up_rate: CatchUpRate::new(limits.catch_up_bytes_per_second),
+            term: crate::record::prefix(&digest("term", &(host.nonce(), host.unix_ms())).0),
             engine,
             router,
             host,
@@ -83,6 +86,10 @@ impl RelayContext {
             alarms: Mutex::default(),
             draining: AtomicBool::new(false),
         }
+    }
+
+    pub fn term(&self) -> [u8; 8] {
+        self.term
     }
 
     pub fn engine(&self) -> &dyn Engine {

@@ -286,6 +286,7 @@ pub(super) fn may_have_rosters(view: &LogView, reader: Reader, after: Position) 
     let circles = &view.tail.circle_activity();
     !view.tail.reaches_back_to(after)
         || view.state.end_of(RecordStream::Roster(Audience::Store)) > after
+        || view.state.history().has_terms_after(after)
         || circles.may_have_rosters_for(reader.user, view.state.rosters(), after)
 }
 

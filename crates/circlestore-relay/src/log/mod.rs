@@ -3,7 +3,7 @@
 
 mod circle_activity;
 mod follower;
-mod gating;
+mod halting;
 mod reading;
 mod rebuilding;
 mod removals;
@@ -15,7 +15,7 @@ mod trimmed;
 use std::{sync::Arc, time::Duration};
 
 use circlestore_protocol::{Position, StoreId};
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::watch;
 
@@ -23,6 +23,7 @@ use self::{removals::Removals, shared_read::SharedRead};
 use crate::{
     Alarm, Unserved,
     context::RelayContext,
+    metrics::Counted,
     rates::UserRates,
     record::Tip,
     state::{LogState, TrimPoints},
@@ -74,8 +75,11 @@ pub(crate) struct StoreLog {
     view: RwLock<LogView>,
     head_reads: SharedRead<Tip>,
     trim_point_reads: SharedRead<()>,
-    /// After a restore many devices greet at once, and their changes to the gate would conflict.
-    gate_changes: tokio::sync::Mutex<()>,
+    /// After a restore many devices report at once, and their changes to the halts would conflict.
+    halt_changes: tokio::sync::Mutex<()>,
+    counted_as_stopped: Mutex<Option<Counted>>,
+    /// When a device last sent a report.
+    reported_at: Mutex<Option<Duration>>,
     progress: watch::Sender<Progress>,
     /// The same as in the progress, for the sessions, which must not be woken as the log grows.
     is_serving: watch::Sender<bool>,
@@ -99,7 +103,9 @@ impl StoreLog {
             subscribers: Gauge::default(),
             head_reads: SharedRead::default(),
             trim_point_reads: SharedRead::default(),
-            gate_changes: Default::default(),
+            halt_changes: Default::default(),
+            counted_as_stopped: Mutex::default(),
+            reported_at: Mutex::default(),
             progress: watch::Sender::new(progress),
             is_serving: watch::Sender::new(true),
             alarm: Default::default(),
@@ -271,5 +277,6 @@ impl StoreLog {
         if !self.progress().is_serving {
             self.removals.wake_all();
         }
+        self.note_stop();
     }
 }

@@ -148,6 +148,11 @@ impl StoreLog {
     pub async fn mark_at(&self, position: Position, lane: ReadLane) -> Result<Mark, Unserved> {
         let at_hand = {
             let view = self.view();
+            let history = view.state.history();
+            if history.is_lost(position) {
+                let link = Default::default();
+                return Ok(history.stamp_mark(Mark { position, link }));
+            }
             let marks = [Mark::default(), view.trim_points.mark(Audience::Store)];
             view.tail
                 .mark_at(position)

@@ -2,7 +2,7 @@
 //! from the engine.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque, vec_deque},
     sync::Arc,
 };
 
@@ -189,7 +189,8 @@ impl Tail {
     /// Other people's circles hardly count, so a flood of writes to them leaves a live session one
     /// block behind.
     pub fn block_end(&self, after: Position, end: Position, page_bytes: usize) -> Position {
-        let (Some(first), Some(last)) = (self.get(after.next()), self.get(end)) else {
+        let mut between = self.between(after, end);
+        let (Some(first), Some(last)) = (between.clone().next(), between.next_back()) else {
             return after;
         };
         let full = first.total_cost - first.cost() + page_bytes;
@@ -206,16 +207,12 @@ impl Tail {
         after: Position,
         through: Position,
     ) -> impl Iterator<Item = &StoreParts> + Clone {
-        let offset = |position: Position| (position.0 - self.start.position.0) as usize;
-        self.kept
-            .range(offset(after)..offset(through))
-            .map(|kept| &kept.store_parts)
+        self.between(after, through).map(|kept| &kept.store_parts)
     }
 
     /// The circles with a write between two positions, as far as it reaches back.
     pub fn circles_written(&self, after: Position, through: Position) -> BTreeSet<CircleId> {
-        let positions = after.max(self.start.position).0 + 1..=through.0;
-        let writes = positions.filter_map(|it| self.record_at(Position(it))?.entry.write());
+        let writes = (self.between(after, through)).filter_map(|it| it.record().entry.write());
         writes
             .filter(|write| write.has_changes())
             .flat_map(|write| write.parts().filter_map(|part| part.audience.circle()))
@@ -257,8 +254,31 @@ impl Tail {
     }
 
     fn get(&self, position: Position) -> Option<&TailRecord> {
-        self.kept
-            .get(usize::try_from(position.0.checked_sub(self.start.position.0 + 1)?).ok()?)
+        let latest = self.kept.get(self.count_through(position).checked_sub(1)?);
+        latest.filter(|it| it.record().position() == position)
+    }
+
+    fn between(&self, after: Position, through: Position) -> vec_deque::Iter<'_, TailRecord> {
+        let end = self.count_through(through);
+        self.kept.range(self.count_through(after).min(end)..end)
+    }
+
+    /// How many of its records are at or before a position.
+    fn count_through(&self, position: Position) -> usize {
+        let position_of = |kept: &TailRecord| kept.record().position();
+        // Positions skip only where the log has lost records, so counting back from the end nearly always works.
+        let later = self
+            .kept
+            .back()
+            .map_or(0, |it| position_of(it).0.saturating_sub(position.0));
+        let guess = (self.kept.len() as u64).saturating_sub(later) as usize;
+        match guess
+            .checked_sub(1)
+            .map(|index| position_of(&self.kept[index]))
+        {
+            Some(found) if found == position => guess,
+            Some(_) | None => self.kept.partition_point(|it| position_of(it) <= position),
+        }
     }
 
     /// A stream that was quiet before the tail began is here whole from further back.
@@ -282,15 +302,9 @@ impl Tail {
             through,
         }: LogRange,
     ) -> impl Iterator<Item = Position> {
-        let last = through
-            .0
-            .min(self.start.position.0 + self.kept.len() as u64);
-        let every = (stream == RecordStream::Log)
-            .then_some(after.0 + 1..=last)
-            .into_iter()
-            .flatten();
-        every
-            .map(Position)
+        let every = (stream == RecordStream::Log).then(|| self.between(after, through));
+        (every.into_iter().flatten())
+            .map(|kept| kept.record().position())
             .chain(self.indexed(TailIndexKey::Stream(stream), after, through))
     }
 

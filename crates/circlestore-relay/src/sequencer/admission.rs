@@ -3,25 +3,27 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use circlestore_protocol::{
-    Audience, Change, Denial, DeviceId, KeyChange, OtherCopies, Part, Position, PublicKeys,
-    Rejection, RosterChange, Rosters, SequenceNumbers, StoreChange, StoreFormat, Submission,
-    UserId, VerifiedEntry, Wrap, Write, limits,
-    message::{Budget, Refusal},
+    Audience, Change, Denial, DeviceId, KeyChange, OtherCopies, Part, Position, Rejection,
+    RosterChange, Rosters, StoreChange, StoreFormat, Submission, UserId, VerifiedEntry, Wrap,
+    Write, limits,
+    message::{Budget, EntryReceipt, Refusal},
 };
 
 use super::{
     Holding, RelayLoad, Request, SequencerAnswer,
     ended_proposals::EndedProposals,
     guard_reservations::{GuardReservations, Reserved},
+    numbering,
     opening_reservation::OpeningReservation,
     recent_tags::RecentTags,
+    recovery::RecoveryDesk,
 };
 use crate::{
     Limits,
     host::millis,
     limits::{AuthorShares, BacklogLimit, RowRates},
-    record::{FiledWrap, FullRecord, Tip, encoded_len},
-    state::{LogState, TrimPoints, roster_snapshots, spoils_nothing},
+    record::{FiledWrap, FullRecord, RecordNote, Tip, encoded_len},
+    state::{Appender, LogState, TrimPoints, roster_snapshots, spoils_nothing},
 };
 
 /// When to try an entry again for which the engine could not hold what it relies on.
@@ -40,6 +42,7 @@ pub(crate) struct Admission {
     /// The rosters that it has changed, and so has its own copy of.
     unshared: BTreeSet<Audience>,
     limits: Limits,
+    appender: Appender,
     /// Those that it was last pruned by.
     trim_points: TrimPoints,
     recent_tags: RecentTags,
@@ -52,7 +55,7 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(state: LogState, limits: Limits) -> Self {
+    pub fn new(state: LogState, limits: Limits, appender: Appender) -> Self {
         Self {
             ended_proposals: EndedProposals::new(state.rosters()),
             row_rates: RowRates::default(),
@@ -60,6 +63,7 @@ impl Admission {
             state,
             unshared: BTreeSet::new(),
             limits,
+            appender,
             trim_points: TrimPoints::default(),
             guard_reservations: GuardReservations::default(),
             backlog_limit: BacklogLimit::default(),
@@ -91,71 +95,113 @@ impl Admission {
             .retain(|audience| !self.state.share_roster(durable, *audience));
     }
 
-    /// The answer, which holds only once the full record and all before it are durable.
+    /// The answer, which holds only once the full records and all before them are durable.
     pub fn handle(
         &mut self,
         request: Request,
+        desk: &mut RecoveryDesk,
         moment: Moment,
-    ) -> (SequencerAnswer, Option<FullRecord>) {
-        match request {
-            Request::AskReservation(device) => (self.ask_reservation(device, moment), None),
+    ) -> (SequencerAnswer, Vec<FullRecord>) {
+        desk.learn(&self.trim_points.halts);
+        let mut filed = Vec::new();
+        let saved = match request {
+            Request::AskReservation(device) => {
+                return (self.ask_reservation(device, moment), filed);
+            }
+            Request::Report {
+                device,
+                mark,
+                report,
+            } => {
+                let standing = desk.answer(&self.state, (device, mark), *report, moment.now);
+                let halts = desk.halts().clone();
+                return (
+                    SequencerAnswer::Standing(standing.into(), halts.into()),
+                    filed,
+                );
+            }
+            Request::Submit {
+                signer, submission, ..
+            } if desk.halts().stop_the_store(&self.state) => {
+                let entry = submission.entry.trust(self.rosters().id(), signer);
+                self.resume_store(entry, desk, moment, &mut filed)
+            }
             Request::Submit {
                 signer,
                 submission,
                 folded,
                 holding,
                 load,
-            } => self
-                .submit(signer, *submission, folded, holding, load, moment)
-                .unwrap_or_else(|refusal| {
-                    (
-                        SequencerAnswer::Refused {
-                            refusal,
-                            at: self.tip().position,
-                        },
-                        None,
-                    )
-                }),
+            } => {
+                let Submission { entry, wraps } = *submission;
+                let entry = entry.trust(self.rosters().id(), signer);
+                self.submit((entry, wraps), (folded, holding, load), desk, moment)
+                    .map(|(receipt, full_record)| {
+                        filed.extend(full_record);
+                        receipt
+                    })
+            }
+        };
+        if let Some(last) = filed.last() {
+            desk.note_admitted(&self.state, &last.record.entry);
         }
+        let at = self.tip().position;
+        let refused = |refusal| SequencerAnswer::Refused { refusal, at };
+        (saved.map_or_else(refused, SequencerAnswer::Saved), filed)
+    }
+
+    /// Logs the roster changes that devices have returned, each at its first position, and then the
+    /// resume. A stopped store takes nothing else.
+    fn resume_store(
+        &mut self,
+        entry: VerifiedEntry,
+        desk: &mut RecoveryDesk,
+        moment: Moment,
+        filed: &mut Vec<FullRecord>,
+    ) -> Result<EntryReceipt, Refusal> {
+        let (continuation, far_enough) = desk.check_store_resume(&self.state, &entry)?;
+        let (position, returned) = (continuation.position, continuation.returned);
+        let mut terms = continuation.terms.0.clone();
+        for (position, entry) in returned {
+            let note = RecordNote {
+                position: Some(position),
+                is_returned: true,
+                terms: std::mem::take(&mut terms),
+                ..RecordNote::default()
+            };
+            filed.push(self.file(entry, Vec::new(), note, moment)?);
+        }
+        let note = RecordNote {
+            position: Some(position),
+            terms,
+            ..RecordNote::default()
+        };
+        let resume = self.file(entry, Vec::new(), note, moment)?;
+        let receipt = resume.record.receipt();
+        filed.push(resume);
+        desk.begin_round(position, far_enough, moment.now);
+        Ok(receipt)
     }
 
     fn submit(
         &mut self,
-        signer: PublicKeys,
-        Submission { entry, wraps }: Submission,
-        folded: Option<Position>,
-        holding: Holding,
-        load: RelayLoad,
+        (entry, wraps): (VerifiedEntry, Vec<Wrap>),
+        (folded, holding, load): (Option<Position>, Holding, RelayLoad),
+        desk: &RecoveryDesk,
         moment: Moment,
-    ) -> Result<(SequencerAnswer, Option<FullRecord>), Refusal> {
-        let entry = entry.trust(self.rosters().id(), signer);
+    ) -> Result<(EntryReceipt, Option<FullRecord>), Refusal> {
         self.check_signer(&entry)?;
         // A retry is looked for first: its author may have lost the right, or its epoch have
         // closed, since.
-        if let Some(receipt) = self.state.receipt(entry.author, entry.stamp.id) {
-            return Ok((SequencerAnswer::Saved(receipt), None));
+        if let Some(receipt) = numbering::earlier_receipt(&self.state, &entry) {
+            return Ok((receipt, None));
         }
         let bytes = encoded_len(&*entry);
         require(bytes <= limits::ENTRY_BYTES, Denial::Invalid)?;
         require(!entry.belongs_to_a_restart(), Denial::Invalid)?;
-        let mut last = self
-            .state
-            .last(entry.author)
-            .map(|last| last.stamp)
-            .unwrap_or_default();
-        // A device's changes that have come back after a restart can be ahead of its entries.
-        if let Some(roster) = entry
-            .roster()
-            .filter(|_| entry.stamp.number > last.number.saturating_add(1))
-        {
-            last.number =
-                (last.number).max(self.rosters().last_number(roster.audience, entry.author));
-        }
-        SequenceNumbers::admit(last, self.state.last_write_sequence(entry.author), &entry)?;
-        let gate = self.trim_points.gate.as_ref();
-        if gate.is_some_and(|it| it.holds_back(self.rosters(), &entry, moment.unix_ms)) {
-            return Err(Refusal::Restored);
-        }
+        numbering::check_order(&self.state, &entry)?;
+        desk.check_entry(&self.state, &entry, moment.now)?;
+        numbering::check_in_audiences(&self.state, &entry)?;
         let migration = self.state.latest_migration();
         if entry.sequence_proof().is_some() && folded.is_some_and(|it| it < migration) {
             return Err(Refusal::UnreadMigration(migration));
@@ -186,7 +232,16 @@ impl Admission {
         if rated.is_some_and(|(user, _)| self.row_rates.holds_back(user, moment.now)) {
             return Err(Refusal::OverBudget(Budget::WriteBytes));
         }
+        let source_state = (entry.write().and_then(|it| it.parts().next()))
+            .filter(|part| !self.state.has_source_state(part.audience))
+            .and_then(|part| Some((part, desk.source_state(&self.state, part.audience)?)));
         match (entry.write(), entry.roster()) {
+            // A source's first pin follows its own chain, and not the log's.
+            (Some(_), _) if let Some((part, state)) = source_state => {
+                require(wraps.is_empty(), Denial::Invalid)?;
+                self.rosters().check_part(&entry, part, self.next())?;
+                state.chain.check_part(part)?;
+            }
             (Some(write), _) if wraps.is_empty() => self.check_write(&entry, write, moment.now)?,
             (_, Some(roster)) => self.check_change(&entry, roster, &wraps, moment.unix_ms)?,
             _ => return Err(Denial::Invalid.into()),
@@ -205,7 +260,11 @@ impl Admission {
                 });
             }
         }
-        let full_record = self.file(entry, wraps, moment)?;
+        let note = RecordNote {
+            source_state: source_state.map(|(_, state)| state.clone()),
+            ..RecordNote::default()
+        };
+        let full_record = self.file(entry, wraps, note, moment)?;
         self.backlog_limit.admitted(load, moment.now);
         if let Some((user, rate)) = rated {
             self.row_rates.admitted(user, bytes, rate, moment.now);
@@ -213,10 +272,7 @@ impl Admission {
         if let Some(author) = author {
             self.author_shares.admitted(author, bytes);
         }
-        Ok((
-            SequencerAnswer::Saved(full_record.record.receipt()),
-            Some(full_record),
-        ))
+        Ok((full_record.record.receipt(), Some(full_record)))
     }
 
     /// Ids are short, so keys that merely have a known holder's id must not pass for it.
@@ -243,16 +299,6 @@ impl Admission {
                 .catalogue()
                 .check(self.rosters(), entry.author, part.audience, &write.kind)
         })?;
-
-        // Another device may have given this write back, or a later one. Readers compare it with the
-        // store's numbers as well as with those of its own audiences.
-        if write.has_sequence() && self.rosters().restarts().latest().is_some() {
-            let author = self.rosters().enrolment(entry.author);
-            let mut audiences = write.parts().map(|it| it.audience).chain([Audience::Store]);
-            let is_new =
-                |it| self.state.catalogue().numbers(it, author).write < write.write_sequence;
-            require(audiences.all(is_new), Denial::Redundant)?;
-        }
         if write.manifest().is_some() && !write.in_store {
             let devices = self.rosters().store().siblings(entry.author);
             require(self.state.catalogue().has_room_for(&devices), Denial::Stale)?;
@@ -379,6 +425,7 @@ impl Admission {
         &mut self,
         entry: VerifiedEntry,
         mut wraps: Vec<Wrap>,
+        mut note: RecordNote,
         moment: Moment,
     ) -> Result<FullRecord, Denial> {
         let Moment { now, unix_ms } = moment;
@@ -393,7 +440,15 @@ impl Admission {
             }
             Some(_) | None => Vec::new(),
         };
-        let record = self.state.append(entry, unix_ms / 1000)?;
+        if !note.is_returned {
+            let position = note.position.unwrap_or(self.next());
+            (self.state.history()).begin_term(self.appender, position, &mut note);
+        }
+        if note.source_state.is_some() {
+            // It has not seen the tags of the writes that were lost.
+            self.recent_tags = RecentTags::new(self.tip().position);
+        }
+        let record = self.state.append(entry, unix_ms / 1000, note)?;
         (self.ended_proposals).follow(&proposals, self.state.rosters(), record.position());
         self.unshared
             .extend(record.entry.roster().map(|it| it.audience));
@@ -453,7 +508,7 @@ impl Admission {
     pub fn user_behind(&self, request: &Request) -> Option<UserId> {
         match request {
             Request::Submit { submission, .. } => self.rosters().user_behind(&submission.entry),
-            Request::AskReservation(device) => self
+            Request::AskReservation(device) | Request::Report { device, .. } => self
                 .rosters()
                 .store()
                 .principal(*device)

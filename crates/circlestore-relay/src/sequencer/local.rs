@@ -17,13 +17,15 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use super::{
     PendingAnswer, Request, Sequencer, SequencerAnswer,
     admission::{Admission, Moment},
+    recovery::RecoveryDesk,
 };
 use crate::{
     Unserved,
     engine::{Batch, EngineError},
     limits::Limit,
     log::StoreLog,
-    record::{Tip, encoded_len},
+    record::{StampSecret, Tip, encoded_len},
+    state::Appender,
 };
 
 const QUEUE_REQUESTS: usize = 8192;
@@ -50,10 +52,15 @@ impl Local {
     /// Starts a sequencer, which ends when this is dropped.
     pub fn start(log: Arc<StoreLog>) -> Self {
         let (queue, requests) = mpsc::channel(QUEUE_REQUESTS);
-        log.context()
-            .host()
-            .clone()
-            .spawn(Committer { log, requests }.run().boxed());
+        log.context().host().clone().spawn(
+            Committer {
+                log,
+                requests,
+                desk: RecoveryDesk::default(),
+            }
+            .run()
+            .boxed(),
+        );
         Self {
             queue,
             room: Arc::new(Semaphore::new(QUEUE_BYTES)),
@@ -181,6 +188,8 @@ impl Commits {
 struct Committer {
     log: Arc<StoreLog>,
     requests: mpsc::Receiver<QueuedRequest>,
+    /// It holds nothing that depends on an append, and so outlasts one that fails.
+    desk: RecoveryDesk,
 }
 
 impl Committer {
@@ -210,10 +219,6 @@ impl Committer {
                 Some(admission) => admission,
                 None => self.take_over().await?,
             };
-        // Another relay may have heard from the last device that the gate was waiting for.
-        if self.log.is_gated() {
-            let _ = self.log.refresh_trim_points().await;
-        }
         let mut group = AppendGroup::default();
         admission.prune(&self.log.trim_points());
         self.judge(&mut admission, &mut group, first);
@@ -257,20 +262,29 @@ impl Committer {
 
     async fn take_over(&self) -> Result<Admission, Unserved> {
         self.log.catch_up().await?;
+        let context = self.log.context();
+        let appender = Appender {
+            term: context.term(),
+            secret: StampSecret(blake3::derive_key(
+                "circlestore 7 stamps",
+                &context.host().nonce(),
+            )),
+        };
         Ok(Admission::new(
             self.log.view().state.clone(),
-            self.log.context().limits().clone(),
+            context.limits().clone(),
+            appender,
         ))
     }
 
-    fn judge(&self, admission: &mut Admission, group: &mut AppendGroup, queued: QueuedRequest) {
+    fn judge(&mut self, admission: &mut Admission, group: &mut AppendGroup, queued: QueuedRequest) {
         let context = &self.log.context();
         let moment = Moment {
             now: context.host().now(),
             unix_ms: context.host().unix_ms(),
         };
         let user = admission.user_behind(&queued.request);
-        let (answer, full_record) = admission.handle(queued.request, moment);
+        let (answer, full_records) = admission.handle(queued.request, &mut self.desk, moment);
         if let SequencerAnswer::Refused { refusal, .. } = answer {
             context.metrics().count_refusal(refusal);
             if let Refusal::OverBudget(budget) = refusal {
@@ -282,7 +296,20 @@ impl Committer {
                 );
             }
         }
-        if let Some(full_record) = full_record {
+        let last = full_records.last().map(|it| &it.record);
+        if let Some((record, roster)) = last.and_then(|it| Some((it, it.entry.roster()?)))
+            && let Some(resume) = roster.change.resume()
+        {
+            let (store, audience, source) = (
+                self.log.id(),
+                roster.audience,
+                resume.source.map(|it| it.to_string()),
+            );
+            let returned = full_records.len() - 1;
+            tracing::info!(%store, %audience, position = %record.position(), cut = %resume.cut, source, returned, "an audience resumes");
+            context.metrics().resumes.inc();
+        }
+        for full_record in full_records {
             group.bytes += full_record.bytes();
             group.batch.push(Arc::new(full_record));
         }
@@ -294,13 +321,39 @@ impl Committer {
 async fn commit(log: Arc<StoreLog>, batch: Batch, tip: Tip) -> Result<(), Unserved> {
     log.check_serving()?;
     if !batch.is_empty() {
-        append(&log, batch).await?;
+        for piece in pieces(batch) {
+            append(&log, piece).await?;
+        }
     } else if log.context().engine().head(log.id()).await? != tip {
         // With nothing to append, only this shows that no other sequencer has overtaken the
         // refusals.
         return Err(EngineError::Conflict.into());
     }
     Ok(())
+}
+
+/// An engine takes a megabyte and one more record. Only a store's resume can bring more, with the
+/// changes that are returned ahead of it.
+fn pieces(batch: Batch) -> Vec<Batch> {
+    if !batch
+        .iter()
+        .any(|it| it.record.note.as_ref().is_some_and(|note| note.is_returned))
+    {
+        return vec![batch];
+    }
+    let (mut pieces, mut bytes) = (vec![Batch::new()], 0);
+    for full_record in batch {
+        if bytes >= BATCH_BYTES {
+            pieces.push(Batch::new());
+            bytes = 0;
+        }
+        bytes += full_record.bytes();
+        pieces
+            .last_mut()
+            .expect("there is a piece")
+            .push(full_record);
+    }
+    pieces
 }
 
 async fn append(log: &StoreLog, batch: Batch) -> Result<(), EngineError> {

@@ -9,11 +9,14 @@ mod admission;
 mod ended_proposals;
 mod guard_reservations;
 mod local;
+mod numbering;
 mod opening_reservation;
 mod recent_tags;
+mod recovery;
 
 pub(crate) use self::local::Local;
 pub use crate::limits::RelayLoad;
 pub use crate::routing::{
-    Alone, Holding, PendingAnswer, Request, Router, Sequencer, SequencerAnswer,
+    Alone, Holding, MarkCheck, PendingAnswer, Request, Router, Sequencer, SequencerAnswer,
 };
+pub use crate::state::Halts;

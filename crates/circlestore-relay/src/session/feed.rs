@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use circlestore_protocol::{
-    OfferTerms, Position,
+    Audience, OfferTerms, Position,
     codec::encode,
     message::{CloseReason, Hello, ToDevice},
 };
@@ -385,6 +385,12 @@ impl Feed {
         // The device may just have been sent a snapshot, after which it cannot check this page. It
         // connects again, and is offered checkpoints.
         if self.data.scanned() < self.log.view().state.highest_horizon() {
+            return Err(Unserved::Trimmed.into());
+        }
+        // The log lacks writes that come before the rest of this page.
+        if self.stream == Stream::Writes
+            && self.data.scanned() < self.log.view().state.cut(Audience::Store)
+        {
             return Err(Unserved::Trimmed.into());
         }
         self.may_owe_snapshots |= has_rosters;

@@ -12,12 +12,16 @@ use super::{
     End, Outlet, Reader,
     feed::{Feed, Stream},
     offers,
+    parted::{PartedDevice, check_mark, lacks},
     replies::Replies,
     requests::Requests,
     revoked,
     rosters::{require_readable, send_rosters},
 };
-use crate::{Unserved, limits::ReadLane, log::StoreLog, open_stores::OpenStores, store::Store};
+use crate::{
+    Unserved, limits::ReadLane, log::StoreLog, open_stores::OpenStores, routing::MarkCheck,
+    store::Store,
+};
 
 /// How a session begins.
 pub(super) enum Opening {
@@ -41,7 +45,16 @@ impl Opening {
     }
 }
 
-/// The halves of a live session, unless the greeting was a code's. `encoded` is the greeting as it
+/// What follows a greeting.
+pub(super) enum Greeted {
+    /// The halves of a live session.
+    Live(Box<(Feed, Requests, Replies)>),
+    Parted(PartedDevice),
+    /// A code's session ends with its greeting.
+    Done,
+}
+
+/// `encoded` is the greeting as it
 /// arrived, and is let go once the sender is known to be a live device.
 pub(super) async fn greet(
     stores: &OpenStores,
@@ -50,7 +63,7 @@ pub(super) async fn greet(
     opening: Opening,
     nonce: [u8; 16],
     outlet: &mut Outlet<'_>,
-) -> Result<Option<(Feed, Requests, Replies)>, End> {
+) -> Result<Greeted, End> {
     if !hello.keys.signed(
         Hello::proof(hello.store, &hello.relay, &nonce),
         hello.signature,
@@ -71,26 +84,17 @@ pub(super) async fn greet(
     let store = store.ok_or(CloseReason::UnknownStore)?;
     let log = &store.log;
     outlet.set_urgent(is_to_send);
-    // An old backup may not know the device at all, and that it is old is what the device must
-    // hear.
-    if hello.roster.position.max(hello.data.position) > log.head().position {
-        return Err(rolled_back(log, &hello).await.into());
-    }
     let identified = identify(log, &hello);
     if (identified.as_ref()).is_ok_and(|it| it.is_device && !it.is_revoked) {
         cut_down(&mut hello, log);
         *encoded = bytes::Bytes::new();
     }
-    // What a revoked device is sent depends on its marks having been checked.
-    if !is_to_send || identified.as_ref().is_ok_and(|it| it.is_revoked) {
-        let is_checked = check_mark(log, &hello, hello.roster, outlet).await?;
-        if hello.data != hello.roster {
-            check_mark(log, &hello, hello.data, outlet).await?;
-        }
-        let is_live = identified.as_ref().is_ok_and(|it| !it.is_revoked);
-        if !is_checked && let Some(restart) = earlier_restart(log, &hello, is_live) {
-            outlet.send(&ToDevice::EarlierRestart(restart)).await?;
-        }
+    // An old backup may not know the device at all, and that it is old is what the device must hear.
+    let known = identified.as_ref().ok();
+    if !Box::pin(follows_this_log(log, &hello, known, is_to_send, outlet)).await? {
+        let user = known.filter(|it| !it.is_revoked).map(|it| it.reader.user);
+        let keys = hello.keys;
+        return Ok(Greeted::Parted(PartedDevice { store, keys, user }));
     }
     let Identified {
         reader,
@@ -98,10 +102,6 @@ pub(super) async fn greet(
         is_revoked,
         head,
     } = identified?;
-    // A device that reads only the rosters of a restored log states no marks.
-    if !is_to_send && !hello.rosters_only {
-        log.note_agreement(reader.id, hello.versions).await;
-    }
     require_readable(log, reader, head)?;
     let lane = outlet.lane(ReadLane::Greeting);
     let head = outlet.await_read(mark_or_position(log, head, lane)).await?;
@@ -187,7 +187,10 @@ pub(super) async fn greet(
     outlet.flush().await?;
     tracing::debug!(store = %log.id(), device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");
     let (requests, replies) = Requests::new(store, &hello, outlet.downlink().clone());
-    Ok(is_device.then_some((feed, requests, replies)))
+    Ok(match is_device {
+        true => Greeted::Live((feed, requests, replies).into()),
+        false => Greeted::Done,
+    })
 }
 
 /// Drops what a sender could make as large as she likes. A greeting lasts for as long as she takes to
@@ -255,13 +258,43 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
     })
 }
 
-/// Takes note of a device that has followed another log, and returns what to tell it.
-async fn rolled_back(log: &StoreLog, hello: &Hello) -> CloseReason {
-    if identify(log, hello).is_ok_and(|it| it.is_device && !it.is_revoked) {
-        log.note_disagreement(hello.keys.id()).await;
+/// Whether the store is served, and the device's marks are of its log.
+async fn follows_this_log(
+    log: &StoreLog,
+    hello: &Hello,
+    known: Option<&Identified>,
+    is_to_send: bool,
+    outlet: &mut Outlet<'_>,
+) -> Result<bool, End> {
+    let (roster, data) = (hello.roster, hello.data);
+    let is_revoked = known.is_some_and(|it| it.is_revoked);
+    if log.is_stopped() || roster.position.max(data.position) > log.head().position {
+        return Ok(false);
     }
-    let restart = log.view().state.rosters().restarts().latest().copied();
-    restart.map_or(CloseReason::RolledBack, |it| CloseReason::Restarted(it.id))
+    if lacks(log, roster.position) {
+        // A device whose revocation has been returned is never shown the resume.
+        return Ok(is_revoked && log.view().state.history().issued(roster) == Some(true));
+    }
+    // What a revoked device is sent depends on its marks having been checked.
+    if is_to_send && !is_revoked {
+        return Ok(true);
+    }
+    if outlet.await_read(check_mark(log, roster)).await? != MarkCheck::OnTheLog {
+        return Ok(false);
+    }
+    // A device that has followed a resume has worked out how much of its data stays.
+    let resumed_at = log.view().state.history().resumed_at();
+    let has_kept_its_data = data.position < resumed_at && resumed_at <= roster.position;
+    if data != roster
+        && !has_kept_its_data
+        && outlet.await_read(check_mark(log, data)).await? != MarkCheck::OnTheLog
+    {
+        return Err(CloseReason::RolledBack.into());
+    }
+    if let Some(restart) = earlier_restart(log, hello, known.is_some() && !is_revoked) {
+        outlet.send(&ToDevice::EarlierRestart(restart)).await?;
+    }
+    Ok(true)
 }
 
 /// A revocation may have been trimmed. A mark without a link passes as any of a trimmed record does.
@@ -279,34 +312,16 @@ async fn mark_or_position(
     }
 }
 
-/// The latest restart for which a device may have to leave the log that its roster cursor is in. A revoked one
-/// has nothing to give back, so it is told only of one that it must have read.
+/// The latest restart from before format 7 for which a device may have to leave its log, if its mark has
+/// been trimmed and so could not be checked. A revoked one is told only of one that it must have read.
 fn earlier_restart(log: &StoreLog, hello: &Hello, is_live: bool) -> Option<WriteId> {
-    let view = log.view();
+    let (view, cursor) = (log.view(), hello.roster.position);
+    let is_unchecked = cursor < view.trim_points.trimmed(Audience::Store)
+        && view.state.history().issued(hello.roster).is_none();
     let mut restarts = view.state.rosters().restarts().all().iter();
-    let cursor = hello.roster.position;
     let restart =
         restarts.rfind(|it| it.position <= cursor || (is_live && cursor > Position::START));
-    restart.filter(|_| hello.versions.wire >= 6).map(|it| it.id)
-}
-
-/// Returns whether it could be checked. A mark whose record has been trimmed passes unchecked.
-async fn check_mark(
-    log: &StoreLog,
-    hello: &Hello,
-    mark: Mark,
-    outlet: &mut Outlet<'_>,
-) -> Result<bool, End> {
-    let look_up = async {
-        match log.mark_at(mark.position, ReadLane::Greeting).await {
-            Err(Unserved::Trimmed) => Ok(None),
-            found => found.map(Some),
-        }
-    };
-    match outlet.await_read(look_up).await? {
-        Some(own) if own != mark => Err(rolled_back(log, hello).await.into()),
-        own => Ok(own.is_some()),
-    }
+    restart.filter(|_| is_unchecked).map(|it| it.id)
 }
 
 pub(super) async fn send_own(

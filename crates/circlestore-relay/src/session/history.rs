@@ -27,7 +27,8 @@ pub(super) async fn history(
         // The tail may still hold writes that the circle's roster can no longer check.
         let horizon = rosters.horizon(audience);
         let checkpoints = view.state.catalogue().audience_checkpoints(audience);
-        if access.is_some() && checkpoints.is_some_and(|it| it.start.max(after) < horizon) {
+        let is_past_checking = checkpoints.is_some_and(|it| it.start.max(after) < horizon);
+        if access.is_some() && (is_past_checking || after < view.state.cut(audience)) {
             return Err(Unserved::Trimmed);
         }
         access.map(|_| after.max(before_creation(rosters, circle)))

@@ -17,6 +17,7 @@ mod greeting;
 mod history;
 mod offers;
 mod outlet;
+mod parted;
 mod replies;
 mod requests;
 mod resting;
@@ -34,7 +35,11 @@ use circlestore_protocol::{
 };
 use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 
-use self::{greeting::Opening, outlet::Outlet, requests::Sequel};
+use self::{
+    greeting::{Greeted, Opening},
+    outlet::Outlet,
+    requests::Sequel,
+};
 use crate::{
     Unserved,
     fanout::{Line, Reader},
@@ -160,23 +165,36 @@ async fn converse(
     }
     let proof = (hello.store, hello.keys, hello.signature, hello.versions);
     let mut opening = Opening::Checked;
-    while let Some((feed, requests, replies)) = Box::pin(greeting::greet(
-        stores, hello, first, opening, nonce, outlet,
-    ))
-    .await?
-    {
-        caller.get_or_init(|| requests.caller());
-        // This gives the receiving half a waker of its own, so that sending does not poll the socket
-        // for nothing.
-        outlet.downlink().set_reading(true);
-        let mut requests = FuturesUnordered::from_iter([requests.run(&mut incoming)]);
-        let sequel = tokio::select! {
-            biased;
-            Some(next) = requests.next() => next?,
-            end = feed.run(replies, outlet) => return Err(end),
+    loop {
+        let greeted = Box::pin(greeting::greet(
+            stores, hello, first, opening, nonce, outlet,
+        ));
+        let sequel = match greeted.await? {
+            Greeted::Done => return Ok(()),
+            Greeted::Live(halves) => {
+                let (feed, requests, replies) = *halves;
+                caller.get_or_init(|| requests.caller());
+                // This gives the receiving half a waker of its own, so that sending does not poll the
+                // socket for nothing.
+                outlet.downlink().set_reading(true);
+                let mut requests = FuturesUnordered::from_iter([requests.run(&mut incoming)]);
+                let sequel = tokio::select! {
+                    biased;
+                    Some(next) = requests.next() => next?,
+                    end = feed.run(replies, outlet) => return Err(end),
+                };
+                outlet.downlink().set_reading(false);
+                sequel
+            }
+            Greeted::Parted(parted) => {
+                if parted.user.is_some() {
+                    caller.get_or_init(|| (proof.0, parted.user));
+                }
+                *first = Bytes::new();
+                let (hello, message) = Box::pin(parted.serve(&mut incoming, outlet)).await?;
+                Sequel::Hello(hello, message)
+            }
         };
-        outlet.downlink().set_reading(false);
-        drop(requests);
         // A later greeting keeps its place too, until `greet` has cut it down.
         (hello, *first, opening) = match sequel {
             Sequel::Hello(hello, message) => (hello, message, Opening::Checked),
@@ -195,5 +213,4 @@ async fn converse(
             Opening::ToSend(_) => context.await_turn_to_verify().await,
         }
     }
-    Ok(())
 }

@@ -16,6 +16,7 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use super::{
     End,
     chunks::ChunkDesk,
+    parted,
     replies::{AwaitedAnswer, ChunkReply, Lane, Question, Replies},
     resting::RestingDevice,
 };
@@ -247,10 +248,9 @@ impl Requests {
                 }
                 // Its probe was forgotten, or never sent.
                 ToRelay::Acknowledge { .. } => return Ok(Handled::Done),
-                ToRelay::ChangesGivenBack => {
-                    let noted = log.note_changes_given_back(self.device).await;
-                    return (noted.map(|()| Handled::Done)).or(Err(CloseReason::Unavailable));
-                }
+                ToRelay::Report(report) => parted::report(&self.store, self.keys, report)
+                    .await
+                    .or(Err(CloseReason::Unavailable))?,
                 ToRelay::Ping(token) => {
                     let log = self.store.log.clone();
                     async move {
@@ -399,6 +399,6 @@ pub(super) fn reply_to(answer: SequencerAnswer, attempt: u32, id: WriteId) -> To
             at,
         },
         SequencerAnswer::Reservation { retry_ms } => ToDevice::Reservation { retry_ms },
-        // Nobody waits for this one, so a sequencer that gives it here is confused.
+        SequencerAnswer::Standing(standing, _) => ToDevice::Standing(standing),
     }
 }

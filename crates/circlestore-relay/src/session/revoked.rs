@@ -50,7 +50,7 @@ pub(super) async fn serve(
         && outlet
             .await_read(unless_trimmed(log.mark_at(cursor, ReadLane::Greeting)))
             .await?
-            .is_some();
+            == Some(hello.data);
     let circles_head = if has_read {
         last_entry
     } else {

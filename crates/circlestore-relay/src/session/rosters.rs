@@ -1,20 +1,52 @@
 //! Moving a device's roster cursor, at `Hello` and while live alike.
 
 use circlestore_protocol::{
-    Audience, CircleClaim, CircleId, Position, Rosters, SnapshotCopy,
+    Audience, CircleClaim, CircleId, LogTerms, Position, Rosters, SnapshotCopy, Stamps, Wrap,
     codec::encode,
-    message::{CloseReason, PositionedEntry, ToDevice},
+    message::{CloseReason, ToDevice},
 };
 
 use super::{End, Outlet, Reader, outlet::DataKind, roster_plan::RosterPlan};
 use crate::{
-    engine::LogRange, limits::ReadLane, log::StoreLog, record::encoded_len, state::roster_snapshots,
+    engine::LogRange,
+    limits::ReadLane,
+    log::StoreLog,
+    record::{Record, encoded_len},
+    state::roster_snapshots,
 };
 
 /// However small a page of the log is, a snapshot's roster is cut no finer than this.
 const LEAST_PIECE_BYTES: usize = 1 << 10;
 /// The most snapshots that a device is asked for at once.
 const SNAPSHOTS_AT_ONCE: usize = 64;
+/// Makes the messages of one reader's changes. The first has the log's terms, if the reader may lack some.
+struct Stamper<'a> {
+    log: &'a StoreLog,
+    terms: Option<LogTerms>,
+}
+
+impl<'a> Stamper<'a> {
+    fn new(log: &'a StoreLog, cursor: Position) -> Self {
+        let view = log.view();
+        let history = view.state.history();
+        let terms = (history.has_terms_after(cursor)).then(|| history.terms().clone());
+        Self { log, terms }
+    }
+
+    fn message(&mut self, changes: Vec<Record>, wraps: Vec<Wrap>) -> ToDevice {
+        let stamp = |it| self.log.view().state.history().stamp_change(it);
+        let stamps = Stamps {
+            changes: changes.iter().map(stamp).collect(),
+            terms: self.terms.take(),
+        };
+        ToDevice::Rosters {
+            entries: changes.iter().map(|it| it.showing(|_| true)).collect(),
+            wraps,
+            stamps,
+        }
+    }
+}
+
 /// Fails if by `head` the store has a format that the reader does not know. It would stop by itself
 /// at the raise, but might first fail to decode a later entry, and blame the relay.
 pub(super) fn require_readable(log: &StoreLog, reader: Reader, head: Position) -> Result<(), End> {
@@ -41,7 +73,8 @@ pub(super) async fn send_rosters(
     let head = plan.head;
     require_readable(log, reader, head)?;
 
-    let (mut entries, first) = send_plan(log, plan, outlet).await?;
+    let stamper = &mut Stamper::new(log, cursor);
+    let (mut entries, first) = send_plan(log, plan, stamper, outlet).await?;
 
     // A wrap only ever comes with a change that its recipient sees.
     let mut wraps_after = first.map(|before| before.max(cursor));
@@ -55,11 +88,11 @@ pub(super) async fn send_rosters(
             .filter(|_| !page.is_last);
         let wraps = page.items.into_iter().map(|filed| filed.wrap).collect();
         let entries = std::mem::take(&mut entries);
-        let message = encode(&ToDevice::Rosters {
-            entries,
-            wraps,
-            stamps: Default::default(),
-        });
+        let message = encode(&stamper.message(entries, wraps));
+        outlet.send_data(message.into(), DataKind::Urgent).await?;
+    }
+    if stamper.terms.is_some() {
+        let message = encode(&stamper.message(Vec::new(), Vec::new()));
         outlet.send_data(message.into(), DataKind::Urgent).await?;
     }
     Ok(first.is_some())
@@ -75,8 +108,9 @@ pub(super) async fn send_changes_alone(
     outlet: &mut Outlet<'_>,
 ) -> Result<(), End> {
     let plan = RosterPlan::for_revoked(&log.view(), reader, cursor, head, circles_head);
-    match send_plan(log, plan, outlet).await? {
-        (entries, Some(_)) => outlet.send(&changes_alone(entries)).await,
+    let stamper = &mut Stamper::new(log, cursor);
+    match send_plan(log, plan, stamper, outlet).await? {
+        (entries, Some(_)) => outlet.send(&stamper.message(entries, Vec::new())).await,
         (_, None) => Ok(()),
     }
 }
@@ -97,8 +131,8 @@ pub(super) fn snapshots_due(log: &StoreLog, reader: Reader) -> Option<ToDevice> 
         .filter(|audience| {
             roster_snapshots::is_due(state, *audience, limits, now)
             && state.archive().has_line_to(rosters, user, *audience)
-            // A refusal by the gate, or for her budget, would hold up her outbox.
-            && !(view.trim_points.gate.as_ref()).is_some_and(|it| it.shuts(rosters, *audience))
+            // A refusal until it resumes, or for her budget, would hold up her outbox.
+            && !view.trim_points.halts.close(*audience, state)
             && state.usage().has_room(user, rosters, limits, now)
         });
     let with_terms = |audience| {
@@ -117,11 +151,12 @@ async fn send_plan(
     log: &StoreLog,
     plan: RosterPlan,
 
+    stamper: &mut Stamper<'_>,
     outlet: &mut Outlet<'_>,
-) -> Result<(Vec<PositionedEntry>, Option<Position>), End> {
+) -> Result<(Vec<Record>, Option<Position>), End> {
     let from_store_snapshot = plan.store_snapshot.is_some();
     send_snapshots(log, Vec::from_iter(plan.store_snapshot), outlet).await?;
-    let (entries, first) = send_all_but_last_page(log, plan.changes, outlet).await?;
+    let (entries, first) = send_all_but_last_page(log, plan.changes, stamper, outlet).await?;
     if plan.circle_snapshots.is_empty() {
         return Ok((
             entries,
@@ -130,11 +165,15 @@ async fn send_plan(
     }
     if !entries.is_empty() {
         outlet
-            .send_missed(encode(&changes_alone(entries)).into(), DataKind::Urgent)
+            .send_missed(
+                encode(&stamper.message(entries, Vec::new())).into(),
+                DataKind::Urgent,
+            )
             .await?;
     }
     send_snapshots(log, plan.circle_snapshots, outlet).await?;
-    let (entries, _) = send_all_but_last_page(log, plan.changes_after_snapshots, outlet).await?;
+    let (entries, _) =
+        send_all_but_last_page(log, plan.changes_after_snapshots, stamper, outlet).await?;
     Ok((entries, Some(Position::START)))
 }
 
@@ -171,8 +210,9 @@ async fn send_all_but_last_page(
     log: &StoreLog,
     mut log_ranges: Vec<LogRange>,
 
+    stamper: &mut Stamper<'_>,
     outlet: &mut Outlet<'_>,
-) -> Result<(Vec<PositionedEntry>, Option<Position>), End> {
+) -> Result<(Vec<Record>, Option<Position>), End> {
     let (mut entries, mut first) = (Vec::new(), None);
     loop {
         let changes = log.read(&log_ranges, outlet.lane(ReadLane::Greeting));
@@ -181,16 +221,12 @@ async fn send_all_but_last_page(
             break;
         };
         first = first.or(page.items.first().map(|record| record.previous.position));
-        entries = page
-            .items
-            .into_iter()
-            .map(|record| record.showing(|_| true))
-            .collect();
+        entries = page.items;
 
         if page.is_last {
             break;
         }
-        let page = changes_alone(std::mem::take(&mut entries));
+        let page = stamper.message(std::mem::take(&mut entries), Vec::new());
         outlet
             .send_missed(encode(&page).into(), DataKind::Urgent)
             .await?;
@@ -199,15 +235,6 @@ async fn send_all_but_last_page(
             .for_each(|log_range| log_range.after = log_range.after.max(last));
     }
     Ok((entries, first))
-}
-
-fn changes_alone(entries: Vec<PositionedEntry>) -> ToDevice {
-    let wraps = Vec::new();
-    ToDevice::Rosters {
-        entries,
-        wraps,
-        stamps: Default::default(),
-    }
 }
 
 /// Reading a young circle from here, and not from the log's start, keeps the read within the tail.

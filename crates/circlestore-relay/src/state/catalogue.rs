@@ -10,7 +10,8 @@ use std::{
 
 use circlestore_protocol::{
     Audience, AuthorSequences, Chain, Change, Denial, DeviceId, GivenBack, Hash, Manifest,
-    Position, Rosters, SequenceNumbers, StoreChange, UserId, Vouch, WriteKind, message::Mark,
+    Position, Rosters, SequenceNumbers, SourceState, StoreChange, UserId, Vouch, WriteKind,
+    message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,13 @@ const USER_CIRCLES_ROOM: usize = 4 * CIRCLES_ROOM;
 pub(crate) struct Extent {
     pub writes: u64,
     pub sealed_bytes: u64,
+}
+
+/// What an audience's writes add up to, beside their chain.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Totals {
+    extent: Extent,
+    numbers: AuthorSequences,
 }
 
 /// One manifest, without what only its readers need.
@@ -306,6 +314,30 @@ impl Catalogue {
                     audience_checkpoints.is_full_checkpoint_asked = true
                 }
             }
+        }
+    }
+
+    /// Continues an audience from a source's state, just after position `end`. Returns what it had.
+    pub(super) fn adopt(&mut self, state: &SourceState, end: Position) -> Totals {
+        let first = || AudienceCheckpoints {
+            start: end,
+            ..AudienceCheckpoints::default()
+        };
+        let checkpoints = self.by_audience.entry(state.audience).or_insert_with(first);
+        let extent = checkpoints.extent;
+        checkpoints.extent.writes = state.chain.head().length;
+        checkpoints.pins.clear();
+        let numbers = std::mem::replace(&mut checkpoints.numbers, state.numbers.clone());
+        Totals { extent, numbers }
+    }
+
+    /// Takes an audience back to its write at `last`, once its source has been replaced.
+    pub(super) fn revert(&mut self, audience: Audience, totals: Totals, last: Position) {
+        if let Some(checkpoints) = self.by_audience.get_mut(&audience) {
+            checkpoints.extent = totals.extent;
+            checkpoints.numbers = totals.numbers;
+            checkpoints.pins.clear();
+            checkpoints.listings.retain(|it| it.position <= last);
         }
     }
 

@@ -1,8 +1,10 @@
 //! What a log implies: all that admission and sessions ask about, rebuilt from records alone.
 
 mod catalogue;
+mod halts;
+mod history;
 mod load_plan;
-mod restore_gate;
+mod resumed;
 pub(crate) mod roster_snapshots;
 mod trim_points;
 
@@ -10,27 +12,31 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chain, Change, Denial, DeviceId, Position, Rosters, SequenceProof, SnapshotArchive,
-    StoreFormat, StoreId, VerifiedEntry, WriteId, WriteKind, message::EntryReceipt,
+    Audience, Chain, Change, Denial, DeviceId, Hash, Position, Rosters, SequenceProof,
+    SnapshotArchive, StoreFormat, StoreId, VerifiedEntry, WriteId, WriteKind,
+    message::EntryReceipt,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Alarm, checked,
     limits::{Charge, DailyUsage},
-    record::{Record, RecordStream, Tip},
+    record::{Record, RecordNote, RecordStream, Tip},
 };
 
+pub use self::halts::Halts;
 pub(crate) use self::{
     catalogue::{AudienceCheckpoints, Catalogue, Extent, Listing},
+    history::{Appender, Evidence, LogHistory},
     load_plan::covers,
-    restore_gate::RestoreGate,
     trim_points::{CopyMark, Hold, TrimPoint, TrimPoints, reference_history_limit, spoils_nothing},
 };
 
 /// How many of a store's latest entries a retry is recognised among, beside each device's last.
 const REMEMBERED: usize = 32_768;
-const SNAPSHOT: &str = "circlestore 3 relay snapshot";
+const SNAPSHOT: &str = "circlestore 7 relay snapshot";
+/// For a state with nothing after it, as in an anchor of version 6.
+const BARE_SNAPSHOT: &str = "circlestore 3 relay snapshot";
 
 /// The state of one store after some prefix of its log.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -51,6 +57,9 @@ pub(crate) struct LogState {
     /// A snapshot does not say which of the store's writes were admins', so this starts from the last that anyone could have made.
     #[serde(skip)]
     latest_migration: Position,
+    /// A snapshot has it after the rest.
+    #[serde(skip)]
+    recovery: resumed::Recovery,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -75,6 +84,7 @@ impl LogState {
             usage,
             recent,
             latest_migration: Position::START,
+            recovery: Default::default(),
         }
     }
 
@@ -154,7 +164,9 @@ impl LogState {
     pub fn end_of(&self, stream: RecordStream) -> Position {
         let end = match stream {
             RecordStream::Log => Some(self.tip.position),
-            RecordStream::Writes(audience) => self.chain(audience).map(Chain::last),
+            RecordStream::Writes(audience) => {
+                (self.chain(audience)).map(|it| it.last().max(self.last_abandoned(audience)))
+            }
             RecordStream::Roster(audience) => self.rosters.chain(audience).map(Chain::last),
             RecordStream::Author(device) => self.last(device).map(|last| last.position),
         };
@@ -162,33 +174,36 @@ impl LogState {
     }
 
     /// Makes an admitted entry the next record.
-    pub fn append(&mut self, entry: VerifiedEntry, saved_at: u64) -> Result<Record, Denial> {
+    pub fn append(
+        &mut self,
+        entry: VerifiedEntry,
+        saved_at: u64,
+        note: RecordNote,
+    ) -> Result<Record, Denial> {
         let priors = RecordStream::of(&entry)
             .map(|stream| self.end_of(stream))
             .collect();
         let ends = entry
             .roster()
             .map(|roster| self.rosters.store().codes_ended_by(&roster.change));
-        self.apply(&entry, saved_at)?;
-        let digest = entry.digest();
-        let record = Record::new(
-            self.rosters.id(),
-            self.tip,
-            priors,
-            ends.unwrap_or_default(),
-            saved_at,
-            entry.into_entry(),
-        );
-        self.catalogue
-            .apply(&record, digest, &self.rosters, &self.chains);
-        self.tip = record.tip();
+        let position = note.position.unwrap_or(self.tip.position.next());
+        self.apply(&entry, position, saved_at, Some(&note))?;
+        let (store, digest) = (self.rosters.id(), entry.digest());
+        let ends = ends.unwrap_or_default();
+        let mut record = Record::new(store, self.tip, priors, ends, saved_at, entry.into_entry())
+            .with_note(store, note);
+        self.recovery.history.follow(&record);
+        record.set_mark(self.history().stamp_mark(record.tip().mark()));
+        self.finish(&record, digest);
         Ok(record)
     }
 
     /// Takes the next record from an engine. Its signature was verified before it was admitted.
     pub fn follow(&mut self, record: &Record) -> Result<(), Alarm> {
         let (store, damaged) = (self.rosters.id(), Alarm::Damaged(self.tip.position.next()));
-        if record.previous != self.tip || !record.is_intact(store) {
+        let position = record.position();
+        if record.previous != self.tip || position <= self.tip.position || !record.is_intact(store)
+        {
             return Err(damaged);
         }
         let entry = record.entry.clone().trust(
@@ -197,19 +212,36 @@ impl LogState {
                 .signer(&record.entry)
                 .or(Err(damaged.clone()))?,
         );
-        self.apply(&entry, record.saved_at).or(Err(damaged))?;
-        self.catalogue
-            .apply(record, entry.digest(), &self.rosters, &self.chains);
-        self.tip = record.tip();
+        let note = record.note.as_deref();
+        (self.apply(&entry, position, record.saved_at, note)).or(Err(damaged))?;
+        self.recovery.history.follow(record);
+        self.finish(record, entry.digest());
         match self.rosters.store().format() {
             newer if newer > StoreFormat::NEWEST => Err(Alarm::NewerFormat(newer)),
             _ => Ok(()),
         }
     }
 
-    fn apply(&mut self, entry: &VerifiedEntry, saved_at: u64) -> Result<(), Denial> {
-        let charge = Charge::of(entry, &self.rosters);
-        let position = self.tip.position.next();
+    /// The steps that need the record's mark.
+    fn finish(&mut self, record: &Record, digest: Hash) {
+        (self.catalogue).apply(record, digest, &self.rosters, &self.chains);
+        self.tip = record.tip();
+        self.follow_recovery(record);
+    }
+
+    fn apply(
+        &mut self,
+        entry: &VerifiedEntry,
+        position: Position,
+        saved_at: u64,
+        note: Option<&RecordNote>,
+    ) -> Result<(), Denial> {
+        // A change that is returned was paid for on the day that it was made.
+        let is_returned = note.is_some_and(|it| it.is_returned);
+        let charge = Charge::of(entry, &self.rosters).filter(|_| !is_returned);
+        if let Some(state) = note.and_then(|it| it.source_state.as_ref()) {
+            self.adopt_source_state(state);
+        }
         if self.may_be_a_migration(entry, position) {
             self.latest_migration = position;
         }
@@ -232,8 +264,12 @@ impl LogState {
             position,
         };
         self.last.insert(entry.author, receipt);
-        self.last_write_sequences
-            .extend(entry.sequence_proof().map(|proof| (entry.author, proof)));
+        // After a resume a device may send an earlier write again, to an audience that had lost it.
+        let highest = self
+            .last_write_sequence(entry.author)
+            .map(|it| it.write_sequence);
+        let proof = (entry.sequence_proof()).filter(|it| Some(it.write_sequence) >= highest);
+        (self.last_write_sequences).extend(proof.map(|proof| (entry.author, proof)));
         self.recent.remember(entry.author, receipt);
         Ok(())
     }
@@ -277,12 +313,14 @@ impl LogState {
 
     /// The state's encoding, which checks itself.
     pub fn snapshot(&self) -> Bytes {
-        checked::encode(SNAPSHOT, self)
+        checked::encode(SNAPSHOT, &(self, &self.recovery))
     }
 
     /// The state in a snapshot of this store, unless that is damaged or in another version's form.
     pub fn restore(store: StoreId, snapshot: &[u8]) -> Option<Self> {
-        let mut state: Self = checked::decode(SNAPSHOT, snapshot)?;
+        let bare = || checked::decode(BARE_SNAPSHOT, snapshot).map(|it| (it, Default::default()));
+        let (mut state, recovery): (Self, _) = checked::decode(SNAPSHOT, snapshot).or_else(bare)?;
+        state.recovery = recovery;
         let chain = state.chain(Audience::Store);
         state.latest_migration = chain.map(Chain::last_without_summary).unwrap_or_default();
         (state.rosters.id() == store).then_some(state)

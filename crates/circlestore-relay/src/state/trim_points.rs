@@ -10,7 +10,7 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Listing, LogState, RestoreGate};
+use super::{Halts, Listing, LogState, halts::RestoreGate};
 use crate::{
     checked,
     engine::{Engine, EngineError},
@@ -18,7 +18,9 @@ use crate::{
 };
 
 const CONTEXT: &str = "circlestore 1 relay floors";
-/// For trim points that are followed by a [`RestoreGate`]. A relay that knows no gates stops the store.
+/// For trim points that are followed by [`Halts`].
+const HALTED_CONTEXT: &str = "circlestore 7 relay floors and halts";
+/// For those of version 6 that are followed by a [`RestoreGate`].
 const GATED_CONTEXT: &str = "circlestore 1 relay floors and gate";
 
 /// How far one audience's log may be trimmed: the latest chain of checkpoints that a new device could
@@ -101,9 +103,9 @@ pub(crate) struct TrimPoints {
     pub(crate) audiences: BTreeMap<Audience, TrimPoint>,
     pub(crate) holds: BTreeMap<Audience, Hold>,
     pub(crate) rosters: BTreeMap<Audience, RosterTrimPoint>,
-    /// It is kept here because every engine has these, and changes them on condition.
+    /// They are kept here because every engine has these, and changes them on condition.
     #[serde(skip)]
-    pub(crate) gate: Option<RestoreGate>,
+    pub(crate) halts: Halts,
 }
 
 impl TrimPoints {
@@ -116,12 +118,15 @@ impl TrimPoints {
         let Some((version, bytes)) = engine.trim_points(store, known).await? else {
             return Ok(None);
         };
-        let (trim_points, gate) = (checked::decode(CONTEXT, &bytes).map(|it| (it, None)))
-            .or_else(|| checked::decode(GATED_CONTEXT, &bytes))
-            .ok_or(EngineError::corrupt("its trim points fail their hash"))?;
+        let gated = || checked::decode::<(_, Option<RestoreGate>)>(GATED_CONTEXT, &bytes);
+        let (trim_points, halts) = (checked::decode(CONTEXT, &bytes)
+            .map(|it| (it, Halts::default())))
+        .or_else(|| checked::decode(HALTED_CONTEXT, &bytes))
+        .or_else(|| gated().map(|(it, gate)| (it, gate.map(Halts::from).unwrap_or_default())))
+        .ok_or(EngineError::corrupt("its trim points fail their hash"))?;
         Ok(Some(Self {
             version,
-            gate,
+            halts,
             ..trim_points
         }))
     }
@@ -148,9 +153,9 @@ impl TrimPoints {
     }
 
     pub fn encode(&self) -> bytes::Bytes {
-        match &self.gate {
-            None => checked::encode(CONTEXT, self),
-            gate => checked::encode(GATED_CONTEXT, &(self, gate)),
+        match self.halts.is_empty() {
+            true => checked::encode(CONTEXT, self),
+            false => checked::encode(HALTED_CONTEXT, &(self, &self.halts)),
         }
     }
 

@@ -1,0 +1,159 @@
+//! Which of the reported histories a stopped store continues, and which of its roster changes come back.
+
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+
+use circlestore_protocol::{
+    Audience, DeviceId, LogTerms, Position, Rosters, Unmet, VerifiedEntry, codec::encode,
+};
+use itertools::Itertools;
+
+use super::{
+    RecoveryDesk,
+    reports::{Followed, ReturnedChange},
+    sources::Candidates,
+};
+use crate::state::LogState;
+
+/// How far a resume lies beyond the furthest position that any device has reported. The lost part may
+/// go further than that, and no position of it may be used again.
+pub(super) const SKIP: u64 = 1 << 32;
+/// The embedded engine has 40 bits for a position. That leaves room for 254 resumes.
+const FURTHEST: Position = Position((1 << 40) - 2 * SKIP);
+
+/// A log as it will be just before the store's resume.
+pub(in crate::sequencer) struct Continuation<'a> {
+    /// The terms of the history that it continues.
+    pub terms: Cow<'a, LogTerms>,
+    /// The roster changes that come back, in order.
+    pub returned: Vec<(Position, VerifiedEntry)>,
+    /// The rosters with those changes.
+    pub rosters: Cow<'a, Rosters>,
+    /// Where the resume goes.
+    pub position: Position,
+}
+
+impl RecoveryDesk {
+    /// The furthest history that extends the log, and that the device `from` has followed if one is named.
+    pub(in crate::sequencer) fn continuation<'a>(
+        &'a self,
+        state: &'a LogState,
+        from: Option<DeviceId>,
+    ) -> Result<Continuation<'a>, Unmet> {
+        let (tip, own) = (state.tip().position, state.history().terms());
+        if !self.halts.stop_the_store(state) {
+            return Ok(Continuation::of_the_log(state, tip.next()));
+        }
+        let marks = self.reports.lost_marks();
+        let source = from.map(|it| marks.get(&it).ok_or(Unmet::NotReported));
+        let source = source.transpose()?;
+        let extends_the_log = |it: &&Followed| {
+            (tip.next()..FURTHEST).contains(&it.through)
+                && it.terms.through(tip) == own.through(tip)
+        };
+        let has_the_source =
+            |it: &&Followed| source.is_none_or(|own| own.shared_with(&it.terms) == own.through);
+        let furthest_first = (marks.values().filter(extends_the_log))
+            .filter(has_the_source)
+            .sorted_by_key(|it| std::cmp::Reverse(it.through))
+            .unique_by(|it| Arc::as_ptr(&it.terms));
+        let mut continuation = furthest_first
+            .filter_map(|it| self.merge(state, it))
+            .next()
+            .unwrap_or_else(|| Continuation::of_the_log(state, tip));
+        // The histories that lose have used positions too.
+        let used = marks
+            .values()
+            .map(|it| it.through)
+            .filter(|it| *it < FURTHEST);
+        let used = used.fold(continuation.position, Position::max);
+        continuation.position = Position(used.0 + SKIP);
+        (used < FURTHEST)
+            .then_some(continuation)
+            .ok_or(Unmet::NotASource)
+    }
+
+    /// The log with one history's returned changes, unless a resume among those has dropped writes that
+    /// the log has.
+    fn merge<'a>(&'a self, state: &'a LogState, history: &'a Followed) -> Option<Continuation<'a>> {
+        let mut rosters = state.rosters().clone();
+        let runs = (self.reports.changed_audiences().dedup()).map(|audience| {
+            self.reports
+                .run_of(audience, state.rosters(), &history.terms)
+        });
+        let changes = runs.kmerge_by(|a, b| a.change.position < b.change.position);
+        let store_is_whole_through = self.store_roster_is_whole_through(state, history);
+        let (mut returned, mut broken) = (Vec::new(), BTreeSet::new());
+        let mut last = state.tip().position;
+        for it in changes {
+            let (position, roster) = (it.change.position, it.change.entry.roster()?);
+            // A circle's change is judged by the store's roster at its position.
+            let can_be_judged = last < position
+                && position < FURTHEST
+                && !broken.contains(&Audience::Store)
+                && !broken.contains(&roster.audience)
+                && (roster.audience == Audience::Store || position <= store_is_whole_through);
+            let entry = can_be_judged.then(|| checked(&rosters, it)).flatten();
+            let Some(entry) = entry.filter(|entry| rosters.apply(entry, position).is_ok()) else {
+                broken.insert(roster.audience);
+                continue;
+            };
+            let own = state.own_chain(roster.audience).map(|it| it.last());
+            if (roster.change.resume()).is_some_and(|resume| Some(resume.cut) < own) {
+                return None;
+            }
+            last = position;
+            returned.push((position, entry));
+        }
+        Some(Continuation {
+            terms: Cow::Borrowed(&history.terms),
+            returned,
+            rosters: Cow::Owned(rosters),
+            position: last.max(history.through),
+        })
+    }
+
+    /// How far some device has read a history, and has seen no change to the store's roster that would
+    /// not come back.
+    fn store_roster_is_whole_through(&self, state: &LogState, history: &Followed) -> Position {
+        let run = (self.reports).run_of(Audience::Store, state.rosters(), &history.terms);
+        let last = run
+            .last()
+            .map_or(state.tip().position, |it| it.change.position);
+        let claims = self.reports.about(Audience::Store).map(|(_, claim)| claim);
+        claims
+            .filter(|claim| claim.roster_last <= last)
+            .map(|claim| claim.followed.shared_with(&history.terms))
+            .fold(last, Position::max)
+    }
+}
+
+impl<'a> Continuation<'a> {
+    fn of_the_log(state: &'a LogState, position: Position) -> Self {
+        Self {
+            terms: Cow::Borrowed(state.history().terms()),
+            returned: Vec::new(),
+            rosters: Cow::Borrowed(state.rosters()),
+            position,
+        }
+    }
+
+    /// The devices whose copies of the store could be its source.
+    pub(super) fn candidates<'b>(
+        &'b self,
+        desk: &'b RecoveryDesk,
+        state: &'b LogState,
+    ) -> Candidates<'b> {
+        Candidates::new(desk, state, (&self.terms, &self.rosters), Audience::Store)
+    }
+}
+
+/// A genuine stamp shows that a sequencer has checked the signature and the size.
+fn checked(rosters: &Rosters, returned: &ReturnedChange) -> Option<VerifiedEntry> {
+    let entry = returned.change.entry.clone();
+    if returned.is_genuine {
+        let signer = rosters.signer(&entry).ok()?;
+        return Some(entry.trust(rosters.id(), signer));
+    }
+    let fits = encode(&entry).len() <= circlestore_protocol::limits::ENTRY_BYTES;
+    rosters.verify(entry).ok().filter(|_| fits)
+}

@@ -1,0 +1,248 @@
+//! Whose rows an audience can continue from, and when a circle has waited for long enough.
+
+use std::time::Duration;
+
+use circlestore_protocol::{
+    Audience, CopyReport, DeviceId, LogTerms, Position, Resume, Rosters, Unmet, UserId, Wait,
+};
+
+use super::{RecoveryDesk, reports::AudienceClaim};
+use crate::state::LogState;
+
+/// How long a circle waits for its members' devices. A device that has been silent for as long is no
+/// longer counted on as a source.
+pub(super) const PATIENCE: Duration = Duration::from_secs(600);
+
+/// One device's copy that holds all the writes which the log has.
+#[derive(Clone, Copy)]
+pub(super) struct Candidate<'a> {
+    pub device: DeviceId,
+    user: UserId,
+    copy: &'a CopyReport,
+    claim: &'a AudienceClaim,
+}
+
+/// The reported copies of one audience that continue one history.
+pub(super) struct Candidates<'a> {
+    desk: &'a RecoveryDesk,
+    state: &'a LogState,
+    rosters: &'a Rosters,
+    audience: Audience,
+    /// What the audience has with no source.
+    own: Resume,
+    usable: Vec<Candidate<'a>>,
+    /// The devices whose copies are on that history, and have nothing that the log lacks.
+    level_or_behind: Vec<DeviceId>,
+}
+
+/// What happens to a circle if nobody chooses.
+pub(super) enum Outlook {
+    Waits(Wait),
+    /// Any of these devices may resume it from its own copy.
+    Sources(Vec<DeviceId>),
+    /// Any member's device may resume it as the log has it.
+    NothingLost,
+}
+
+impl<'a> Candidates<'a> {
+    pub fn new(
+        desk: &'a RecoveryDesk,
+        state: &'a LogState,
+        (terms, rosters): (&LogTerms, &'a Rosters),
+        audience: Audience,
+    ) -> Self {
+        let chain = state.own_chain(audience);
+        let own = Resume {
+            cut: chain.map(|it| it.last()).unwrap_or_default(),
+            head: chain.map(|it| it.head()).unwrap_or_default(),
+            source: None,
+        };
+        let roster_last = rosters.chain(audience).map(|it| it.last());
+        let (mut usable, mut level_or_behind) = (Vec::new(), Vec::new());
+        for (device, claim) in desk.reports.about(audience) {
+            let shared = claim.followed.shared_with(terms);
+            let is_kept = |audience, at| at <= shared && !rosters.has_dropped(audience, at);
+            // Rows may rest on any change to their roster, such as the enrolment of their author.
+            let has_its_roster = claim.roster_last <= shared
+                && Some(claim.roster_last) <= roster_last
+                && (claim.roster_last > state.tip().position
+                    || state.history().has_change(audience, claim.roster_last));
+            let (Some(copy), Ok(user)) = (&claim.copy, rosters.store().acting_user(device, NOW))
+            else {
+                continue;
+            };
+            if !is_kept(audience, copy.last) || rosters.access(device, audience, NOW).is_none() {
+                continue;
+            }
+            if copy.last <= own.cut {
+                level_or_behind.push(device);
+            } else if has_its_roster
+                && copy.head.length > own.head.length
+                && (audience == Audience::Store || is_kept(Audience::Store, copy.needs))
+            {
+                usable.push(Candidate {
+                    device,
+                    user,
+                    copy,
+                    claim,
+                });
+            }
+        }
+        Self {
+            desk,
+            state,
+            rosters,
+            audience,
+            own,
+            usable,
+            level_or_behind,
+        }
+    }
+
+    /// The candidate with the most writes. Of equals it is `preferred`, or else the one that has read furthest.
+    pub fn best(
+        &self,
+        preferred: DeviceId,
+        counts: impl Fn(&Candidate<'_>) -> bool,
+    ) -> Option<Candidate<'a>> {
+        let rank = |it: &Candidate<'_>| {
+            let reach = it.claim.followed.through;
+            (self.resume_of(it).cut, it.device == preferred, reach)
+        };
+        self.usable.iter().copied().filter(counts).max_by_key(rank)
+    }
+
+    /// The same among the devices of admins and keepers, who publish the store's checkpoints anyway.
+    pub fn best_keeper(&self, preferred: DeviceId) -> Option<Candidate<'a>> {
+        let store = self.rosters.store();
+        self.best(preferred, |it| {
+            store.user(it.user).is_some_and(|user| user.may_keep(NOW))
+        })
+    }
+
+    /// The resume from a candidate, or from the log alone.
+    pub fn resume(&self, source: Option<Candidate<'_>>) -> Resume {
+        source.map_or(self.own, |it| self.resume_of(&it))
+    }
+
+    /// The resume from a device that a person has named.
+    pub fn resume_from(&self, device: DeviceId) -> Result<Resume, Unmet> {
+        if let Some(found) = self.usable.iter().find(|it| it.device == device) {
+            Ok(self.resume_of(found))
+        } else if self.level_or_behind.contains(&device) {
+            Ok(self.own)
+        } else if self.desk.reports.claim(self.audience, device).is_some() {
+            Err(Unmet::NotASource)
+        } else {
+            Err(Unmet::NotReported)
+        }
+    }
+
+    /// The resume that replaces an awaited one when a person names no source. A source that is still at
+    /// work stays, and is countersigned if it was not.
+    pub fn replacement(&self, asker: DeviceId, now: Duration) -> Result<Resume, Unmet> {
+        let awaited = self.state.awaited_checkpoint(self.audience);
+        let awaited = awaited.ok_or(Unmet::NothingWaits)?;
+        let source = awaited.resume.source;
+        let claim = source.and_then(|it| self.desk.reports.claim(self.audience, it));
+        let since = claim.map(|it| it.at).or(self.desk.round.map(|it| it.since));
+        let has_access = |it| self.rosters.access(it, self.audience, NOW).is_some();
+        let is_at_work =
+            source.is_some_and(has_access) && since.is_some_and(|it| now < it + PATIENCE);
+        match (is_at_work, source) {
+            (true, Some(source)) if !awaited.is_countersigned => self.resume_from(source),
+            (true, _) => Err(Unmet::NothingWaits),
+            (false, _) => {
+                let store = self.rosters.store();
+                let may_keep = |user| store.user(user).is_some_and(|it| it.may_keep(NOW));
+                let counts = |it: &Candidate<'_>| {
+                    Some(it.device) != source
+                        && (self.audience != Audience::Store || may_keep(it.user))
+                };
+                Ok(self.resume(self.best(asker, counts)))
+            }
+        }
+    }
+
+    /// Rule for a circle that has not resumed, and for which nobody has chosen.
+    pub fn outlook(&self, now: Duration) -> Outlook {
+        let is_fresh = |it: &Candidate<'_>| now < it.claim.at + PATIENCE;
+        if let Some(missing) = self.missing_reports(now) {
+            return Outlook::Waits(Wait::Reports(missing));
+        }
+        let is_managers =
+            |it: &Candidate<'_>| (self.rosters).may_countersign(it.device, self.audience, NOW);
+        let is_seconded = |it: &Candidate<'_>| {
+            let mut others = self.usable.iter().filter(|other| other.user != it.user);
+            others.any(|other| other.copy.head == it.copy.head && is_fresh(other))
+        };
+        let nobody = DeviceId::default();
+        let trusted = self.best(nobody, |it| {
+            is_fresh(it) && (is_managers(it) || is_seconded(it))
+        });
+        let base = self.resume(trusted);
+        // The writes that its own device will send again need no source.
+        let has_more = |it: &Candidate<'_>| {
+            let own = it.copy.own.iter().filter(|at| **at > base.cut).count();
+            is_fresh(it) && it.copy.head.length > base.head.length.saturating_add(own as u64)
+        };
+        if let Some(lone) = self.best(nobody, has_more) {
+            return Outlook::Waits(Wait::Choice(lone.device));
+        }
+        let Some(trusted) = trusted else {
+            return Outlook::NothingLost;
+        };
+        let is_equal = |it: &&Candidate<'_>| is_fresh(it) && it.copy.head == trusted.copy.head;
+        let equals = || self.usable.iter().filter(is_equal);
+        // A manager's checkpoint needs no vouch.
+        let has_manager = equals().any(is_managers);
+        let sources = equals().filter(|it| !has_manager || is_managers(it));
+        Outlook::Sources(sources.map(|it| it.device).collect())
+    }
+
+    /// The members' devices that a circle is still waiting to hear from, if it is.
+    fn missing_reports(&self, now: Duration) -> Option<Vec<DeviceId>> {
+        let (reports, round) = (&self.desk.reports, self.desk.round?);
+        let terms = self.state.history().terms();
+        let had_read_enough = |device: &DeviceId| {
+            let mark = reports.lost_marks().get(device);
+            mark.is_some_and(|it| it.shared_with(terms) >= round.far_enough)
+        };
+        let usable = self.usable.iter().map(|it| &it.device);
+        if usable.chain(&self.level_or_behind).any(had_read_enough) {
+            return None;
+        }
+        let mut missing = self.rosters.recipients(self.audience, NOW);
+        missing.retain(|it| {
+            self.rosters.store().acting_user(*it, NOW).is_ok()
+                && reports.claim(self.audience, *it).is_none()
+        });
+        (!missing.is_empty() && now < round.since + PATIENCE).then_some(missing)
+    }
+
+    /// A copy that was level with an awaited source follows that source's pins, so it will soon end where
+    /// the log's chain does. A cut before those would drop entries that it has counted.
+    fn resume_of(&self, candidate: &Candidate<'_>) -> Resume {
+        let (mut cut, mut head) = (candidate.copy.last, candidate.copy.head);
+        if let Some(awaited) = self.state.awaited_checkpoint(self.audience)
+            && let Some(chain) = self.state.chain(self.audience)
+            && self.state.has_source_state(self.audience)
+            && (head == awaited.resume.head || cut > awaited.position)
+        {
+            (cut, head) = (chain.last(), chain.head());
+        }
+        Resume {
+            cut,
+            head,
+            source: Some(candidate.device),
+        }
+    }
+}
+
+impl Candidate<'_> {
+    pub fn with_cut(self) -> (DeviceId, Position) {
+        (self.device, self.copy.last)
+    }
+}
+
+const NOW: Position = Rosters::NOW;

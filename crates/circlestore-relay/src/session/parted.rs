@@ -1,0 +1,155 @@
+//! A device whose history is not the log's, or whose store is stopped. It is sent nothing of the log,
+//! and may only report, or resume the store.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Audience, Position, PublicKeys, Report, StoreStanding, Submission, UserId,
+    codec::decode,
+    message::{CloseReason, Hello, Mark, ToDevice, ToRelay},
+};
+use futures_util::{FutureExt, Stream, StreamExt};
+
+use super::{End, Outlet, replies::AwaitedAnswer, requests::reply_to};
+use crate::{
+    Unserved,
+    limits::ReadLane,
+    log::StoreLog,
+    routing::MarkCheck,
+    sequencer::{Holding, Request, SequencerAnswer},
+    store::Store,
+};
+
+pub(super) struct PartedDevice {
+    pub store: Arc<Store>,
+    pub keys: PublicKeys,
+    /// A device that has joined in the lost part of the log has none.
+    pub user: Option<UserId>,
+}
+
+impl PartedDevice {
+    /// Answers the device until it says `Hello` again, and returns that with its message.
+    pub async fn serve(
+        self,
+        mut incoming: impl Stream<Item = Bytes> + Unpin,
+        outlet: &mut Outlet<'_>,
+    ) -> Result<(Box<Hello>, Bytes), End> {
+        let log = &self.store.log;
+        let (context, rate) = (log.context(), log.rates().of(self.user));
+        let mut answer = ToDevice::Parted;
+        loop {
+            outlet.send(&answer).await?;
+            outlet.flush().await?;
+            answer = loop {
+                let patience = context.limits().handshake();
+                let message = context.host().within(patience, incoming.next()).await;
+                let message = message.filter(|_| !context.is_draining());
+                let message = message.ok_or(CloseReason::Unavailable)?;
+                let message = message.ok_or(End::Silent)?;
+                rate.pace_message(message.len(), context, log.id()).await;
+                match decode(&message).or(Err(CloseReason::BadMessage))? {
+                    ToRelay::Hello(hello) => return Ok((hello, message)),
+                    ToRelay::Report(it) => break self.standing(it).await?,
+                    ToRelay::Submit {
+                        attempt,
+                        submission,
+                        ..
+                    } => break self.resume(attempt, submission).await?,
+                    // It answers a probe of the session before.
+                    ToRelay::Acknowledge { .. } => {}
+                    _ => return Err(CloseReason::BadMessage.into()),
+                }
+            };
+        }
+    }
+
+    /// A device from before format 7 may only be late for a restart of that time.
+    async fn standing(&self, sent: Box<Report>) -> Result<ToDevice, End> {
+        let has_terms = !sent.terms.0.is_empty();
+        let answer = *report(&self.store, self.keys, sent).await?.await?;
+        let is_unproven =
+            matches!(&answer, ToDevice::Standing(it) if it.store == StoreStanding::Unproven);
+        match self.store.log.view().state.rosters().restarts().latest() {
+            Some(restart) if is_unproven && !has_terms => {
+                Err(CloseReason::Restarted(restart.id).into())
+            }
+            Some(_) | None => Ok(answer),
+        }
+    }
+
+    async fn resume(&self, attempt: u32, submission: Submission) -> Result<ToDevice, End> {
+        let (log, entry) = (&self.store.log, submission.entry);
+        let (id, roster) = (entry.stamp.id, entry.roster());
+        let is_resume =
+            roster.is_some_and(|it| it.audience == Audience::Store && it.change.resume().is_some());
+        if !is_resume || entry.author != self.keys.id() {
+            return Err(CloseReason::BadMessage.into());
+        }
+        let entry = (entry.verify(log.id(), self.keys)).or(Err(CloseReason::BadMessage))?;
+        let submission = Submission {
+            entry: entry.into_entry(),
+            wraps: Vec::new(),
+        };
+        let request = Request::Submit {
+            signer: self.keys,
+            submission: submission.into(),
+            folded: None,
+            holding: Holding::Held,
+            load: Default::default(),
+        };
+        let answer = self.store.sequencer.ask(request).await.await;
+        let answer = answer.or(Err(CloseReason::Unavailable))?;
+        Ok(reply_to(answer, attempt, id))
+    }
+}
+
+/// Hands a report to the store's sequencer. Whatever halt it causes is durable before it is answered.
+pub(super) async fn report(
+    store: &Arc<Store>,
+    keys: PublicKeys,
+    report: Box<Report>,
+) -> Result<AwaitedAnswer<Box<ToDevice>>, Unserved> {
+    let log = store.log.clone();
+    log.note_report();
+    let request = Request::Report {
+        device: keys.id(),
+        mark: check_mark(&log, report.roster).await?,
+        report,
+    };
+    let ticket = store.sequencer.ask(request).await;
+    let answer = async move {
+        let Ok(SequencerAnswer::Standing(standing, halts)) = ticket.await else {
+            return Err(CloseReason::Unavailable.into());
+        };
+        log.keep_halts(&halts).await?;
+        Ok(ToDevice::Standing(standing).into())
+    };
+    Ok(answer.boxed())
+}
+
+/// Whether the log has the record that a mark is of.
+pub(super) async fn check_mark(log: &StoreLog, mark: Mark) -> Result<MarkCheck, Unserved> {
+    if lacks(log, mark.position) {
+        return Ok(MarkCheck::Lacking);
+    }
+    let is_on_the_log = match log.mark_at(mark.position, ReadLane::Greeting).await {
+        Ok(own) => own == mark,
+        // A mark from before format 7 has no stamp, and that of a trimmed revocation has no link.
+        Err(Unserved::Trimmed) => {
+            let is_issued = log.view().state.history().issued(mark);
+            is_issued != Some(false) || mark.link == Mark::default().link
+        }
+        Err(error) => return Err(error),
+    };
+    Ok(match is_on_the_log {
+        true => MarkCheck::OnTheLog,
+        false => MarkCheck::Forked,
+    })
+}
+
+/// Whether a position is beyond the log's end, or in a part that it has lost.
+pub(super) fn lacks(log: &StoreLog, position: Position) -> bool {
+    let view = log.view();
+    position > view.state.tip().position || view.state.history().is_lost(position)
+}
