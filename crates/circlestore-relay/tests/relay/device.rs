@@ -21,6 +21,11 @@ pub struct Device {
     /// Every message but rosters and blocks.
     pub inbox: VecDeque<ToDevice>,
     pub blocks: usize,
+    pub log_terms: LogTerms,
+    /// Every roster change that it has read.
+    pub changes: Vec<StampedChange>,
+    /// What it says that its circles' rows rest on.
+    pub needs: Position,
     private: Vec<PositionedEntry>,
 }
 
@@ -41,6 +46,9 @@ impl Device {
             writes,
             inbox,
             blocks,
+            log_terms: LogTerms::default(),
+            changes: Vec::new(),
+            needs: Position::START,
             private,
         }
     }
@@ -205,7 +213,16 @@ impl Device {
 
     pub fn handle(&mut self, message: ToDevice) {
         match message {
-            ToDevice::Rosters { entries, wraps, .. } => {
+            ToDevice::Rosters {
+                entries,
+                wraps,
+                stamps,
+            } => {
+                assert_eq!(stamps.changes.len(), entries.len());
+                self.changes.extend(stamps.attach(&entries));
+                if let Some(terms) = stamps.terms {
+                    self.log_terms = terms;
+                }
                 entries
                     .into_iter()
                     .for_each(|positioned| self.take_change(positioned));

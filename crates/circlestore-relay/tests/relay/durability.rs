@@ -299,13 +299,12 @@ fn a_relay_restored_from_a_backup_says_so_even_once_its_log_is_long_again() {
     let late = world.user();
     world.write(ADA, &[STORE]);
     for writes in [0, 10] {
-        // Once it has heard from Ada, it takes no more writes.
         world.engine = backup.backup();
         world.restart();
         world.reconnect(bob);
         (0..writes).for_each(|_| _ = world.write(bob, &[STORE]));
         for who in [ADA, late] {
-            assert_eq!(world.reconnect(who).pop(), bye(CloseReason::RolledBack));
+            assert_eq!(world.reconnect(who), [ToDevice::Parted]);
         }
     }
     assert!(alarm(&world).is_none(), "a device's word stops no store");

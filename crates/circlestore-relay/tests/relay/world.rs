@@ -144,7 +144,16 @@ impl World {
     }
 
     pub fn restart(&mut self) {
-        self.relay = Stepped::new(self.engine.clone(), self.limits.clone(), 2);
+        self.restart_with_seed(2);
+    }
+
+    /// The new relay appends in a term of its own.
+    pub fn restart_as_another(&mut self) {
+        self.restart_with_seed(rand::random());
+    }
+
+    fn restart_with_seed(&mut self, seed: u64) {
+        self.relay = Stepped::new(self.engine.clone(), self.limits.clone(), seed);
         let closed = self.relay.connect();
         self.relay.disconnect(closed);
         self.devices
