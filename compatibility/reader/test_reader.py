@@ -4,10 +4,11 @@ import json
 import tarfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
-from grammar import decode, encode
+from grammar import TYPES, decode, encode
 from keys import Identity, digest, read_code, unseal, verify
 from log import STORE, Log, parts_of, write_of
 from rows import Audience, read_body, read_run
@@ -95,6 +96,13 @@ class GoldenVectors(unittest.TestCase):
 
 class RecordedSessions(unittest.TestCase):
     """A device joins by a link and replays the log. Then others load a checkpoint."""
+
+    def setUp(self) -> None:
+        """Two messages have gained fields since these sessions were recorded."""
+        rosters = ("Rosters", "(entries: [PositionedEntry], wraps: [Wrap])")
+        submit = ("Submit", "(attempt: uint32, queued: bool, submission: Submission)")
+        self.enterContext(mock.patch.dict(TYPES["ToDevice"], {1: rosters}))
+        self.enterContext(mock.patch.dict(TYPES["ToRelay"], {2: submit}))
 
     def test_each_versions_sessions_add_up_to_the_rows_and_the_digest_that_its_devices_had(self):
         archives = sorted(ROOT.glob("compatibility/version-*/folders.tar.gz"))

@@ -326,6 +326,7 @@ impl Rosters {
         position: Position,
     ) -> Result<(), Denial> {
         require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
+        self.check_is_no_restart(entry, position)?;
         let format = self.store.format_at(position);
         let may_name = |named| match format.rules().writes_name_the_stores_format {
             true => named == format,
@@ -573,6 +574,7 @@ impl Rosters {
     pub fn check_change(&self, entry: &VerifiedEntry, position: Position) -> Result<(), Denial> {
         let roster = entry.roster().ok_or(Denial::Invalid)?;
         require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
+        self.check_is_no_restart(entry, position)?;
         if let Change::Circle(CircleChange::Create { .. }) = roster.change {
             require(
                 roster.audience

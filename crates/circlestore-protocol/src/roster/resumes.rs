@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Rosters;
 use crate::{
-    Audience, Change, CircleChange, Denial, DeviceId, Hash, Position, RecoveryChange, Rejection,
-    Resume, Role, Setting, StoreChange, WriteKind, denial::require,
+    Audience, Change, CircleChange, Denial, DeviceId, Entry, Hash, Position, RecoveryChange,
+    Rejection, Resume, Role, Setting, StoreChange, WriteKind, denial::require,
 };
 
 /// A [`Resume`] that is in a roster.
@@ -187,6 +187,19 @@ impl Rosters {
         require(
             resume.is_none_or(|it| it.position <= decided_at),
             Rejection::Superseded,
+        )
+    }
+
+    /// Resumes have taken the place of restarts, and of all that devices gave back in one.
+    pub(super) fn check_is_no_restart(
+        &self,
+        entry: &Entry,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let has_resumes = self.store.rules_at(position).logs_have_terms;
+        require(
+            !(has_resumes && entry.belongs_to_a_restart()),
+            Denial::Invalid,
         )
     }
 

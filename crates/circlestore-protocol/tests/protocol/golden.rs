@@ -357,10 +357,125 @@ fn vectors_of_version_6() -> String {
     .concat()
 }
 
+/// What a log that has lost its end needs.
+fn vectors_of_recovery() -> String {
+    let (log, [bob, ..], circle) = Log::with_circle();
+    let (device, position) = (log.keys(bob).id(), Position(300));
+    let (audience, head) = (
+        Audience::from(circle),
+        log.rosters.chain(STORE).unwrap().head(),
+    );
+    let terms = LogTerms(vec![Term {
+        id: [3; 8],
+        first: Position(1),
+    }]);
+    let stamp = ChangeStamp {
+        previous: Position(2),
+        mac: [4; 8],
+    };
+    let entry = log.entries[1].entry.clone();
+    let lost = StampedChange {
+        position,
+        entry,
+        stamp,
+    };
+    let copy = CopyReport {
+        last: position,
+        head,
+        needs: Position(7),
+        own: vec![position],
+    };
+    let report = Report {
+        terms: terms.clone(),
+        roster: Mark {
+            position,
+            link: [1; 8],
+        },
+        audiences: vec![AudienceReport {
+            audience,
+            roster: head,
+            roster_last: position,
+            copy: Some(copy),
+        }],
+        changes: vec![lost.clone()],
+        doubts: vec![Doubt {
+            terms: terms.clone(),
+            lost: lost.clone(),
+        }],
+        states: vec![SourceState {
+            audience,
+            chain: Chain::default(),
+            numbers: [(position, SequenceNumbers::default())]
+                .into_iter()
+                .collect(),
+        }],
+        choice: Some(Choice::Circle {
+            circle,
+            from: Some(device),
+        }),
+        wants_all: true,
+    };
+    let resume = RecoveryChange::Resume(Resume {
+        cut: position,
+        head,
+        source: Some(device),
+    });
+    let to_sign = RosterChange {
+        audience,
+        seen: head,
+        store_seen: position,
+        first_keys: Vec::new(),
+        change: Change::Recovery(resume),
+        returned: None,
+    };
+    let waits = [
+        Wait::Admin {
+            reported: 2,
+            source: Some((device, position)),
+            furthest: None,
+        },
+        Wait::Reports(vec![device]),
+        Wait::Source(None),
+        Wait::Choice(device),
+        Wait::Checkpoint(device),
+        Wait::Vouch(device),
+        Wait::Confirmation {
+            lost: lost.name(),
+            shown_by: device,
+        },
+    ];
+    let standing = Standing {
+        store: StoreStanding::Unproven,
+        shared: position,
+        intact: Position(2),
+        cut: Position(7),
+        wanted: vec![(audience, position)],
+        to_sign: vec![to_sign],
+        unmet: Some(Unmet::NotASource),
+        waiting: waits.map(|it| (audience, it)).into(),
+        retry_ms: 2000,
+    };
+    [
+        line(ToRelay::Report(report.into())),
+        line(ToDevice::Parted),
+        line(ToDevice::Standing(standing.into())),
+        line(RecoveryChange::Confirm { lost: lost.name() }),
+        line(Stamps {
+            terms: Some(terms),
+            changes: vec![stamp],
+        }),
+    ]
+    .concat()
+}
+
 #[test]
 fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
-    let now = vectors() + &checkpoint_vectors() + &remaining_vectors() + &vectors_of_version_6();
+    let now = vectors()
+        + &checkpoint_vectors()
+        + &remaining_vectors()
+        + &vectors_of_version_6()
+        + &vectors_of_recovery();
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

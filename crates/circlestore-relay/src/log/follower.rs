@@ -40,8 +40,10 @@ impl LogFollower {
         } = rebuild(&context, store).await?;
         tracing::info!(%store, head = %state.tip().position, replayed_bytes, "store opened");
         let (in_touch, view) = (context.host().now(), LogView::new(state, trim_points));
+        let log = Arc::new(StoreLog::new(context, view));
+        log.note_stop();
         Ok(Self {
-            log: StoreLog::new(context, view).into(),
+            log,
             in_touch,
             unsnapshotted_bytes: replayed_bytes,
             snapshot_bytes,

@@ -285,8 +285,10 @@ async fn follows_this_log(
     // A device that has followed a resume has worked out how much of its data stays.
     let resumed_at = log.view().state.history().resumed_at();
     let has_kept_its_data = data.position < resumed_at && resumed_at <= roster.position;
+    let is_trimmed = data.position < log.trim_points().trimmed(Audience::Store);
     if data != roster
         && !has_kept_its_data
+        && !is_trimmed
         && outlet.await_read(check_mark(log, data)).await? != MarkCheck::OnTheLog
     {
         return Err(CloseReason::RolledBack.into());

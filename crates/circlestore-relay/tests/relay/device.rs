@@ -246,7 +246,7 @@ impl Device {
             other => {
                 if let ToDevice::Welcome { head, .. } = other {
                     self.roster = head;
-                    if let Some(ToDevice::Offer(_)) = self.inbox.back() {
+                    if self.rosters_only || matches!(self.inbox.back(), Some(ToDevice::Offer(_))) {
                         self.data = head;
                     }
                 }

@@ -174,11 +174,11 @@ impl World {
     /// Reads the log's rosters from nothing, and keeps the writes that stay. Returns what the device is
     /// told when it then asks for data.
     pub fn follow(&mut self, who: usize) -> Vec<ToDevice> {
+        let old = self[who].clone();
         let shared = match self.reconnect(who)[..] {
             [ToDevice::Parted] => self.report(who).shared,
-            _ => self[who].data.position,
+            _ => old.data.position,
         };
-        let old = self[who].clone();
         let mut new = Device::new(old.identity, old.rosters.id());
         new.rosters_only = true;
         self.greet(&mut new);

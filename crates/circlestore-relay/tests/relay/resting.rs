@@ -97,7 +97,7 @@ fn a_revoked_one_that_wakes_to_send_has_its_marks_checked() {
     hello.woke_to_send = true;
     hello.data.link[0] ^= 1;
     assert_eq!(world.ask(bob, &ToRelay::Hello(hello)), ToDevice::Again);
-    assert_eq!(world.answer(bob), Some(ToDevice::Parted));
+    assert_eq!(world.answer(bob), bye(CloseReason::RolledBack));
 }
 
 #[test]

@@ -524,6 +524,7 @@ fn a_lost_removal_that_is_shown_late_holds_the_circle_until_someone_confirms_its
         .into_iter()
         .for_each(|(who, device)| world[who] = device);
     world.restore(&backup);
+    world.part(cy);
     resume_from_ada(&mut world, &[cy]);
     world.resume(cy, None);
     world.open(cy, circle);
@@ -569,6 +570,7 @@ fn an_add_that_was_decided_before_the_resume_is_superseded() {
     let (mut world, bob, _, circle, backup) = backed_up(Limits::default());
     let decided_at = world.head();
     world.restore(&backup);
+    world.part(bob);
     resume_from_ada(&mut world, &[bob]);
     world.resume(bob, None);
     world.open(bob, circle);

@@ -129,7 +129,7 @@ fn a_copy_of_a_revoked_devices_seed_gets_no_wrap_write_chunk_or_audit() {
     };
     assert_eq!(
         mallory.ask(&mut stage, guessed, &requests),
-        [ToDevice::Bye(CloseReason::RolledBack)]
+        [ToDevice::Parted, ToDevice::Bye(CloseReason::BadMessage)]
     );
 }
 

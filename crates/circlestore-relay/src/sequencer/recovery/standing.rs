@@ -84,7 +84,12 @@ impl RecoveryDesk {
             waiting: Vec::new(),
             retry_ms: RETRY_MS,
         };
-        let is_believed = is_proven || (evidence == Evidence::Unstamped && is_enrolled);
+        // Anyone has the mark of the log's start. A device that the log lacks has read beyond its end.
+        let is_believed = match evidence {
+            Evidence::Genuine => is_enrolled || mark != MarkCheck::OnTheLog,
+            Evidence::Unstamped => is_enrolled,
+            Evidence::False => false,
+        };
         // A fork inside a term would pass for the log's own history.
         let through = if mark == MarkCheck::Forked
             && terms.through(through) == history.terms().through(through)
