@@ -1,5 +1,5 @@
 //! A test that no import cycle crosses the top-level modules of this crate or of the relay, or the
-//! folders of `circlestore-rows`.
+//! folders of `circlestore-rows`, and that sending keeps to its own folder.
 //!
 //! It reads the source as text. A name that `lib.rs` exports counts for the module that it comes
 //! from. Comments and unit tests do not count.
@@ -36,6 +36,41 @@ fn the_schema_is_the_only_folder_of_the_rows_that_is_in_a_cycle() {
     let modules = in_cycles(imports_in(&source)).into_keys();
     let folders = Vec::from_iter(modules.filter(|it| source.join(it).is_dir()));
     assert_eq!(folders, ["schema"]);
+}
+
+/// So what it plans follows from the database, the rosters and the situation that it is given.
+#[test]
+fn the_planner_of_sending_can_change_nothing_and_knows_no_connection() {
+    let code = code_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync/send/plan"));
+    let named = BTreeSet::from_iter(words(&code));
+    assert!(named.contains("Situation"));
+    let barred = [
+        "Syncer",
+        "Session",
+        "ReceiveBatch",
+        "Sender",
+        "Pipeline",
+        "Device",
+        "Outgoing",
+        "now_ms",
+    ];
+    assert_eq!(barred.iter().find(|it| named.contains(*it)), None);
+    for changed in ["&mut Database", "&mut SyncState", ".run(", ".put("] {
+        assert!(!code.contains(changed), "{changed}");
+    }
+}
+
+/// The compiler then keeps the rest of the syncer to what `send/mod.rs` exports.
+#[test]
+fn sending_shows_the_rest_of_the_syncer_no_module_and_no_field_of_its_state() {
+    let send = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync/send");
+    let modules = code_in(&send.join("mod.rs"));
+    let shown = modules.lines().filter(|it| it.contains(") mod "));
+    assert_eq!(Vec::from_iter(shown), ["pub(super) mod hidden_circles;"]);
+    let sender = code_in(&send.join("sender.rs"));
+    let (_, fields) = sender.split_once("struct Sender {").unwrap();
+    let (fields, _) = fields.split_once('}').unwrap();
+    assert!(!fields.replace("pub(super)", "").contains("pub"));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Access, Findings, Log, agreement, require};
-use crate::history::{Body, Device, Glimpse, History, Logged, Outcome, Position, Scope, Sent};
+use crate::history::{Body, Device, Glimpse, History, Logged, Position, Scope, Sent};
 
 pub fn check(history: &History, log: &Log, _: &Access, findings: &mut Findings) {
     let mut seen = HashSet::new();
@@ -64,33 +64,25 @@ fn is_in_order(device: &Device, log: &Log) -> bool {
     })
 }
 
-/// Nobody may go on reading because her remover's device is behind. So a removal or a revocation passes writes that
-/// wait for that, and those queued behind them. It passes no other change, and nothing else passes anything.
+/// A removal or a revocation passes anything but another. A write and another change pass each other only if they
+/// have no circle in common.
 fn may_pass(
     log: &Log,
-    (removal, position): (&Sent, Position),
+    (item, position): (&Sent, Position),
     earlier: &[(&Sent, Option<Position>)],
 ) -> bool {
-    let body = log.at(position).map(|it| &it.body);
-    let is_passed = |at: &Option<Position>| *at > Some(position);
-    let mut passed = earlier.iter().filter(|(_, at)| is_passed(at));
-    let first = earlier.iter().position(|(_, at)| is_passed(at));
-    // The first write that was passed, and those just before it that never reached the log.
-    let mut at_the_head = (earlier[..first.map_or(0, |it| it + 1)].iter().rev())
-        .filter(|(sent, _)| sent.class.is_some())
-        .take_while(|(_, at)| at.is_none() || is_passed(at));
-    // A device rejects or withdraws a write only once it has caught up. A spanning write that needs no
-    // guard can wait too: after another's guard has failed, or if it builds on an undecided write.
-    let may_wait = |sent: &Sent| {
-        let fails_later = matches!(
-            sent.ended,
-            Some((at, Outcome::Rejected(_) | Outcome::Lost(_))) if at >= removal.made
-        );
-        sent.scopes.len() > 1 || fails_later
+    let is_removal = |at| {
+        let body = log.at(at).map(|it| &it.body);
+        matches!(body, Some(Body::Remove { .. } | Body::Revoke { .. }))
     };
-    matches!(body, Some(Body::Remove { .. } | Body::Revoke { .. }))
-        && passed.all(|(sent, _)| sent.class.is_some())
-        && at_the_head.any(|(sent, _)| may_wait(sent))
+    let is_unrelated = |other: &Sent| {
+        let mut circles = item.scopes.iter().filter(|it| **it != Scope::STORE);
+        item.class.is_some() != other.class.is_some()
+            && !circles.any(|it| other.scopes.contains(it))
+    };
+    let mut passed =
+        (earlier.iter()).filter_map(|(sent, at)| Some((sent, at.filter(|it| *it > position)?)));
+    passed.all(|(sent, at)| !is_removal(at) && (is_removal(position) || is_unrelated(sent)))
 }
 
 fn check_arrivals(device: &Device, findings: &mut Findings) {

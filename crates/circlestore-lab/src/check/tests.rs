@@ -411,17 +411,12 @@ fn writes_out_of_order_or_twice_are_caught() {
 }
 
 #[test]
-fn only_a_removal_passes_and_only_writes_that_wait_for_their_device() {
+fn a_removal_passes_a_write_and_another_change_passes_only_that_of_another_circle() {
     // Ann has made her circle write, at 15, before the removal, at 13.
     let passing = |it: &mut History| it.devices[ANN].sent.swap(1, 2);
-    let waiting = |it: &mut History| {
+    let as_another_change = |it: &mut History| {
         passing(it);
-        it.devices[ANN].sent[1].scopes = vec![STORE, TEAM];
-    };
-    let behind_a_rejection = |it: &mut History, index| {
-        let ended = Some((2, Outcome::Rejected("AccessLost".into())));
-        passing(it);
-        (it.devices[ANN].sent).insert(index, unsaved(Some(Class::Circle), ended));
+        it.log[2].body = Body::Other;
     };
     let is_in_order = |doctor: &dyn Fn(&mut History)| {
         let (mut history, mut findings) = (sound(), Findings::default());
@@ -430,42 +425,21 @@ fn only_a_removal_passes_and_only_writes_that_wait_for_their_device() {
         order::check(&history, &log, &access, &mut findings);
         findings.count() == 0
     };
-    assert!(is_in_order(&waiting));
-    assert!(is_in_order(&|it| behind_a_rejection(it, 1)));
-    // Another removal, at 12, has passed the rejected write already.
+    assert!(is_in_order(&passing));
+    assert!(!is_in_order(&as_another_change));
     assert!(is_in_order(&|it| {
-        behind_a_rejection(it, 1);
-        it.devices[CAL].sent.clear();
-        (it.log[1].name.device, it.log[1].body) = (ANN as u32, it.log[2].body.clone());
-        (it.devices[ANN].sent).insert(2, sent(12, None, &[TEAM], Outcome::Applied));
-    }));
-
-    // The rejection was over before the removal was made.
-    assert!(!is_in_order(&|it| {
-        behind_a_rejection(it, 1);
-        it.devices[ANN].sent[3].made = 3;
+        as_another_change(it);
+        it.devices[ANN].sent[2].scopes = vec![STORE];
     }));
     // A light device sends everything in order.
     assert!(!is_in_order(&|it| {
-        waiting(it);
+        passing(it);
         it.devices[ANN].database = None;
     }));
-    assert!(!is_in_order(&passing));
-    assert!(!is_in_order(&|it| behind_a_rejection(it, 0)));
-    assert!(!is_in_order(&|it| behind_a_rejection(it, 2)));
-    assert!(!is_in_order(&|it| {
-        waiting(it);
-        it.log[2].body = Body::Other;
-    }));
-    assert!(!is_in_order(&|it| {
-        behind_a_rejection(it, 1);
-        it.devices[ANN].sent[2].class = None;
-    }));
-    // No write passes another that waits, or a removal.
+    // No write passes another, or a removal.
     assert!(!is_in_order(&|it| {
         it.devices[ANN].sent.remove(1);
         it.devices[ANN].sent.swap(0, 1);
-        it.devices[ANN].sent[0].scopes = vec![STORE, TEAM];
     }));
     assert!(!is_in_order(&|it| it.devices[ANN].sent.swap(0, 1)));
 }

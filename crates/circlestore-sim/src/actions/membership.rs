@@ -286,6 +286,29 @@ pub fn add_to(world: &mut World, circle: CircleId, users: &[UserId]) -> Checked 
     })
 }
 
+/// A manager adds some users, and removes one of them before that has been sent.
+pub fn take_an_add_back(world: &mut World) -> Checked {
+    let (Some(circle), users) = (any_circle(world), any_users(world)) else {
+        return Ok(());
+    };
+    let Some((phone, true)) = actor(world, |members, device| members.manages(device, circle))
+    else {
+        return Ok(());
+    };
+    world.hang_up(phone);
+    let may = spares_custodian(world, &users) && sees_roster(world, phone, circle)?;
+    let what = format!("add {users:?} to {circle}, to take that back");
+    queue(world, phone, &what, may, |device| {
+        device.add_members(circle, &users, false)
+    })?;
+    let Some(first) = users.get(..1).filter(|_| world.phones[phone].is_usable()) else {
+        return Ok(());
+    };
+    let device = world.phones[phone].device().id();
+    let may = world.checker.members.may_remove(device, circle, first);
+    remove_from(world, (phone, may), circle, first)
+}
+
 /// A manager's add is slow on its way, and the user leaves the circle before it arrives.
 pub fn race_an_add(world: &mut World) -> Checked {
     let Some(circle) = any_circle(world) else {

@@ -108,6 +108,12 @@ pub const ACTIONS: &[Action] = &[
     action("join", 8, ALWAYS, membership::join),
     action("create circle", 1, SOMETIMES, membership::create_circle),
     action("add", 10, ALWAYS, membership::add),
+    action(
+        "take an add back",
+        2,
+        SOMETIMES,
+        membership::take_an_add_back,
+    ),
     action("race an add", 2, SELDOM, membership::race_an_add),
     action("make read-only", 3, SOMETIMES, membership::make_read_only),
     action("remove", 6, OFTEN, membership::remove),

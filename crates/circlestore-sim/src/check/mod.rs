@@ -11,6 +11,7 @@ mod directory;
 mod expected;
 mod goals;
 mod key_holders;
+mod lanes;
 mod last_copies;
 pub mod log;
 mod losses;
@@ -90,12 +91,6 @@ struct Watched {
     sight: readers::Sight,
     held_rows: Vec<last_copies::HeldRow>,
     routes: routes::Routes,
-    /// How often it has had to open an epoch, wait for a turn to, or build an entry again for a
-    /// closed epoch or a failed guard, since its last item was logged.
-    retry_states: u32,
-    /// It has been told of a refusal for a budget, and no item that a budget can hold back has been
-    /// logged since.
-    is_over_budget: bool,
     /// The position of the latest snapshot of each roster that it has been sent to start from.
     snapshots_sent: BTreeMap<Audience, u64>,
 }
@@ -171,7 +166,7 @@ impl Checker {
 
     pub fn add_device(&mut self, id: DeviceId, dice: Arc<Dice>) {
         self.diary.name(id, format!("d{}", self.watched.len()));
-        let (user, codes, held, items, sight, routes, retry_states) = Default::default();
+        let (user, codes, held, items, sight, routes) = Default::default();
         self.watched.push(Watched {
             id,
             ids: vec![id],
@@ -191,8 +186,6 @@ impl Checker {
             sight,
             held_rows: Vec::new(),
             routes,
-            retry_states,
-            is_over_budget: false,
             snapshots_sent: BTreeMap::new(),
         });
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use circlestore::{Audience, CircleId, Device, Event, OutboxItem, UserId, WriteId};
 use circlestore_protocol::{
-    Change, CircleChange, DeviceId, Entry, Identity, KeyChange, Rejection, StoreChange,
+    Change, CircleChange, DeviceId, Entry, Identity, Rejection, StoreChange,
     message::{Budget, Refusal, ToDevice, ToRelay},
 };
 
@@ -13,6 +13,7 @@ use super::{
     Checker, Restart, Watched,
     expected::{ExpectedVerdicts, Opened},
     goals::{self, Goal, careful_removal},
+    lanes::Place,
     rejections::Request,
 };
 use crate::{
@@ -20,9 +21,6 @@ use crate::{
     marker,
     violation::{Checked, ensure, violation},
 };
-
-/// After so many, a removal goes out ahead of its turn.
-const REFUSALS_OF_A_STALL: u32 = 16;
 
 /// What an app asked for.
 #[derive(Debug, Clone)]
@@ -62,9 +60,10 @@ pub struct ObservedItem {
     /// Its kind and its content, as the outbox first listed them.
     kind: String,
     content: serde_json::Value,
-    order: usize,
+    pub(super) order: usize,
+    pub(super) place: Place,
     /// The device's position then.
-    made_at: u64,
+    pub(super) made_at: u64,
     /// The latest change of anyone's keys that its app could see then.
     keys_seen: u64,
     was_rejected: bool,
@@ -75,14 +74,10 @@ pub struct ObservedItem {
     is_migration: bool,
     /// Whether it is a migration that may erase circles' data.
     destroys: bool,
-    /// Whether it only makes or gives something, and the circle that it concerns.
-    gives: Option<Option<CircleId>>,
     is_write: bool,
     goal: Option<Goal>,
     /// The roster that it changes or needs a right in, unless it makes a new one.
     roster: Option<Audience>,
-    /// Whom it takes out of which audience, if it names only users.
-    shuts_out: Option<(Audience, Vec<UserId>)>,
     /// Whom it takes out of which circle, if it is a removal that may not destroy it.
     removes: Option<(CircleId, Vec<UserId>)>,
     /// At some time since it was made, and since the changes ahead of it were logged, the roster has
@@ -91,13 +86,11 @@ pub struct ObservedItem {
     /// It was shown as applied for that reason, and need not enter the log.
     was_needless: bool,
     /// A backup that was restored has it undecided, and so may try it again.
-    is_revived: bool,
+    pub(super) is_revived: bool,
     /// Its device was told of a refusal for a budget after it was made.
-    was_held_by_a_budget: bool,
-    /// The same, for a budget that can hold back a roster change.
-    was_held_by_a_roster_budget: bool,
+    pub(super) was_held_by_a_budget: bool,
     /// A backup that was restored is older.
-    is_forgotten: bool,
+    pub(super) is_forgotten: bool,
     /// Its app has asked to have it taken out of the outbox.
     is_dismissed: bool,
     /// It was made after a restore that its device was sure to notice, and is in no backup that has
@@ -108,6 +101,17 @@ pub struct ObservedItem {
 impl ObservedItem {
     pub fn is_write(&self) -> bool {
         self.is_write
+    }
+
+    /// Those whom a change names.
+    pub(super) fn users(&self) -> Vec<UserId> {
+        let one = goals::id(&self.content["user"]).map(|it| vec![it]);
+        (goals::ids(&self.content["users"]).or(one)).unwrap_or_default()
+    }
+
+    /// Whether it has left the outbox of every copy that is in use, or need not enter the log.
+    pub(super) fn has_ended_unsent(&self) -> bool {
+        self.was_rejected || self.was_needless || self.is_forgotten
     }
 
     /// Its device is copied to another phone.
@@ -153,6 +157,7 @@ impl Checker {
         let Watched {
             items,
             must_change_id,
+            ids,
             ..
         } = &mut self.watched[phone];
         let (order, made_at) = (items.len(), device.status()?.position.0);
@@ -160,24 +165,9 @@ impl Checker {
         let (kind, content) = (device.outbox_item(id)?.map(|it| (it.kind, it.content))).unzip();
         let content: serde_json::Value =
             (content.and_then(|it| serde_json::from_str(&it).ok())).unwrap_or_default();
-        let gives = match kind.as_deref() {
-            Some("invite" | "link" | "paper" | "replacement" | "custodian") => Some(None),
-            Some("create" | "add" | "confirm" | "rename") if content["role"] != "read-only" => {
-                Some(content["circle"].as_str().and_then(|it| it.parse().ok()))
-            }
-            _ => None,
-        };
+        let mut place = Place::of(device, id, kind.as_deref().unwrap_or_default(), &content);
+        place.note_creator(ids[0], id);
         let removes = careful_removal(&content).filter(|_| kind.as_deref() == Some("remove"));
-        let users = content["users"].as_array().into_iter().flatten();
-        let users = Vec::from_iter(users.filter_map(|it| it.as_str()?.parse().ok()));
-        let shuts_out = match &goal {
-            Some(Goal::Revoked { devices, .. }) if devices.is_empty() => Some(Audience::Store),
-            _ if kind.as_deref() == Some("remove") => {
-                content["circle"].as_str().and_then(|it| it.parse().ok())
-            }
-            _ => None,
-        };
-        let shuts_out = shuts_out.map(|audience| (audience, users));
         let named = content["circle"].as_str().or(content["audience"].as_str());
         let roster = (kind.as_deref() != Some("create"))
             .then(|| named.map_or(Some(Audience::Store), |it| it.parse().ok()))
@@ -209,17 +199,15 @@ impl Checker {
                 destroys: content["destroy"] == true,
                 kind: kind.unwrap_or_default(),
                 content,
-                gives,
+                place,
                 is_write,
                 goal,
                 roster,
-                shuts_out,
                 removes,
                 was_goal_met,
                 was_needless: false,
                 is_revived: false,
                 was_held_by_a_budget: false,
-                was_held_by_a_roster_budget: false,
                 is_forgotten: false,
                 is_dismissed: false,
                 is_brand_new: *must_change_id,
@@ -252,6 +240,9 @@ impl Checker {
         if let ToRelay::Enrol { submission, .. } = message {
             self.watched[phone].enrolling = Some(submission.entry.author);
         }
+        if let ToRelay::Submit { submission, .. } = message {
+            self.note_sent(phone, submission.entry.stamp.id);
+        }
     }
 
     /// A device that has been erased under a new id must not go on under an old one.
@@ -275,11 +266,8 @@ impl Checker {
         } = message
             && *budget != Budget::AskBytes
         {
-            let watched = &mut self.watched[phone];
-            watched.is_over_budget = true;
-            for item in watched.items.values_mut() {
+            for item in self.watched[phone].items.values_mut() {
                 item.was_held_by_a_budget = true;
-                item.was_held_by_a_roster_budget |= *budget != Budget::WriteBytes;
             }
         }
     }
@@ -494,7 +482,16 @@ impl Checker {
             }
             // A migration may have renamed a write's tables and columns since.
             let markers = |text: &str| BTreeSet::from_iter(marker::all_in(text.as_bytes()));
-            let kept: serde_json::Value = serde_json::from_str(&content).unwrap_or_default();
+            let mut kept: serde_json::Value = serde_json::from_str(&content).unwrap_or_default();
+            // An add also lists whom a removal has taken out of it.
+            let cancelled = kept.as_object_mut().and_then(|it| it.remove("cancelled"));
+            let cancelled: Vec<UserId> =
+                cancelled.as_ref().and_then(goals::ids).unwrap_or_default();
+            ensure!(
+                (cancelled.iter()).all(|it| self.cancelled_in(phone, item).contains(it)),
+                Outcome,
+                "d{phone} has taken {cancelled:?} out of {id}, and has not removed them"
+            );
             let is_kept = match (item.content.as_array(), kept.as_array()) {
                 (Some(before), Some(now)) => {
                     before.len() == now.len() && markers(&made) == markers(&content)
@@ -636,8 +633,12 @@ impl Checker {
                 ));
             }
             (_, None) => {
+                let is_rest_in = (self.watched[phone].items.get(&id))
+                    .is_some_and(|item| state == "applied" && self.was_the_rest_in(phone, item));
                 let item = self.watched[phone].items.get_mut(&id);
-                let Some(item) = item.filter(|item| state == "applied" && item.was_goal_met) else {
+                let is_needless =
+                    |item: &&mut ObservedItem| item.was_goal_met || item.was_needless || is_rest_in;
+                let Some(item) = item.filter(|item| state == "applied" && is_needless(item)) else {
                     return Err(violation!(
                         Saved,
                         "d{phone} shows {id} {state}, but it is not in the log"
@@ -708,6 +709,20 @@ impl Checker {
             "d{phone} shows {id} {state}, and gives no reason"
         );
         Ok(())
+    }
+
+    /// Whether an add has lost users to a removal, and any others have been in without it.
+    fn was_the_rest_in(&self, phone: usize, item: &ObservedItem) -> bool {
+        let Some(mut goal @ Goal::Added { .. }) = item.goal.clone().filter(|_| !item.was_goal_met)
+        else {
+            return false;
+        };
+        let cancelled = self.cancelled_in(phone, item);
+        if let Goal::Added { users, .. } = &mut goal {
+            users.retain(|it| !cancelled.contains(it));
+        }
+        let is_partial = goal.trusted_users().len() < item.users().len();
+        is_partial && (self.states_since(item.made_at).iter()).any(|(_, it)| goal.is_met(it))
     }
 
     /// What is rejected is in the log under no id of its device. Only another phone's entry can be so
@@ -938,6 +953,17 @@ impl Checker {
             {
                 true
             }
+            Made::Change { .. }
+                if error == "Superseded" && matches!(&*item.kind, "add" | "replacement") && {
+                    let cancelled = self.cancelled_in(phone, item);
+                    item.users().iter().any(|it| cancelled.contains(it))
+                        && (item.kind == "replacement"
+                            || self.was_restored(phone)
+                            || self.watched[phone].has_copy_in_use)
+                } =>
+            {
+                true
+            }
             Made::Change { .. } if error == "NeedsConsent" => {
                 members.consent.required_since(item.made_at)
             }
@@ -979,13 +1005,6 @@ impl Checker {
                 );
             }
         }
-        let is_removal = entry.roster().is_some_and(|roster| {
-            matches!(
-                roster.change,
-                Change::Circle(CircleChange::Remove { .. })
-                    | Change::Store(StoreChange::Revoke { .. })
-            )
-        });
         for &phone in &holders {
             let watched = &mut self.watched[phone];
             let ObservedItem {
@@ -998,8 +1017,6 @@ impl Checker {
                     later.was_goal_met = false;
                 }
             }
-            watched.retry_states = 0;
-            watched.is_over_budget &= is_removal;
         }
         Ok(())
     }
@@ -1029,7 +1046,11 @@ impl Checker {
             "{id} was shown as rejected, and a copy of its device then sends it"
         );
         let trusted = item.goal.as_ref().map_or(&[][..], Goal::trusted_users);
-        let stranger = trusted
+        let added = match entry.roster().map(|it| &it.change) {
+            Some(Change::Circle(CircleChange::Add { users, .. })) => users,
+            _ => trusted,
+        };
+        let stranger = added
             .iter()
             .filter(|user| !self.members.is_kept_out_by(entry, **user))
             .find(|user| self.members.keys_changed.get(user) > Some(&item.keys_seen));
@@ -1038,53 +1059,7 @@ impl Checker {
             Secrecy,
             "{id} trusts keys of {stranger:?} that its author had never seen"
         );
-        let is_open = |(id, it): &(&WriteId, &ObservedItem)| {
-            it.order < item.order
-                && !it.was_rejected
-                && !it.was_needless
-                && !it.is_forgotten
-                && self.positions_of(phone, **id).next().is_none()
-        };
-        let open = || self.watched[phone].items.iter().filter(is_open);
-        let first_open = open().min_by_key(|(_, it)| it.order);
-        let finds_all_out = |it: &ObservedItem| {
-            it.shuts_out.as_ref().is_some_and(|(audience, users)| {
-                !self.members.devices.iter().any(|(&device, user)| {
-                    users.contains(user)
-                        && self.members.reads_at(device, *audience, it.made_at)
-                        && !self.members.lost_since(device, *audience, it.made_at)
-                })
-            })
-        };
-        // These are no writes, and may have to pass those that wait for what they bring about.
-        let may_pass = entry.roster().is_some_and(|roster| match roster.change {
-            Change::Key(KeyChange::Open(_)) | Change::Store(StoreChange::Keeper { .. }) => true,
-            Change::Circle(CircleChange::Remove { .. })
-            | Change::Store(StoreChange::Revoke { .. }) => {
-                self.watched[phone].retry_states >= REFUSALS_OF_A_STALL
-                    || self.watched[phone].is_over_budget
-                    || first_open.is_some_and(|(_, it)| it.was_held_by_a_budget)
-                    || open().all(|(_, it)| it.is_write || finds_all_out(it))
-            }
-            _ => false,
-        });
-        // A write passes only changes that a budget has held back, and that do not concern it.
-        let passes_a_budget = entry.write().is_some_and(|write| {
-            let is_unrelated = |circle: Option<CircleId>| {
-                circle.is_none_or(|circle| write.part(circle.into()).is_none())
-            };
-            item.is_write
-                && first_open.is_some_and(|(_, it)| it.was_held_by_a_roster_budget)
-                && open().all(|(_, it)| it.gives.is_some_and(is_unrelated))
-        });
-        let may_pass = may_pass || passes_a_budget;
-        let overtaken = first_open.filter(|_| !may_pass).map(|(id, _)| id);
-        ensure!(
-            overtaken.is_none(),
-            Order,
-            "{id} enters the log before {overtaken:?}, which was made earlier"
-        );
-        Ok(())
+        self.check_lanes(phone, entry)
     }
 
     /// An honest write reaches the log whole, and never lands on a row that took the place of one

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore::{Audience, AudienceState, DeviceId, Error, Event};
 use circlestore_protocol::{
-    Change, Chunk, Hash, KeyChange, Offer,
+    Chunk, Hash, Offer,
     message::{ToDevice, ToRelay},
 };
 
@@ -73,11 +73,6 @@ impl Checker {
                 if hello.woke_to_send {
                     self.diary.count("pocket: woke only to send");
                 }
-            }
-            ToRelay::Submit { submission, .. } => {
-                let change = submission.entry.roster().map(|roster| &roster.change);
-                self.watched[phone].retry_states +=
-                    u32::from(matches!(change, Some(Change::Key(KeyChange::Open(_)))));
             }
             ToRelay::PutChunk(bytes) => {
                 self.watched[phone].routes.is_publishing = true;

@@ -10,14 +10,6 @@ use crate::violation::{Checked, ensure};
 
 impl Checker {
     pub fn relay_said(&mut self, phone: usize, message: &ToDevice) -> Checked {
-        let counts_as_stall = matches!(
-            message,
-            ToDevice::Refused {
-                refusal: Refusal::Denied(Denial::Stale | Denial::GuardFailed),
-                ..
-            } | ToDevice::Reservation { retry_ms: 1.. }
-        );
-        self.watched[phone].retry_states += u32::from(counts_as_stall);
         match message {
             _ if !self.is_watching => {}
             ToDevice::Saved(receipt) => self.check_receipt(phone, receipt)?,

@@ -17,13 +17,14 @@ const IDENTITY: &str = "circlestore/src/storage/identity.rs";
 const CIPHER: &str = "circlestore-pages/src/format/cipher.rs";
 const EPOCHS: &str = "circlestore-protocol/src/roster/epochs.rs";
 const FOOTPRINT: &str = "circlestore-rows/src/fold/footprint.rs";
+const LANES: &str = "circlestore/src/storage/lanes.rs";
 const LATE: &str = "circlestore-rows/src/fold/late.rs";
 const REWRITING: &str = "circlestore-rows/src/fold/rewriting.rs";
 const OUTBOUND: &str = "circlestore/src/sync/send/outbound.rs";
 const PERMISSION: &str = "circlestore-rows/src/fold/permission.rs";
 const READS: &str = "circlestore-rows/src/fold/reads.rs";
 const REFERENCES: &str = "circlestore-rows/src/fold/references.rs";
-const SENDER: &str = "circlestore/src/sync/send/sender.rs";
+const SENDER: &str = "circlestore/src/sync/send/sealing.rs";
 const SNAPSHOT: &str = "circlestore-protocol/src/roster/snapshot/mod.rs";
 const ROSTER_PLAN: &str = "circlestore-relay/src/session/roster_plan.rs";
 const STORE: &str = "circlestore-protocol/src/roster/store/decide.rs";
@@ -59,7 +60,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/sync_state.rs", "true_summary.tagged(key) != *summary", "true_summary.tagged(key) != *summary && false"),
     ]},
     Mutant { name: "a-moved-write-names-no-other-copy", breaks: Liveness, edits: &[
-        edit("circlestore/src/sync/send/shared_writes.rs", "OtherCopies::to_name(hashes).or(", "OtherCopies::to_name(hashes).filter(|_| false).or("),
+        edit("circlestore/src/sync/send/plan/shared_writes.rs", "OtherCopies::to_name(hashes).or(", "OtherCopies::to_name(hashes).filter(|_| false).or("),
     ]},
     Mutant { name: "any-reference-may-go-early", breaks: Order, edits: &[
         edit("circlestore-rows/src/capture/guard.rs", "!present.contains(&parent)", "!present.contains(&parent) && false"),
@@ -83,7 +84,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(LATE, "translated.to_mut().changes[index] = change;", "let _ = (index, change);"),
     ]},
     Mutant { name: "spanning-writes-pass-migrations", breaks: Order, edits: &[
-        edit("circlestore/src/sync/send/plan.rs", "(draft, &mut guards, |it|", "(draft, &mut guards.clone(), |it|"),
+        edit("circlestore/src/sync/send/plan/parts.rs", "(draft, &mut guards, |it|", "(draft, &mut guards.clone(), |it|"),
     ]},
     Mutant { name: "a-row-that-breaks-a-new-rule-is-dropped", breaks: Agreement, edits: &[
         edit(REWRITING, "failure.map_or(Ok(()), |loss| self.keep(table, &new, loss))?;", ""),
@@ -144,8 +145,17 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "local-commit-not-synced", breaks: Saved, edits: &[
         edit("circlestore/src/storage/mod.rs", "\"FULL\"", "\"NORMAL\""),
     ]},
+    Mutant { name: "a-removal-waits-for-its-turn", breaks: Order, edits: &[
+        edit(LANES, "if is_urgent(intent, owner) =>", "if is_urgent(intent, owner) && false =>"),
+    ]},
+    Mutant { name: "a-lane-waits-for-no-other", breaks: Order, edits: &[
+        edit(LANES, "&& earlier <= self.after)", "&& earlier <= self.after && false)"),
+    ]},
+    Mutant { name: "a-removal-cancels-no-add", breaks: Secrecy, edits: &[
+        edit("circlestore/src/storage/cancelled_adds.rs", "(self.named.contains(user) ||", "(self.named.contains(user) && false ||"),
+    ]},
     Mutant { name: "no-withdrawal", breaks: Order, edits: &[
-        edit("circlestore/src/sync/send/plan.rs", "if !self.is_known_to_hold(item) { return (is_level && first)", "if false { return (is_level && first)"),
+        edit("circlestore/src/sync/send/plan/writes.rs", "if !self.is_known_to_hold(item) { return (is_level && first)", "if false { return (is_level && first)"),
     ]},
     Mutant { name: "footprints-lack-parents", breaks: Agreement, edits: &[
         edit(FOOTPRINT, "self.note(Subject::Parent(value), Mode::Read);", "let _ = value;"),
@@ -180,10 +190,10 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-relay/src/session/greeting.rs", "if is_revoked {", "if is_revoked && false {"),
     ]},
     Mutant { name: "codes-expire-by-the-phones-clock", breaks: Outcome, edits: &[
-        edit(OUTBOUND, "syncer.greeting.relay_unix_ms(now_ms)", "syncer.device.0.entropy.unix_ms()"),
+        edit(OUTBOUND, "syncer.greeting.relay_unix_ms(basis.now_ms)", "syncer.device.0.entropy.unix_ms()"),
     ]},
     Mutant { name: "codes-are-cancelled-by-the-phones-clock", breaks: Outcome, edits: &[
-        edit(OUTBOUND, "syncer.greeting.relay_unix_ms(basis.now_ms)", "syncer.device.0.entropy.unix_ms()"),
+        edit("circlestore/src/sync/send/unasked.rs", "syncer.greeting.relay_unix_ms(basis.now_ms)", "syncer.device.0.entropy.unix_ms()"),
     ]},
     Mutant { name: "heads-not-checked", breaks: Detection, edits: &[
         edit("circlestore-protocol/src/chain.rs", "self.check_seen(part.seen)?;", ""),
@@ -256,7 +266,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/user.rs", ".find(|span| span.until.is_none_or(|until| period.from < until))", ".last()"),
     ]},
     Mutant { name: "a-queued-add-trusts-new-keys", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/send/plan.rs", "> Some(item.made_at)", "> Some(Rosters::NOW)"),
+        edit("circlestore/src/sync/send/plan/causes.rs", "> Some(item.made_at)", "> Some(Rosters::NOW)"),
     ]},
     Mutant { name: "confirming-reopens-the-old-epoch", breaks: Secrecy, edits: &[
         edit(CIRCLE, "if opened.is_some_and(", "if false && opened.is_some_and("),
@@ -278,7 +288,7 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "a-closed-circle-takes-writes", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/mod.rs", "circle.is_some_and(|circle| circle.is_closed(position))", "circle.is_some() && false"),
-        edit("circlestore/src/sync/send/plan.rs", "circle.closed_since(since)", "false"),
+        edit("circlestore/src/sync/send/plan/causes.rs", "circle.closed_since(since)", "false"),
     ]},
 
     Mutant { name: "keys-encrypt-nothing", breaks: Secrecy, edits: &[
@@ -398,7 +408,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/capture/recorder.rs", "children_left?;", "drop(children_left);"),
     ]},
     Mutant { name: "the-outbox-does-not-wait-for-imported-rows", breaks: Order, edits: &[
-        edit(OUTBOUND, "if session.owes_first_rows() {", "if session.owes_first_rows() && false {"),
+        edit(OUTBOUND, "match syncer.session.owes_first_rows() {", "match syncer.session.owes_first_rows() && false {"),
     ]},
     Mutant { name: "an-imported-store-is-replayed", breaks: Detection, edits: &[
         edit("circlestore-relay/src/checkpoints/offer.rs", ".max(first_pin)", ".max(first_pin.min(Position::START))"),

@@ -7,6 +7,7 @@ mod clock_ins;
 mod conversions;
 mod copies;
 mod imports;
+mod lanes;
 mod loads;
 mod overtaken_writes;
 mod pockets;
@@ -16,7 +17,6 @@ mod returns;
 mod rights;
 mod scene;
 mod snapshots;
-mod stalls;
 mod withheld_keys;
 
 use circlestore::{Audience::Store, Device, Invitation, NewStore};

@@ -198,7 +198,9 @@ fn a_circles_last_writes_do_not_share_a_block_with_the_readers_removal() {
                 ..world.relays.limits.clone()
             });
             world.take_offline(NURSE);
+            let length = world.log_length();
             world.insert(FOUNDER, &[circle.into()])?;
+            world.until(|world| world.log_length() > length)?;
             world.remove_the_nurse(circle)?;
             world.stop_faults();
             world.settle()?;

@@ -85,7 +85,7 @@ fn a_returning_managers_add_applies_if_she_was_confirmed_just_before_she_heard_o
 
 /// Whoever she adds takes the circle over, so she loses her right although nobody leaves.
 #[test]
-fn a_custodians_removal_is_rejected_if_it_is_queued_behind_her_add() {
+fn a_custodians_add_is_rejected_if_it_is_queued_behind_another() {
     play_freely(Mix::calm(), |world| {
         name_custodian(world)?;
         world.settle()?;
@@ -101,10 +101,10 @@ fn a_custodians_removal_is_rejected_if_it_is_queued_behind_her_add() {
 
         world.take_offline(custodian);
         let add = world.queue(custodian, |it| it.add_members(circle, &founder, false))?;
-        let removal = world.queue(custodian, |it| it.remove_members(circle, &founder))?;
+        let second = world.queue(custodian, |it| it.add_members(circle, &founder, true))?;
         world.heal()?;
         assert_eq!(
-            [add, removal].map(|id| world.state_of(custodian, id)),
+            [add, second].map(|id| world.state_of(custodian, id)),
             [ItemState::Applied, ItemState::Rejected]
         );
         conclude(world)
@@ -216,7 +216,7 @@ fn someone_who_is_added_together_with_her_inviter_still_needs_her_pass() {
 }
 
 #[test]
-fn a_removal_passes_writes_and_no_change_while_a_migration_waits_for_a_second_witness() {
+fn each_removal_passes_writes_and_changes_while_a_migration_waits_for_a_second_witness() {
     stage(4, |world, _| {
         let circle = world.team(NURSE)?;
         let (third, fourth) = (world.user(2), world.user(3));
@@ -238,7 +238,7 @@ fn a_removal_passes_writes_and_no_change_while_a_migration_waits_for_a_second_wi
             let device = world.phones[phone].device().id();
             world.checker.members.reads(device, circle.into())
         };
-        assert_eq!((reads(2), reads(3)), (true, false));
+        assert_eq!((reads(2), reads(3)), (false, false));
         Ok(())
     });
 }

@@ -131,8 +131,10 @@ impl<'a> Directory<'a> {
         )?;
         if let Some(chain) = rosters.chain(circle.into()) {
             let row = (circle.to_string(), chain.last().0.cast_signed());
-            self.0
-                .run("REPLACE INTO circlestore__members_seen VALUES (?, ?)", row)?;
+            // A roster that starts again from a snapshot is behind for a moment, and what was seen stays so.
+            let sql = "INSERT INTO circlestore__members_seen VALUES (?1, ?2)
+                       ON CONFLICT DO UPDATE SET position = max(position, ?2)";
+            self.0.run(sql, row)?;
         }
         let roster = rosters
             .circle(circle)

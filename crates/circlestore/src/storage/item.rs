@@ -7,7 +7,7 @@ use circlestore_protocol::{
 use circlestore_rows::{Draft, Loss, RowChange, Tentative, WritePurpose};
 use serde::{Deserialize, Serialize};
 
-use super::NewCode;
+use super::{NewCode, lanes::Turn};
 
 /// What an item asks for.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -89,15 +89,6 @@ impl Task {
         }
     }
 
-    /// Whether it is a roster change that may be sent ahead of the items that were queued before it.
-    pub fn may_go_early(&self) -> bool {
-        self.shuts_out_of().is_some()
-            || matches!(
-                self,
-                Self::Change(Intent::Open { .. } | Intent::Keeper { .. } | Intent::Restart(_))
-            )
-    }
-
     /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge
     /// if it fails.
     pub fn copies_rows(&self) -> bool {
@@ -174,6 +165,7 @@ pub(crate) struct Item {
     /// A roster change has none.
     pub write_sequence: Option<u64>,
     pub task: Task,
+    pub turn: Turn,
     /// The data cursor when it was made.
     pub made_at: Position,
     /// How far the device had then seen the losses of each audience that it writes to.
@@ -188,6 +180,11 @@ pub(crate) struct Item {
 }
 
 impl Item {
+    /// Whether it is never sent before `earlier`.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        (self.turn).follows(self.seq, (earlier.turn.lane, earlier.seq))
+    }
+
     /// The position after which the loss of a right rejects it.
     pub fn rights_needed_after(&self) -> Position {
         self.rosters_seen.max(self.made_at)

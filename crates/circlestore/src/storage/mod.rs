@@ -3,6 +3,7 @@
 
 mod awaited;
 pub(crate) mod busy;
+pub(crate) mod cancelled_adds;
 mod checkpoint_state;
 mod code_seed;
 mod conversions;
@@ -20,6 +21,7 @@ pub(crate) mod in_use;
 mod item;
 
 mod keys;
+mod lanes;
 pub(crate) mod legacy_kept;
 pub(crate) mod merges;
 pub(crate) mod names;
@@ -70,6 +72,7 @@ pub(crate) use self::{
     identity::Successor,
     item::{Item, QueuedMigration, QueuedWrite, Task},
     keys::{FirstSchema, KeyTables},
+    lanes::Lane,
     merges::MergeReason,
     new_code::{CodeHolder, NewCode},
     outbox::Outbox,

@@ -1,6 +1,6 @@
 //! A one-time code that waits in the outbox.
 
-use circlestore_protocol::{CodeKind, Intent, PublicKeys, UserId};
+use circlestore_protocol::{CodeKind, DeviceId, Intent, PublicKeys, UserId};
 use serde::{Deserialize, Serialize};
 
 /// A code in the outbox. It has no expiry until it is sent, since only a relay can say what time it
@@ -29,6 +29,22 @@ impl NewCode {
             keys,
             valid_for_ms,
             holder,
+        }
+    }
+
+    /// The id under which the roster will list it.
+    pub fn id(&self) -> DeviceId {
+        self.keys.id()
+    }
+
+    /// The user whose devices it would replace.
+    pub fn replaced_user(&self) -> Option<UserId> {
+        match self.holder {
+            CodeHolder::Replacement(user) | CodeHolder::SafeReplacement(user) => Some(user),
+            CodeHolder::OwnDevice
+            | CodeHolder::NewUser { .. }
+            | CodeHolder::PaperKey
+            | CodeHolder::Custodian(_) => None,
         }
     }
 

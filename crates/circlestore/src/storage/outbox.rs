@@ -1,18 +1,21 @@
-//! The outbox: this device's writes and roster changes, unsealed and in order, from `pending` to
-//! their outcome.
+//! The outbox: this device's writes and roster changes, unsealed, from `pending` to their outcome. They are kept
+//! in the order in which they were made, and sent by [lanes](super::lanes).
 
 use std::collections::{BTreeMap, VecDeque};
 
 use circlestore_protocol::{
-    Audience, CircleId, Position, WriteId,
+    Audience, CircleId, Position, Rosters, WriteId,
     codec::{decode, encode},
 };
 use circlestore_rows::{Access, Dependencies, Draft, Loss, OpenedPart, Tentative, Undo};
 use rusqlite::Connection;
 
 use super::{
-    Database, Item, Sql, Task, identity,
+    Database, Item, Sql, Task,
+    cancelled_adds::{self, ShutOut},
+    identity,
     item::{QueuedWrite, Showing},
+    lanes::{Lane, Lanes, Owner, Turn},
     overlay::{Overlay, stored},
     parsed,
     places::Places,
@@ -40,6 +43,7 @@ const KEPT_CONTENT: &str = "CASE WHEN ?1 <> 'applied' THEN content
 pub(crate) struct Outbox {
     items: VecDeque<Item>,
     seqs: BTreeMap<WriteId, i64>,
+    lanes: Lanes,
     last_seq: i64,
     /// No item has a higher one.
     last_write_sequence: u64,
@@ -58,6 +62,16 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn items(&self) -> &VecDeque<Item> {
         &self.items
+    }
+
+    /// A lane's items whose `seq` is above `after`, saved or not.
+    pub fn lane(&self, lane: Lane, after: i64) -> impl Iterator<Item = &Item> + Clone {
+        (self.lanes.after(lane, after)).filter_map(|seq| self.item_at(seq))
+    }
+
+    /// Those of them that are not saved.
+    pub fn pending(&self, lane: Lane, after: i64) -> impl Iterator<Item = &Item> + Clone {
+        self.lane(lane, after).filter(|it| it.saved.is_none())
     }
 
     #[cfg(feature = "native")]
@@ -146,7 +160,8 @@ impl Outbox {
         !self.seqs.contains_key(&id) && !self.unapplied.contains(id)
     }
 
-    fn add(&mut self, item: Item) {
+    fn add(&mut self, mut item: Item, owner: Option<Owner>) {
+        item.turn = self.lanes.add((item.seq, item.id), &item.task, owner);
         self.last_seq = item.seq;
         self.last_write_sequence = self
             .last_write_sequence
@@ -161,6 +176,7 @@ impl Outbox {
         let item = self.items.remove(index)?;
         self.changed = true;
         self.seqs.remove(&id);
+        self.lanes.remove(item.seq, item.turn);
         self.accesses -= item.showing.accesses();
         self.finished_since += 1;
         // A write that finishes out of turn may have replaced an earlier one as a row's inserter.
@@ -214,6 +230,21 @@ struct WriteColumns {
     draft: Vec<u8>,
 }
 
+/// It takes a moment to derive the device's id, which only a roster change needs.
+fn owner_for(database: &Database, task: &Task) -> Result<Option<Owner>> {
+    if !task.is_roster_change() {
+        return Ok(None);
+    }
+    Ok(database.settings()?.map(|settings| {
+        let device = settings.seed.identity().id();
+        Owner {
+            user: database.progress.user,
+            device,
+            creator: database.progress.identity.first_id(device),
+        }
+    }))
+}
+
 pub(super) fn load_outbox(database: &mut Database) -> Result<()> {
     let mut outbox = Outbox {
         unapplied: Unapplied::load(database.rows.connection())?,
@@ -224,20 +255,26 @@ pub(super) fn load_outbox(database: &mut Database) -> Result<()> {
                FROM circlestore__queue ORDER BY seq";
     let mut select = database.rows.connection().prepare_cached(sql)?;
     let mut rows = select.query([])?;
+    let mut owner = None;
     while let Some(row) = rows.next()? {
         let (losses_seen, rosters_seen) = decode(&row.get::<_, Vec<u8>>(7)?)?;
-        outbox.add(Item {
+        let item = Item {
             seq: row.get(0)?,
             id: parsed(row, 1)?,
             saved: saved_from(row.get(2)?),
             made_at: Position(row.get::<_, i64>(3)?.cast_unsigned()),
             task: decode(&row.get::<_, Vec<u8>>(4)?)?,
+            turn: Turn::default(),
             showing: decode(&row.get::<_, Vec<u8>>(5)?)?,
             write_sequence: row.get::<_, Option<i64>>(6)?.map(i64::cast_unsigned),
             losses_seen,
             rosters_seen,
             may_be_signed: row.get(8)?,
-        });
+        };
+        if owner.is_none() {
+            owner = owner_for(database, &item.task)?;
+        }
+        outbox.add(item, owner);
     }
     let finished = database.select(
         "SELECT coalesce(max(seq), 0) FROM circlestore__finished",
@@ -383,19 +420,38 @@ fn push_item(
         ),
     )?;
     database.outbox.changed = true;
-    database.outbox.add(Item {
+    let owner = owner_for(database, &task)?;
+    let item = Item {
         seq,
         id,
         write_sequence,
         task,
+        turn: Turn::default(),
         made_at,
         losses_seen,
         rosters_seen,
         saved: None,
         showing,
         may_be_signed,
-    });
+    };
+    database.outbox.add(item, owner);
     Ok(())
+}
+
+/// Changes what a queued item asks for, in a way that leaves its turn as it is.
+pub(super) fn edit_task(
+    database: &mut Database,
+    seq: i64,
+    edit: impl FnOnce(&mut Task),
+) -> Result<()> {
+    let Some(index) = database.outbox.index_at(seq) else {
+        return Ok(());
+    };
+    database.outbox.changed = true;
+    edit(&mut database.outbox.items[index].task);
+    let row = (encode(&database.outbox.items[index].task), seq);
+    let sql = "UPDATE circlestore__queue SET task = ? WHERE seq = ?";
+    database.run(sql, row).map(drop)
 }
 
 /// Stores what has come of applying a write again, or that it could not be tried. Returns
@@ -510,19 +566,18 @@ pub(crate) fn mark_over_budget(connection: &Connection, item: &Item) -> Result<O
     Ok((connection.run(sql, [item.seq])? > 0).then_some(event))
 }
 
-/// Whether the first pending item has the error [`OutboxItem::OVER_BUDGET`].
+/// Whether a pending item has the error [`OutboxItem::OVER_BUDGET`].
 pub(crate) fn is_over_budget(database: &Database) -> Result<bool> {
-    // The others wait behind the first pending item, so a long queue need not be read.
-    let Some(first) = database
-        .outbox
-        .items
-        .iter()
-        .find(|item| item.saved.is_none())
-    else {
-        return Ok(false);
-    };
-    let sql = "SELECT 1 FROM circlestore__queue WHERE seq = ? AND over_budget";
-    Ok(!database.select(sql, [first.seq], |_| Ok(()))?.is_empty())
+    // The others wait behind the first of their lane, so a long queue need not be read.
+    let firsts = [Lane::Changes, Lane::Writes].map(|it| database.outbox.pending(it, 0).next());
+    let urgent = database.outbox.pending(Lane::Urgent, 0);
+    for item in firsts.into_iter().flatten().chain(urgent) {
+        let sql = "SELECT 1 FROM circlestore__queue WHERE seq = ? AND over_budget";
+        if !database.select(sql, [item.seq], |_| Ok(()))?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Notes that the item, if this device has it, is in the log.
@@ -600,6 +655,9 @@ pub(crate) fn finish_item(
         },
         error,
     };
+    if state != ItemState::Rejected || is_in_doubt {
+        cancel_adds_before(database, id)?;
+    }
     let did_not_hold = database.outbox.does_not_hold(id);
     rebase::take_write_off(database, id)?;
     let (is_new, is_named) = match database.outbox.remove(id) {
@@ -639,6 +697,16 @@ pub(crate) fn finish_item(
         }
     }
     Ok(is_new.then_some(event))
+}
+
+/// A removal can end without being read in the log, as when those whom it names are out already.
+fn cancel_adds_before(database: &mut Database, id: WriteId) -> Result<()> {
+    let removal = database.outbox.item(id).map(|it| &it.task);
+    let removal = removal.filter(|it| it.shuts_out_of().is_some()).cloned();
+    match removal.as_ref().and_then(ShutOut::by) {
+        Some(shut_out) => cancelled_adds::cancel(database, (Rosters::NOW, id), &shut_out),
+        None => Ok(()),
+    }
 }
 
 /// Takes back a write's verdict, which a reset may have turned round and this device cannot learn again.

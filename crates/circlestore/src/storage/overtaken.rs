@@ -33,13 +33,23 @@ pub(crate) fn note(
 
 pub(crate) fn note_items(
     database: &Database,
-    (position, id): (Position, Option<WriteId>),
+    place: (Position, Option<WriteId>),
     overtakes: impl Fn(&Item) -> bool,
 ) -> Result<()> {
+    keep(
+        database,
+        unaware(database, place).filter(|it| overtakes(it)),
+    )
+}
+
+/// The unsaved items that were made without knowing of the change at `position`.
+pub(super) fn unaware(
+    database: &Database,
+    (position, id): (Position, Option<WriteId>),
+) -> impl Iterator<Item = &Item> {
     let items = database.outbox().items().iter();
-    let earlier = items.take_while(|it| Some(it.id) != id);
-    let unaware = earlier.filter(|it| it.saved.is_none() && it.rights_needed_after() < position);
-    keep(database, unaware.filter(|it| overtakes(it)))
+    let earlier = items.take_while(move |it| Some(it.id) != id);
+    earlier.filter(move |it| it.saved.is_none() && it.rights_needed_after() < position)
 }
 
 fn keep<'a>(database: &Database, items: impl Iterator<Item = &'a Item>) -> Result<()> {

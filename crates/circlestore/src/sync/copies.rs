@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleId, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position,
-    Rejection, RestartStep, Rosters, SequenceProof, Stamp, Unready, Write, WriteId,
+    Rejection, Rosters, SequenceProof, Stamp, Unready, Write, WriteId,
 };
 use circlestore_rows::Loss;
 
@@ -26,8 +26,7 @@ use super::{
     connection::{handshake, phase::EndReason},
     load::{loader, transfer},
     receive::{batch::ReceiveBatch, circles, expected_writes, receipt_gap::ReceiptGap, verdicts},
-    revocation,
-    send::{rejections, shared_writes},
+    revocation, send,
     sync_state::SyncState,
 };
 use crate::{
@@ -95,8 +94,6 @@ pub(super) fn enrol_successor(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     if let CopyEnrolment::PutOffUntil(until) = syncer.copy_enrolment
         && now_ms < until
     {
-        // No budget holds back a removal, so this must not either.
-        syncer.session.sender.pipeline.let_removals_pass();
         syncer.session.wake_by(until);
         return Ok(());
     }
@@ -138,9 +135,6 @@ pub(super) fn enrol_successor(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
             handshake::enrol(syncer, None, submission, None);
         }
         Err(Unready::Denied(Denial::Rejected(limit @ Rejection::TooManyDevices))) => {
-            // The revocation that makes room must not wait behind the writes that are waiting
-            // for it.
-            syncer.session.sender.pipeline.let_removals_pass();
             if !std::mem::replace(&mut syncer.session.own_signatures.has_reported_limit, true) {
                 syncer.device.announce(
                     syncer.device.lock(),
@@ -253,23 +247,11 @@ pub(in crate::sync) fn reject_passed_writes(
     let last_logged = items.iter().rfind(|item| {
         item.write_sequence.is_some() && (item.saved.is_some() || outbox::is_passed(database, item))
     });
-    // A change that can only have gone ahead of its turn is sent all the same, unless it may then be logged twice.
-    let may_be_in_the_gap = |item: &Item| {
-        let may_be_a_repeat = || {
-            let mut between = items
-                .iter()
-                .filter(|it| it.seq < item.seq && !gap.may_hold_its_turn(it));
-            could_be_logged_again(&batch.sync_state.rosters, item)
-                && !between.any(|it| adds_whom_it_removes(it, item))
-                && may_be_behind_a_snapshot(database, batch.sync_state, &batch.identity, item)
-        };
-        gap.may_hold(database, item) && (gap.may_hold_its_turn(item) || may_be_a_repeat())
-    };
     let may_be_shared = |item: &Item| {
         last_logged.is_some_and(|later| item.seq < later.seq)
             || match foreign {
                 Some(it) => database.time_of(item) < database.time_of_write(it.id),
-                None => may_be_in_the_gap(item),
+                None => gap.may_hold(database, item),
             }
     };
     let may_have_been_read_only = |item: &Item| {
@@ -289,8 +271,9 @@ pub(in crate::sync) fn reject_passed_writes(
                 changes.extend(may_be_shared(item).then_some(item.id))
             }
             Task::Write(_) | Task::Migrate(_) => {
-                let may_be_rejected =
-                    foreign.is_none() && may_be_in_the_gap(item) && may_have_been_read_only(item);
+                let may_be_rejected = foreign.is_none()
+                    && gap.may_hold(database, item)
+                    && may_have_been_read_only(item);
                 writes.extend(
                     (outbox::is_passed(database, item) || may_be_rejected).then_some(item.id),
                 );
@@ -307,50 +290,6 @@ pub(in crate::sync) fn reject_passed_writes(
     }
     let mut writes = writes.into_iter();
     batch.reject_each(|_| writes.next().map(|id| (id, Rejection::Superseded)))
-}
-
-/// No removal goes ahead of such an add.
-fn adds_whom_it_removes(add: &Item, removal: &Item) -> bool {
-    matches!(
-        (&add.task, &removal.task),
-        (Task::Change(Intent::Add { users: added, .. }), Task::Change(Intent::Remove { users, .. }))
-            if users.iter().any(|it| added.contains(it))
-    )
-}
-
-/// Whether the rosters fit a change's having been logged, and would take it a second time. They refuse
-/// to revoke someone who has gone, or to end a trust that has ended. And a change cannot have been logged if
-/// anyone whom it shuts out has been in all along.
-fn could_be_logged_again(rosters: &Rosters, item: &Item) -> bool {
-    let Task::Change(intent) = &item.task else {
-        return false;
-    };
-    let (store, restarts) = (rosters.store(), rosters.restarts());
-    match intent {
-        Intent::Remove { circle, users, .. } => {
-            let mut periods =
-                (users.iter()).filter_map(|it| rosters.circle(*circle)?.periods(*it).last());
-            !periods.any(|it| it.from <= item.made_at && it.until.is_none())
-        }
-        Intent::Keeper { user, trusted } => store.user(*user).is_some_and(|it| {
-            !trusted && it.has_stopped_keeping_since(item.made_at) && it.is_keeper(Rosters::NOW)
-        }),
-        Intent::Open { audience, .. } => *audience == Audience::Store,
-        Intent::Restart(RestartStep::End) => {
-            restarts.open_at(Rosters::NOW).is_some()
-                && (restarts.all().iter()).any(|it| it.until > Some(item.made_at))
-        }
-        Intent::Restart(_) => restarts.all().iter().any(|it| it.id == item.id),
-        _ => {
-            let (users, devices) = intent.revocation().unwrap_or_default();
-            let users = users.iter().filter_map(|it| store.user(*it));
-            let present = Vec::from_iter(users.filter(|it| it.span.until.is_none()));
-            let mut devices = devices.iter().filter_map(|it| store.principal(*it));
-            !present.is_empty()
-                && present.iter().all(|it| it.was_out_after(item.made_at))
-                && devices.all(|it| it.span.until.is_some())
-        }
-    }
 }
 
 /// Follows the first listing of a new id's entries. The device may have been copied again in
@@ -585,7 +524,7 @@ pub(in crate::sync) fn is_in_doubt(
     rejection: Rejection,
 ) -> bool {
     // A copy under another id need not hear of the rejection's notice.
-    let may_be_sent_later = rejections::may_be_forgotten(item, rejection)
+    let may_be_sent_later = send::may_be_forgotten(item, rejection)
         && is_shared_with_another_id(sync_state, identity, item);
     may_be_sent_later || may_be_logged_by_a_copy(database, sync_state, identity, item)
 }
@@ -720,7 +659,7 @@ fn may_be_logged_by_a_copy(
     let mut copies = roster.siblings(me).into_iter().filter(is_copy);
     identity::is_unaccounted(database, item)
         || copies.any(may_hold_it)
-        || shared_writes::is_migration_in_doubt(database, sync_state, me, item)
+        || send::is_migration_in_doubt(database, sync_state, me, item)
 }
 
 /// Whether a snapshot that came after a roster change was made could have taken its entry's place.

@@ -59,13 +59,13 @@ use self::{
         inbound::{InboundAction, InboundMessage, Verified, verify},
         rosters::repeats_a_circles_change,
     },
-    send::{hidden_circles, outbound},
+    send::hidden_circles,
     shrinker::Shrinker,
     sync_state::SyncState,
 };
 use crate::{
     Device, Event, Result,
-    storage::{Durability, LockedDatabase, Sql, traces},
+    storage::{Durability, Lane, LockedDatabase, Sql, traces},
 };
 
 pub use self::audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject};
@@ -248,6 +248,8 @@ impl Syncer {
                 }
                 None => {}
             }
+            let is_welcome = self.session.is_welcome();
+            self.session.sender.note_heard(now_ms, is_welcome);
         }
         if self.apply_steps(&mut steps)?.is_break() {
             return Ok(());
@@ -267,15 +269,15 @@ impl Syncer {
     /// Whether a removal or a revocation waits for a roster change that would come only behind a backlog
     /// of writes. A greeting brings the rosters first.
     fn delays_a_removal(&self) -> Result<bool> {
-        let pipeline = &self.session.sender.pipeline;
-        if !pipeline.is_empty() || pipeline.held_until() == Position::START {
+        let held_until = self.session.sender.urgent_held_until();
+        if !self.session.sender.is_idle() || held_until == Position::START {
             return Ok(false);
         }
         self.device.lock().read(|database| {
-            let (read, mut items) = (database.progress(), database.outbox().items().iter());
+            let read = database.progress();
             Ok(read.data.position < read.roster.position
-                && read.roster.position < pipeline.held_until()
-                && items.any(|it| it.saved.is_none() && it.task.shuts_out_of().is_some()))
+                && read.roster.position < held_until
+                && database.outbox().pending(Lane::Urgent, 0).next().is_some())
         })
     }
 
@@ -317,7 +319,7 @@ impl Syncer {
         }
         if self.session.is_open() {
             hidden_circles::fetch(self)?;
-            outbound::send_entries(self, now_ms)?;
+            send::send_entries(self, now_ms)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
                 self.with_loader(|loader, syncer| loader.poll(syncer, now_ms))?;
@@ -401,8 +403,7 @@ impl Syncer {
         self.session.confirm();
         self.wipe_again_at = 0;
         self.may_have_to_reload = true;
-        self.session.sender.key_upkeep.note_sync_wanted();
-        self.session.sender.pipeline.try_gate_again();
+        self.session.sender.note_sync_wanted();
     }
 
     /// The longest that the relay has promised to stay silent, once it has welcomed the device.
@@ -414,9 +415,9 @@ impl Syncer {
     /// once entries have gone unanswered, only saving one counts.
     pub fn is_served(&self) -> bool {
         let session = &self.session;
-        let has_nothing_to_save = session.sender.pipeline.is_empty() && !session.has_work();
+        let has_nothing_to_save = session.sender.is_idle() && !session.has_work();
         session.is_welcome()
-            && (!self.left_unanswered || session.sender.pipeline.has_saved() || has_nothing_to_save)
+            && (!self.left_unanswered || session.sender.has_saved() || has_nothing_to_save)
     }
 
     /// Whether it has been sent the log as far as the relay has said that it goes.
@@ -426,15 +427,9 @@ impl Syncer {
 
     /// What keeps it from being current until another member helps, or a budget is renewed.
     pub fn obstacle(&self) -> Option<crate::Error> {
-        let sender = &self.session.sender;
         let has_read_all = self.session.has_reached_head() && !self.sync_state.is_loading();
-        let waits_for_budget = has_read_all && sender.pipeline.over_budget().is_some();
-        let waits_for_witness = has_read_all && sender.migrations.holds_a_write;
-        let waits_at_gate = has_read_all && sender.pipeline.is_gated();
         match self.standing() {
-            SyncStatus::Working if waits_at_gate => Some(crate::Error::RelayRestored),
-            SyncStatus::Working if waits_for_budget => Some(crate::Error::OverBudget),
-            SyncStatus::Working if waits_for_witness => Some(crate::Error::SchemaUnconfirmed),
+            SyncStatus::Working if has_read_all => self.session.sender.obstacle(),
             standing => standing.obstacle(),
         }
     }
@@ -455,7 +450,7 @@ impl Syncer {
         } else if !session.is_welcome() {
             SyncStatus::Greeting
         } else if !session.has_reached_head()
-            || session.sender.pipeline.is_busy(self.owes_its_share_now())
+            || session.sender.is_busy(self.owes_its_share_now())
             || sync_state.is_loading()
         {
             SyncStatus::Working
@@ -501,7 +496,7 @@ impl Syncer {
     /// Returns the one that has ended.
     fn start_session(&mut self) -> Session {
         self.left_unanswered =
-            !self.session.sender.pipeline.is_empty() || (self.left_unanswered && !self.is_served());
+            !self.session.sender.is_idle() || (self.left_unanswered && !self.is_served());
         self.cache.end_session();
         let mut ended = std::mem::take(&mut self.session);
         self.session.sender = ended.sender.hand_over();
@@ -808,7 +803,7 @@ impl Syncer {
             data: (self.sync_state.rereading).map_or(progress.data, |it| it.downloaded),
             terms: (self.to_state(terms)).filter(|_| !self.sync_state.has_begun_rereading()),
             // What has only been downloaded has decided none of the device's own entries.
-            own_after: if self.session.sender.pipeline.lacks_receipts()
+            own_after: if self.session.sender.receipts().lacks_receipts()
                 || self.sync_state.has_begun_rereading()
             {
                 Some(Position::START)

@@ -451,7 +451,7 @@ fn a_revoked_device_rejects_a_code_that_was_queued_behind_a_gap_in_its_receipts(
     let (_, sent) = Script::begin(&ward.stage, &ben, Vec::new());
     (sent.into_iter()).for_each(|entry| force(&mut ward.stage, entry));
     let code = ben.link(Invitation::WEEK).unwrap().id;
-    // A removal can go ahead of its turn, but the gap has room only for the first write.
+    // A removal goes ahead of the writes, but the gap has room only for the first write.
     let removal = ben.remove_members(team, &[ada.user().unwrap()]).unwrap();
     ada.revoke(&[ben.user().unwrap()], &[]).unwrap();
     ward.stage.sync(&[&ada]);

@@ -280,6 +280,7 @@ fn a_second_admin_can_consent_to_a_revocation_that_empties_a_circle() {
 
 #[test]
 fn one_admin_cannot_empty_a_circle_by_a_removal_and_a_replacement_code() {
+    // A removal goes ahead of a code that is still pending.
     for is_code_first in [true, false] {
         let (mut stage, [ada, _, dan]) = with_consent(5);
         let eve = stage.hire("Eve");
@@ -287,14 +288,17 @@ fn one_admin_cannot_empty_a_circle_by_a_removal_and_a_replacement_code() {
         let circle = stage.circle(&dan, &[&eve]);
         stage.sync(&[&ada]);
         let (dan, eve) = (dan.user().unwrap(), eve.user().unwrap());
-        let remove = || ada.remove_members_with(circle, &[dan], Allow::DESTROY);
-        let replace = || ada.invite_replacement_with(eve, Invitation::WEEK, Allow::DESTROY);
-        let second = match is_code_first {
-            true => replace().and_then(|_| remove()),
-            false => remove().and_then(|_| Ok(replace()?.id)),
-        };
+        let code = ada.invite_replacement_with(eve, Invitation::WEEK, Allow::DESTROY);
+        if is_code_first {
+            stage.sync(&[&ada]);
+        }
+        let removal = ada.remove_members_with(circle, &[dan], Allow::DESTROY);
         stage.sync(&[&ada]);
-        let error = error_of(&ada, second.unwrap());
+        let second = match is_code_first {
+            true => removal.unwrap(),
+            false => code.unwrap().id,
+        };
+        let error = error_of(&ada, second);
         assert_eq!(error.as_deref(), Some("NeedsConsent"));
     }
 }
@@ -380,8 +384,10 @@ fn the_custodian_can_give_a_circle_back_to_a_member_whom_an_admin_removed_and_wh
     let code = ada.invite_replacement(users[0], Invitation::WEEK).unwrap();
     let (gus, vault) = (join(&code.code), join(&paper));
     stage.sync(&[&ada, &gus, &vault]);
+    let first = vault.add_members(circle, &users, true);
+    stage.sync(&[&vault]);
     let items = [
-        vault.add_members(circle, &users, true),
+        first,
         vault.remove_members(circle, &users),
         vault.add_members(circle, &users, true),
     ];

@@ -47,6 +47,8 @@ pub(in crate::sync) enum EndReason {
     NewOfferNeeded,
     /// The log has an entry of this device's that it was never shown. Only a greeting lists those.
     ReceiptsNeeded,
+    /// A removal waits behind many writes in flight, which only a new connection gives up.
+    RemovalBehindWrites,
     /// A reset has made the store's rows wrong, so its log is read again from the start.
     ReplayingStore,
     /// A migration was stopped for its cost, which took its whole transaction back.

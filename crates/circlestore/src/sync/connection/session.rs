@@ -20,7 +20,7 @@ use crate::{
         load::{download::Downloads, loader::DueCircles},
         publish::{publisher::Publisher, vouching::Vouching},
         receive::inbound::{InboundAction, InboundMessage, merge},
-        send::sender::Sender,
+        send::Sender,
         sync_state::SyncState,
     },
 };
@@ -73,8 +73,6 @@ pub(in crate::sync) struct Session {
     private: Vec<PositionedEntry>,
     pings: u64,
     pongs: u64,
-    /// The outbox item for whose sake the relay was last asked where the log ends.
-    asked_for: i64,
 }
 
 impl Session {
@@ -227,15 +225,6 @@ impl Session {
         self.pongs >= self.pings && self.delivered >= self.head && !self.rosters_incomplete
     }
 
-    /// Whether the device has read all that was saved before this outbox item was first in doubt.
-    /// If not, it will.
-    pub fn is_current_for(&mut self, seq: i64) -> bool {
-        if std::mem::replace(&mut self.asked_for, seq) != seq {
-            self.confirm();
-        }
-        self.has_reached_head()
-    }
-
     /// Whether the writes in blocks are not folded: because of a load, because the store is waiting for a
     /// key, or because it is being read again.
     pub fn is_passing_over(&self, sync_state: &SyncState) -> bool {
@@ -281,7 +270,7 @@ impl Session {
                 step(InboundAction::Snapshots(copies), vec![])
             }
             (ToDevice::SnapshotsDue(due), true) => {
-                self.sender.key_upkeep.sign_snapshots(due);
+                self.sender.sign_snapshots(due);
                 Ok(None)
             }
             (ToDevice::Own(receipts), false) => step(InboundAction::Receipts(receipts), vec![]),
@@ -347,26 +336,17 @@ impl Session {
                 },
                 true,
             ) => {
-                if let Refusal::Trimmed(through) = refusal {
-                    self.sender.pipeline.note_refused_reset(id, through);
-                }
-                let is_news = self
-                    .sender
-                    .pipeline
-                    .refused(now_ms, attempt, id, refusal, at);
-                if is_news {
-                    self.sender.key_upkeep.review();
-                }
+                let is_news = self.sender.note_refused(now_ms, attempt, id, refusal, at);
                 match refusal {
-                    Refusal::OverBudget(budget) if is_news => {
-                        step(InboundAction::OverBudget(id, budget), vec![])
+                    Refusal::OverBudget(_) if is_news => {
+                        step(InboundAction::OverBudget(id), vec![])
                     }
                     // Another copy of this device has made a roster change, and this one was sent a
                     // snapshot in its place. No more reading would tell it where its entries end.
                     Refusal::Denied(Denial::OutOfOrder)
-                        if is_news && self.sender.pipeline.is_refused_in_vain() =>
+                        if is_news && self.sender.is_refused_in_vain() =>
                     {
-                        self.sender.pipeline.note_lack_of_receipts();
+                        self.sender.receipts_mut().note_lack_of_receipts();
                         self.end(EndReason::ReceiptsNeeded);
                         Ok(None)
                     }
@@ -377,7 +357,7 @@ impl Session {
                 }
             }
             (ToDevice::Reservation { retry_ms }, true) => {
-                self.sender.pipeline.reservation(now_ms, retry_ms);
+                self.sender.note_reservation(now_ms, retry_ms);
                 Ok(None)
             }
             (ToDevice::Pong { token, head }, true) => {

@@ -243,7 +243,7 @@ fn greet_again_if_keyless(batch: &mut ReceiveBatch<'_>) {
 
 pub(in crate::sync) fn await_key(batch: &mut ReceiveBatch<'_>, audience: Audience, epoch: Epoch) {
     batch.sync_state.retry_states.remove(&audience);
-    batch.session.sender.key_upkeep.review();
+    batch.session.sender.review_keys();
     match audience {
         Audience::Store => batch.database.progress_mut().missing = Some(epoch),
         Audience::Circle(circle) => {

@@ -355,7 +355,7 @@ fn extend_tail(
         load.bytes_to_come = load.bytes_to_come.saturating_sub(kept.size.bytes);
     });
     if kept.missing.is_some() {
-        batch.session.sender.key_upkeep.review();
+        batch.session.sender.review_keys();
         return Ok(());
     }
     batch.report_progress(audience, through);

@@ -10,8 +10,8 @@ use super::{
 use crate::{
     Device, Error, Result,
     sync::{
-        Syncer, connection::session::Session, receive::batch::ReceiveBatch,
-        send::pipeline::Pipeline, sync_state::SyncState,
+        Syncer, connection::session::Session, receive::batch::ReceiveBatch, send::Sender,
+        sync_state::SyncState,
     },
 };
 
@@ -24,7 +24,7 @@ pub(in crate::sync) fn publish(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     if syncer.session.is_passing_over(&syncer.sync_state) || !syncer.session.has_reached_head() {
         return Ok(());
     }
-    if is_sending_a_long_queue(&syncer.device, &syncer.session.sender.pipeline) {
+    if is_sending_a_long_queue(&syncer.device, &syncer.session.sender) {
         return Ok(());
     }
     let owes_first_rows = syncer.session.owes_first_rows();
@@ -53,11 +53,11 @@ pub(in crate::sync) fn publish(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
 /// Each slice of an export takes all the undecided writes off and puts them back, so an export
 /// waits for a long queue. It does not wait for one that is stuck, which may be waiting for a
 /// checkpoint itself.
-fn is_sending_a_long_queue(device: &Device, pipeline: &Pipeline) -> bool {
+fn is_sending_a_long_queue(device: &Device, sender: &Sender) -> bool {
     let database = device.lock();
     let outbox = database.outbox();
     let is_moving =
-        !pipeline.is_empty() || outbox.items().front().is_some_and(|it| it.saved.is_some());
+        !sender.is_idle() || outbox.items().front().is_some_and(|it| it.saved.is_some());
     is_moving && outbox.accesses() > LONG_QUEUE_ACCESSES
 }
 
@@ -66,12 +66,10 @@ pub(in crate::sync) fn next_notice(
     syncer: &mut Syncer,
     now_ms: u64,
 ) -> Result<Option<(Audience, WriteKind, Vec<u8>)>> {
-    let attempt = syncer.session.sender.pipeline.attempt();
+    let attempt = syncer.session.sender.attempt();
     // These go alone: a relay refuses one that another device has sent first, and all that is
     // behind it.
-    if syncer.session.delivered() >= syncer.session.head()
-        && syncer.session.sender.pipeline.is_empty()
-    {
+    if syncer.session.delivered() >= syncer.session.head() && syncer.session.sender.is_idle() {
         if let Some(audience) = syncer.sync_state.in_need_of_a_full_checkpoint() {
             return Ok(Some((audience, WriteKind::AskFullCheckpoint, Vec::new())));
         }
@@ -96,7 +94,7 @@ pub(in crate::sync) fn notice_sent(
     kind: &WriteKind,
     sent: bool,
 ) {
-    let attempt = session.sender.pipeline.attempt();
+    let attempt = session.sender.attempt();
     match kind {
         WriteKind::Vouch(vouch) => session.vouching.note_sent(audience, vouch, attempt),
         WriteKind::AskFullCheckpoint => sync_state.note_full_checkpoint_asked(audience),

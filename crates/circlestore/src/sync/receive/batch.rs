@@ -25,7 +25,7 @@ use crate::{
         copies, legacy_restarts,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
         revocation,
-        send::{hidden_circles, rejections},
+        send::{self, hidden_circles},
         sync_state::SyncState,
     },
 };
@@ -98,12 +98,12 @@ impl<'a> ReceiveBatch<'a> {
             InboundAction::Receipts(receipts) => receipts
                 .into_iter()
                 .try_for_each(|receipt| self.note_own(receipt)),
-            InboundAction::OverBudget(id, budget) => own_writes::note_over_budget(self, id, budget),
+            InboundAction::OverBudget(id) => own_writes::note_over_budget(self, id),
             InboundAction::OwnProofs(proofs) => {
                 copies::read_own_proofs(self, proofs)?;
                 // In a greeting, the receipts and proofs that are yet to come may change what is in
                 // doubt.
-                if self.session.sender.pipeline.has_ended_listing() {
+                if self.session.sender.receipts().has_ended_listing() {
                     copies::notice_other_copy(self);
                 }
                 Ok(())
@@ -217,19 +217,18 @@ impl<'a> ReceiveBatch<'a> {
     /// Notes that one of this device's entries is in the log.
     pub fn note_own(&mut self, receipt: EntryReceipt) -> Result<()> {
         if receipt.stamp.number > self.database.progress().last.number {
-            rejections::heed_notice(self, receipt.stamp.id)?;
+            send::heed_notice(self, receipt.stamp.id)?;
             if let Some(saved) =
                 outbox::mark_saved(self.database, receipt.stamp.id, receipt.position)?
             {
                 self.events.push(saved);
-                self.session.sender.pipeline.note_item_saved();
+                self.session.sender.note_item_saved();
                 super::expected_writes::start_after_restart(self, receipt.stamp.id)?;
             }
         }
         self.session
             .sender
-            .pipeline
-            .saved(receipt, &mut self.database.progress_mut().last);
+            .note_saved(receipt, &mut self.database.progress_mut().last);
         Ok(())
     }
 
@@ -363,12 +362,12 @@ impl<'a> ReceiveBatch<'a> {
         let gap = self
             .session
             .sender
-            .pipeline
+            .receipts_mut()
             .close_gap_in_receipts(&mut self.database.progress_mut().last);
         if is_unlisted && gap.is_none() {
             return Err(Error::RelayRolledBack);
         }
-        self.session.sender.pipeline.end_listing();
+        self.session.sender.receipts_mut().end_listing();
         copies::settle_new_identity(self)?;
         copies::notice_other_copy(self);
         if let Some((length, after)) = gap {

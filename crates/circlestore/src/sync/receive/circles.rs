@@ -157,7 +157,7 @@ fn reload_from(
         batch.database.rows_mut().purge(circle)?;
     }
     drop_work_on(batch, circle)?;
-    batch.session.sender.key_upkeep.review();
+    batch.session.sender.review_keys();
     let CircleLoad { must_survey, .. } = load.unwrap_or_default();
     start_load(
         batch,

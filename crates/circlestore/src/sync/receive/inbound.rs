@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{
     Change, CircleId, DeviceId, Entry, Hash, Offer, Position, PublicKeys, Rosters, SequenceProof,
     SnapshotCopy, StoreChange, VerifiedEntry, Wrap, WriteId, map_batches_on_a_few_cores,
-    message::Budget,
     message::{EntryReceipt, Mark, PositionedEntry},
 };
 
@@ -23,7 +22,7 @@ pub(in crate::sync) enum InboundAction {
     Receipts(Vec<EntryReceipt>),
     OwnProofs(Vec<SequenceProof>),
     /// This entry was refused for a budget.
-    OverBudget(WriteId, Budget),
+    OverBudget(WriteId),
     /// With the retention in seconds.
     Welcome(Mark, u32),
     Block {

@@ -4,38 +4,25 @@
 //! applied. But it also says how many each author has made, and to change that takes both its
 //! publisher and the relay.
 
-use circlestore_protocol::{Audience, CircleId, Position, Rosters, WriteId, message::Budget};
+use circlestore_protocol::{Audience, CircleId, Position, Rosters, WriteId};
 
 use super::{batch::ReceiveBatch, expected_writes};
 use crate::{
     ItemState, OutboxItem, Result, Tampering,
     storage::{Item, OwnWrites, Sql, outbox},
-    sync::send::rejections,
+    sync::send,
 };
 
 /// Shows the app why its outbox waits, after the entry with this id was refused.
 pub(in crate::sync) fn note_over_budget(
     batch: &mut ReceiveBatch<'_>,
     refused: WriteId,
-    budget: Budget,
 ) -> Result<()> {
-    // No budget may hold up the removals behind a rejected item, so that goes without its notice.
-    rejections::heed_notice(batch, refused)?;
-    let outbox = batch.database.outbox();
-    let waiting = match budget {
-        Budget::AskBytes => None,
-        Budget::ClosingWraps => outbox
-            .item(refused)
-            .inspect(|_| batch.session.sender.pipeline.wait_with_revocation(refused)),
-        // What was refused may be the opening of an epoch that the next item needs.
-        Budget::RosterBytes | Budget::Wraps | Budget::WriteBytes => outbox
-            .item(refused)
-            .or_else(|| outbox.items().iter().find(|item| item.saved.is_none())),
-    };
-    if let Some(item) = waiting {
-        batch
-            .events
-            .extend(outbox::mark_over_budget(batch.database.connection(), item)?);
+    // No budget may hold up the lane behind a rejected item, so that goes without its notice.
+    send::heed_notice(batch, refused)?;
+    let waiting = batch.session.sender.items_over_budget();
+    for item in waiting.filter_map(|id| batch.database.outbox().item(id)) {
+        (batch.events).extend(outbox::mark_over_budget(batch.database.connection(), item)?);
     }
     Ok(())
 }
@@ -47,11 +34,11 @@ pub(in crate::sync) fn note_over_budget(
 /// [`check_own_writes`] finds that after the load. Without a load the cursor passes the write, and the
 /// next greeting finds it here.
 pub(super) fn is_any_unlisted(batch: &ReceiveBatch<'_>) -> bool {
-    let pipeline = &batch.session.sender.pipeline;
-    let may_be_forgotten = batch.database.progress().data.position.next()..pipeline.latest_listed();
+    let receipts = batch.session.sender.receipts();
+    let may_be_forgotten = batch.database.progress().data.position.next()..receipts.latest_listed();
     batch.database.outbox().items().iter().any(|item| {
         let must_be_listed = |at| !may_be_forgotten.contains(&at);
-        item.saved.is_some_and(must_be_listed) && !pipeline.was_listed(item.id)
+        item.saved.is_some_and(must_be_listed) && !receipts.was_listed(item.id)
     })
 }
 

@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, WriteId};
 
 use super::batch::ReceiveBatch;
-use crate::storage::{Database, Item, identity};
+use crate::storage::{Database, Item, Lane, identity};
 
 /// The entries that a greeting has left out.
 pub(in crate::sync) struct ReceiptGap {
-    /// The `seq` of the first queued item that was logged after them.
-    first_after: Option<i64>,
-    /// Whether each of them is known to be for a write that was queued before that item.
+    /// In each lane, the first queued item that was logged after them.
+    firsts_after: Vec<Item>,
+    /// Whether each of them is known to be for a write that was queued before such an item.
     is_filled: bool,
     /// The time by the device's clock, and by the relay's.
     clocks: [u64; 2],
@@ -29,19 +29,21 @@ impl ReceiptGap {
         after: &BTreeSet<WriteId>,
         retention_s: u64,
     ) -> Self {
-        let items = batch.database.outbox().items();
-        let first_after = items.iter().find(|it| after.contains(&it.id));
+        let outbox = batch.database.outbox();
+        let first_after = |lane| outbox.lane(lane, 0).find(|it| after.contains(&it.id));
+        let first_write = first_after(Lane::Writes).filter(|it| it.task.is_write());
         // No copy rejects a write to the store alone, so each one was logged before the next write.
         let is_in_the_gap = |item: &&Item| {
             item.saved.is_none()
                 && !identity::is_unaccounted(batch.database, item)
                 && item.task.is_write()
                 && item.task.written() == [Audience::Store]
-                && first_after.is_some_and(|it| it.task.is_write() && item.seq < it.seq)
+                && first_write.is_some_and(|it| item.seq < it.seq)
         };
+        let firsts_after = [Lane::Urgent, Lane::Changes, Lane::Writes].map(first_after);
         Self {
-            first_after: first_after.map(|it| it.seq),
-            is_filled: items.iter().filter(is_in_the_gap).count() as u64 == length,
+            firsts_after: firsts_after.into_iter().flatten().cloned().collect(),
+            is_filled: outbox.items().iter().filter(is_in_the_gap).count() as u64 == length,
             clocks: [batch.database.unix_ms(), batch.session.relay_unix_ms],
             retention_s,
         }
@@ -53,11 +55,7 @@ impl ReceiptGap {
         let is_recent = (self.clocks.iter()).all(|now| {
             now.abs_diff(database.unix_ms_of(item)) < self.retention_s.saturating_mul(500)
         });
-        !is_recent && !self.is_filled && (self.may_hold_its_turn(item) || item.task.may_go_early())
-    }
-
-    /// Items go out in order, so those behind one that was logged after the gap had no turn within it.
-    pub fn may_hold_its_turn(&self, item: &Item) -> bool {
-        self.first_after.is_none_or(|first| item.seq < first)
+        let is_later = |first: &Item| item.seq == first.seq || item.follows(first);
+        !is_recent && !self.is_filled && !self.firsts_after.iter().any(is_later)
     }
 }

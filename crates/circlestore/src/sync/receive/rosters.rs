@@ -14,7 +14,11 @@ use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, Task, held_over, outbox, overtaken, rebase},
+    storage::{
+        FirstSchema, Sql, Task,
+        cancelled_adds::{self, ShutOut},
+        held_over, outbox, overtaken, rebase,
+    },
     sync::{
         connection::phase::EndReason,
         copies,
@@ -97,7 +101,7 @@ pub(in crate::sync) fn read_rosters(
     wraps: &[Wrap],
 ) -> Result<()> {
     batch.session.expect_more_rosters();
-    batch.session.sender.key_upkeep.review();
+    batch.session.sender.review_keys();
     let mut order = RosterOrder::default();
     for (position, entry) in entries {
         if !is_known(&batch.sync_state.rosters, position, &entry) {
@@ -171,6 +175,7 @@ fn read_change(
     note_end_of_consent(batch, was_bound, place)?;
     note_standing_down(batch, change, place)?;
     note_revoked(batch, &revoked);
+    cancel_adds(batch, (position, entry), &revoked)?;
     note_for_directory(batch, entry, *audience, change);
     // Any change confirms a circle's heir. One that is read behind the store's roster may confirm
     // someone who is no longer the heir there, and so has not been listed as a manager.
@@ -289,6 +294,38 @@ pub(super) fn note_end_of_consent(
     }
     let destroys = |task: &Task| matches!(task, Task::Migrate(it) if it.terms.destroys());
     overtaken::note(batch.database, place, destroys)
+}
+
+/// A removal that this device or a copy of it has made cancels the adds that it has gone ahead of.
+fn cancel_adds(
+    batch: &mut ReceiveBatch<'_>,
+    (position, entry): (Position, &Entry),
+    revoked: &BTreeSet<DeviceId>,
+) -> Result<()> {
+    let (rosters, store) = (&batch.sync_state.rosters, batch.sync_state.rosters.store());
+    let Some(RosterChange {
+        audience,
+        change:
+            Change::Circle(CircleChange::Remove { users, .. })
+            | Change::Store(StoreChange::Revoke { users, .. }),
+        ..
+    }) = entry.roster()
+    else {
+        return Ok(());
+    };
+    if store.first_id(entry.author) != store.first_id(batch.identity.id()) {
+        return Ok(());
+    }
+    let owners = revoked.iter().filter_map(|it| store.principal(*it));
+    let is_out = |user: &UserId| {
+        rosters.role(*user, Audience::Store, position).is_none() && !rosters.is_invited(*user)
+    };
+    let shut_out = ShutOut {
+        audience: *audience,
+        named: users,
+        left_without_devices: &Vec::from_iter(owners.map(|it| it.user).filter(is_out)),
+    };
+    cancelled_adds::cancel(batch.database, (position, entry.stamp.id), &shut_out)
 }
 
 /// An appointment does not undo a standing-down that its author had not seen.

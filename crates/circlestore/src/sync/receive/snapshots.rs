@@ -10,7 +10,7 @@ use circlestore_protocol::{
 use super::{batch::ReceiveBatch, circles, rosters};
 use crate::{
     Error, Event, ItemState, OutboxItem, Result, Tampering, UserDevice,
-    storage::{FirstSchema, Item, Task},
+    storage::{FirstSchema, Item, Task, cancelled_adds},
     sync::{connection::phase::EndReason, copies, load::tails},
 };
 
@@ -20,7 +20,7 @@ pub(in crate::sync) fn read_snapshots(
     copies: &[SnapshotCopy],
 ) -> Result<()> {
     batch.session.expect_more_rosters();
-    batch.session.sender.key_upkeep.review();
+    batch.session.sender.review_keys();
     copies
         .iter()
         .try_for_each(|copy| read_snapshot(batch, copy))
@@ -82,7 +82,11 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     rosters::note_end_of_consent(batch, was_bound, (position, None))?;
     match audience {
         Audience::Store => rosters::note_skipped_standings_down(batch, known, position)?,
-        Audience::Circle(circle) => copies::finish_creation(batch, circle)?,
+        Audience::Circle(circle) => {
+            let own = (&batch.sync_state.rosters, me);
+            cancelled_adds::note_skipped_removals(batch.database, own, circle, (known, position))?;
+            copies::finish_creation(batch, circle)?
+        }
     }
     copies::give_up_changes_behind(batch, audience, position)?;
 
@@ -176,7 +180,7 @@ pub(in crate::sync) fn follow_snapshot(
     batch: &mut ReceiveBatch<'_>,
     audience: Audience,
 ) -> Result<()> {
-    batch.session.sender.key_upkeep.note_snapshot(audience);
+    batch.session.sender.note_snapshot(audience);
     batch.sync_state.freshly_pruned.insert(audience);
     let sync_state = &mut *batch.sync_state;
     let Some(epochs) = sync_state.rosters.epochs(audience) else {

@@ -101,7 +101,7 @@ pub(in crate::sync) fn has_keys_for(
     if batch.database.progress().missing.is_none() {
         return Ok(true);
     }
-    batch.session.sender.key_upkeep.review();
+    batch.session.sender.review_keys();
     revocation::purge_if_revoked(batch, through).map(|()| false)
 }
 

@@ -1,25 +1,22 @@
 //! Puts the migrations that this device has applied in the store's roster, ahead of the writes that were
 //! made under them. `protocol/src/roster/store/migrations.rs` says why.
 
-use circlestore_protocol::{Anchor, DeviceId, Intent, Position, Rosters, SchemaStanding, UserId};
+use circlestore_protocol::{Anchor, Intent, Position, Rosters, SchemaStanding};
 
-use super::{outbound, sender::Basis};
-use crate::{
-    Result, Syncer,
-    storage::{Database, Task},
-};
+use super::sealing::{Basis, sender_of};
+use crate::{Result, Syncer};
 
 /// The migrations that the device has applied. A session ends if the schema is built anew, so the position
 /// of the latest says whether these are still all.
 #[derive(Default)]
-pub(in crate::sync) struct AppliedMigrations {
+pub(super) struct AppliedMigrations {
     latest: Option<Position>,
     anchors: Vec<Anchor>,
     /// Whether the next write waits for what only another member can do about them.
     pub holds_a_write: bool,
 }
 
-pub(in crate::sync) fn standing(syncer: &mut Syncer) -> Result<SchemaStanding> {
+pub(super) fn standing(syncer: &mut Syncer) -> Result<SchemaStanding> {
     let (applied, rosters) = (
         &mut syncer.session.sender.migrations,
         &syncer.sync_state.rosters,
@@ -45,37 +42,12 @@ pub(super) fn keeps_the_store(syncer: &Syncer) -> bool {
     user.is_some_and(|it| it.may_keep(Rosters::NOW))
 }
 
-/// Whether a change revokes this very device, ahead of the anchor of a migration that it has sent or applied.
-/// Another user's writes could then wait for a second witness who never comes.
-pub(super) fn would_leave_unanchored(
-    database: &Database,
-    standing: SchemaStanding,
-    (device, user): (DeviceId, Option<UserId>),
-    (seq, intent): (i64, &Intent),
-) -> bool {
-    let (Intent::Revoke { users, devices } | Intent::RevokeLineage { users, devices, .. }) = intent
-    else {
-        return false;
-    };
-    let mut earlier = database.outbox().items().iter().filter(|it| it.seq < seq);
-    (devices.contains(&device) || user.is_some_and(|it| users.contains(&it)))
-        && match standing {
-            SchemaStanding::Owes(_) => true,
-            SchemaStanding::Anchored => earlier.any(|it| matches!(it.task, Task::Migrate(_))),
-            SchemaStanding::Unsettled | SchemaStanding::Disputed | SchemaStanding::Contradicted => {
-                false
-            }
-        }
-}
-
 /// Returns whether it was sent.
-pub(in crate::sync) fn send(syncer: &mut Syncer, basis: Basis, anchor: Anchor) -> bool {
-    if syncer.sync_state.is_changing_identity
-        || syncer.session.sender.pipeline.over_budget().is_some()
-    {
+pub(super) fn send(syncer: &mut Syncer, basis: Basis, anchor: Anchor) -> bool {
+    if syncer.sync_state.is_changing_identity {
         return false;
     }
-    let (sender, mut context) = outbound::sender_of(syncer);
+    let (sender, mut context) = sender_of(syncer);
     let (id, intent) = (context.new_id(), Intent::Anchor(anchor));
     sender.send_change(&mut context, basis, id, &intent).is_ok()
 }

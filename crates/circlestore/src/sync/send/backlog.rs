@@ -8,7 +8,7 @@ const A_MOMENT_MS: u64 = 30_000;
 const LONGEST_MS: u64 = 300_000;
 
 #[derive(Debug, Default)]
-pub(in crate::sync) struct Backlog {
+pub(super) struct Backlog {
     /// The last such item.
     through: i64,
     until_ms: u64,

@@ -15,7 +15,6 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::pipeline::Pipeline;
 use crate::{
     Result,
     storage::{Database, Item, Sql},
@@ -100,8 +99,8 @@ pub(super) enum Knowledge<'a> {
 
 /// How far a tally must reach: past the other ids' writes from before this one, and those that a relay has
 /// since refused a write for.
-pub(super) fn needed(rosters: &Rosters, me: DeviceId, pipeline: &Pipeline) -> Position {
-    pipeline.guard_failed_at().max(rosters.enrolment(me))
+pub(super) fn needed(rosters: &Rosters, me: DeviceId, guard_failed_at: Position) -> Position {
+    guard_failed_at.max(rosters.enrolment(me))
 }
 
 pub(super) fn knowledge(tally: Option<&Tally>, needed: Position) -> Knowledge<'_> {
@@ -186,7 +185,7 @@ pub(in crate::sync) fn fetch(syncer: &mut Syncer) -> Result<()> {
         return Ok(());
     }
     let rosters = &sync_state.rosters;
-    let needed = needed(rosters, me, &session.sender.pipeline);
+    let needed = needed(rosters, me, session.sender.pipeline.guard_failed_at());
     let is_shared = |item: &Item| {
         let others = |sequence| OtherCopies::of(rosters, me, sequence, Rosters::NOW);
         item.write_sequence.and_then(others).is_some()
@@ -272,7 +271,11 @@ pub(in crate::sync) fn read_page(
         }
     }
     tally.is_cut_off = through <= after;
-    let needed = needed(rosters, batch.identity.id(), &batch.session.sender.pipeline);
+    let needed = needed(
+        rosters,
+        batch.identity.id(),
+        batch.session.sender.pipeline.guard_failed_at(),
+    );
     tally.rounds += u8::from(after < needed && needed <= through);
     tally.through = through;
     Ok(())

@@ -8,7 +8,7 @@ use circlestore_protocol::{
     SnapshotTerms,
 };
 
-use super::{pipeline::Pipeline, sender::SendContext};
+use super::{pipeline::Pipeline, sealing::SendContext};
 use crate::sync::sync_state::SyncState;
 
 /// Every holder of a key hears an ask for it. Each waits up to this long for each other one, so
@@ -42,7 +42,7 @@ pub(super) struct UpkeepMoment {
 }
 
 #[derive(Default)]
-pub(in crate::sync) struct KeyUpkeep {
+pub(super) struct KeyUpkeep {
     /// Each upkeep task with the time when it is due. `None` if the rosters have changed since they
     /// were looked over.
     list: Option<Vec<(u64, Intent)>>,
@@ -144,8 +144,8 @@ impl KeyUpkeep {
             .take()
             .unwrap_or_else(|| self.list_tasks(context, moment));
 
-        let no_asks_until = pipeline.no_asks_until();
-        let no_revocations_until = pipeline.no_revocations_until();
+        let no_asks_until = pipeline.pauses.no_asks_until();
+        let no_revocations_until = pipeline.pauses.no_revocations_until();
 
         let held_until = |upkeep_task: &Intent| match upkeep_task {
             Intent::AskKey { audience, epoch } => {

@@ -1,15 +1,36 @@
-//! What goes out. Items are chosen from the outbox (`plan`) or noticed in the rosters
-//! (`key_upkeep`), then sealed (`sender`) and tracked until the relay answers (`pipeline`).
-//! `outbound` takes these steps in their order.
+//! What goes out. The rest of the syncer sees only what this file exports.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `outbound` | takes the steps of sending in their order |
+//! | `plan` | chooses the outbox's next items, and changes nothing |
+//! | `unasked` | sends what is in no outbox: `key_upkeep`, `anchoring` and the steps of checkpoints |
+//! | `raising` | raises a store of an earlier format, before anything else is sent |
+//! | `sealing` | turns a plan into an entry |
+//! | `pipeline` | tracks entries until the relay answers, with the `receipts` and the `pauses` that follow |
+//! | `cutting_in` | connects again when a removal waits behind many writes in flight |
+//! | `rejections` | ends the items that can never be sent |
+//! | `sender` | holds the state of all these |
 
-pub(super) mod anchoring;
-pub(super) mod backlog;
+mod anchoring;
+mod backlog;
+mod cutting_in;
 pub(super) mod hidden_circles;
-pub(super) mod key_upkeep;
-pub(super) mod outbound;
-pub(super) mod pipeline;
-pub(super) mod plan;
+mod key_upkeep;
+mod outbound;
+mod pauses;
+mod pipeline;
+mod plan;
 mod raising;
-pub(super) mod rejections;
-pub(super) mod sender;
-pub(super) mod shared_writes;
+mod receipts;
+mod rejections;
+mod sealing;
+mod sender;
+mod unasked;
+
+pub(super) use self::{
+    outbound::send_entries,
+    plan::is_migration_in_doubt,
+    rejections::{heed_notice, may_be_forgotten},
+    sender::Sender,
+};

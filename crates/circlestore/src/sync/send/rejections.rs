@@ -1,4 +1,4 @@
-//! Making a rejection hold for every copy of a device.
+//! Rejecting an item, in a way that holds for every copy of its device.
 //!
 //! A backup may hold the same item, and be restored when the cause has passed. For some causes the rosters
 //! show for good that they have held. For the others the device first logs a
@@ -6,15 +6,21 @@
 //! and so does each copy, since a copy must hear of every entry under its id before it can add one.
 
 use circlestore_protocol::{
-    Audience, Denial, Identity, Rejection, StoreFormat, Unready, WriteId, WriteKind,
+    Audience, Denial, Identity, Rejection, SchemaStanding, StoreFormat, Unready, WriteId, WriteKind,
 };
 
-use super::{outbound, plan::SendPlanner, sender::Basis};
+use super::{
+    plan::{Planner, plain_part},
+    sealing::{Basis, sender_of},
+};
 use crate::{
-    Result,
-    storage::{Database, Item, Task},
+    ItemState, Result,
+    storage::{Database, Durability, Item, Task},
     sync::{Syncer, copies, receive::batch::ReceiveBatch, sync_state::SyncState},
 };
+
+/// How many items one transaction rejects.
+const REJECTIONS_AT_ONCE: usize = 256;
 
 /// Whether the rosters may one day no longer show why an item was rejected.
 pub(in crate::sync) fn may_be_forgotten(item: &Item, rejection: Rejection) -> bool {
@@ -29,7 +35,7 @@ pub(in crate::sync) fn may_be_forgotten(item: &Item, rejection: Rejection) -> bo
     }
 }
 
-pub(super) fn needs_notice(sync_state: &SyncState, item: &Item, rejection: Rejection) -> bool {
+fn needs_notice(sync_state: &SyncState, item: &Item, rejection: Rejection) -> bool {
     sync_state.rosters.store().format() >= StoreFormat::SIX && may_be_forgotten(item, rejection)
 }
 
@@ -42,9 +48,8 @@ pub(super) fn send_notice(
     denial: Denial,
 ) -> Result<bool> {
     let (identity, sync_state) = (&*syncer.identity, &syncer.sync_state);
-    let pipeline = &syncer.session.sender.pipeline;
-    // What waits behind the item may be the removal that ends a stall.
-    let can_be_logged = !pipeline.is_stalled_without_guards() && !pipeline.is_refused_in_vain();
+    // The rest of the item's lane must not wait for a notice that cannot be logged.
+    let can_be_logged = !syncer.session.sender.pipeline.is_stalled();
     let Some(rejection) = rejection_for(denial).filter(|_| can_be_logged) else {
         return Ok(false);
     };
@@ -53,17 +58,12 @@ pub(super) fn send_notice(
             needs_notice(sync_state, item, rejection)
                 && !copies::is_in_doubt(database, sync_state, identity, item, rejection)
         });
-        let planner = SendPlanner {
-            identity,
-            database,
-            sync_state,
-        };
-        Ok(is_needed.then(|| planner.plain(Audience::Store, Vec::new())))
+        Ok(is_needed.then(|| plain_part((database, sync_state), Audience::Store, Vec::new())))
     })?;
     let Some(part) = part else {
         return Ok(false);
     };
-    let (sender, mut context) = outbound::sender_of(syncer);
+    let (sender, mut context) = sender_of(syncer);
     let notice = context.identity.notice_id(id, rejection);
     let stamp = sender.pipeline.next_stamp(basis.last, notice);
     match (context.composer()).write_as(stamp, WriteKind::RejectionNotice, &[part]) {
@@ -74,8 +74,43 @@ pub(super) fn send_notice(
     Ok(true)
 }
 
+/// Ends an item at once.
+pub(super) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result<()> {
+    syncer.session.sender.note_rejected(id);
+    let Some(rejection) = rejection_for(denial) else {
+        // What the user asked for is so, and no relay would log the change.
+        return syncer.transact_with(Durability::Durable, |batch| {
+            batch.finish_item(id, ItemState::Applied, None)
+        });
+    };
+    // No log can give a rejection again: undone by a power cut, the item would be tried anew,
+    // and might apply.
+    syncer.transact_with(Durability::Durable, |batch| {
+        // The writes behind a write may well end as it does.
+        let item = batch.database.outbox().item(id);
+        let is_write = item.is_some_and(|it| it.task.is_write());
+        let (mut first, mut turns) = (Some((id, rejection)), 1..REJECTIONS_AT_ONCE);
+        batch.reject_each(|batch| match first.take() {
+            None if is_write && turns.next().is_some() => next_rejection(batch),
+            first => first,
+        })
+    })
+}
+
+/// The next write, if it is to be rejected and that needs no notice. One that cannot be read is left for its own turn.
+fn next_rejection(batch: &ReceiveBatch<'_>) -> Option<(WriteId, Rejection)> {
+    let planner = Planner {
+        identity: &batch.identity,
+        database: batch.database,
+        sync_state: batch.sync_state,
+        situation: (batch.session.sender.pipeline).situation(SchemaStanding::Anchored),
+    };
+    let (item, rejection) = planner.next_rejected_write().ok()??;
+    (!needs_notice(batch.sync_state, item, rejection)).then_some((item.id, rejection))
+}
+
 /// What the app is told of a denial. It is nothing if what the item asks for is so already.
-pub(super) fn rejection_for(denial: Denial) -> Option<Rejection> {
+fn rejection_for(denial: Denial) -> Option<Rejection> {
     match denial {
         Denial::Unchanged => None,
         Denial::Rejected(rejection) => Some(rejection),

@@ -1,80 +1,28 @@
-//! The state of sending, and the steps that seal an entry and put it in flight.
+//! The state of sending, and all that the rest of the syncer may ask of it or tell it.
 
 use std::sync::Arc;
 
 use circlestore_protocol::{
-    Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position, Rejection,
-    Right, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
-    message::ToRelay,
+    Audience, Position, SnapshotTerms, Stamp, WriteId,
+    message::{EntryReceipt, Refusal},
 };
 
 use super::{
-    anchoring::AppliedMigrations,
-    backlog::Backlog,
-    key_upkeep::KeyUpkeep,
-    pipeline::{FlightKind, Pipeline},
+    anchoring::AppliedMigrations, backlog::Backlog, cutting_in::CuttingIn, key_upkeep::KeyUpkeep,
+    pipeline::Pipeline, receipts::Receipts, sealing::Exposure,
 };
-use crate::{
-    Device,
-    entropy::Random,
-    sync::{connection::outgoing::Outgoing, sync_state::SyncState},
-};
-
-/// What sending may use of the rest of the syncer.
-pub(in crate::sync) struct SendContext<'a> {
-    pub device: &'a Device,
-    pub identity: &'a Identity,
-    pub sync_state: &'a SyncState,
-    pub outgoing: &'a mut Outgoing,
-}
-
-impl<'a> SendContext<'a> {
-    pub fn composer(&self) -> Composer<'a> {
-        Composer {
-            identity: self.identity,
-            rosters: &self.sync_state.rosters,
-            keyring: &self.sync_state.keyring,
-        }
-    }
-
-    pub fn random(&self) -> Random<'a> {
-        self.device.random()
-    }
-
-    pub fn new_id(&self) -> WriteId {
-        WriteId(self.random().bytes())
-    }
-}
-
-/// The devices that an add was last sent with a circle's key for.
-///
-/// A relay discards what it refuses. In case it does not, the key is replaced if one of them is not
-/// to have it after all.
-struct Exposure {
-    item: WriteId,
-    key: (Audience, Epoch),
-    recipients: Vec<DeviceId>,
-}
-
-/// What entries are built on.
-#[derive(Clone, Copy)]
-pub(in crate::sync) struct Basis {
-    pub now_ms: u64,
-    pub last: Stamp,
-    pub cursor: Position,
-    /// The data cursor. The outbox's writes are converted to the schema that holds there.
-    pub folded: Position,
-    /// Whether the item in hand was made offline.
-    pub queued: bool,
-}
+use crate::Error;
 
 #[derive(Default)]
 pub(in crate::sync) struct Sender {
-    pub pipeline: Pipeline,
-    pub key_upkeep: KeyUpkeep,
-    pub migrations: AppliedMigrations,
-    backlog: Backlog,
-    exposure: Option<Exposure>,
+    pub(super) pipeline: Pipeline,
+    pub(super) key_upkeep: KeyUpkeep,
+    pub(super) migrations: AppliedMigrations,
+    pub(super) backlog: Backlog,
+    pub(super) cutting_in: CuttingIn,
+    pub(super) exposure: Option<Exposure>,
+    /// In each lane, the item for whose sake the relay was last asked where the log ends.
+    pub(super) asked_for: [i64; 3],
     /// Held while new writes are signed as soon as they are made. The database watches it.
     signing: Option<Arc<()>>,
 }
@@ -85,6 +33,7 @@ impl Sender {
         Self {
             pipeline: self.pipeline.for_next_session(),
             backlog: std::mem::take(&mut self.backlog),
+            cutting_in: std::mem::take(&mut self.cutting_in),
             exposure: self.exposure.take(),
             ..Self::default()
         }
@@ -92,6 +41,12 @@ impl Sender {
 
     pub fn connected(&mut self) {
         self.backlog.connected();
+        self.cutting_in.connected();
+    }
+
+    /// Follows any message of the relay's.
+    pub fn note_heard(&mut self, now_ms: u64, is_welcome: bool) {
+        self.cutting_in.note_heard(now_ms, is_welcome);
     }
 
     /// Returns what stays alive until [`Self::stop_signing`], or the session's end.
@@ -103,212 +58,109 @@ impl Sender {
         self.signing = None;
     }
 
-    /// Notes that the device is connected, with its outbox ending at `last_item`.
-    pub(super) fn observe_outbox(&mut self, now_ms: u64, last_item: i64) {
-        self.backlog.observe(now_ms, last_item);
+    /// Whether no entry is in flight.
+    pub fn is_idle(&self) -> bool {
+        self.pipeline.is_empty()
     }
 
-    pub(super) fn was_made_offline(&self, item: i64, now_ms: u64) -> bool {
-        self.backlog.has(item, now_ms)
+    /// Whether it waits for an answer, or for the end of a pause.
+    pub fn is_busy(&self, counts_checkpoint_steps: bool) -> bool {
+        self.pipeline.is_busy(counts_checkpoint_steps)
     }
 
-    /// Replaces the key that an add was sent with, if this item is that add and has failed.
-    pub(in crate::sync) fn note_rejected(&mut self, id: WriteId) {
-        if let Some(Exposure {
-            key: (audience, _), ..
-        }) = self.exposure.take_if(|exposure| exposure.item == id)
-        {
-            self.key_upkeep.rotate(audience);
+    /// Whether this connection has saved an entry.
+    pub fn has_saved(&self) -> bool {
+        self.pipeline.has_saved()
+    }
+
+    /// How often it has started again. What was sent before that and has no receipt must be sent anew.
+    pub fn attempt(&self) -> u32 {
+        self.pipeline.attempt()
+    }
+
+    /// What holds up the outbox until someone else acts, or a budget is renewed.
+    pub fn obstacle(&self) -> Option<Error> {
+        if self.pipeline.pauses.is_gated() {
+            Some(Error::RelayRestored)
+        } else if self.pipeline.pauses.is_over_budget() {
+            Some(Error::OverBudget)
+        } else {
+            (self.migrations.holds_a_write).then_some(Error::SchemaUnconfirmed)
         }
     }
 
-    /// Asks for a second admin's consent. Returns false if that is done already, or cannot be.
-    pub(in crate::sync) fn propose(
-        &mut self,
-        context: &mut SendContext<'_>,
-        basis: Basis,
-        intent: &Intent,
-    ) -> bool {
-        let motion = context
-            .composer()
-            .motion(basis.last, intent, &mut context.random());
-        motion.is_some_and(|motion| {
-            self.send_change(context, basis, context.new_id(), &Intent::Propose(motion))
-                .is_ok()
-        })
+    /// No urgent item is sent until the rosters have been read this far.
+    pub fn urgent_held_until(&self) -> Position {
+        self.pipeline.pauses.urgent_held_until()
     }
 
-    pub(in crate::sync) fn send_change(
+    /// The items that a relay has lately refused because their user is over a budget.
+    pub fn items_over_budget(&self) -> impl Iterator<Item = WriteId> {
+        self.pipeline.pauses.items_over_budget()
+    }
+
+    /// Whether entries keep being refused, although the device had read all that the relay judged by.
+    pub fn is_refused_in_vain(&self) -> bool {
+        self.pipeline.pauses.is_refused_in_vain()
+    }
+
+    pub fn receipts(&self) -> &Receipts {
+        &self.pipeline.receipts
+    }
+
+    pub fn receipts_mut(&mut self) -> &mut Receipts {
+        &mut self.pipeline.receipts
+    }
+
+    /// Notes that an entry of this device's is in the log, and moves `last` on as far as that allows.
+    pub fn note_saved(&mut self, receipt: EntryReceipt, last: &mut Stamp) {
+        self.pipeline.saved(receipt, last);
+    }
+
+    /// That entry was for an item of the outbox.
+    pub fn note_item_saved(&mut self) {
+        self.pipeline.note_item_saved();
+    }
+
+    /// The relay has refused an entry when the log ended at `at`. Returns false if that has been dealt with.
+    pub fn note_refused(
         &mut self,
-        context: &mut SendContext<'_>,
-        basis: Basis,
+        now_ms: u64,
+        attempt: u32,
         id: WriteId,
-        intent: &Intent,
-    ) -> Result<(), Unready> {
-        let stamp = self.pipeline.next_stamp(basis.last, id);
-        let submission = context
-            .composer()
-            .change(stamp, intent, &mut context.random())?;
-        // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
-        if self.pipeline.lacks_consent(id) && is_alone(context, &submission) {
-            return Err(Denial::from(Rejection::NeedsConsent).into());
+        refusal: Refusal,
+        at: Position,
+    ) -> bool {
+        let is_news = self.pipeline.refused(now_ms, attempt, id, refusal, at);
+        if is_news {
+            self.key_upkeep.review();
         }
-        if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
-            self.note_exposure(id, &submission.wraps)?;
-        }
-        let opening = opening_behind(context, &submission);
-        self.submit(context, basis, submission);
-        opening
-            .into_iter()
-            .for_each(|opening| self.submit(context, basis, opening));
-        Ok(())
+        is_news
     }
 
-    pub(in crate::sync) fn open_epoch(
-        &mut self,
-        context: &mut SendContext<'_>,
-        basis: Basis,
-        audience: Audience,
-    ) {
-        let is_closed = context
-            .sync_state
-            .rosters
-            .open_epoch(audience, Rosters::NOW)
-            .is_none();
-        if audience == Audience::Store
-            && is_closed
-            && !self
-                .pipeline
-                .take_reservation(basis.now_ms, context.outgoing)
-        {
-            return;
-        }
-        self.pipeline.count_delay();
-        // This fails only if the device has lost access, and the item that needed it is then
-        // rejected.
-        let _ = self.send_change(
-            context,
-            basis,
-            context.new_id(),
-            &Intent::Open {
-                audience,
-                void: Vec::new(),
-            },
-        );
+    /// The relay has answered the request for the right to open the store's epoch.
+    pub fn note_reservation(&mut self, now_ms: u64, retry_ms: u32) {
+        self.pipeline.reservation(now_ms, retry_ms);
     }
 
-    fn note_exposure(&mut self, item: WriteId, wraps: &[Wrap]) -> Result<(), Unready> {
-        let Some(key) = wraps.first().map(|wrap| (wrap.audience, wrap.epoch)) else {
-            return Ok(());
-        };
-        let recipients: Vec<_> = wraps.iter().map(|wrap| wrap.recipient).collect();
-        let earlier = self
-            .exposure
-            .iter()
-            .filter(|earlier| earlier.item == item && earlier.key == key);
-        if earlier
-            .flat_map(|earlier| &earlier.recipients)
-            .any(|device| !recipients.contains(device))
-        {
-            return Err(Unready::NeedsEpoch(key.0));
-        }
-        self.exposure = Some(Exposure {
-            item,
-            key,
-            recipients,
-        });
-        Ok(())
+    /// The app has called for a sync, which ends the pauses that only spare the relay.
+    pub fn note_sync_wanted(&mut self) {
+        self.key_upkeep.note_sync_wanted();
+        self.pipeline.pauses.try_gate_again();
     }
 
-    pub(in crate::sync) fn submit(
-        &mut self,
-        context: &mut SendContext<'_>,
-        basis: Basis,
-        submission: Submission,
-    ) {
-        let (entry, pipeline) = (&submission.entry, &mut self.pipeline);
-        let sealed = entry
-            .write()
-            .into_iter()
-            .flat_map(|write| write.parts())
-            .map(|part| part.sealed.len());
-        let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
-        let kind = match entry.write().map(|write| &write.kind) {
-            // What follows a rejection may depend on the rejected item. A handover is sent until it has been read.
-            None | Some(WriteKind::RejectionNotice | WriteKind::Handover) => {
-                FlightKind::RosterChange
-            }
-            Some(
-                WriteKind::Changes
-                | WriteKind::Withdrawn
-                | WriteKind::AskFullCheckpoint
-                | WriteKind::Returned(_)
-                | WriteKind::Restated(_),
-            ) => FlightKind::Write,
-            Some(WriteKind::Pin | WriteKind::Manifest(_) | WriteKind::Vouch(_)) => {
-                FlightKind::CheckpointStep
-            }
-        };
-        pipeline.sent(entry.stamp, bytes, kind, basis.cursor);
-
-        context.outgoing.push(ToRelay::Submit {
-            attempt: pipeline.attempt(),
-            queued: basis.queued,
-            folded: Some(basis.folded),
-            submission,
-        });
+    /// The rosters or the keys have changed, so there may be keys to ask for or to give.
+    pub fn review_keys(&mut self) {
+        self.key_upkeep.review();
     }
-}
 
-/// Whether the store requires consent, and no other admin has proposed this change.
-fn is_alone(context: &SendContext<'_>, Submission { entry, .. }: &Submission) -> bool {
-    let (state, me) = (context.sync_state, context.identity.id());
-    let motion = entry.roster().and_then(|it| it.change.motion());
-    let mut proposals = state.rosters.store().consent().proposals().iter();
-    state.is_bound_to_consent(me)
-        && !proposals
-            .any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion.as_ref())
-}
-
-/// Wrapping the store's key for every device takes seconds. The remover does it before it sends
-/// the revocation, and sends both together, so that nobody's writes wait.
-fn opening_behind(
-    context: &SendContext<'_>,
-    Submission { entry, .. }: &Submission,
-) -> Option<Submission> {
-    let revocation = entry.roster().filter(|roster| {
-        matches!(
-            roster.change,
-            Change::Store(
-                StoreChange::Grant {
-                    right: Right::Admin,
-                    ..
-                } | StoreChange::Set(_)
-                    | StoreChange::Revoke { .. }
-            )
-        )
-    })?;
-    let rosters = context
-        .sync_state
-        .rosters
-        .assuming(entry.author, revocation)
-        .ok()?;
-    if rosters.open_epoch(Audience::Store, Rosters::NOW).is_some() {
-        return None;
+    /// The relay has asked for these snapshots.
+    pub fn sign_snapshots(&mut self, due: Vec<(Audience, SnapshotTerms)>) {
+        self.key_upkeep.sign_snapshots(due);
     }
-    let open = Intent::Open {
-        audience: Audience::Store,
-        void: Vec::new(),
-    };
-    let composer = Composer {
-        rosters: &rosters,
-        ..context.composer()
-    };
-    composer
-        .change(
-            entry.stamp.followed_by(context.new_id()),
-            &open,
-            &mut context.random(),
-        )
-        .ok()
+
+    /// Another device has signed one.
+    pub fn note_snapshot(&mut self, audience: Audience) {
+        self.key_upkeep.note_snapshot(audience);
+    }
 }

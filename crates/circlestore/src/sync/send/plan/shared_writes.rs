@@ -3,19 +3,78 @@
 //! Readers take such a write only if it names all that the other ids have written: see
 //! [`OtherCopies`]. This device names that only if it can tell that the write is not among it.
 
-use circlestore_protocol::{Audience, DeviceId, OtherCopies, Position, Rosters, UnsealedPart};
+use circlestore_protocol::{
+    Audience, DeviceId, OtherCopies, Position, Rejection, Rosters, UnsealedPart,
+};
 use circlestore_rows::Loss;
 
-use super::hidden_circles::{self, Knowledge};
+use super::{Planner, SendPlan};
 use crate::{
     Result,
     storage::{Database, Item, Task, identity, outbox},
-    sync::sync_state::SyncState,
+    sync::{
+        send::hidden_circles::{self, Knowledge},
+        sync_state::SyncState,
+    },
 };
+
+impl Planner<'_> {
+    /// Makes a plan fit for a write that another copy may hold. Any other stays as it is.
+    pub(super) fn allow_for_copies(
+        &self,
+        item: &Item,
+        mut plan: SendPlan,
+        first: bool,
+    ) -> Result<Option<SendPlan>> {
+        let SendPlan::Write {
+            write_sequence,
+            withdrawn,
+            parts,
+        } = &mut plan
+        else {
+            return Ok(Some(plan));
+        };
+        let (rosters, me) = (&self.sync_state.rosters, self.identity.id());
+        let Some(others) = OtherCopies::of(rosters, me, *write_sequence, Rosters::NOW) else {
+            return Ok(Some(plan));
+        };
+        let audiences: Vec<_> = parts.iter().map(|part| part.audience).collect();
+        let in_doubt = Vec::from_iter(audiences.iter().map(|it| (*it, Loss::DeviceCopied)));
+        if *withdrawn && parts.iter().all(|it| it.other_copies.is_none()) {
+            // It may fail here only because it has applied already.
+            return match may_be_in_the_rows(self.database, &others, item, &audiences)? {
+                true => self.withdrawn(item, &in_doubt).map(Some),
+                false => Ok(Some(plan)),
+            };
+        }
+        if !self.is_level_with(&audiences) {
+            return Ok(None);
+        }
+        let scope = (
+            &audiences[..],
+            hidden_circles::needed(rosters, me, self.situation.guard_failed_at),
+        );
+        match may_be_logged(self.database, self.sync_state, &others, item, scope)? {
+            None => return Ok(None),
+            Some(false) => {
+                name_their_writes(self.database, self.sync_state, &others, parts)?;
+                return Ok(Some(plan));
+            }
+            Some(true) => {}
+        }
+        // A migration cannot be withdrawn.
+        if matches!(item.task, Task::Migrate(_)) {
+            return Ok(self.reject(Rejection::Superseded));
+        }
+        (first || *withdrawn)
+            .then(|| self.withdrawn(item, &in_doubt))
+            .transpose()
+    }
+}
 
 /// Whether the log, as far as this device has read it, may hold the item under another id. `None` while the
 /// device is finding that out. The tallies of hidden circles must reach `needed`.
-pub(super) fn may_be_logged(
+fn may_be_logged(
     database: &Database,
     sync_state: &SyncState,
     others: &OtherCopies,
@@ -39,7 +98,7 @@ pub(super) fn may_be_logged(
 }
 
 /// The same, as far as the audiences that are in view tell.
-pub(super) fn may_be_in_the_rows(
+fn may_be_in_the_rows(
     database: &Database,
     others: &OtherCopies,
     item: &Item,
@@ -90,7 +149,7 @@ pub(in crate::sync) fn is_migration_in_doubt(
 }
 
 /// Has each part name what the other ids have written to its audience.
-pub(super) fn name_their_writes(
+fn name_their_writes(
     database: &Database,
     sync_state: &SyncState,
     others: &OtherCopies,

@@ -1,0 +1,300 @@
+//! The steps that seal an entry and put it in flight.
+
+use circlestore_protocol::{
+    Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position, Rejection,
+    Right, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
+    message::ToRelay,
+};
+
+use super::{
+    pauses::ServedItem,
+    pipeline::{Flight, FlightKind},
+    sender::Sender,
+};
+use crate::{
+    Device,
+    entropy::Random,
+    storage::Database,
+    sync::{Syncer, connection::outgoing::Outgoing, sync_state::SyncState},
+};
+
+/// What sending may use of the rest of the syncer.
+pub(super) struct SendContext<'a> {
+    pub device: &'a Device,
+    pub identity: &'a Identity,
+    pub sync_state: &'a SyncState,
+    pub outgoing: &'a mut Outgoing,
+}
+
+impl<'a> SendContext<'a> {
+    pub fn composer(&self) -> Composer<'a> {
+        Composer {
+            identity: self.identity,
+            rosters: &self.sync_state.rosters,
+            keyring: &self.sync_state.keyring,
+        }
+    }
+
+    pub fn random(&self) -> Random<'a> {
+        self.device.random()
+    }
+
+    pub fn new_id(&self) -> WriteId {
+        WriteId(self.random().bytes())
+    }
+}
+
+/// The devices that an add was last sent with a circle's key for.
+///
+/// A relay discards what it refuses. In case it does not, the key is replaced if one of them is not
+/// to have it after all.
+pub(super) struct Exposure {
+    item: WriteId,
+    key: (Audience, Epoch),
+    recipients: Vec<DeviceId>,
+}
+
+/// What entries are built on.
+#[derive(Clone, Copy)]
+pub(super) struct Basis {
+    pub now_ms: u64,
+    pub last: Stamp,
+    pub cursor: Position,
+    /// The data cursor. The outbox's writes are converted to the schema that holds there.
+    pub folded: Position,
+    /// Whether the item in hand was made offline.
+    pub queued: bool,
+    pub served: Option<ServedItem>,
+}
+
+impl Basis {
+    pub fn of(database: &Database, now_ms: u64) -> Self {
+        Self {
+            now_ms,
+            last: database.progress().last,
+            cursor: database.progress().roster.position,
+            folded: database.progress().data.position,
+            queued: false,
+            served: None,
+        }
+    }
+}
+
+pub(super) fn sender_of(syncer: &mut Syncer) -> (&mut Sender, SendContext<'_>) {
+    let context = SendContext {
+        device: &syncer.device,
+        identity: &syncer.identity,
+        sync_state: &syncer.sync_state,
+        outgoing: &mut syncer.session.outgoing,
+    };
+    (&mut syncer.session.sender, context)
+}
+
+impl Sender {
+    /// Follows an item's end unsent. If it is an add, the key that it was sent with is replaced.
+    pub(super) fn note_rejected(&mut self, id: WriteId) {
+        self.pipeline.pauses.forget(id);
+        if let Some(Exposure {
+            key: (audience, _), ..
+        }) = self.exposure.take_if(|exposure| exposure.item == id)
+        {
+            self.key_upkeep.rotate(audience);
+        }
+    }
+
+    /// Asks for a second admin's consent. Returns false if that is done already, or cannot be.
+    pub(super) fn propose(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        intent: &Intent,
+    ) -> bool {
+        let motion = context
+            .composer()
+            .motion(basis.last, intent, &mut context.random());
+        motion.is_some_and(|motion| {
+            self.send_change(context, basis, context.new_id(), &Intent::Propose(motion))
+                .is_ok()
+        })
+    }
+
+    pub(super) fn send_change(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        id: WriteId,
+        intent: &Intent,
+    ) -> Result<(), Unready> {
+        let stamp = self.pipeline.next_stamp(basis.last, id);
+        let submission = context
+            .composer()
+            .change(stamp, intent, &mut context.random())?;
+        // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
+        if self.pipeline.lacks_consent(id) && is_alone(context, &submission) {
+            return Err(Denial::from(Rejection::NeedsConsent).into());
+        }
+        if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
+            self.note_exposure(id, &submission.wraps)?;
+        }
+        let opening = opening_behind(context, &submission);
+        self.submit(context, basis, submission);
+        opening
+            .into_iter()
+            .for_each(|opening| self.submit(context, basis, opening));
+        Ok(())
+    }
+
+    pub(super) fn open_epoch(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        audience: Audience,
+    ) {
+        let is_closed = context
+            .sync_state
+            .rosters
+            .open_epoch(audience, Rosters::NOW)
+            .is_none();
+        if audience == Audience::Store
+            && is_closed
+            && !self
+                .pipeline
+                .take_reservation(basis.now_ms, context.outgoing)
+        {
+            return;
+        }
+        self.pipeline.count_delay();
+        // This fails only if the device has lost access, and the item that needed it is then
+        // rejected.
+        let _ = self.send_change(
+            context,
+            basis,
+            context.new_id(),
+            &Intent::Open {
+                audience,
+                void: Vec::new(),
+            },
+        );
+    }
+
+    fn note_exposure(&mut self, item: WriteId, wraps: &[Wrap]) -> Result<(), Unready> {
+        let Some(key) = wraps.first().map(|wrap| (wrap.audience, wrap.epoch)) else {
+            return Ok(());
+        };
+        let recipients: Vec<_> = wraps.iter().map(|wrap| wrap.recipient).collect();
+        let earlier = self
+            .exposure
+            .iter()
+            .filter(|earlier| earlier.item == item && earlier.key == key);
+        if earlier
+            .flat_map(|earlier| &earlier.recipients)
+            .any(|device| !recipients.contains(device))
+        {
+            return Err(Unready::NeedsEpoch(key.0));
+        }
+        self.exposure = Some(Exposure {
+            item,
+            key,
+            recipients,
+        });
+        Ok(())
+    }
+
+    pub(super) fn submit(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        submission: Submission,
+    ) {
+        let (entry, pipeline) = (&submission.entry, &mut self.pipeline);
+        let sealed = entry
+            .write()
+            .into_iter()
+            .flat_map(|write| write.parts())
+            .map(|part| part.sealed.len());
+        let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
+        let kind = match entry.write().map(|write| &write.kind) {
+            // What follows a rejection may depend on the rejected item. A handover is sent until it has been read.
+            None | Some(WriteKind::RejectionNotice | WriteKind::Handover) => {
+                FlightKind::RosterChange
+            }
+            Some(
+                WriteKind::Changes
+                | WriteKind::Withdrawn
+                | WriteKind::AskFullCheckpoint
+                | WriteKind::Returned(_)
+                | WriteKind::Restated(_),
+            ) => FlightKind::Write,
+            Some(WriteKind::Pin | WriteKind::Manifest(_) | WriteKind::Vouch(_)) => {
+                FlightKind::CheckpointStep
+            }
+        };
+        let flight = Flight {
+            stamp: entry.stamp,
+            bytes,
+            kind,
+            served: basis.served,
+        };
+        pipeline.sent(flight, basis.cursor);
+
+        context.outgoing.push(ToRelay::Submit {
+            attempt: pipeline.attempt(),
+            queued: basis.queued,
+            folded: Some(basis.folded),
+            submission,
+        });
+    }
+}
+
+/// Whether the store requires consent, and no other admin has proposed this change.
+fn is_alone(context: &SendContext<'_>, Submission { entry, .. }: &Submission) -> bool {
+    let (state, me) = (context.sync_state, context.identity.id());
+    let motion = entry.roster().and_then(|it| it.change.motion());
+    let mut proposals = state.rosters.store().consent().proposals().iter();
+    state.is_bound_to_consent(me)
+        && !proposals
+            .any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion.as_ref())
+}
+
+/// Wrapping the store's key for every device takes seconds. The remover does it before it sends
+/// the revocation, and sends both together, so that nobody's writes wait.
+fn opening_behind(
+    context: &SendContext<'_>,
+    Submission { entry, .. }: &Submission,
+) -> Option<Submission> {
+    let revocation = entry.roster().filter(|roster| {
+        matches!(
+            roster.change,
+            Change::Store(
+                StoreChange::Grant {
+                    right: Right::Admin,
+                    ..
+                } | StoreChange::Set(_)
+                    | StoreChange::Revoke { .. }
+            )
+        )
+    })?;
+    let rosters = context
+        .sync_state
+        .rosters
+        .assuming(entry.author, revocation)
+        .ok()?;
+    if rosters.open_epoch(Audience::Store, Rosters::NOW).is_some() {
+        return None;
+    }
+    let open = Intent::Open {
+        audience: Audience::Store,
+        void: Vec::new(),
+    };
+    let composer = Composer {
+        rosters: &rosters,
+        ..context.composer()
+    };
+    composer
+        .change(
+            entry.stamp.followed_by(context.new_id()),
+            &open,
+            &mut context.random(),
+        )
+        .ok()
+}
