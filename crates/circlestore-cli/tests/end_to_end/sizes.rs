@@ -46,14 +46,12 @@ fn a_burst_of_offline_writes_leaves_neither_content_nor_free_pages_behind() {
 
 #[test]
 fn a_circles_table_packs_long_rows_as_plain_sqlite_does() {
-    // It misses the aim of 1.3 by a few pages. The next test shows the cause by a wide margin.
+    // It can miss the aim of 1.3 by a few pages.
     assert_long_rows_take_less_than(1.31, 3, 1000);
 }
 
-// Known issue review-9.
 #[test]
-#[should_panic(expected = "takes too much room")]
-fn a_large_write_that_is_kept_for_a_restore_leaves_the_folder_within_its_size() {
+fn a_large_write_leaves_the_folder_within_its_size() {
     assert_long_rows_take_less_than(1.3, 2, 1300);
 }
 
