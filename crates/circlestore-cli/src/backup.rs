@@ -13,12 +13,15 @@ use circlestore_cluster::{ClusterStorage, Clustered};
 use circlestore_protocol::StoreId;
 use circlestore_relay::{
     TransferError,
-    engine::{Embedded, Engine},
+    engine::{Embedded, Engine, is_a_url},
     mark_as_restored,
     record::Tip,
     transfer,
 };
-use clap::ArgGroup;
+use clap::{
+    ArgGroup,
+    builder::{PathBufValueParser, TypedValueParser},
+};
 use serde_json::json;
 
 use crate::{CommandFailure, Output, Result, output::counted};
@@ -31,7 +34,7 @@ const UNFINISHED: &str = "unfinished";
 #[command(group(ArgGroup::new("logs").required(true).args(["data", "etcd"])))]
 pub struct LogLocation {
     /// An embedded relay's folder
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = folder())]
     data: Option<PathBuf>,
     /// Only this store
     #[arg(long, value_name = "ID")]
@@ -43,6 +46,7 @@ pub struct LogLocation {
 #[derive(clap::Args)]
 pub struct Backup {
     /// The backup's folder; an earlier backup in it is brought up to date
+    #[arg(value_parser = folder())]
     to: PathBuf,
     #[command(flatten)]
     logs: LogLocation,
@@ -51,7 +55,7 @@ pub struct Backup {
 #[derive(clap::Args)]
 pub struct Restore {
     /// The backup's folder
-    #[arg(required_unless_present = "from_archive")]
+    #[arg(required_unless_present = "from_archive", value_parser = folder())]
     from: Option<PathBuf>,
     /// After etcd or PostgreSQL has lost data, go on from what PostgreSQL holds; stop the relays
     /// first
@@ -69,9 +73,18 @@ pub struct Restore {
 #[command(mut_arg("etcd", |etcd| etcd.required(true)))]
 pub struct BackupArguments {
     /// The folder of an embedded relay that has been stopped
+    #[arg(value_parser = folder())]
     from: PathBuf,
     #[command(flatten)]
     storage: ClusterStorage,
+}
+
+/// A URL would otherwise name a folder such as `./s3:/bucket`, and its backup would be on this machine.
+fn folder() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| match is_a_url(&path) {
+        true => Err("that is a URL, and only a folder will do; for a copy in S3, run the relay with --mirror"),
+        false => Ok(path),
+    })
 }
 
 pub fn backup(Backup { to, logs }: Backup, output: Output) -> Result<()> {
@@ -191,6 +204,8 @@ pub fn move_to_cluster(
 ) -> Result<()> {
     report(output, "Moved", async {
         let source = Embedded::open_existing(&from)?;
+        // It may be behind its mirror, from which another relay could go on serving.
+        source.require_no_mirror()?;
         let moved = copy(
             &source,
             None,

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use circlestore_cluster::{ClusterStorage, ClusteredRelay, Peering};
-use circlestore_relay::{Config, Relay};
+use circlestore_relay::{Config, Relay, StartError, engine::is_a_url};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -42,23 +42,45 @@ pub fn run(
         stop.forever().next();
     };
     if storage.is_named() {
+        if config.mirror.is_named() {
+            let problem = "a cluster cannot have a mirror; give either --mirror or --etcd";
+            return Err(CommandFailure::Usage(problem.into()));
+        }
         let clustered = runtime.block_on(ClusteredRelay::start(config, &storage, &peering))?;
-        let (refusal, (tell, told)) = (clustered.refusal(), mpsc::channel());
-        runtime.spawn(async move {
-            let _ = tell.send(refusal.await);
-            stopper.close();
-        });
+        let told = stop_on(clustered.refusal(), &runtime, stopper);
         serve_until_stopped(clustered.relay());
         runtime.block_on(clustered.shutdown());
         if let Ok(refusal) = told.try_recv() {
             return Err(refusal.into());
         }
     } else {
+        if is_a_url(&config.data) {
+            let problem = "--data is a URL, and must be a folder; for a copy in S3, add --mirror";
+            return Err(CommandFailure::Usage(problem.into()));
+        }
         let relay = runtime.block_on(Relay::start(config))?;
+        let told = stop_on(relay.failure(), &runtime, stopper);
         serve_until_stopped(&relay);
         runtime.block_on(relay.shutdown());
+        if let Ok(failure) = told.try_recv() {
+            return Err(StartError::from(failure).into());
+        }
     }
     Ok(())
+}
+
+/// Ends the wait for a signal once the relay can serve no more, and passes the reason on.
+fn stop_on<T: Send + 'static>(
+    failure: impl Future<Output = T> + Send + 'static,
+    runtime: &tokio::runtime::Runtime,
+    stopper: signal_hook::iterator::Handle,
+) -> mpsc::Receiver<T> {
+    let (tell, told) = mpsc::channel();
+    runtime.spawn(async move {
+        let _ = tell.send(failure.await);
+        stopper.close();
+    });
+    told
 }
 
 /// The usual soft limit is 1,024 files, and each device takes one.

@@ -3,11 +3,12 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use circlestore_protocol::{Chunk, DeviceId, Hash, StoreId};
+use serde::{Deserialize, Serialize};
 
 use super::EngineError;
 
 /// What an engine knows of one chunk. Its key is its store, its publisher and its hash.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Upload {
     /// The device that uploaded it. Only that device's manifests can name it.
     pub publisher: DeviceId,

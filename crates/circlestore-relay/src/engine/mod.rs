@@ -5,6 +5,7 @@
 
 mod chunks;
 mod embedded;
+pub mod mirror;
 mod page;
 mod trimming;
 
@@ -17,7 +18,7 @@ use futures_util::stream::BoxStream;
 
 pub use self::{
     chunks::{Chunks, Upload},
-    embedded::{Embedded, OpenError},
+    embedded::{Embedded, OpenError, is_a_url},
     page::{LogRange, Page},
     trimming::{RECEIPTS, Trimming},
 };
@@ -114,6 +115,11 @@ pub trait Engine: Chunks + Trimming {
     ///
     /// A few appends to one log may be under way at once, and may take effect in any order.
     async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError>;
+
+    /// How many appends to one log are worth having under way at once.
+    fn appends_at_once(&self) -> usize {
+        4
+    }
 
     /// Every record after `after`, in order, then each new one as it becomes durable, in batches of
     /// bounded size.

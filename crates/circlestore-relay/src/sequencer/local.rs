@@ -32,7 +32,6 @@ const QUEUE_REQUESTS: usize = 8192;
 const QUEUE_BYTES: usize = 32 << 20;
 const BATCH_REQUESTS: usize = 4096;
 const BATCH_BYTES: usize = 1 << 20;
-const APPENDS_AT_ONCE: usize = 4;
 /// Appends that overlap start at least this far apart, so that they seldom overtake each other, and
 /// a busy store's batches stay large.
 const APPEND_GAP: Duration = Duration::from_millis(2);
@@ -139,7 +138,7 @@ impl Commits {
         }
         let all = || self.groups.iter().map(|(group, _)| group).chain([group]);
         // A group with nothing to append looks at the head instead, which must stand still.
-        let may_overlap = all().count() <= APPENDS_AT_ONCE
+        let may_overlap = all().count() <= self.log.context().engine().appends_at_once()
             && all().all(|group| !group.batch.is_empty())
             && all().map(|group| group.bytes).sum::<usize>() < BATCH_BYTES;
         may_overlap.then_some(self.began_at + APPEND_GAP)

@@ -20,7 +20,7 @@ use super::{
     StartError,
     names::{OwnNames, RelayName},
 };
-use crate::{Creation, Limits};
+use crate::{Creation, Limits, engine::mirror::MirrorConfig};
 
 /// Who may create stores without a token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,6 +39,9 @@ pub struct Config {
     /// The folder that holds the stores
     #[cfg_attr(feature = "clap", arg(long, value_name = "DIR"))]
     pub data: PathBuf,
+    /// Where a second copy of them is kept.
+    #[cfg_attr(feature = "clap", command(flatten))]
+    pub mirror: MirrorConfig,
     /// The address for devices, /healthz, /readyz and /metrics
     #[cfg_attr(
         feature = "clap",
@@ -86,6 +89,7 @@ impl Config {
             Default::default();
         Self {
             data: data.into(),
+            mirror: MirrorConfig::default(),
             listen,
             names,
             tls_cert,

@@ -28,7 +28,10 @@ use self::{
 };
 use crate::{
     Hub,
-    engine::{Embedded, Engine, OpenError},
+    engine::{
+        Embedded, Engine, OpenError,
+        mirror::{MirrorError, Mirrored},
+    },
     sequencer::{Alone, Router},
 };
 
@@ -44,6 +47,9 @@ pub enum StartError {
     /// Its folder cannot be used.
     #[error(transparent)]
     Data(#[from] OpenError),
+    /// Its mirror cannot be used.
+    #[error(transparent)]
+    Mirror(#[from] MirrorError),
     /// Its address cannot be used.
     #[error("cannot listen on {0}: {1}; choose another address with --listen")]
     Listen(SocketAddr, #[source] io::Error),
@@ -60,6 +66,7 @@ impl StartError {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Data(error) => error.name(),
+            Self::Mirror(error) => error.name(),
             Self::Listen(..) => "CannotListen",
             Self::Tls(_) => "BadCertificate",
             Self::Token(..) => "BadTokenFile",
@@ -77,20 +84,47 @@ pub struct Relay {
     serving: tokio_util::task::TaskTracker,
     closing: tokio_util::sync::CancellationToken,
     embedded: Option<Embedded>,
+    mirrored: Option<Mirrored>,
     _threads: SessionThreads,
 }
 
 impl Relay {
-    /// Starts a relay that keeps its stores in `config.data`.
+    /// Starts a relay that keeps its stores in `config.data`, and in its mirror if it has one.
     pub async fn start(config: Config) -> Result<Self, StartError> {
+        let place = config.mirror.place(&config.data)?;
         let embedded = open_when_free(&config.data).await?;
+        if let Some(id) = &config.mirror.leave {
+            embedded.leave_mirror(id).await?;
+        }
+        if let Some(place) = place {
+            // Opening a mirror stops any other relay that has it, so mistakes are looked for first.
+            config.tls().and(config.creation())?;
+            let mirrored = Mirrored::over(embedded, place, config.mirror.settings()).await?;
+            return Self::start_mirrored(config, mirrored).await;
+        }
+        embedded.require_no_mirror()?;
         let mut relay =
             Self::start_with(config, Arc::new(embedded.clone()), Arc::new(Alone)).await?;
         relay.embedded = Some(embedded);
         Ok(relay)
     }
 
-    /// Starts a relay on any engine. It does not use `config.data`.
+    /// Starts a relay on a mirror that is open, and closes that when it shuts down or fails to start.
+    pub async fn start_mirrored(config: Config, mirrored: Mirrored) -> Result<Self, StartError> {
+        match Self::start_with(config, Arc::new(mirrored.clone()), Arc::new(Alone)).await {
+            Ok(mut relay) => {
+                mirrored.register_metrics(&relay.hub);
+                relay.mirrored = Some(mirrored);
+                Ok(relay)
+            }
+            Err(error) => {
+                mirrored.close().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Starts a relay on any engine. It uses neither `config.data` nor `config.mirror`.
     pub async fn start_with(
         config: Config,
         engine: Arc<dyn Engine>,
@@ -121,6 +155,7 @@ impl Relay {
             serving,
             closing,
             embedded: None,
+            mirrored: None,
             _threads,
         })
     }
@@ -144,6 +179,17 @@ impl Relay {
         &self.hub
     }
 
+    /// Ends if the relay can serve no more, because another has taken its mirror.
+    pub fn failure(&self) -> impl Future<Output = MirrorError> + use<> {
+        let mirrored = self.mirrored.clone();
+        async move {
+            match mirrored {
+                Some(mirrored) => mirrored.failure().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
     /// Answers the requests that it has taken, sends its devices elsewhere, and releases its port
     /// and its folder.
     pub async fn shutdown(self) {
@@ -155,6 +201,9 @@ impl Relay {
         self.host.stopped().await;
         if let Some(embedded) = &self.embedded {
             embedded.close().await;
+        }
+        if let Some(mirrored) = &self.mirrored {
+            mirrored.close().await;
         }
         tracing::info!(address = %self.address, "stopped");
     }
@@ -169,7 +218,7 @@ impl Drop for Relay {
 async fn open_when_free(folder: &Path) -> Result<Embedded, OpenError> {
     let started = std::time::Instant::now();
     loop {
-        match Embedded::open(folder) {
+        match Embedded::open_any(folder) {
             Err(OpenError::InUse(_)) if started.elapsed() < HANDOVER => {
                 tokio::time::sleep(HANDOVER / 100).await
             }

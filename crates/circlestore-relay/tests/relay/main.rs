@@ -12,6 +12,7 @@ mod fan_out;
 mod flow;
 mod greeting_again;
 mod limits;
+mod mirror;
 mod publishing;
 mod reporting;
 mod reservations;

@@ -92,6 +92,37 @@ impl Embedded {
         .await
     }
 
+    /// [`Trimming::raise_trim_points`], for a log that is safe without its write-ahead log.
+    pub(in crate::engine) async fn swap_trim_points(
+        &self,
+        store: StoreId,
+        known: u64,
+        trim_points: Bytes,
+        anchor: Option<Bytes>,
+    ) -> Result<(), EngineError> {
+        let shared = self.0.clone();
+        self.change(move |connection| {
+            let query = "SELECT coalesce(max(version), 0) FROM trim_points WHERE store = ?";
+            if connection.query_one(query, [store.0], |row| row.get::<_, i64>(0))? as u64 != known {
+                return Err(EngineError::Conflict);
+            }
+            shared.chunk_store.versions.lock().insert(store, known + 1);
+            let row = params![store.0, known as i64 + 1, &trim_points[..]];
+            connection.execute("REPLACE INTO trim_points VALUES (?, ?, ?)", row)?;
+            if let Some(anchor) = anchor {
+                connection.execute("DELETE FROM anchors WHERE store = ?", [store.0])?;
+                for (number, piece) in crate::engine::pieces(&anchor) {
+                    connection.execute(
+                        "INSERT INTO anchors VALUES (?, ?, ?)",
+                        params![store.0, number, piece],
+                    )?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Changes wait their turn before they take a thread, so that they leave the others to readers.
     async fn change<T: Send + 'static>(
         &self,
@@ -272,27 +303,8 @@ impl Trimming for Embedded {
         if anchor.is_some() {
             self.checkpoint_log().await?;
         }
-        let shared = self.0.clone();
-        self.change(move |connection| {
-            let query = "SELECT coalesce(max(version), 0) FROM trim_points WHERE store = ?";
-            if connection.query_one(query, [store.0], |row| row.get::<_, i64>(0))? as u64 != known {
-                return Err(EngineError::Conflict);
-            }
-            shared.chunk_store.versions.lock().insert(store, known + 1);
-            let row = params![store.0, known as i64 + 1, &trim_points[..]];
-            connection.execute("REPLACE INTO trim_points VALUES (?, ?, ?)", row)?;
-            if let Some(anchor) = anchor {
-                connection.execute("DELETE FROM anchors WHERE store = ?", [store.0])?;
-                for (number, piece) in crate::engine::pieces(&anchor) {
-                    connection.execute(
-                        "INSERT INTO anchors VALUES (?, ?, ?)",
-                        params![store.0, number, piece],
-                    )?;
-                }
-            }
-            Ok(())
-        })
-        .await
+        self.swap_trim_points(store, known, trim_points, anchor)
+            .await
     }
 
     async fn anchor(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {

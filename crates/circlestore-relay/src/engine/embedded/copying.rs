@@ -11,9 +11,9 @@ use super::{
 use crate::engine::EngineError;
 
 impl Embedded {
-    /// As [`Self::open`], but a mistyped path does not pass for a folder with no stores.
+    /// Opens a folder in order to read it. A mistyped path does not pass for a folder with no stores.
     pub fn open_existing(path: &Path) -> Result<Self, OpenError> {
-        require_log(path).and_then(|()| Self::open(path))
+        require_log(path).and_then(|()| Self::open_any(path))
     }
 
     /// Copies a folder as of one commit into an empty one, and opens that. A relay may be using the
@@ -21,7 +21,7 @@ impl Embedded {
     pub fn open_copy(path: &Path, scratch: &Path) -> Result<Self, OpenError> {
         require_log(path)?;
         copy(path, scratch).map_err(|error| OpenError::Unusable(path.into(), error))?;
-        Self::open(scratch).map_err(|mut error| {
+        Self::open_any(scratch).map_err(|mut error| {
             if let OpenError::Truncated { path: file, .. } = &mut error {
                 *file = path.join(file.file_name().unwrap_or_default());
             } else if let OpenError::UnknownFormat(folder, _) = &mut error {

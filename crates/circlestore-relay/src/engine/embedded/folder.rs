@@ -6,6 +6,7 @@
 //! witness        locked while a relay runs; holds, for each of the two, the number of a commit that was durable
 //! retired        there once the stores have moved to a cluster
 //! unfinished     there in a backup until one `backup` into it has succeeded
+//! mirror-copy/   there while a full copy is on its way to or from the mirror
 //! snapshots/ID   each store's latest snapshot
 //! ```
 
@@ -64,6 +65,12 @@ pub enum OpenError {
         "the stores in {0} have moved to a cluster; start the relay with --etcd and --postgres"
     )]
     Retired(PathBuf),
+    /// It has the mirror with this id, which would miss whatever was written without it.
+    #[error(
+        "{0} has a mirror, which would miss this change; start its relay with --mirror, or restore into an empty folder. \
+         To give the mirror up, start the relay with --leave-mirror {1}"
+    )]
+    Mirrored(PathBuf, String),
     /// It was written by an earlier or a later version.
     #[error("the log in {0} has format {1}, which this version cannot read; {advice}", advice = advice_on_format(*.1))]
     UnknownFormat(PathBuf, i64),
@@ -80,12 +87,22 @@ impl OpenError {
             Self::Truncated { .. } => "LogTruncated",
             Self::Empty(_) => "NoLog",
             Self::Retired(_) => "FolderRetired",
+            Self::Mirrored(..) => "FolderMirrored",
             Self::UnknownFormat(..) => "UnknownFormat",
             Self::Unusable(_, EngineError::Full) => "DiskFull",
             Self::Unusable(_, EngineError::Corrupt(_)) => "LogDamaged",
             Self::Unusable(..) => "FolderUnusable",
         }
     }
+}
+
+/// Whether what was given as a folder starts like `s3://`. A drive's single letter is no scheme.
+pub fn is_a_url(path: &Path) -> bool {
+    let is_a_scheme =
+        |it: &str| it.len() > 1 && it.chars().all(|it| it.is_ascii_alphanumeric() || it == '+');
+    let path = path.to_string_lossy();
+    path.split_once(":/")
+        .is_some_and(|(start, _)| is_a_scheme(start))
 }
 
 fn advice_on_format(format: i64) -> &'static str {

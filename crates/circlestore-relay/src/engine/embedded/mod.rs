@@ -6,6 +6,8 @@
 mod chunk_store;
 mod copying;
 mod folder;
+mod images;
+mod mirroring;
 mod queries;
 mod tables;
 mod writer;
@@ -23,12 +25,17 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
-pub use self::folder::OpenError;
+pub use self::folder::{OpenError, is_a_url};
 use self::{
     chunk_store::ChunkStore,
     folder::{Counted, DataFolder},
     tables::StoreRow,
-    writer::{DatabaseEdit, DatabaseWriter, WriterJob},
+    writer::{DatabaseWriter, WriterJob},
+};
+pub(super) use self::{
+    images::{FolderFile, Image},
+    mirroring::MirrorRow,
+    writer::DatabaseEdit,
 };
 use super::{Batch, Engine, EngineError, LogRange, Page};
 use crate::record::{FiledWrap, Record, Tip};
@@ -60,8 +67,15 @@ struct EmbeddedInner {
 pub struct Embedded(Arc<EmbeddedInner>);
 
 impl Embedded {
-    /// Opens a folder, creating it if need be.
+    /// Opens a folder, creating it if need be. One that has a mirror is refused, since the mirror
+    /// would miss whatever was written.
     pub fn open(path: &Path) -> Result<Self, OpenError> {
+        let embedded = Self::open_any(path)?;
+        embedded.require_no_mirror().map(|()| embedded)
+    }
+
+    /// As [`Self::open`], whether or not the folder has a mirror.
+    pub(crate) fn open_any(path: &Path) -> Result<Self, OpenError> {
         let folder = Arc::new(DataFolder::lock(path)?);
         let (jobs, queue) = mpsc::channel(QUEUED_APPENDS);
         let unusable = |error| OpenError::Unusable(path.into(), error);

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use circlestore_protocol::{DeviceId, Position, StoreId};
 use parking_lot::Mutex;
 use rusqlite::{Connection, TransactionBehavior};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -19,7 +20,9 @@ use crate::{
 
 const EDITS_IN_A_COMMIT: usize = 64;
 
-pub(super) enum DatabaseEdit {
+/// A change to one log. Mirrors hold its encoding.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(in crate::engine) enum DatabaseEdit {
     Append(Batch),
     Import(Batch),
     Trim(Vec<Record>),
@@ -27,7 +30,7 @@ pub(super) enum DatabaseEdit {
 }
 
 impl DatabaseEdit {
-    fn may_follow(&self, tip: Tip) -> bool {
+    pub fn may_follow(&self, tip: Tip) -> bool {
         match self {
             Self::Append(batch) => batch
                 .first()
@@ -49,8 +52,16 @@ pub(super) struct QueuedAppend {
     pub done: oneshot::Sender<Result<(), EngineError>>,
 }
 
+/// More to write in the transaction of some edits.
+pub(super) type Rider = Box<dyn FnOnce(&Connection) -> rusqlite::Result<()> + Send>;
+
 pub(super) enum WriterJob {
     Edit(QueuedAppend),
+    Together(
+        Vec<QueuedAppend>,
+        Rider,
+        oneshot::Sender<Result<(), EngineError>>,
+    ),
     Checkpoint(oneshot::Sender<Result<(), EngineError>>),
     /// The sender is dropped once the file is closed.
     Close(oneshot::Sender<()>),
@@ -96,32 +107,48 @@ impl DatabaseWriter {
             for job in jobs.drain(..) {
                 match job {
                     WriterJob::Edit(edit) => edits.push(edit),
+                    WriterJob::Together(edits, rider, done) => {
+                        let _ = done.send(self.commit(edits, Some(rider)));
+                    }
                     WriterJob::Checkpoint(done) => {
                         let _ = done.send(tables::checkpoint(&self.connection));
                     }
                     WriterJob::Close(closer) => closers.push(closer),
                 }
             }
-            self.commit(edits);
+            let _ = self.commit(edits, None);
         }
         drop((queue, self));
         drop(closers);
     }
 
-    fn commit(&mut self, edits: Vec<QueuedAppend>) {
-        match self.write(&edits) {
-            Ok(rows) => edits
-                .into_iter()
-                .zip(rows)
-                .for_each(|(edit, row)| self.announce(edit, row)),
-            Err(error) => edits
-                .into_iter()
-                .for_each(|edit| drop(edit.done.send(Err(error.clone())))),
+    fn commit(
+        &mut self,
+        edits: Vec<QueuedAppend>,
+        rider: Option<Rider>,
+    ) -> Result<(), EngineError> {
+        match self.write(&edits, rider) {
+            Ok(rows) => {
+                for (edit, row) in edits.into_iter().zip(rows) {
+                    self.announce(edit, row);
+                }
+                Ok(())
+            }
+            Err(error) => {
+                for edit in edits {
+                    let _ = edit.done.send(Err(error.clone()));
+                }
+                Err(error)
+            }
         }
     }
 
     /// Each edit's new row, or none if its condition failed.
-    fn write(&mut self, edits: &[QueuedAppend]) -> Result<Vec<Option<StoreRow>>, EngineError> {
+    fn write(
+        &mut self,
+        edits: &[QueuedAppend],
+        rider: Option<Rider>,
+    ) -> Result<Vec<Option<StoreRow>>, EngineError> {
         let transaction = self
             .connection
             .transaction_with_behavior(TransactionBehavior::Immediate)?;
@@ -149,7 +176,8 @@ impl DatabaseWriter {
             }
             rows.push(holds.then_some(*kept));
         }
-        if rows.iter().any(Option::is_some) {
+        if rider.is_some() || rows.iter().any(Option::is_some) {
+            rider.map_or(Ok(()), |rider| rider(&transaction))?;
             let commits = tables::count_commit(&transaction)?;
             transaction.commit()?;
             self.folder.witness(Counted::Log, commits);

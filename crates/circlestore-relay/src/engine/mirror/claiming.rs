@@ -1,0 +1,233 @@
+//! A relay's start: it checks that its folder and its mirror belong together, reads the mirror to the
+//! end, and claims it. Another relay may be using the mirror all the while.
+
+use std::time::Duration;
+
+use circlestore_protocol::StoreId;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    MirrorError, Place,
+    applier::apply,
+    batch::{Content, Cursor, Link, MirrorBatch, Promise},
+    catching_up::{CatchingUp, Reading},
+    copies::FullCopy,
+    layout::{self, Floor, Survey},
+};
+use crate::engine::{Batch, Embedded, Engine};
+
+const TRIES: usize = 100;
+/// What looks like damage may be a running relay's deleting, unless it is seen this often with no progress.
+const SIGHTINGS: usize = 3;
+const PAUSE: Duration = Duration::from_millis(50);
+/// Each start leaves some batches out of every pack. With more objects than this, healing would be slow.
+const MOST_OBJECTS: usize = 8192;
+
+/// A mirror that is now this relay's.
+pub(super) struct Claimed {
+    pub cursor: Cursor,
+    /// A time before the claim was stored.
+    pub at: Instant,
+    pub may_have_a_rival: bool,
+    pub unsent: Vec<(StoreId, Batch)>,
+    pub floor: u64,
+    pub copy: FullCopy,
+    /// The bytes of the batches after the copy, or none if a new copy is needed now.
+    pub growth: Option<u64>,
+}
+
+pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed, MirrorError> {
+    place.check().await?;
+    local
+        .delete_image()
+        .await
+        .map_err(|error| local.unusable(error))?;
+    let (mut sightings, mut seen_at, mut lost) = (0, None, 0);
+    for _ in 0..TRIES {
+        let survey = Survey::take(place).await?;
+        let (cursor, copy, floor) = match catch_up(local, place, &survey).await {
+            Ok(Some(level)) => level,
+            Ok(None) => continue,
+            Err(error @ (MirrorError::Damaged(..) | MirrorError::NotItsMirror { .. })) => {
+                let at = Some((survey.covered(), cursor_of(local)?.map(|it| it.link.number)));
+                sightings = if at == seen_at { sightings + 1 } else { 1 };
+                if sightings == SIGHTINGS {
+                    return Err(error);
+                }
+                seen_at = at;
+                sleep(PAUSE).await;
+                continue;
+            }
+            Err(error) => return Err(error),
+        };
+        let at = Instant::now();
+        let Some(link) = store_claim(place, cursor.link, 1).await? else {
+            lost += 1;
+            if lost > 1 {
+                head_off(place, cursor.link).await?;
+            }
+            continue;
+        };
+        // If this process stalled since it read the mirror, the name may have been used and freed again.
+        let survey = Survey::take(place).await?;
+        if survey.covered() >= link.number {
+            continue;
+        }
+        let may_have_a_rival = cursor.link.promise != Promise::Released;
+        let cursor = Cursor {
+            link,
+            own_tenure: link.tenure,
+            ..cursor
+        };
+        let unusable = |error| local.unusable(error);
+        apply(local, &[], cursor, &|_| false)
+            .await
+            .map_err(unusable)?;
+        if floor.is_none() {
+            Floor::write(place, link.mirror, survey.covered()).await?;
+        }
+        tracing::info!(
+            mirror = link.id(),
+            batch = link.number,
+            "the mirror is claimed"
+        );
+        return Ok(Claimed {
+            cursor,
+            at,
+            may_have_a_rival,
+            unsent: local.unsent().await.map_err(unusable)?,
+            floor: floor.unwrap_or(survey.covered()),
+            growth: growth(place, &survey, &copy, link).await?,
+            copy,
+        });
+    }
+    Err(MirrorError::Taken(place.name()))
+}
+
+fn cursor_of(local: &Embedded) -> Result<Option<Cursor>, MirrorError> {
+    let cursor = local.mirror_row()?.map(|row| Cursor::of(&row));
+    Ok(cursor.transpose().map_err(|error| local.unusable(error))?)
+}
+
+/// Brings the folder level with a survey, and returns its cursor, the mirror's copy and its floor. It
+/// returns nothing after a step that needs another survey.
+async fn catch_up(
+    local: &mut Embedded,
+    place: &Place,
+    survey: &Survey,
+) -> Result<Option<(Cursor, FullCopy, Option<u64>)>, MirrorError> {
+    let (cursor, folder) = (cursor_of(local)?, local.path().to_owned());
+    let not_its_mirror = |cursor: Cursor, problem| MirrorError::NotItsMirror {
+        place: place.name(),
+        folder: folder.clone(),
+        id: cursor.link.id(),
+        problem,
+    };
+    let bound = cursor.filter(|cursor| cursor.link.number > 0);
+    let Some(copy) = FullCopy::latest(place, survey).await? else {
+        return match bound {
+            _ if !survey.batches.is_empty() || !survey.packs.is_empty() => {
+                Err(place.damaged("it has no full copy"))
+            }
+            // It may be a mistyped place, and the folder an old one.
+            Some(cursor) => Err(not_its_mirror(cursor, "it is empty")),
+            None => create(local, place).await.map(|()| None),
+        };
+    };
+    let Some(mut cursor) = cursor.filter(|cursor| cursor.link.mirror == copy.link.mirror) else {
+        let stores = local
+            .stores()
+            .await
+            .map_err(|error| local.unusable(error))?;
+        return match bound {
+            Some(cursor) => Err(not_its_mirror(cursor, "it is another relay's")),
+            None if !stores.is_empty() => Err(MirrorError::NotItsFolder(place.name(), folder)),
+            None => copy.adopt(local, place).await.map(|()| None),
+        };
+    };
+    if cursor.link.number < copy.link.number {
+        return copy.adopt(local, place).await.map(|()| None);
+    }
+    let is_related = cursor.link == copy.link;
+    let spans = survey.spans_from(cursor.link.number + u64::from(is_related));
+    let reading = CatchingUp::read(local, place, &mut cursor, spans, is_related).await?;
+    let floor = Floor::read(place).await?.map(|(_, height)| height);
+    match reading {
+        Reading::Level if floor <= Some(cursor.link.number) => Ok(Some((cursor, copy, floor))),
+        Reading::Level | Reading::Broken => {
+            Err(place.damaged(format!("batch {} is missing", cursor.link.number + 1)))
+        }
+        Reading::Unrelated => Err(not_its_mirror(
+            cursor,
+            "it lacks what the folder last sent to it",
+        )),
+        Reading::Overtaken => {
+            tracing::warn!("another relay has gone on without this folder's last writes");
+            copy.adopt(local, place).await.map(|()| None)
+        }
+    }
+}
+
+/// Makes an empty place the folder's mirror. If another relay is quicker, the next survey shows that.
+async fn create(local: &Embedded, place: &Place) -> Result<(), MirrorError> {
+    let cursor = Cursor {
+        link: Link::first(),
+        own_tenure: 0,
+        has_healed: false,
+    };
+    tracing::info!(mirror = cursor.link.id(), "making a new mirror");
+    let marked = apply(local, &[], cursor, &|_| false).await;
+    marked.map_err(|error| local.unusable(error))?;
+    let copy = FullCopy::upload(local, place, u64::MAX).await?;
+    copy.publish(place).await.map(drop)
+}
+
+/// Stores a claim so far after `link`, if that name is free. If it is the next, returns the new end of
+/// the chain.
+async fn store_claim(place: &Place, link: Link, ahead: u64) -> Result<Option<Link>, MirrorError> {
+    let claim = MirrorBatch {
+        number: link.number + ahead,
+        tenure: link.tenure,
+        confirmed: link.number,
+        content: Content::Claim {
+            mirror: link.mirror,
+            nonce: rand::random(),
+        },
+    };
+    let (bytes, hash) = layout::pack_up(&claim);
+    let is_stored = place.occupy(&claim.name(), &bytes).await?;
+    Ok(is_stored.then(|| link.then(&claim, hash).unwrap_or(link)))
+}
+
+/// A busy relay takes each name before a reader can. So this stores a claim further on, where that relay
+/// stops. To readers it is the claim of a relay that died at once.
+async fn head_off(place: &Place, link: Link) -> Result<(), MirrorError> {
+    for ahead in (4..24).map(|power| 1 << power) {
+        if store_claim(place, link, ahead).await?.is_some() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// The bytes of the batches after the copy. There is none if an empty relay could not heal from the mirror
+/// as it is, or only slowly. This folder is whole, so a new copy mends that.
+async fn growth(
+    place: &Place,
+    survey: &Survey,
+    copy: &FullCopy,
+    end: Link,
+) -> Result<Option<u64>, MirrorError> {
+    let spans = survey.spans_from(copy.link.number + 1);
+    let reach = spans.iter().fold(copy.link.number, |reach, span| {
+        match span.first <= reach + 1 {
+            true => reach.max(span.last),
+            false => reach,
+        }
+    });
+    if reach < end.number || !copy.is_complete(place).await? {
+        tracing::warn!("the mirror has lost objects, so it gets a new full copy");
+        return Ok(None);
+    }
+    Ok((spans.len() <= MOST_OBJECTS).then(|| spans.iter().map(|span| span.bytes).sum()))
+}

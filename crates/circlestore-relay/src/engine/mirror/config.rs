@@ -1,0 +1,89 @@
+//! What an operator says about a mirror, and the settings that follow from it.
+
+use std::{path::Path, time::Duration};
+
+use super::{MirrorError, Place};
+
+const LONGEST_LAG_MS: u64 = 1000;
+
+/// A relay's mirror. By default it has none.
+#[derive(Debug, Clone, Default)]
+#[cfg_attr(feature = "clap", derive(clap::Args), command(about = None, long_about = None))]
+pub struct MirrorConfig {
+    /// Keep a second copy of the stores in this folder or at s3://BUCKET/PREFIX, and heal from it
+    /// after the disk is lost or rolled back
+    #[cfg_attr(feature = "clap", arg(id = "mirror", long, value_name = "PLACE"))]
+    pub place: Option<String>,
+    /// Acknowledge writes up to this many milliseconds before the mirror has them, 1000 at most. A
+    /// lost disk can then lose them
+    // It saves a put's time on each write, and most of the requests. It is off by default because
+    // it gives up "saved means saved". Turn it on for distant storage. See journal/mirror.md.
+    #[cfg_attr(
+        feature = "clap",
+        arg(
+            long = "mirror-lag",
+            value_name = "MS",
+            default_value_t = 0,
+            requires = "mirror"
+        )
+    )]
+    pub lag_ms: u64,
+    /// Go on without the folder's present mirror, whose id the relay names when it refuses to start
+    #[cfg_attr(feature = "clap", arg(long = "leave-mirror", value_name = "ID"))]
+    pub leave: Option<String>,
+}
+
+impl MirrorConfig {
+    /// Whether it says anything.
+    pub fn is_named(&self) -> bool {
+        self.place.is_some() || self.leave.is_some()
+    }
+
+    /// The mirror of a relay whose folder is `data`.
+    pub(crate) fn place(&self, data: &Path) -> Result<Option<Place>, MirrorError> {
+        match &self.place {
+            Some(place) if self.lag_ms > LONGEST_LAG_MS => Err(MirrorError::BadPlace(
+                place.clone(),
+                format!("--mirror-lag is in milliseconds, and may be {LONGEST_LAG_MS} at most"),
+            )),
+            Some(place) => Place::named(place, data).map(Some),
+            None => Ok(None),
+        }
+    }
+
+    pub(crate) fn settings(&self) -> Settings {
+        Settings {
+            lag: Duration::from_millis(self.lag_ms),
+            ..Settings::default()
+        }
+    }
+}
+
+/// How a mirror is kept. Only `lag` is an operator's choice.
+#[derive(Debug, Clone, Copy)]
+pub struct Settings {
+    /// A write is acknowledged ahead of the mirror, as long as the mirror has all that were
+    /// acknowledged longer ago than this. Every other change waits for it.
+    pub lag: Duration,
+    /// How long a relay answers readers after it last saw that the mirror was its own. A relay that
+    /// takes a mirror waits as long, so all must have the same.
+    pub lease: Duration,
+    /// How long a call waits for the mirror.
+    pub patience: Duration,
+    /// How many batches are joined into a pack.
+    pub batches_in_a_pack: usize,
+    /// No full copy is made for less growth than this.
+    pub least_growth_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            lag: Duration::ZERO,
+            lease: Duration::from_secs(2),
+            patience: Duration::from_secs(20),
+            batches_in_a_pack: 1024,
+            least_growth_bytes: 4 << 20,
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Why a mirror cannot be used.
+
+use std::{path::PathBuf, sync::Arc};
+
+use crate::engine::{Cause, OpenError};
+
+/// Why a relay does not start with a mirror, or stops. The first field is the mirror's place.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum MirrorError {
+    /// The place, or a setting that goes with it, makes no sense.
+    #[error("{0} cannot be a mirror: {1}")]
+    BadPlace(String, String),
+    /// It cannot be reached, refuses the relay's keys, or is full.
+    #[error("cannot use the mirror at {0}: {1}")]
+    Unavailable(String, #[source] Cause),
+    /// It overwrites an object that it was told to create only if absent.
+    #[error(
+        "the storage at {0} ignores conditional writes (If-None-Match), so two relays could overwrite each other there; choose other storage"
+    )]
+    Unconditional(String),
+    /// The folder has stores, and has never had this mirror.
+    #[error(
+        "{1} holds stores, and the mirror at {0} is not theirs; to serve the mirror's stores give an empty --data folder, \
+         and to mirror the folder's give an empty place"
+    )]
+    NotItsFolder(String, PathBuf),
+    /// The folder has another mirror, or one that reached further.
+    #[error(
+        "{place} is not the mirror of {folder}: {problem}; check --mirror. If the folder's mirror is lost, \
+         give an empty place and --leave-mirror {id}"
+    )]
+    NotItsMirror {
+        /// What was given as the mirror.
+        place: String,
+        /// The relay's folder.
+        folder: PathBuf,
+        /// The id of the folder's mirror.
+        id: String,
+        /// How they differ.
+        problem: &'static str,
+    },
+    /// One of its objects is missing, or fails its hash.
+    #[error(
+        "the mirror at {0} is damaged: {1}; go on from the relay's folder or a backup, with a new mirror"
+    )]
+    Damaged(String, String),
+    /// It was written by a version that this one cannot read.
+    #[error("the mirror at {0} has format {1}, which this version cannot read; upgrade the relay")]
+    UnknownFormat(String, i64),
+    /// Another relay has claimed it.
+    #[error("another relay has taken the mirror at {0}; run only one relay for each mirror")]
+    Taken(String),
+    /// The relay's own folder cannot be used.
+    #[error(transparent)]
+    Folder(Arc<OpenError>),
+}
+
+impl MirrorError {
+    /// The error's public name.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::BadPlace(..) => "BadMirror",
+            Self::Unavailable(..) => "MirrorUnavailable",
+            Self::Unconditional(_) => "MirrorUnsafe",
+            Self::NotItsFolder(..) | Self::NotItsMirror { .. } => "MirrorMismatch",
+            Self::Damaged(..) => "MirrorDamaged",
+            Self::UnknownFormat(..) => "UnknownFormat",
+            Self::Taken(_) => "MirrorTaken",
+            Self::Folder(error) => error.name(),
+        }
+    }
+}
+
+impl From<OpenError> for MirrorError {
+    fn from(error: OpenError) -> Self {
+        Self::Folder(error.into())
+    }
+}

@@ -1,0 +1,228 @@
+//! A second copy of an embedded engine, in object storage or another folder, from which a relay with
+//! an empty or an old disk heals.
+//!
+//! ```text
+//! call ─▶ sender ─▶ mirror ─▶ applier ─▶ folder ─▶ answer
+//! ```
+//!
+//! Every change goes into a numbered *batch*, which is stored only if its name is free. A change
+//! takes effect once its batch and all before it are stored, so nothing is acknowledged or shown
+//! that the mirror lacks. The one exception is a write under [`Settings::lag`].
+//!
+//! A relay starts by reading the mirror to its end, and storing a *claim* under the next name. The
+//! relay before it then finds that name taken, and stops. `layout` says what the mirror holds.
+
+mod applier;
+mod batch;
+mod catching_up;
+mod claiming;
+mod config;
+mod copies;
+mod engine;
+mod error;
+mod layout;
+mod metrics;
+mod packs;
+mod place;
+mod s3;
+mod sender;
+mod status;
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+    time::{sleep_until, timeout},
+};
+
+use self::{
+    applier::Applier,
+    claiming::{Claimed, claim},
+    copies::Copier,
+    metrics::MirrorMetrics,
+    sender::{Request, Sender, Task},
+    status::Status,
+};
+pub use self::{
+    config::{MirrorConfig, Settings},
+    error::MirrorError,
+    place::{Objects, Place},
+};
+use super::{Embedded, Engine, EngineError};
+use crate::{Hub, TransferError, mark_as_restored};
+
+const QUEUED_REQUESTS: usize = 64;
+const STORES_STOPPED_AT_ONCE: usize = 8;
+/// How long closing waits for the mirror to take the last batches.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+/// What the tasks of one open mirror share.
+struct Shared {
+    local: Embedded,
+    place: Place,
+    floor: layout::Floor,
+    settings: Settings,
+    status: Status,
+    metrics: MirrorMetrics,
+    requests: mpsc::Sender<Request>,
+}
+
+impl Shared {
+    /// Has the sender do a task, and returns the folder's answer.
+    async fn ask(&self, task: Task) -> Result<bool, EngineError> {
+        self.status
+            .within(self.settings.patience, self.ask_patiently(task))
+            .await?
+    }
+
+    async fn ask_patiently(&self, task: Task) -> Result<bool, EngineError> {
+        let (answer, answered) = oneshot::channel();
+        let _ = self.requests.send(Request { task, answer }).await;
+        answered.await.map_err(|_| self.status.reason())?
+    }
+
+    /// Reports a failure that will be tried again.
+    fn note_failure(&self, error: EngineError) {
+        self.metrics.failures.inc();
+        self.status.note_trouble(error);
+    }
+}
+
+/// An embedded engine with a mirror. Dropping the last clone stops it as a crash would.
+#[derive(Clone)]
+pub struct Mirrored {
+    shared: Arc<Shared>,
+    tasks: Arc<tokio::sync::Mutex<JoinSet<()>>>,
+}
+
+impl Mirrored {
+    /// Brings a folder level with its mirror, and takes the mirror from any other relay. An empty
+    /// place becomes the mirror of a folder that has none.
+    pub async fn open(
+        folder: &Path,
+        place: Place,
+        settings: Settings,
+    ) -> Result<Self, MirrorError> {
+        Self::over(Embedded::open_any(folder)?, place, settings).await
+    }
+
+    pub(crate) async fn over(
+        mut local: Embedded,
+        place: Place,
+        settings: Settings,
+    ) -> Result<Self, MirrorError> {
+        let claimed = match claim(&mut local, &place).await {
+            Ok(claimed) => claimed,
+            Err(error) => {
+                local.close().await;
+                return Err(error);
+            }
+        };
+        let may_lack_its_end = claimed.cursor.may_lack_its_end();
+        // The relay before this one answers readers until its lease has run out.
+        let wait = settings.lease * u32::from(claimed.may_have_a_rival);
+        let serve_at = tokio::time::Instant::now() + wait;
+        let mirrored = Self::start(local, place, settings, claimed);
+        if let Err(error) = mirrored.settle(may_lack_its_end, serve_at).await {
+            let failure = mirrored.shared.status.failure();
+            mirrored.stop().await;
+            return Err(failure.unwrap_or_else(|| mirrored.shared.place.unavailable(error)));
+        }
+        Ok(mirrored)
+    }
+
+    fn start(local: Embedded, place: Place, settings: Settings, claimed: Claimed) -> Self {
+        let (requests, queue) = mpsc::channel(QUEUED_REQUESTS);
+        let shared = Arc::new(Shared {
+            floor: layout::Floor::new(place.clone(), claimed.cursor.link.mirror, claimed.floor),
+            status: Status::new(claimed.at + settings.lease),
+            metrics: MirrorMetrics::default(),
+            local,
+            place,
+            settings,
+            requests,
+        });
+        let (stored, to_apply) = mpsc::channel(sender::PUTS_AT_ONCE);
+        let (packed, to_pack) = mpsc::channel(1);
+        let (copier, growth) = Copier::new(shared.clone(), claimed.copy, claimed.growth);
+        let sender = Sender::new(shared.clone(), claimed.cursor, claimed.unsent, stored);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(sender.run(queue));
+        tasks.spawn(Applier::new(shared.clone(), packed, growth).run(to_apply));
+        tasks.spawn(packs::store_each(shared.clone(), to_pack));
+        tasks.spawn(copier.run());
+        Self {
+            shared,
+            tasks: Arc::new(tasks.into()),
+        }
+    }
+
+    /// Until this has ended, the mirror and the folder go on showing that the stores must be stopped.
+    async fn settle(
+        &self,
+        may_lack_its_end: bool,
+        serve_at: tokio::time::Instant,
+    ) -> Result<(), EngineError> {
+        if may_lack_its_end {
+            tracing::warn!(
+                "the mirror lagged and may lack the last writes, so every store is stopped"
+            );
+            stream::iter(self.stores().await?)
+                .map(|store| async move {
+                    match mark_as_restored(store, self).await {
+                        Err(TransferError::Source(error) | TransferError::Destination(error))
+                            if !matches!(error, EngineError::Corrupt(_)) =>
+                        {
+                            return Err(error);
+                        }
+                        // The relay finds the same when it opens the store, and does not serve it.
+                        Err(error) => tracing::error!(%store, %error, "the store is damaged"),
+                        Ok(()) => {}
+                    }
+                    Ok(())
+                })
+                .buffer_unordered(STORES_STOPPED_AT_ONCE)
+                .try_collect::<()>()
+                .await?;
+        }
+        self.shared.ask(Task::Settle).await?;
+        sleep_until(serve_at).await;
+        self.shared
+            .status
+            .leased(self.shared.settings.patience)
+            .await
+    }
+
+    /// Ends once it can serve no more, because another relay has taken the mirror.
+    pub async fn failure(&self) -> MirrorError {
+        self.shared.status.failed().await
+    }
+
+    /// Adds the mirror's metrics to a relay's.
+    pub fn register_metrics(&self, hub: &Hub) {
+        self.shared.metrics.register(hub);
+    }
+
+    /// Sends the mirror what it lacks, tells the next relay that this one has stopped, and releases
+    /// the folder. Every later call fails.
+    pub async fn close(&self) {
+        if self.shared.status.close() {
+            let released = timeout(FAREWELL, self.shared.ask_patiently(Task::Release)).await;
+            if !matches!(released, Ok(Ok(_))) {
+                tracing::warn!(
+                    "the mirror did not take the last batches; start again on this folder"
+                );
+            }
+        }
+        self.stop().await;
+    }
+
+    /// Stops as a crash would, and returns once the folder is free.
+    pub async fn stop(&self) {
+        self.shared.status.close();
+        self.tasks.lock().await.shutdown().await;
+        self.shared.local.close().await;
+    }
+}

@@ -1,0 +1,151 @@
+//! Reaching S3, or a server that speaks its protocol.
+
+use std::{error::Error, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use http_body_util::BodyExt;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{Client, connect},
+    rt::{TokioExecutor, TokioTimer},
+};
+use itertools::Itertools;
+use object_store::{
+    BackoffConfig, ClientOptions, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
+        HttpResponse, HttpService,
+    },
+    path::Path,
+    prefix::PrefixStore,
+};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
+
+use super::Objects;
+
+const CONNECT_WITHIN: Duration = Duration::from_secs(5);
+/// A request that hangs holds up every write behind it, so a small one is soon given up.
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+const SLOWEST_BYTES_PER_SECOND: f64 = 100_000.0;
+
+/// Any of these says where keys come from. With none, `object_store` would ask the address at which
+/// clouds serve a machine's role, and a forgotten key would be reported as a timeout there.
+const SOURCES_OF_KEYS: [Key; 6] = [
+    Key::AccessKeyId,
+    Key::SecretAccessKey,
+    Key::WebIdentityTokenFile,
+    Key::ContainerCredentialsRelativeUri,
+    Key::ContainerCredentialsFullUri,
+    Key::MetadataEndpoint,
+];
+
+/// The storage at `BUCKET/PREFIX`, or what is wrong with that address or with the environment.
+pub(super) fn connect(address: &str) -> Result<Arc<dyn Objects>, String> {
+    let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
+    let is_allowed = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
+    if !bucket.starts_with(|it: char| it.is_ascii_alphanumeric()) || !bucket.chars().all(is_allowed)
+    {
+        return Err("give s3://BUCKET/PREFIX, and any other server in AWS_ENDPOINT_URL".into());
+    }
+    let prefix = Path::parse(prefix).map_err(|error| error.to_string())?;
+    let builder = AmazonS3Builder::from_env();
+    check_environment(&builder)?;
+    let retries = RetryConfig {
+        backoff: BackoffConfig {
+            init_backoff: Duration::from_millis(20),
+            max_backoff: Duration::from_secs(1),
+            base: 3.0,
+        },
+        max_retries: 4,
+        retry_timeout: ANSWER_WITHIN + CONNECT_WITHIN,
+    };
+    let bucket = builder
+        .with_bucket_name(bucket)
+        .with_retry(retries)
+        .with_http_connector(Http::new().map_err(|error| error.to_string())?)
+        .build()
+        .map_err(|error| error.to_string())?;
+    Ok(Arc::new(PrefixStore::new(bucket, prefix)))
+}
+
+fn check_environment(builder: &AmazonS3Builder) -> Result<(), String> {
+    let is_set = |key: &Key| builder.get_config_value(key).is_some();
+    let is_whole = |key: &&Key| match key {
+        Key::WebIdentityTokenFile => is_set(&Key::RoleArn),
+        Key::ContainerCredentialsFullUri => is_set(&Key::ContainerAuthorizationTokenFile),
+        _ => true,
+    };
+    if !SOURCES_OF_KEYS.iter().filter(is_whole).any(is_set) {
+        return Err("there are no keys; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into());
+    }
+    let is_http = |url: url::Url| matches!(url.scheme(), "http" | "https") && url.has_host();
+    let mut endpoints = [Key::S3Endpoint, Key::Endpoint].into_iter();
+    match endpoints.find_map(|key| builder.get_config_value(&key)) {
+        Some(endpoint) if !endpoint.parse().is_ok_and(is_http) => Err(format!(
+            "AWS_ENDPOINT_URL is {endpoint:?}, and must be like https://HOST:PORT"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// An HTTP client that trusts the system's certificates.
+#[derive(Debug, Clone)]
+struct Http(Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>);
+
+impl Http {
+    fn new() -> Result<Self, tokio_rustls::rustls::Error> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let tls = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let mut tcp = connect::HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_WITHIN));
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls)
+            .https_or_http()
+            .enable_http1()
+            .wrap_connector(tcp);
+        let mut client = Client::builder(TokioExecutor::new());
+        Ok(Self(client.pool_timer(TokioTimer::new()).build(connector)))
+    }
+}
+
+impl HttpConnector for Http {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for Http {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let sent = request.body().content_length() as u64;
+        let (head, body) = within(sent, self.0.request(request)).await?.into_parts();
+        let coming = hyper::body::Body::size_hint(&body).lower();
+        let body = within(coming, body.collect()).await?.to_bytes();
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+/// Bounds a transfer of so many bytes. Every request of a mirror may be repeated, so every failure is of
+/// a kind that `object_store` tries again.
+async fn within<T, E: Error + 'static>(
+    bytes: u64,
+    transfer: impl Future<Output = Result<T, E>>,
+) -> Result<T, HttpError> {
+    let limit = ANSWER_WITHIN + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+    let problem = match tokio::time::timeout(limit, transfer).await {
+        Ok(Ok(done)) => return Ok(done),
+        // Only the innermost cause says what went wrong.
+        Ok(Err(error)) => {
+            std::iter::successors(Some(&error as &dyn Error), |&it| it.source()).join(": ")
+        }
+        Err(_) => format!("no answer within {} s", limit.as_secs()),
+    };
+    Err(HttpError::new_boxed(HttpErrorKind::Request, problem.into()))
+}
