@@ -28,6 +28,7 @@ mod kills;
 mod live;
 mod local;
 mod membership;
+mod mirror;
 mod monitoring;
 mod restoring;
 mod rust_guides;

@@ -32,6 +32,12 @@ pub fn circlestore(words: &[&str]) -> Command {
     ] {
         command.env_remove(name);
     }
+    // No test may reach the developer's own storage.
+    for (name, _) in
+        std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_"))
+    {
+        command.env_remove(name);
+    }
     command
 }
 

@@ -17,6 +17,8 @@ pub struct Relay {
     pub address: SocketAddr,
     /// Any flags beside `--data` and `--listen`.
     pub flags: Vec<String>,
+    /// Variables for its environment.
+    pub environment: Vec<(&'static str, String)>,
     pub url: String,
     pub process: Option<Process>,
 }
@@ -40,6 +42,7 @@ impl Relay {
             data,
             address: (host, 0).into(),
             flags: Vec::new(),
+            environment: Vec::new(),
             url: String::new(),
             process: None,
         }
@@ -65,6 +68,7 @@ impl Relay {
             "--data",
         ]);
         command.arg(&self.data).args(&self.flags);
+        command.envs(self.environment.iter().cloned());
         command
     }
 

@@ -18,7 +18,7 @@ use crate::engine::{Batch, Embedded, Engine};
 
 const TRIES: usize = 100;
 /// What looks like damage may be a running relay's deleting, unless it is seen this often with no progress.
-const SIGHTINGS: usize = 3;
+const SIGHTINGS: usize = 5;
 const PAUSE: Duration = Duration::from_millis(50);
 /// Each start leaves some batches out of every pack. With more objects than this, healing would be slow.
 const MOST_OBJECTS: usize = 8192;
@@ -42,35 +42,50 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
         .delete_image()
         .await
         .map_err(|error| local.unusable(error))?;
-    let (mut sightings, mut seen_at, mut lost) = (0, None, 0);
+    let (mut sightings, mut seen_at, mut overtaken) = (0, None, 0);
     for _ in 0..TRIES {
         let survey = Survey::take(place).await?;
+        if overtaken > 1
+            && let Some((mirror, _)) = Floor::read(place).await?
+        {
+            head_off(place, &survey, mirror, overtaken).await?;
+        }
         let (cursor, copy, floor) = match catch_up(local, place, &survey).await {
             Ok(Some(level)) => level,
             Ok(None) => continue,
             Err(error @ (MirrorError::Damaged(..) | MirrorError::NotItsMirror { .. })) => {
-                let at = Some((survey.covered(), cursor_of(local)?.map(|it| it.link.number)));
+                // A folder that does not belong here must not stop the relay that does.
+                let is_damaged = matches!(error, MirrorError::Damaged(..));
+                let progress = is_damaged.then(|| (survey.covered(), survey.latest_copy()));
+                let at = Some((progress, cursor_of(local)?.map(|it| it.link.number)));
                 sightings = if at == seen_at { sightings + 1 } else { 1 };
                 if sightings == SIGHTINGS {
                     return Err(error);
                 }
+                overtaken += u32::from(is_damaged && sightings == 1);
                 seen_at = at;
                 sleep(PAUSE).await;
                 continue;
             }
             Err(error) => return Err(error),
         };
-        let at = Instant::now();
-        let Some(link) = store_claim(place, cursor.link, 1).await? else {
-            lost += 1;
-            if lost > 1 {
-                head_off(place, cursor.link).await?;
-            }
+        let (at, previous) = (Instant::now(), cursor.link);
+        let claim = claim_at(
+            previous.mirror,
+            previous.number + 1,
+            previous.tenure,
+            previous.number,
+        );
+        let (bytes, hash) = layout::pack_up(&claim);
+        let is_own = place.occupy(&claim.name(), &bytes).await? == Some(true);
+        let Some(link) = previous.then(&claim, hash).filter(|_| is_own) else {
+            overtaken += 1;
             continue;
         };
         // If this process stalled since it read the mirror, the name may have been used and freed again.
         let survey = Survey::take(place).await?;
         if survey.covered() >= link.number {
+            overtaken += 1;
             continue;
         }
         let may_have_a_rival = cursor.link.promise != Promise::Released;
@@ -182,30 +197,40 @@ async fn create(local: &Embedded, place: &Place) -> Result<(), MirrorError> {
     copy.publish(place).await.map(drop)
 }
 
-/// Stores a claim so far after `link`, if that name is free. If it is the next, returns the new end of
-/// the chain.
-async fn store_claim(place: &Place, link: Link, ahead: u64) -> Result<Option<Link>, MirrorError> {
-    let claim = MirrorBatch {
-        number: link.number + ahead,
-        tenure: link.tenure,
-        confirmed: link.number,
+fn claim_at(mirror: u64, number: u64, tenure: u64, confirmed: u64) -> MirrorBatch {
+    MirrorBatch {
+        number,
+        tenure,
+        confirmed,
         content: Content::Claim {
-            mirror: link.mirror,
+            mirror,
             nonce: rand::random(),
         },
-    };
-    let (bytes, hash) = layout::pack_up(&claim);
-    let is_stored = place.occupy(&claim.name(), &bytes).await?;
-    Ok(is_stored.then(|| link.then(&claim, hash).unwrap_or(link)))
+    }
 }
 
-/// A busy relay takes each name before a reader can. So this stores a claim further on, where that relay
-/// stops. To readers it is the claim of a relay that died at once.
-async fn head_off(place: &Place, link: Link) -> Result<(), MirrorError> {
-    for ahead in (4..24).map(|power| 1 << power) {
-        if store_claim(place, link, ahead).await?.is_some() {
-            break;
-        }
+/// A busy relay takes each name, and may delete it again, before a reader gets there. So this stores a
+/// claim further on, where that relay stops. To readers it is the claim of a relay that died at once.
+async fn head_off(
+    place: &Place,
+    survey: &Survey,
+    mirror: u64,
+    tries: u32,
+) -> Result<(), MirrorError> {
+    let batches = survey
+        .batches
+        .iter()
+        .map(|batch| (batch.numbers[1], batch.numbers[0]));
+    if let Some((tenure, last)) = batches.max() {
+        let claim = claim_at(
+            mirror,
+            last.max(survey.covered()) + (8 << tries.min(10)),
+            tenure,
+            0,
+        );
+        place
+            .occupy(&claim.name(), &layout::pack_up(&claim).0)
+            .await?;
     }
     Ok(())
 }

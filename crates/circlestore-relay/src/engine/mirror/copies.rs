@@ -165,7 +165,7 @@ impl FullCopy {
     /// Makes it the mirror's copy, unless another has its number. Returns whether it did.
     pub async fn publish(&self, place: &Place) -> Result<bool, MirrorError> {
         let name = layout::name(COPIES, &[self.link.number]);
-        place.occupy(&name, &layout::pack_up(self).0).await
+        Ok(place.occupy(&name, &layout::pack_up(self).0).await? == Some(true))
     }
 
     /// Fetches it, and puts it in place of the folder's files. The folder is as it was if a piece

@@ -125,11 +125,14 @@ impl Survey {
         })
     }
 
+    pub fn latest_copy(&self) -> Option<u64> {
+        self.copies.last().map(|copy| copy.numbers[0])
+    }
+
     /// The highest number that a pack or a copy has.
     pub fn covered(&self) -> u64 {
         let packs = self.packs.iter().map(|pack| pack.numbers[1]);
-        let copies = self.copies.iter().map(|copy| copy.numbers[0]);
-        packs.chain(copies).max().unwrap_or_default()
+        packs.chain(self.latest_copy()).max().unwrap_or_default()
     }
 
     /// What holds the batches from a number on, in order.

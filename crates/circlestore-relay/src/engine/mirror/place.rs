@@ -160,16 +160,22 @@ impl Place {
 
     /// Stores an object if its name is free, and returns whether the name now has these bytes. So it
     /// may be repeated after its answer was lost.
-    pub(super) async fn occupy(&self, name: &str, bytes: &Bytes) -> Result<bool, MirrorError> {
+    ///
+    /// It returns nothing if the name was taken and yet has no object: that has been deleted since,
+    /// or is still on its way.
+    pub(super) async fn occupy(
+        &self,
+        name: &str,
+        bytes: &Bytes,
+    ) -> Result<Option<bool>, MirrorError> {
         let created = self.objects.create(name, bytes.clone()).await;
         if created.map_err(|error| self.unavailable(error))? {
-            return Ok(true);
+            return Ok(Some(true));
         }
         match self.get(name).await? {
             // The earlier try may have failed between showing a file and syncing it.
-            Some(found) if found == bytes => self.replace(name, found).await.map(|()| true),
-            Some(_) => Ok(false),
-            None => Err(self.unavailable(format!("{name} can be neither created nor read"))),
+            Some(found) if found == bytes => self.replace(name, found).await.map(|()| Some(true)),
+            found => Ok(found.map(|_| false)),
         }
     }
 

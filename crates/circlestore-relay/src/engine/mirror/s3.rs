@@ -149,3 +149,18 @@ async fn within<T, E: Error + 'static>(
     };
     Err(HttpError::new_boxed(HttpErrorKind::Request, problem.into()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It makes no client, so nothing is sent even if the check is wrong.
+    #[test]
+    fn settings_that_would_lead_to_a_machines_role_unasked_are_refused() {
+        let with = |key| AmazonS3Builder::new().with_config(key, "anything");
+        assert!(check_environment(&AmazonS3Builder::new()).is_err());
+        assert!(check_environment(&with(Key::WebIdentityTokenFile)).is_err());
+        assert!(check_environment(&with(Key::ContainerCredentialsFullUri)).is_err());
+        assert!(check_environment(&with(Key::AccessKeyId)).is_ok());
+    }
+}

@@ -355,8 +355,9 @@ async fn store(shared: Arc<Shared>, number: u64, name: String, bytes: Bytes) -> 
             shared.floor.check_is_under(number)
         );
         match (is_own, floor) {
-            (Ok(true), Ok(())) => return true,
-            (Ok(false), _) | (_, Err(MirrorError::Taken(_))) => return false,
+            (Ok(Some(true)), Ok(())) => return true,
+            (Ok(Some(false)), _) | (_, Err(MirrorError::Taken(_))) => return false,
+            (Ok(None), Ok(())) => {}
             (Err(error), _) | (_, Err(error)) => {
                 shared.note_failure(EngineError::unavailable(error))
             }
