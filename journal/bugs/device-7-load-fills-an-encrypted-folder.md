@@ -15,3 +15,6 @@ file's size, so it shows the merge. Stopping early needs a small disk, and was r
 place. The failing sync lasts as long as the merge.
 
 **Attacked.** The attack ran disks of 9, 14 and 20 MB, with a follower, and with kills during staged loads. On 14 and 20 MB the room came back, except after a kill late in the third try (probe-5). Runs that began with four timed kills also ended with little room.
+
+**Again.** The test failed once at 52ec8ed2 on a busy machine, with the file left at 8.3 MB. Downloads go on during a staged load, so their commit could be the one that met the limit, and only a failure of the
+staging copy gave the room back. With limits of 4,000 to 8,192 kB, one try in ten left the file full, and none in ten once a failed download gives the copy up too. The merge now also comes before the commit that records this.

@@ -533,7 +533,10 @@ impl Syncer {
                     receive::circles::reload_after_failure(batch, circle, error)
                 });
             }
-            outcome?;
+            if let Err(error) = outcome {
+                return self
+                    .with_loader(|loader, syncer| loader.follow_failed_commit(syncer, error));
+            }
             self.with_loader(|loader, syncer| loader.load_due_circles(syncer))?;
         }
         Ok(())

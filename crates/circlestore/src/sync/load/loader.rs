@@ -357,6 +357,18 @@ impl Loader {
         followed
     }
 
+    /// Follows a failed commit of downloads. They share their room with the staging copy, so either may be the one
+    /// that meets its end.
+    pub fn follow_failed_commit(&mut self, syncer: &mut Syncer, error: Error) -> Result<()> {
+        let is_loading = matches!(self.state, LoadState::Loading(_));
+        if !is_loading || !matches!(CopyProblem::of(&error), Some(CopyProblem::NoRoom)) {
+            return Err(error);
+        }
+        self.state = LoadState::Closed;
+        syncer.recover()?;
+        self.give_up_copy(syncer, error.into())
+    }
+
     /// Follows a failure of the staging copy, which has been closed.
     fn give_up_copy(&mut self, syncer: &mut Syncer, failure: LoadFailure) -> Result<()> {
         let LoadFailure { error, importing } = failure;
@@ -606,8 +618,9 @@ fn report_damage(syncer: &mut Syncer) -> Result<()> {
 /// Gives up a copy that the disk has no room for. In files that overwrite nothing, its pages go only
 /// with a merge, and that must come before the next try takes the rest of the disk.
 fn make_room(syncer: &mut Syncer) -> Result<()> {
-    abandon_failed_copy(syncer, None)?;
-    merge_now(syncer)
+    // The commit may need the room too.
+    merge_now(syncer)?;
+    abandon_failed_copy(syncer, None)
 }
 
 fn merge_now(syncer: &mut Syncer) -> Result<()> {
