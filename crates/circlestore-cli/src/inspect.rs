@@ -125,6 +125,7 @@ fn kind_name(kind: &WriteKind) -> &'static str {
         WriteKind::Vouch(_) => "vouch",
         WriteKind::AskFullCheckpoint => "request for a full checkpoint",
         WriteKind::RejectionNotice => "notice of a rejection",
+        WriteKind::Forget(_) => "forgetting of deleted rows",
         WriteKind::Handover => "handover of lost writes",
     }
 }

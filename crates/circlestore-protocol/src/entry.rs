@@ -131,6 +131,9 @@ pub enum WriteKind {
     /// Lost writes to a circle that its author is out of, sealed again for those who have their key. It has one
     /// part, in the store, and changes no row.
     Handover,
+    /// From format 7: its audience forgets the deleted rows that it keeps from this position or earlier. A relay
+    /// refuses it unless the position is older than the retention. It has one part, and changes no row.
+    Forget(crate::Position),
 }
 
 impl WriteKind {
@@ -261,6 +264,7 @@ impl Write {
             WriteKind::RejectionNotice | WriteKind::Handover => {
                 self.in_store && self.format.rules().losses_are_final
             }
+            WriteKind::Forget(_) => self.format.rules().deleted_rows_are_state,
             _ => true,
         };
         require(fits_its_kind, Denial::Invalid)?;

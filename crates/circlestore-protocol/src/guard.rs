@@ -23,7 +23,7 @@ pub enum Subject {
     UniqueValue(Vec<u8>),
     /// A table that the store's part deletes from.
     Table(u16),
-    /// From format 6: that the store's part brings back deleted rows or nulled references.
+    /// In format 6: that the store's part brings back deleted rows or nulled references.
     Undo,
 }
 
@@ -80,7 +80,7 @@ impl Summary<Subject> {
     }
 }
 
-/// The condition on which a relay admits a spanning write, or one of an undo. Outsiders never see that of a circle's
+/// The condition on which a relay admits a spanning write. Outsiders never see that of a circle's
 /// part. The store's part has the same one in every spanning write, which lists no tags and so fails on
 /// a migration.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,15 +146,6 @@ impl<T> Guard<T> {
 }
 
 impl Guard<Subject> {
-    /// A guard that fails on any other undo in the audience after this position. A circle's undo has no
-    /// summary, so its guard fails on every write, and earns a turn. The store has no turns, and needs none for this.
-    pub fn against_undos(audience: Audience, after: Position) -> Self {
-        Self {
-            tags: (audience == Audience::Store).then(|| vec![Subject::Undo]),
-            ..Self::against_any_write(after)
-        }
-    }
-
     /// The guard as it is sent with a part that `key` seals.
     pub fn tagged(&self, key: &AudienceKey) -> Guard {
         Guard {

@@ -58,7 +58,7 @@ pub enum MarkCheck {
 pub enum Holding {
     /// It is, or the entry relies on nothing.
     Held,
-    /// A chunk is not there, or the reset does not fit the rosters.
+    /// A chunk is not there, the reset does not fit the rosters, or a `Forget` is inside the retention.
     Missing,
     /// The reset would spoil this manifest, which a trim point stands on.
     Trimmed(Position),

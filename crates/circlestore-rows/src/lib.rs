@@ -53,11 +53,12 @@ pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows,
 pub use key::ReplacedParents;
 pub use part::{
     Additions, BadPart, Correction, LossesSeen, OpenedPart, PartConditions, Read, ReadThrough,
-    Restored, RowChange, Undisputed, WritePurpose,
+    Restored, RowChange, Undisputed, Undone, WritePurpose,
 };
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;
 pub use state::conflicts::NewConflicts;
+pub use state::deletions::forgetting::Expired;
 
 pub use state::lost::Losses;
 

@@ -174,6 +174,20 @@ pub enum WritePurpose {
     /// From format 6: it fills in the values of rows that an undo or a restore has inserted without them, and
     /// may make those rows larger than an edit can. If it loses, it leaves conflicts as an edit does.
     Refill,
+    /// From format 7: it brings back what a write has deleted, and loses if another has done so.
+    Undo(Undone),
+}
+
+/// The records of [deleted rows](crate::UndoPlanner) that a part uses up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undone {
+    /// The position of the write that deleted.
+    pub position: Position,
+    /// Their ordinals, in ascending order.
+    pub named: Vec<Range<u32>>,
+    /// As [`Restored::padding`].
+    #[serde(with = "serde_bytes")]
+    pub padding: Vec<u8>,
 }
 
 /// The conflicts that a part restores.
@@ -218,7 +232,9 @@ impl WritePurpose {
         match self {
             Self::Dismiss(positions) => positions.clone(),
             Self::Restore(Some(restored)) => [self.restored(), &restored.repeats].concat(),
-            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill => Vec::new(),
+            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill | Self::Undo(_) => {
+                Vec::new()
+            }
         }
     }
 
@@ -231,7 +247,9 @@ impl WritePurpose {
                 .into_iter()
                 .chain(&mut it.repeats)
                 .collect(),
-            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill => Vec::new(),
+            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill | Self::Undo(_) => {
+                Vec::new()
+            }
         };
         for (index, place) in places.into_iter().enumerate() {
             *place = positions.get(index).copied().unwrap_or_default();
@@ -252,12 +270,18 @@ impl WritePurpose {
 
     /// How many conflicts it names in the place of their changes.
     pub(crate) fn named_rows(&self) -> usize {
-        let Self::Restore(Some(restored)) = self else {
-            return 0;
-        };
-        let lengths = restored.named.iter().map(Range::len);
-        // No more can exist, and a `usize` holds this many on every platform.
-        lengths.fold(0, usize::saturating_add).min(1 << 30)
+        match self {
+            Self::Restore(Some(restored)) => count(&restored.named),
+            _ => 0,
+        }
+    }
+
+    /// How many records of deleted rows it names.
+    pub(crate) fn undone_rows(&self) -> usize {
+        match self {
+            Self::Undo(undone) => count(&undone.named),
+            _ => 0,
+        }
     }
 
     /// Those of them that must still be there.
@@ -268,6 +292,12 @@ impl WritePurpose {
             &[]
         }
     }
+}
+
+fn count(ordinals: &[Range<u32>]) -> usize {
+    let lengths = ordinals.iter().map(Range::len);
+    // No more can exist, and a `usize` holds this many on every platform.
+    lengths.fold(0, usize::saturating_add).min(1 << 30)
 }
 
 /// The values that some of a row's columns had on the writing device, long ones as their hashes. A

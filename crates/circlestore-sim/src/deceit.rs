@@ -346,10 +346,14 @@ fn skip(
     world.phones[victim].offline_until = 0;
     world.let_pass(5_000)?;
     // The lie leaves the rosters' positions alone. So if one changes meanwhile, as when a code
-    // expires, the write seems to come after that change, and the victim can see through it.
+    // expires, the write seems to come after that change, and the victim can see through it. So it can
+    // if deleted rows expire, since the entry that forgets them says where its author saw the write.
     let log = world.relays.engine.full_records(world.store);
     let mut since = log.iter().filter(|it| it.record.position() > first);
-    let has_seen_through = since.any(|it| it.record.entry.roster().is_some())
+    let forgets = |it: &circlestore_protocol::Write| {
+        matches!(it.kind, circlestore_protocol::WriteKind::Forget(_))
+    };
+    let has_seen_through = since.any(|it| it.record.entry.write().is_none_or(forgets))
         && world.phones[victim].errors.contains("RelayTampered");
     let device = world.phones[victim].device();
     ensure!(

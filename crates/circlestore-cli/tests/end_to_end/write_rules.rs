@@ -122,11 +122,11 @@ fn a_delete_of_more_than_a_write_can_carry_is_undone_by_someone_else() {
     ));
     ben.sync();
     ada.sync();
-    let delete = ada.write("DELETE FROM patient");
-    ada.sync();
+    let delete = ben.write("DELETE FROM patient");
     ben.sync();
+    ada.sync();
 
-    // The note's reference is for its author to set again.
+    // The note's reference is for its author or the deleter to set again.
     let undone = ada.ok(&["undo", &delete]);
     assert!(undone["writes"].as_array().unwrap().len() > 2 && undone["left"] == 1);
     ada.sync();

@@ -368,6 +368,7 @@ impl Rosters {
             | WriteKind::Manifest(_)
             | WriteKind::Vouch(_)
             | WriteKind::AskFullCheckpoint
+            | WriteKind::Forget(_)
             | WriteKind::RejectionNotice => Ok(()),
         }
     }

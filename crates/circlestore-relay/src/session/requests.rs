@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Denial, DeviceId, Entry, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId,
+    Denial, DeviceId, Entry, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId, WriteKind,
     codec::{decode, encode},
     limits,
     message::{CloseReason, Hello, Refusal, ToDevice, ToRelay},
@@ -347,7 +347,12 @@ impl Requests {
                 ) {
                     (Some(manifest), _) => self.desk.hold(manifest, entry.stamp.number).await,
                     (_, Some(roster)) => hold_trim_point(log, self.device, roster).await,
-                    _ => Holding::Held,
+                    _ => match entry.write().map(|write| &write.kind) {
+                        Some(WriteKind::Forget(through)) => {
+                            super::forgetting::check_age(log, *through).await
+                        }
+                        _ => Holding::Held,
+                    },
                 };
                 let submission = Submission {
                     entry: entry.into_entry(),

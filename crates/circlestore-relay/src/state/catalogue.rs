@@ -213,9 +213,10 @@ impl Catalogue {
             {
                 Err(Denial::Redundant)
             }
-            WriteKind::AskFullCheckpoint | WriteKind::RejectionNotice | WriteKind::Handover => {
-                Ok(())
-            }
+            WriteKind::AskFullCheckpoint
+            | WriteKind::Forget(_)
+            | WriteKind::RejectionNotice
+            | WriteKind::Handover => Ok(()),
         }
     }
 
@@ -254,6 +255,7 @@ impl Catalogue {
                 WriteKind::Changes
                 | WriteKind::Withdrawn
                 | WriteKind::RejectionNotice
+                | WriteKind::Forget(_)
                 | WriteKind::Handover => {}
                 WriteKind::Returned(_) | WriteKind::Restated(_) => {
                     for (author, given) in SequenceNumbers::authors_given_back(&write.kind) {

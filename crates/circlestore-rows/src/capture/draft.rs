@@ -400,6 +400,11 @@ pub(crate) fn describe(catalog: &Catalog, draft: &Draft) -> String {
                 conflicts::content(table, LATEST, change, read),
             );
         }
+        if let crate::WritePurpose::Undo(undone) = &part.terms.purpose {
+            let rows = part.terms.purpose.undone_rows();
+            let content = json!({ "position": undone.position.0, "rows": rows });
+            list(Some("circlestore_deletions"), "delete", content.to_string());
+        }
         for position in part.terms.purpose.resolved() {
             list(
                 Some("circlestore_conflicts"),

@@ -2,13 +2,14 @@
 
 use std::{cell::Cell, sync::Arc};
 
-use rusqlite::{Connection, functions::FunctionFlags};
+use rusqlite::{Connection, functions::FunctionFlags, types::ValueRef};
 use uuid::{Builder, Uuid};
 
 use super::{Sandbox, authorizer::StatementOrigin, recorder::WriteStage};
 use crate::{
     Entropy,
     schema::{TableId, USER_FUNCTION, new_keys::FUNCTION},
+    state::deletions::content,
 };
 
 pub(super) fn register(
@@ -30,6 +31,17 @@ pub(super) fn register(
         let state = shared.state();
         let is_the_apps = state.caller != StatementOrigin::Library || state.recording.is_some();
         Ok((state.user.filter(|_| is_the_apps)).map(|user| user.to_string()))
+    })?;
+
+    // Deleted rows are stored in binary, and `circlestore_deletions` shows them as JSON.
+    let shared = sandbox.clone();
+    connection.create_scalar_function("circlestore_deleted", 1, flags, move |call| {
+        let catalog = shared.state().catalog.clone();
+        Ok(match call.get_raw(0) {
+            ValueRef::Blob(bytes) => content::as_json(catalog.schema(), bytes),
+            other => other.as_str().ok().map(str::to_owned),
+        }
+        .unwrap_or_else(|| "{}".into()))
     })?;
 
     let (shared, source) = (sandbox.clone(), entropy.clone());

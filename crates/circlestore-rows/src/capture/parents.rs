@@ -14,10 +14,11 @@ use circlestore_protocol::{Audience, WriteId};
 
 use super::{
     Draft,
-    deferring::{Deferred, make_fit},
+    deferring::Deferred,
     dependencies::Assumptions,
     restore::{self, Restoration},
-    splitting::{fits_in_one_write, in_writes, split},
+    splitting::{fits_in_one_write, in_order, in_writes},
+    undeleting::Recorded,
 };
 use crate::{
     Error, Result, WritePurpose,
@@ -28,21 +29,19 @@ use crate::{
 
 /// One of the writes that go ahead of a restore, or that undo a delete.
 #[derive(Debug)]
-pub struct RestoreStep(Step, Arc<Assumptions>);
+pub struct RestoreStep(Step, Arc<(Assumptions, Recorded)>);
 
 /// One step for each list of edits.
 pub(super) fn steps_to_edit(
     writes: Vec<Vec<RowEdit>>,
-    assumptions: Assumptions,
+    basis: (Assumptions, Recorded),
 ) -> Vec<RestoreStep> {
-    sharing(writes.into_iter().map(Step::Edits), assumptions)
+    sharing(writes.into_iter().map(Step::Edits), basis)
 }
 
-fn sharing(steps: impl Iterator<Item = Step>, assumptions: Assumptions) -> Vec<RestoreStep> {
-    let assumptions = Arc::new(assumptions);
-    steps
-        .map(|it| RestoreStep(it, assumptions.clone()))
-        .collect()
+fn sharing(steps: impl Iterator<Item = Step>, basis: (Assumptions, Recorded)) -> Vec<RestoreStep> {
+    let basis = Arc::new(basis);
+    steps.map(|it| RestoreStep(it, basis.clone())).collect()
 }
 
 /// The writes that make these inserts, and then fill in what was left out of them.
@@ -50,14 +49,15 @@ pub(super) fn steps_to_insert(
     catalog: &Catalog,
     inserts: Vec<RowEdit>,
     deferred: Vec<Deferred>,
-    assumptions: Assumptions,
+    basis: (Assumptions, Recorded),
 ) -> Vec<RestoreStep> {
     let sized = |it: Deferred| (pack(Vec::new(), &(&it.inserted, &it.value)).len(), vec![it]);
     let fills = in_writes(deferred.into_iter().map(sized))
         .into_iter()
         .map(Step::Fill);
-    let inserts = split(catalog, inserts).into_iter().map(Step::Edits);
-    sharing(inserts.chain(fills), assumptions)
+    let weigh = |group: Vec<RowEdit>| (group.iter().map(Recorded::room_for).sum(), group);
+    let inserts = in_writes(in_order(catalog, inserts).into_iter().map(weigh));
+    sharing(inserts.into_iter().map(Step::Edits).chain(fills), basis)
 }
 
 #[derive(Debug)]
@@ -93,7 +93,8 @@ impl<'a> RestorePlanner<'a> {
         let mut restoration = Restoration::of_kept_parents(tables);
         restoration.bring_back_parents(position, &audiences)?;
         let (kept, assumptions) = restoration.finish()?;
-        let (kept, deferred) = make_fit(self.tables.catalog(), kept);
+        let recorded = Recorded::rows_at(tables, Audience::Store, position)?;
+        let (kept, deferred) = recorded.make_fit(tables, kept);
 
         let present = |table, row: &Row| tables.row(&self.tables.catalog().schema()[table], row);
         let (mut inserts, mut fills) = (Vec::new(), Vec::new());
@@ -110,19 +111,22 @@ impl<'a> RestorePlanner<'a> {
                 fills.push(it);
             }
         }
-        if fills.is_empty() && fits_in_one_write(&inserts) {
+        // A part that restores the store's own conflicts cannot also name deleted rows.
+        let must_go_ahead = audiences.contains(&Audience::Store)
+            && inserts.iter().any(|it| recorded.has(tables, it));
+        if fills.is_empty() && fits_in_one_write(&inserts) && !must_go_ahead {
             return Ok(Vec::new());
         }
         Ok(steps_to_insert(
             self.tables.catalog(),
             inserts,
             fills,
-            assumptions,
+            (assumptions, recorded),
         ))
     }
 
     /// The write for a step. Those before them must be shown already.
-    pub fn draft_step(&self, RestoreStep(step, assumptions): RestoreStep) -> Result<Draft> {
+    pub fn draft_step(&self, RestoreStep(step, basis): RestoreStep) -> Result<Draft> {
         let (edits, purpose) = match step {
             Step::Edits(edits) => (edits, WritePurpose::Restore(None)),
             // An undo that is repeated passes over the row, so one of these that loses must keep its content.
@@ -134,10 +138,11 @@ impl<'a> RestorePlanner<'a> {
         };
         let tables = self.tables;
         let mut draft = Draft::new(tables, edits, &BTreeSet::new(), false)?;
-        draft.assumptions = Arc::unwrap_or_clone(assumptions);
+        draft.assumptions = basis.0.clone();
         for part in draft.parts.values_mut() {
             part.terms.purpose = purpose.clone();
         }
+        basis.1.name_in(tables, &mut draft);
         Ok(draft)
     }
 

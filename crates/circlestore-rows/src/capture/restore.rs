@@ -16,13 +16,12 @@ use std::{
 use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
-use super::{Draft, deferring::is_too_large, dependencies::Assumptions};
+use super::{Draft, deferring::is_too_large, dependencies::Assumptions, undeleting::Recorded};
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
-        deletions,
         edit::RowEdit,
         kept::{Content, Kept, Redo, Redoing, Unreadable},
         orphans::Parent,
@@ -117,7 +116,6 @@ impl<'a> ConflictResolver<'a> {
         }
         let (tables, mut kept) = (self.tables, Vec::new());
         for &audience in &audiences {
-            tables.complete_searches(audience)?;
             kept.extend(tables.kept(audience, position, &ALL)?);
         }
         if kept.iter().any(|conflict| conflict.parts > audiences.len()) {
@@ -163,6 +161,8 @@ impl<'a> ConflictResolver<'a> {
         {
             part.terms.purpose = WritePurpose::Restore(None);
         }
+        let recorded = Recorded::rows_at(tables, Audience::Store, position)?;
+        recorded.name_in(tables, &mut draft);
         let name_all =
             |parts: &BTreeMap<Audience, OpenedPart>, only_set_aside: bool| -> BTreeMap<_, _> {
                 let chosen: BTreeMap<_, _> = nameable
@@ -481,10 +481,10 @@ impl<'a> Restoration<'a> {
         Ok(())
     }
 
-    /// A parent that was too large for the conflicts is taken from this device's record of deleted rows, if that
-    /// has it. The conflicts have `listed` the other parents.
+    /// A parent that was too large for the conflicts is taken from the circle's records of deleted rows. The
+    /// conflicts have `listed` the other parents.
     ///
-    /// The record may be made up, if it has come from a checkpoint. So it adds a row only where one is missing.
+    /// A record from before format 7 may be made up. So it adds a row only where one is missing.
     fn bring_back_large_parents(
         &mut self,
         audience: Audience,
@@ -492,8 +492,8 @@ impl<'a> Restoration<'a> {
         listed: &[(&Table, Row)],
     ) -> Result<()> {
         let (tables, mut large) = (self.tables, Vec::new());
-        for parent in deletions::large_store_rows(tables, audience, position)? {
-            large.extend(self.row_of_parent(&parent, position)?.ok().flatten());
+        for parent in tables.unused_records(audience, position, "change = 'parent'") {
+            large.extend(tables.row_of_record(&parent?, LATEST)?);
         }
         if large.is_empty() {
             return Ok(());

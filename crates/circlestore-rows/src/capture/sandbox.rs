@@ -23,8 +23,7 @@ use super::{
 use crate::{
     Entropy, Error, Result, StatementRefusal,
     local::{CommittedText, LocalRowids, Touches, WantedRowids},
-    schema::Schema,
-    state::{imposters::IMPOSTER, step_limit::Progress},
+    state::{catalog::Catalog, imposters::IMPOSTER, step_limit::Progress},
     value::Row,
 };
 
@@ -53,12 +52,16 @@ pub(crate) struct SandboxState {
     pub(super) counters: Counters,
     pub(super) new_keys: NewKeys,
     pub(super) rowids: LocalRowids,
+    /// For the names in `circlestore_deletions`.
+    pub(super) catalog: Arc<Catalog>,
     progress: Progress,
 }
 
 impl SandboxState {
     /// Follows a change of schema.
-    pub(crate) fn use_schema(&mut self, schema: &Schema) {
+    pub(crate) fn use_catalog(&mut self, catalog: &Arc<Catalog>) {
+        let schema = catalog.schema();
+        self.catalog = catalog.clone();
         self.counters.use_schema(schema);
         self.rowids = LocalRowids::of(schema);
     }
@@ -146,6 +149,7 @@ impl Sandbox {
             counters: Counters::new(connection),
             new_keys: NewKeys::default(),
             rowids: LocalRowids::default(),
+            catalog: Arc::default(),
             progress: Progress::install(connection)?,
         })));
         let shared = sandbox.clone();

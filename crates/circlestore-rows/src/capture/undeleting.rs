@@ -1,37 +1,42 @@
-//! Undoing a delete, from what this device [noted](crate::state::deletions) when it folded it
-//! or loaded a checkpoint.
+//! Undoing a delete, from the [records](crate::state::deletions) that the fold has filed of it.
 //!
-//! Other readers may lack that record, so an undo is made of ordinary inserts and updates, in as many
-//! writes as they need. It brings back only what is still missing, and only what its author may write.
-//! It can therefore be repeated, and each person can do her share. What [has come back](crate::state::returns)
-//! once is left to the writes that have changed it since.
+//! An undo names those records, and every reader uses them up. So each row comes back once at most, whoever else
+//! undoes the same delete. It names only what is still missing and what its author may bring back, so it can be
+//! repeated, and each person can do her share. A large one takes several writes, parents first.
 //!
-//! Another undo may reach the log after this one was planned. No verdict can see that, so the device asks
-//! [whether it has happened](UndoPlanner::is_overtaken) before it sends each write, and guards the write against it.
+//! The records of a delete from before format 7 are not the same on all readers, so those rows are spelled out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
 
 use super::{
     Draft,
-    deferring::{is_too_large, make_fit},
+    deferring::{Deferred, is_too_large, make_fit},
     dependencies::Assumptions,
     parents::{RestoreStep, steps_to_edit, steps_to_insert},
     restore::{ConflictResolver, null_missing_parents, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Entropy, Error, OpenedPart, Result, RowChange, Value, WritePurpose,
-    fold::tentative::converted_changes,
+    Error, Restored, Result, RowChange, Undone, Value, WritePurpose,
     key::Key,
-    schema::{ColumnId, LATEST, OnDelete, Table},
-    state::{deletions, edit::RowEdit, sql, tables::Tables},
+    schema::{LATEST, OnDelete, Table},
+    state::{
+        deletions::{self, Kind, Record},
+        edit::RowEdit,
+        sql,
+        tables::Tables,
+    },
     value::Row,
 };
 
-/// What an update can take beyond its row: the versions of the columns that it sets.
-const READ_BYTES: usize = 64;
+/// What an edit can take in a write beyond its row: the versions of the columns that it sets, or its ordinal
+/// and its padding.
+const BESIDE_A_ROW: usize = 64;
 
 /// A delete that one user is undoing.
 #[derive(Debug)]
@@ -39,57 +44,132 @@ pub struct Undeleting {
     write: WriteId,
     position: Position,
     audiences: Vec<Audience>,
-    waived: BTreeMap<Audience, usize>,
-    user: Value,
+    user: UserId,
     is_admin: bool,
-    /// The parts of earlier undos on this device that are shown, and have no verdict yet.
-    undecided: Vec<(Audience, OpenedPart)>,
 }
 
 impl Undeleting {
-    /// Counts what one of this device's undecided writes brings back as having come back. The write must be shown.
-    pub fn note_undecided(&mut self, draft: Draft) {
-        let parts = draft.parts.into_iter();
-        (self.undecided).extend(
-            parts.filter(|(_, it)| it.brings_back() || it.terms.purpose == WritePurpose::Refill),
-        );
-    }
-
     /// The audiences to go through, in this order. The store is first, since circles reference it.
     pub fn audiences(&self) -> &[Audience] {
         &self.audiences
     }
 
-    /// How many of the audience's deleted rows only a checkpoint had told of. They come back when the conflicts that
-    /// keep them are restored.
-    pub fn waived_in(&self, audience: Audience) -> usize {
-        self.waived.get(&audience).copied().unwrap_or(0)
+    /// Whether the table's write rules let the user make the edit that reverses this record.
+    fn may_make(&self, table: &Table, record: &Record, edit: &RowEdit) -> bool {
+        let (rules, user) = (table.rules(), Value::from(self.user.to_string()));
+        let is_own = |id| (edit.old.iter().chain(&edit.new)).all(|row: &Row| row[id] == user);
+        let may_write = (edit.old.is_none() || !rules.append) && rules.author.is_none_or(is_own);
+        (self.is_admin || !rules.admins_write)
+            && (may_write || record.is_state && record.origin.author == self.user)
+    }
+}
+
+/// The records that a write can name in the place of their changes: all of one delete, in one audience.
+#[derive(Debug, Default)]
+pub(super) struct Recorded {
+    place: Option<(Audience, Position)>,
+    /// By their rows' primary keys, and by whether they insert those.
+    ordinals: BTreeMap<(Key, bool), u32>,
+}
+
+impl Recorded {
+    /// Those of the rows that the write at `position` has deleted.
+    pub(super) fn rows_at(
+        tables: Tables<'_>,
+        audience: Audience,
+        position: Position,
+    ) -> Result<Self> {
+        let mut recorded = Self::default();
+        for record in tables.unused_records(audience, position, "change = 'delete'") {
+            let record = record?;
+            if let Some((table, row)) = tables.row_of_record(&record, LATEST)? {
+                recorded.add(&record, Key::primary(table, &row));
+            }
+        }
+        Ok(recorded)
     }
 
-    /// Whether the table's write rules let the user make this edit.
-    fn may_make(&self, table: &Table, edit: &RowEdit) -> bool {
-        let rules = table.rules();
-        let is_own = |id| {
-            edit.old
-                .iter()
-                .chain(&edit.new)
-                .all(|row: &Row| row[id] == self.user)
+    fn add(&mut self, record: &Record, key: Key) {
+        if record.is_state {
+            self.place = Some((record.audience, record.origin.position));
+            (self.ordinals).insert((key, record.kind == Kind::Delete), record.ordinal);
+        }
+    }
+
+    pub(super) fn has(&self, tables: Tables<'_>, edit: &RowEdit) -> bool {
+        let key = |row| Key::primary(&tables.catalog().schema()[edit.table], row);
+        (edit.row()).is_some_and(|row| self.ordinals.contains_key(&(key(row), edit.old.is_none())))
+    }
+
+    /// A named row takes next to no room in a write. It counts in full all the same, since every reader holds all
+    /// of a write's rows in memory.
+    pub(super) fn room_for(edit: &RowEdit) -> usize {
+        bytes_of(edit) + BESIDE_A_ROW
+    }
+
+    /// Takes values out of those inserts that have to be spelled out, until each fits in a write.
+    pub(super) fn make_fit(
+        &self,
+        tables: Tables<'_>,
+        inserts: Vec<RowEdit>,
+    ) -> (Vec<RowEdit>, Vec<Deferred>) {
+        let (mut named, others): (Vec<_>, _) =
+            inserts.into_iter().partition(|it| self.has(tables, it));
+        let (others, deferred) = make_fit(tables.catalog(), others);
+        named.extend(others);
+        (named, deferred)
+    }
+
+    /// Has the draft's part for the audience name what it can, if all that it does is to bring rows back.
+    pub(super) fn name_in(&self, tables: Tables<'_>, draft: &mut Draft) {
+        let part_count = draft.parts.len();
+        let Some((audience, position)) = self.place else {
+            return;
         };
-        (self.is_admin || !rules.admins_write)
-            && (edit.old.is_none() || !rules.append)
-            && rules.author.is_none_or(is_own)
+        let part = draft.parts.get_mut(&audience);
+        let Some(part) = part.filter(|it| it.terms.purpose == WritePurpose::Restore(None)) else {
+            return;
+        };
+        let (mut ordinals, mut spelled_out) = (BTreeSet::new(), Vec::new());
+        for (change, read) in part.changes_and_reads() {
+            let (table, row) = row_of(tables, audience, change);
+            let is_an_insert = matches!(change, RowChange::Insert { .. });
+            match self
+                .ordinals
+                .get(&(Key::primary(table, &row), is_an_insert))
+            {
+                Some(&ordinal) => drop(ordinals.insert(ordinal)),
+                None => spelled_out.push((change.clone(), read.clone())),
+            }
+        }
+        if ordinals.is_empty() {
+            return;
+        }
+        let mut named = Vec::<Range<u32>>::new();
+        for &ordinal in &ordinals {
+            match named.last_mut().filter(|last| last.end == ordinal) {
+                Some(last) => last.end += 1,
+                None => named.push(ordinal..ordinal + 1),
+            }
+        }
+        (part.changes, part.terms.reads) = spelled_out.into_iter().unzip();
+        part.terms.purpose = WritePurpose::Undo(Undone {
+            position,
+            named,
+            padding: vec![0; Restored::padding_for(ordinals.len(), part_count)],
+        });
     }
 }
 
 /// What an audience still lacks.
 #[derive(Default)]
 struct Missing {
+    /// The inserts and the updates that the user may make.
     rows: Vec<RowEdit>,
     references: Vec<RowEdit>,
-    /// How many records no longer fit the schema.
-    unconvertible: usize,
-    /// How many rows or references had come back, and have been taken away again.
-    gone_again: usize,
+    recorded: Recorded,
+    /// How many others there are: those that are not hers to make, do not fit the schema or have lost their rows.
+    out_of_reach: usize,
     /// That the other rows are back, and that the references are as they are shown.
     assumptions: Assumptions,
 }
@@ -97,12 +177,11 @@ struct Missing {
 /// Plans the writes that bring back what a write deleted.
 pub struct UndoPlanner<'a> {
     tables: Tables<'a>,
-    entropy: &'a dyn Entropy,
 }
 
 impl<'a> UndoPlanner<'a> {
-    pub(crate) fn new(tables: Tables<'a>, entropy: &'a dyn Entropy) -> Self {
-        Self { tables, entropy }
+    pub(crate) fn new(tables: Tables<'a>) -> Self {
+        Self { tables }
     }
 
     /// Finds what `write` deleted, in one audience or in all that this device reads.
@@ -117,82 +196,19 @@ impl<'a> UndoPlanner<'a> {
             why: "this device has no record of rows that it deleted; sync first, and check that it is no older than the store's retention",
         };
         let (position, mut audiences) =
-            deletions::find_deletions(self.tables.connection(), self.entropy, write)?
-                .ok_or(unknown)?;
+            deletions::find(self.tables.connection(), write)?.ok_or(unknown)?;
         audiences.retain(|it| only.is_none_or(|only| only == *it));
-        let mut waived = BTreeMap::new();
-        for &audience in &audiences {
-            self.tables.complete_searches(audience)?;
-            waived.insert(audience, self.tables.waive_claims(audience, write)?);
-        }
         Ok(Undeleting {
             write,
             position,
             audiences: audiences.into_iter().collect(),
-            waived,
-            user: user.to_string().into(),
+            user,
             is_admin,
-            undecided: Vec::new(),
         })
     }
 
-    /// Where a delete is in the log, if this device still has its records.
-    pub fn position_of(&self, delete: WriteId) -> Result<Option<Position>> {
-        let found = deletions::find_deletions(self.tables.connection(), self.entropy, delete)?;
-        Ok(found.map(|(position, _)| position))
-    }
-
-    /// Whether a write in the log after `made_at` has brought back something that this undecided part does. If the
-    /// part applied as well, it would reverse whatever has been done to that since.
-    ///
-    /// An insert may lack values that later writes fill in. The records of its `delete` have them, if that is known.
-    pub fn is_overtaken(
-        &self,
-        (audience, part): (Audience, &OpenedPart),
-        made_at: Position,
-        delete: Option<Position>,
-    ) -> Result<bool> {
-        let returns = self.tables.returns_after(audience, made_at)?;
-        let mut changes = converted_changes(self.tables, audience, part)?;
-        if let Some(delete) = delete.filter(|_| returns.has_rows()) {
-            let inserted = |it: &RowChange| {
-                let key = self.tables.key_named_by(audience, it);
-                key.filter(|_| matches!(it, RowChange::Insert { .. }))
-            };
-            let keys: BTreeSet<_> = changes.iter().filter_map(inserted).collect();
-            let deleted = deletions::reversals(self.tables, audience, delete)?;
-            let whole = deleted.into_iter().flatten();
-            changes.extend(whole.filter(|it| inserted(it).is_some_and(|key| keys.contains(&key))));
-        }
-        Ok((changes.iter()).any(|it| returns.covers(self.tables, audience, it)))
-    }
-
-    /// Whether the writes from `first` on have brought back all of a lost part's rows, and one has gone again.
-    ///
-    /// A part that sets references does not count. A lost delete in another audience may have nulled them again,
-    /// and the part may be the undo of that one.
-    pub fn is_repeated_from(
-        &self,
-        (audience, part): (Audience, &OpenedPart),
-        first: Position,
-    ) -> Result<bool> {
-        let tables = self.tables;
-        let returns = tables.returns_after(audience, Position(first.0.saturating_sub(1)))?;
-        let mut is_gone_again = false;
-        for change in converted_changes(tables, audience, part)? {
-            let is_repeated = matches!(change, RowChange::Insert { .. })
-                && returns.covers(tables, audience, &change);
-            let named = tables.row_named_by(audience, &change);
-            let Some((table, like)) = named.filter(|_| is_repeated) else {
-                return Ok(false);
-            };
-            is_gone_again |= tables.row(table, &like)?.is_none();
-        }
-        Ok(is_gone_again)
-    }
-
     /// The writes that insert the audience's deleted rows again, to be queued in this order. A row
-    /// that is too large is left out, and so is one whose parent stays missing.
+    /// whose parent stays missing is left out.
     pub fn plan_reinsertion(
         &self,
         undo: &Undeleting,
@@ -200,16 +216,11 @@ impl<'a> UndoPlanner<'a> {
     ) -> Result<Vec<RestoreStep>> {
         let catalog = self.tables.catalog();
         let Missing {
-            mut rows,
+            rows,
+            recorded,
             mut assumptions,
             ..
         } = self.missing(undo, audience)?;
-        let format = self.tables.format_at(LATEST)?;
-        rows.retain(|edit| {
-            let table = &catalog.schema()[edit.table];
-            undo.may_make(table, edit)
-                && !edit.new.iter().any(|row| is_too_large(table, row, format))
-        });
         let (mut inserts, mut coming) = (Vec::new(), BTreeSet::new());
         for group in in_order(catalog, rows) {
             let rows = || {
@@ -229,8 +240,13 @@ impl<'a> UndoPlanner<'a> {
             }
         }
         null_missing_parents(self.tables, &mut inserts, &mut assumptions)?;
-        let (inserts, deferred) = make_fit(catalog, inserts);
-        Ok(steps_to_insert(catalog, inserts, deferred, assumptions))
+        let (inserts, deferred) = recorded.make_fit(self.tables, inserts);
+        Ok(steps_to_insert(
+            catalog,
+            inserts,
+            deferred,
+            (assumptions, recorded),
+        ))
     }
 
     /// The write that puts back the rows which the delete set aside in a circle. There is none if they
@@ -260,15 +276,13 @@ impl<'a> UndoPlanner<'a> {
     ) -> Result<Vec<RestoreStep>> {
         let (missing, mut updates) = (self.missing(undo, audience)?, Vec::new());
         for edit in missing.references {
-            if undo.may_make(&self.tables.catalog().schema()[edit.table], &edit)
-                && self.has_parents(&edit, |_| false)?
-            {
-                updates.push((bytes_of(&edit) + READ_BYTES, vec![edit]));
+            if self.has_parents(&edit, |_| false)? {
+                updates.push((Recorded::room_for(&edit), vec![edit]));
             }
         }
         Ok(steps_to_edit(
             in_writes(updates.into_iter()),
-            missing.assumptions,
+            (missing.assumptions, missing.recorded),
         ))
     }
 
@@ -286,12 +300,8 @@ impl<'a> UndoPlanner<'a> {
     /// How many of the audience's rows are still gone, or still have a nulled reference.
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience)?;
-        let in_conflicts = self.count_conflicts(undo, audience)?.0 + undo.waived_in(audience);
-        Ok(missing.rows.len()
-            + missing.references.len()
-            + missing.unconvertible
-            + missing.gone_again
-            + in_conflicts)
+        let in_conflicts = self.count_conflicts(undo, audience)?.0;
+        Ok(missing.rows.len() + missing.references.len() + missing.out_of_reach + in_conflicts)
     }
 
     /// How many rows the delete has set aside in the audience, and how many conflicts it has left.
@@ -306,86 +316,71 @@ impl<'a> UndoPlanner<'a> {
     }
 
     fn missing(&self, undo: &Undeleting, audience: Audience) -> Result<Missing> {
-        let (tables, mut missing) = (self.tables, Missing::default());
-        let mut returns = tables.returns_after(audience, undo.position)?;
-        for (_, part) in undo.undecided.iter().filter(|it| it.0 == audience) {
-            returns.add(tables, audience, converted_changes(tables, audience, part)?);
-        }
-        for change in deletions::reversals(self.tables, audience, undo.position)? {
-            let Some(change) = change else {
-                missing.unconvertible += 1;
+        let (tables, mut missing, mut seen) = (self.tables, Missing::default(), BTreeSet::new());
+        let back_since = match tables.rules_at(undo.position)?.deleted_rows_are_state {
+            true => BTreeSet::new(),
+            false => tables.keys_seen_again(audience, undo.position)?,
+        };
+        let reversible = "change IN ('delete', 'update', 'too long')";
+        for record in tables.unused_records(audience, undo.position, reversible) {
+            let record = record?;
+            let Ok(change) = record.reversal(tables, LATEST)? else {
+                missing.out_of_reach += 1;
                 continue;
             };
+            let Some(change) = change else { continue };
             let (table, row) = row_of(tables, audience, &change);
-            let edit = |old, new| RowEdit {
-                table: table.id,
-                old,
-                new: Some(new),
-            };
-            let shown = tables.row(table, &row)?;
-            let is_an_update = matches!(change, RowChange::Update { .. });
-            let is_gone_again = !is_an_update && shown.is_none() && returns.has_row(table, &row);
-            if shown.is_some() || is_an_update || is_gone_again {
-                missing
-                    .assumptions
-                    .add_row(audience, &Key::primary(table, &row));
+            let (key, shown) = (Key::primary(table, &row), tables.row(table, &row)?);
+            if !seen.insert((key.clone(), record.kind == Kind::Delete)) {
+                continue;
             }
-            match (change, shown) {
-                (RowChange::Insert { .. }, None) if is_gone_again => missing.gone_again += 1,
-                (RowChange::Insert { .. }, None) => missing.rows.push(edit(None, row)),
+            if shown.is_some() || record.kind == Kind::Update {
+                missing.assumptions.add_row(audience, &key);
+            }
+            let new = match (&change, &shown) {
                 (RowChange::Update { values, .. }, Some(old)) => {
-                    let mut new = old.clone();
-                    for (id, value) in values {
-                        if self.is_as_the_delete_left_it(table, &old, id)? {
-                            new[id] = value;
-                        }
-                    }
-                    let key = Key::primary(table, &old);
-                    let mut changed = (0..new.len()).filter(|&id| new[id] != old[id]);
-                    if new == old {
-                        continue;
-                    } else if changed.all(|id| returns.has_value(&key, &(id, new[id].clone()))) {
-                        missing.gone_again += 1;
-                    } else {
-                        missing.references.push(edit(Some(old), new));
-                    }
+                    Some(record.relinked(tables, (table, old), values)?)
                 }
-                (RowChange::Insert { .. }, Some(_))
-                | (RowChange::Update { .. }, None)
-                | (RowChange::Delete { .. }, _) => {}
+                // The row has been deleted or moved since, and may yet come back without its reference.
+                (RowChange::Update { .. }, None) => {
+                    missing.out_of_reach += 1;
+                    continue;
+                }
+                (_, Some(_)) => continue,
+                (_, None) => Some(row),
+            };
+            let edit = RowEdit {
+                table: table.id,
+                old: shown,
+                new,
+            };
+            let format = tables.format_at(LATEST)?;
+            let is_unsendable = |row: &Row| !record.is_state && is_too_large(table, row, format);
+            if edit.old == edit.new {
+                continue;
+            } else if !undo.may_make(table, &record, &edit)
+                || back_since.contains(&key)
+                || edit.new.iter().any(is_unsendable)
+            {
+                missing.out_of_reach += 1;
+                continue;
             }
+            missing.recorded.add(&record, key);
+            match edit.old {
+                None => missing.rows.push(edit),
+                Some(_) => missing.references.push(edit),
+            }
+        }
+        if tables
+            .unused_records(audience, undo.position, "change = 'missed'")
+            .next()
+            .is_some()
+        {
+            let missed = tables.missed_that_matter(audience, LATEST)?;
+            let own = missed.range((undo.position, 0)..=(undo.position, u32::MAX));
+            missing.out_of_reach += own.map(|it| it.1).sum::<usize>();
         }
         Ok(missing)
-    }
-
-    /// Whether the references that have this column are still NULL, or still have their defaults after
-    /// SET DEFAULT. Somebody may have chosen another parent meanwhile.
-    fn is_as_the_delete_left_it(&self, table: &Table, row: &Row, column: ColumnId) -> Result<bool> {
-        let references = || {
-            table
-                .references
-                .iter()
-                .filter(|it| it.columns.contains(&column))
-        };
-        let sets_default = references().any(|it| it.sets_default);
-        for &id in references().flat_map(|it| &it.columns).chain([&column]) {
-            let is_left = match table.columns[id].default.as_ref().filter(|_| sets_default) {
-                // The column's affinity may have turned a number into text, or the reverse.
-                Some(default) => {
-                    let same = format!(
-                        "SELECT ?1 IS ({default}) OR CAST(?1 AS TEXT) IS CAST(({default}) AS TEXT)"
-                    );
-                    self.tables
-                        .connection()
-                        .query_one(&same, [&row[id]], |it| it.get(0))?
-                }
-                None => row[id].is_null(),
-            };
-            if !is_left {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     /// Whether each parent that the edit needs is there, or `is_coming`. An inserted row can do without

@@ -17,6 +17,7 @@ use crate::{
     schema::{LATEST, Table, TableId},
     state::{
         changes::Bookmark,
+        deletions::carrying,
         lost::{Lost, sql_length},
         reference_history::{PageChain, ReferenceHistory},
         sql,
@@ -308,8 +309,10 @@ impl RunWriter {
                 self.write_history(rows, REFERENCE_HISTORY, self.horizon, room)
             }
             Section::Deletions => {
-                let select = crate::state::deletions::select_for_a_checkpoint(self.audience);
-                self.write_history(rows, &select, from, room)
+                let select = carrying::select_changed(self.audience, self.from);
+                // A record can change long after its position, and the first of all has none.
+                self.last.get_or_insert_with(|| vec![0.into(), 0.into()]);
+                self.write_history(rows, &select, Position::START, room)
             }
             Section::Versions => match self.from {
                 None => versions::write_all(rows, self.audience, &mut self.last_version, room),
@@ -438,13 +441,8 @@ impl RunWriter {
             .unwrap_or_else(|| vec![sql(after).into(), i64::MAX.into()]);
         let mut select = rows.connection().prepare_cached(select)?;
         let params = (self.audience.to_string(), &last[0], &last[1], sql(bound));
-        let mut place = Vec::new();
         for record in select.query_and_then(params, read_row)? {
             let record = record?;
-            // A loaded record of a deleted row can have the place of one that this checkpoint makes.
-            if std::mem::replace(&mut place, record[..2].to_vec()) == place {
-                continue;
-            }
             room.block.push(false, &record);
             if room.is_full() {
                 self.last = Some(record);

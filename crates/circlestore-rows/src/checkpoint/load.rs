@@ -150,17 +150,12 @@ impl SectionLoader {
             (Section::ReferenceHistory, [Blob(body)]) if is_store => {
                 self.extend_reference_history(rows, (position, ordinal), body)
             }
-            (Section::Conflicts | Section::Lost | Section::Deletions, _)
-                if position <= self.held_through()? =>
-            {
-                Ok(())
+            (Section::Conflicts | Section::Lost, _) if position <= self.held_through()? => Ok(()),
+            (Section::Deletions, _) => {
+                let (held_through, unix_ms) = (self.held_through()?, rows.unix_ms());
+                let mut target = rows.load_target();
+                (target.filing(self.audience, self.through)).load(values, held_through, unix_ms)
             }
-            (Section::Deletions, _) => crate::state::deletions::load_deletion(
-                rows.tables(),
-                self.audience,
-                (position, ordinal),
-                rest,
-            ),
             (Section::Lost, _)
                 if position
                     <= Lost(rows.connection())

@@ -31,7 +31,7 @@ pub(super) enum Section {
     Numbers,
     /// The body of a page.
     ReferenceHistory,
-    /// The other columns of `circlestore_deletions`.
+    /// [Records of deleted rows](crate::state::deletions::carrying). Unlike the other histories, these can change.
     Deletions,
     /// A table, the key of one of its rows, and that row's version.
     Versions,

@@ -1,7 +1,5 @@
 //! Folding the log's entries: verdicts that are final, and the state that every reader shares.
 
-use std::collections::BTreeMap;
-
 use circlestore_protocol::{Audience, Position};
 
 use super::{
@@ -9,15 +7,14 @@ use super::{
     permission::Writer, undo::Effect, verdict,
 };
 use crate::{
-    Entropy, Error, LossDetail, OpenedPart, Result, RowChange, Verdicts,
+    Entropy, Error, LossDetail, OpenedPart, Result, Verdicts,
     key::Key,
-    schema::{Roles, Table},
+    schema::Table,
     state::{
         changes::Changes,
         conflicts::{self, Conflict, NewConflicts, Origin},
         deleted_parents::DeletedParents,
-        deleted_since::Deleter,
-        deletions::Deletions,
+        deletions::Filing,
         digest::Digests,
         edit::RowEdit,
         reference_history::{Gone, ReferenceHistory},
@@ -88,6 +85,14 @@ impl Folding<'_> {
             if part.terms.needs_rows && undo.effects.iter().any(may_miss_a_row) {
                 return Ok(None);
             }
+            // What it files then depends on conflicts, which it or a later write may be hiding.
+            let tables = confirmed.fold.tables;
+            if !part.terms.purpose.restored().is_empty() && tables.has_missed_deletes(audience)?
+                || audience != Audience::Store
+                    && undo.may_have_missed(&confirmed.fold, audience, part)
+            {
+                return Ok(None);
+            }
             // The device's earlier writes may have lost since this one was shown.
             if confirmed.fold.has_lost_at_great_cost(audience)? {
                 return Ok(None);
@@ -103,8 +108,7 @@ impl Folding<'_> {
             // deletes.
             if let Some(part) = unseen.remove(&effect.audience).flatten() {
                 effect.complete(&confirmed.fold, part)?;
-                confirmed.note_missed_deletes(effect.audience, part, &effect.merged)?;
-                confirmed.note_returns(effect.audience, part, &effect.merged)?;
+                confirmed.follow_applied(effect.audience, part, &effect.merged)?;
             }
             confirmed.adopt(effect)?;
         }
@@ -159,8 +163,8 @@ impl Folding<'_> {
 pub(super) struct Confirmed<'a> {
     pub(super) fold: Fold<'a>,
     pub(super) origin: Origin,
-    /// It dates the record of deleted rows, which is this device's own.
-    clock: &'a dyn Entropy,
+    /// It dates the records of deleted rows, for this device alone.
+    pub(super) clock: &'a dyn Entropy,
     digests: &'a mut Digests,
     changes: &'a mut Changes,
     /// Read when the first circle needs them.
@@ -193,9 +197,7 @@ impl Confirmed<'_> {
         });
         match verdict(applied)? {
             Ok((applied, merged)) => {
-                self.note_missed_deletes(audience, &applied, &merged)?;
-                self.note_returns(audience, &applied, &merged)?;
-
+                self.follow_applied(audience, &applied, &merged)?;
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
             }
@@ -241,55 +243,13 @@ impl Confirmed<'_> {
         }
     }
 
-    fn note_returns(&self, audience: Audience, part: &OpenedPart, merged: &Merged) -> Result<()> {
-        (self.fold.tables).note_returns(audience, self.origin, &part.terms, &merged.edits, || {
-            self.clock.unix_ms()
-        })
-    }
-
-    /// Notes the rows that a circle's part has applied a delete to, and that were already set aside.
-    fn note_missed_deletes(
-        &self,
-        audience: Audience,
-        part: &OpenedPart,
-        merged: &Merged,
-    ) -> Result<()> {
-        let is_a_delete = |change: &&RowChange| matches!(change, RowChange::Delete { .. });
-        if audience == Audience::Store
-            || merged.is_a_move
-            || !part.changes.iter().any(|it| is_a_delete(&it))
-        {
-            return Ok(());
+    pub(super) fn filing(&mut self, audience: Audience) -> Filing<'_> {
+        Filing {
+            tables: self.fold.tables,
+            audience,
+            digest: self.digests.of(audience),
+            at: self.origin.position,
         }
-        let (tables, mut missed) = (self.fold.tables, BTreeMap::new());
-        if let Ok(part) = verdict(self.fold.translated(audience, part))? {
-            for change in part.changes.iter().filter(is_a_delete) {
-                let named = verdict(self.fold.check_shape(audience, change))?;
-                missed
-                    .extend(named.map(|(table, row)| (Key::primary(table, &row), change.clone())));
-            }
-        }
-        for edit in &merged.edits {
-            if let Some(row) = &edit.old {
-                missed.remove(&Key::primary(&tables.catalog().schema()[edit.table], row));
-            }
-        }
-        if missed.is_empty() {
-            return Ok(());
-        }
-        // Only write rules ask for the roles.
-        let has_rules = (tables.catalog().schema()).has_write_rules_at(self.origin.position);
-        let is_manager = has_rules && self.fold.manages(audience)?;
-        let deleter = Deleter::Known {
-            roles: Roles {
-                is_admin: self.fold.writer.is_admin,
-                is_manager,
-            },
-            restates: part.terms.restates && is_manager,
-        };
-        tables.note_missed(audience, self.origin, missed, deleter, || {
-            self.clock.unix_ms()
-        })
     }
 
     /// Follows the store's deaths in an audience where the write has no part, or its part lost.
@@ -348,16 +308,16 @@ impl Confirmed<'_> {
     }
 
     /// The store rows that this write deleted and that these keys lead to, as JSON lists.
-    fn deleted_parents(&mut self, keys: Vec<Key>) -> Result<Vec<String>> {
+    fn deleted_parents(&mut self, audience: Audience, keys: Vec<Key>) -> Result<Vec<String>> {
         let (tables, position) = (self.fold.tables, self.origin.position);
         if self.remains.is_none() && !keys.is_empty() {
             self.remains = Some(DeletedParents::at(tables, position)?);
         }
-        Ok(self
-            .remains
-            .as_ref()
+        let (lists, large) = (self.remains.as_ref())
             .map(|remains| remains.parents(tables, position, keys))
-            .unwrap_or_default())
+            .unwrap_or_default();
+        self.file_large_parents(audience, large)?;
+        Ok(lists)
     }
 
     /// Brings the digest and the journal of changed keys level with edits that have
@@ -412,7 +372,7 @@ impl Confirmed<'_> {
         }
         let connection = self.fold.tables.connection();
         let catalog = self.fold.tables.catalog();
-        let parents = self.deleted_parents(std::mem::take(&mut merged.wanted_parents))?;
+        let parents = self.deleted_parents(audience, std::mem::take(&mut merged.wanted_parents))?;
         // The conflicts of a circle that is catching up are not news, and may be very many.
         if self.fold.later.is_none() && !merged.conflicts.is_empty() {
             let Origin {
@@ -426,16 +386,7 @@ impl Confirmed<'_> {
             });
         }
         self.account_for(audience, &merged.edits)?;
-
-        if !merged.is_a_move {
-            let deletions = Deletions {
-                edits: &merged.edits,
-                set_aside: &merged.set_aside,
-                has_nulled: merged.has_nulled,
-            };
-            (self.fold.tables)
-                .note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())?;
-        }
+        self.file_deletions(audience, &merged)?;
         let conflicts = (std::mem::take(&mut merged.conflicts), parents);
         conflicts::record(
             connection,

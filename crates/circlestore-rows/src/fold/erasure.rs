@@ -41,6 +41,9 @@ impl Folding<'_> {
                 self.erased.insert(table.id);
             }
         }
+        let mut confirmed = self.confirmed(origin, false, false);
+        let erased = confirmed.filing(audience).erase_dropped()?;
+        self.erased.extend(erased);
         ReferenceHistory(self.tables.connection()).record(origin, &[], &deaths, std::iter::empty())
     }
 }

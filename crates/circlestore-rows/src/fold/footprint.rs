@@ -45,7 +45,7 @@ enum Subject<'a> {
     Parent(&'a Key),
     /// A value of the table's unique key with this index.
     Unique(usize, &'a Key),
-    /// The conflicts that one write left in one audience.
+    /// The conflicts and the records of deleted rows that one write left in one audience.
     Conflicts(Audience, Position),
     /// Whether an earlier write of this device holds.
     Outcome(WriteId),
@@ -89,11 +89,6 @@ impl Access {
     /// What a write has if it may have inserted or deleted the row with this referenced value.
     pub(crate) fn changing_parent(value: &Key) -> Self {
         Self::new(&Subject::Parent(value), Mode::Change)
-    }
-
-    /// What overlaps the writes that restore or dismiss conflicts.
-    pub(crate) fn to_all_conflicts() -> Self {
-        Self::new(&Subject::AllConflicts, Mode::Change)
     }
 
     /// A number that stands for it, for an index.
@@ -206,6 +201,11 @@ impl Fold<'_> {
     pub(super) fn note_conflicts(&self, audience: Audience, position: Position) {
         self.note(Subject::Conflicts(audience, position), Mode::Change);
         self.note(Subject::AllConflicts, Mode::Read);
+    }
+
+    /// The fold has asked whether there are any conflicts.
+    pub(super) fn note_all_conflicts(&self) {
+        self.note(Subject::AllConflicts, Mode::Change);
     }
 
     pub(super) fn note_dependency(&self, earlier: WriteId) {

@@ -19,6 +19,7 @@ mod agenda;
 mod confirmed;
 mod dropped;
 mod erasure;
+mod filing;
 mod folding;
 mod footprint;
 mod lagging;
@@ -36,6 +37,7 @@ mod row_size;
 mod shape;
 pub(crate) mod tentative;
 mod undo;
+mod undone;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -217,6 +219,10 @@ impl<'a> Fold<'a> {
         let is_unknown = is_a_refill && !self.rules()?.rows_are_bounded
             || part.is_some_and(OpenedPart::has_additions)
                 && !self.tables.rules_at(self.position)?.parts_have_additions;
+        let is_an_undo =
+            part.is_some_and(|it| matches!(it.terms.purpose, crate::WritePurpose::Undo(_)));
+        let is_unknown = is_unknown
+            || is_an_undo && !self.tables.rules_at(self.position)?.deleted_rows_are_state;
         Ok(part.filter(|_| !is_unknown))
     }
 
@@ -302,11 +308,13 @@ impl<'a> Fold<'a> {
         reach: &Reach,
     ) -> Result<Merged> {
         let named = self.named_changes(audience, part)?;
+        let undone = self.undone_changes(audience, part)?;
         let mut merge = RowMerge::new(*self, audience, &part.terms, reach)?;
         let changes = part
             .changes
             .iter()
-            .chain(named.iter().flatten().map(|it| &it.0));
+            .chain(named.iter().flatten().map(|it| &it.0))
+            .chain(undone.iter().map(|it| &it.change));
         changes
             .filter_map(|change| self.tables.catalog().schema().table(change.table()))
             .try_for_each(|table| merge.permit_table(table))?;
@@ -321,6 +329,7 @@ impl<'a> Fold<'a> {
                 )?;
             }
         }
+        (undone.into_iter()).try_for_each(|it| merge.apply(&it.change, it.source, &it.read))?;
         merge.permit_new_parents()?;
         merge.settle_references(store_deaths)?;
         merge.permit_resolving(&part.terms.purpose)?;

@@ -118,6 +118,8 @@ pub(super) enum Source {
     /// It puts back a row that was set aside. Each reader takes the row from its own conflicts, and
     /// has judged it when it was first written.
     KeptRow,
+    /// It puts back what the write's author has deleted herself. Each reader takes that from its own records.
+    Deleter,
 }
 
 impl Fold<'_> {
@@ -150,6 +152,7 @@ impl RowMerge<'_> {
         stored: Option<&Row>,
     ) -> Result<()> {
         match change {
+            _ if source == Source::Deleter => Ok(()),
             RowChange::Insert { .. } if source == Source::KeptRow => Ok(()),
             RowChange::Insert { .. } => self.permit_values(table, row.iter().enumerate()),
             RowChange::Update { values, .. } => {
@@ -221,7 +224,13 @@ impl RowMerge<'_> {
                 (self.fold.tables).kept(self.audience, position, &(0..end))
             };
             let conflicts = self.reach.read(&self.fold, self.audience, kept)?;
-            let is_left = |it: &&Kept| it.is_a_former_row() && !purpose.names(position, it.ordinal);
+            let now = self.fold.position;
+            let deleted = (self.fold.tables).deleted_since(self.audience, position, now)?;
+            let is_left = |it: &&Kept| {
+                it.is_a_former_row()
+                    && !purpose.names(position, it.ordinal)
+                    && !deleted.contains(&it.ordinal)
+            };
             for conflict in conflicts.iter().filter(is_left) {
                 // Whose row it is can be told by the older rules even if it cannot be restored.
                 let by = Redoing::Folding(self.fold.position, StoreFormat::FIRST);

@@ -31,8 +31,9 @@ pub(super) struct Reach {
 impl Reach {
     pub(super) fn of(part: &OpenedPart) -> Self {
         // An empty part is how a circle follows the store's deletes, which it may not refuse.
-        let is_empty = part.changes.is_empty() && part.terms.purpose.resolved().is_empty();
-        let rows = part.changes.len() + part.terms.purpose.named_rows();
+        let purpose = &part.terms.purpose;
+        let rows = part.changes.len() + purpose.named_rows() + purpose.undone_rows();
+        let is_empty = rows == 0 && purpose.resolved().is_empty();
         let free = match is_empty {
             true => usize::MAX,
             false => FREE_ROWS.saturating_add(rows.saturating_mul(ROWS_FOR_A_CHANGE)),

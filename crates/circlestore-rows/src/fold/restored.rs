@@ -17,7 +17,14 @@ pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> 
             Err(Loss::Malformed
                 .because("a restore has too little padding for the rows that it names"))
         }
+        WritePurpose::Undo(undone)
+            if undone.padding.len() < Restored::padding_for(purpose.undone_rows(), part_count) =>
+        {
+            Err(Loss::Malformed
+                .because("an undo has too little padding for the rows that it names"))
+        }
         WritePurpose::Restore(_)
+        | WritePurpose::Undo(_)
         | WritePurpose::Edit
         | WritePurpose::Dismiss(_)
         | WritePurpose::Refill
@@ -27,7 +34,7 @@ pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> 
 
 impl Fold<'_> {
     /// One item for each named conflict, in order. It is `None` where a migration has dropped all
-    /// that there was.
+    /// that there was, or a write has deleted the row since.
     pub(super) fn named_changes(
         &self,
         audience: Audience,
@@ -43,6 +50,7 @@ impl Fold<'_> {
             || Loss::Malformed.because("a restore names conflicts that it cannot restore");
         let (mut changes, mut next) = (Vec::new(), 0);
         let by = Redoing::Folding(self.position, self.tables.format_at(self.position)?);
+        let deleted = (self.tables).deleted_since(audience, *position, self.position)?;
         for ordinals in named {
             // Each conflict is read once at most, so the work is bounded by what the audience
             // holds.
@@ -55,6 +63,10 @@ impl Fold<'_> {
                 return Err(malformed());
             }
             for conflict in kept {
+                if deleted.contains(&conflict.ordinal) {
+                    changes.push(None);
+                    continue;
+                }
                 let redo = conflict.redo(self.tables, by)?.map_err(|_| malformed())?;
                 let source = match conflict.is_a_former_row() {
                     true => Source::KeptRow,

@@ -86,6 +86,10 @@ impl Folding<'_> {
                 last = audience.to_string();
             }
         }
+        if catalog.schema().cut_at(position).next().is_some() {
+            let with_records = self.tables.circles_with_records()?;
+            circles.extend(with_records.iter().filter_map(|it| it.circle()));
+        }
         // A rebuilt table is still empty, and the circles that it will hold have been found above.
         if let Some((origin, deaths)) =
             ReferenceHistory(self.tables.connection()).deaths_at(position)?

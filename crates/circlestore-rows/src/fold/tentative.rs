@@ -6,10 +6,10 @@ use circlestore_protocol::{Audience, WriteId};
 
 use super::{
     Access, Fold, FoldInput, LaterWrites, ShownRows, Undo, depends_on, footprint::WriteFootprint,
-    permission::Writer, undo::Effect, verdict,
+    undo::Effect, verdict,
 };
 use crate::{
-    Loss, LossDetail, OpenedPart, Result, RowChange, Verdicts,
+    Loss, LossDetail, OpenedPart, Result, Verdicts,
     schema::LATEST,
     state::{reference_history::Gone, tables::Tables},
 };
@@ -67,24 +67,6 @@ pub(crate) fn try_out(tables: Tables<'_>, write: &FoldInput<'_>) -> Result<Verdi
     Ok(verdicts)
 }
 
-/// An undecided part's changes under today's schema. They are left as they are if they cannot be converted.
-pub(crate) fn converted_changes(
-    tables: Tables<'_>,
-    audience: Audience,
-    part: &OpenedPart,
-) -> Result<Vec<RowChange>> {
-    let fold = Fold {
-        tables,
-        position: LATEST,
-        orphan_rule: false,
-        writer: Writer::NOBODY,
-        later: None,
-        footprint: None,
-    };
-    let converted = verdict(fold.translated(audience, part))?;
-    Ok(converted.as_deref().unwrap_or(part).changes.clone())
-}
-
 /// The tables in which the tentative writes are.
 pub(crate) fn shown(tables: Tables<'_>) -> ShownRows<'_> {
     ShownRows(tables)
@@ -115,6 +97,7 @@ impl Fold<'_> {
                 Ok(effect) => {
                     deaths.extend(effect.merged.deaths.iter().cloned());
                     undo.push(effect);
+                    part.map_or(Ok(()), |it| undo.mark_undone(self.tables, audience, it))?;
                 }
                 Err(failure) => {
                     undo.take_off(self.tables)?;

@@ -1,12 +1,15 @@
 //! What a tentative write has done to the tables. That is enough to take it off again, and enough to
 //! confirm it where it is, without touching its rows or the writes on top of it.
 
+use std::{collections::BTreeSet, ops::Range};
+
 use circlestore_protocol::{Audience, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{Fold, FoldInput, merge::Merged};
 use crate::{
-    Error, OpenedPart, PartConditions, Result, RowChange, Value,
+    Error, OpenedPart, PartConditions, Result, RowChange, Value, WritePurpose,
+    key::Key,
     state::{
         conflicts::{self, Conflict},
         edit::RowEdit,
@@ -30,6 +33,9 @@ pub struct Undo {
     pub(super) request: [u8; 16],
     /// In the order in which they happened.
     pub(super) effects: Vec<Effect>,
+    /// The records of deleted rows that it has marked as used.
+    undone: Vec<(Audience, Position, Range<u32>)>,
+    spilled: Vec<()>,
 }
 
 /// What a write has done in one audience.
@@ -48,8 +54,26 @@ impl Undo {
     pub(super) fn new(request: [u8; 16]) -> Self {
         Self {
             request,
-            effects: Vec::new(),
+            ..Self::default()
         }
+    }
+
+    /// Marks the records that an applied part names, so that no later write of this device uses them. Such a
+    /// write is folded like any other when the log confirms it.
+    pub(super) fn mark_undone(
+        &mut self,
+        tables: Tables<'_>,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Result<()> {
+        if let WritePurpose::Undo(undone) = &part.terms.purpose {
+            self.request = NO_REQUEST;
+            for ordinals in &undone.named {
+                tables.set_undoing(audience, (undone.position, ordinals), true)?;
+                (self.undone).push((audience, undone.position, ordinals.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// Adds what the write has done in one more audience.
@@ -66,7 +90,28 @@ impl Undo {
         self.effects.push(effect);
     }
 
+    /// Whether one of the part's deletes may have found no row.
+    pub(super) fn may_have_missed(
+        &self,
+        fold: &Fold<'_>,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> bool {
+        let schema = fold.tables.catalog().schema();
+        let effects = self.effects.iter().filter(|it| it.audience == audience);
+        let key = |it: &RowEdit| Some(Key::primary(&schema[it.table], it.deleted()?));
+        let found = BTreeSet::from_iter(effects.flat_map(|it| &it.merged.edits).filter_map(key));
+        let mut deletes = (part.changes.iter()).filter(|it| matches!(it, RowChange::Delete { .. }));
+        deletes.any(|it| {
+            let named = fold.check_shape(audience, it);
+            !named.is_ok_and(|(table, row)| found.contains(&Key::primary(table, &row)))
+        })
+    }
+
     pub(super) fn take_off(&self, tables: Tables<'_>) -> Result<()> {
+        for (audience, position, ordinals) in &self.undone {
+            tables.set_undoing(*audience, (*position, ordinals), false)?;
+        }
         for effect in self.effects.iter().rev() {
             if !effect.merged.edits.iter().all(|edit| tables.fits(edit)) {
                 return Err(Error::Damaged("outbox"));
@@ -139,6 +184,7 @@ impl Effect {
         let omits_inserts = !merged.has_nulled
             && !fold.may_translate(part)
             && part.terms.purpose.restored().is_empty()
+            && part.terms.purpose.undone_rows() == 0
             && merged.edits.iter().filter(|it| is_insert(it)).count() == inserts(part).count();
         for edit in &mut merged.edits {
             if let (true, None, Some(row)) = (omits_inserts, &edit.old, &mut edit.new) {

@@ -1,14 +1,17 @@
 //! The ways in to the other folders. Each lends one of them the state that it needs, and no more.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use circlestore_protocol::{Audience, CircleId, Hash, Position, StoreFormat, UserId, WriteId};
 use rusqlite::Connection;
 
 use crate::{
-    Access, ConflictResolver, Draft, Error, FirstRows, FoldInput, GuardRules, LaterWrites,
-    LogDescriber, Losses, NewConflicts, Originals, RestorePlanner, Result, ResultSet, Rows,
-    Sequences, ShownRows, TableSet, Tentative, Undo, UndoPlanner, Value, Verdicts,
+    ConflictResolver, Draft, Error, FirstRows, FoldInput, GuardRules, LaterWrites, LogDescriber,
+    Losses, NewConflicts, Originals, RestorePlanner, Result, ResultSet, Rows, Sequences, ShownRows,
+    TableSet, Tentative, Undo, UndoPlanner, Value, Verdicts,
     capture::{
         authorizer::StatementOrigin,
         dependencies, draft, moving, plain_copy, reads,
@@ -23,12 +26,14 @@ use crate::{
     state::{
         catalog::Catalog,
         changes::{self, Bookmark},
-        deletions,
+        deletions::{
+            Filing,
+            forgetting::{self, Expired},
+        },
         digest::{self, Digests},
         formats,
         index_edits::UnsortedEdits,
         reference_history,
-        renewals::Covered,
         tables::Tables,
     },
 };
@@ -57,12 +62,12 @@ impl Rows {
 
     /// How long deleted rows are kept for an undo, in milliseconds.
     pub fn retention_ms(&self) -> Result<i64> {
-        deletions::retention_ms(&self.connection)
+        forgetting::retention_ms(&self.connection)
     }
 
     /// Says how long the store's relays keep every write.
     pub fn set_retention(&self, seconds: u32) -> Result<()> {
-        deletions::set_retention(&self.connection, seconds)
+        forgetting::set_retention(&self.connection, seconds)
     }
 
     /// The store's format at a position, as [`set_formats`](Self::set_formats) gave it. Until that
@@ -127,7 +132,7 @@ impl Rows {
 
     /// Plans the writes that bring back what a write deleted.
     pub fn undo_planner(&self) -> UndoPlanner<'_> {
-        UndoPlanner::new(self.tables(), &*self.entropy)
+        UndoPlanner::new(self.tables())
     }
 }
 
@@ -516,23 +521,26 @@ impl Rows {
             .next_changes(&self.connection, audience, bookmark)
     }
 
-    /// Forgets some of the deleted rows that are more than a week old, by this device's clock.
-    pub fn forget_old_deletions(&self) -> Result<()> {
-        self.forget_old_deletions_beneath(None)
+    /// Each audience that has records of deleted rows, with those that are older than the retention by this
+    /// device's clock.
+    pub fn expired_deletions(&self) -> Result<BTreeMap<Audience, Option<Expired>>> {
+        forgetting::expired(&self.connection, self.entropy.unix_ms())
     }
 
-    /// The same, while the `later` tentative writes are in the tables. Those are taken off that change a row
-    /// or a conflict for whose sake a record may have to stay, since they may yet lose.
-    pub fn forget_old_deletions_beneath(&self, later: Option<&dyn LaterWrites>) -> Result<()> {
-        let uncover = |covered| {
-            let access = match covered {
-                Covered::Row(key) => Access::changing_row(&key),
-                Covered::Conflicts => Access::to_all_conflicts(),
-            };
-            let rows = tentative::shown(self.tables());
-            later.map_or(Ok(()), |it| it.make_way(rows, &[access]).map(drop))
-        };
-        deletions::forget_old_deletions(self.tables(), &*self.entropy, &uncover)
+    /// Whether [`forget_deletions`](Self::forget_deletions) would have anything to do.
+    pub fn has_deletions_from(&self, audience: Audience, through: Position) -> Result<bool> {
+        self.tables().has_records_from(audience, through)
+    }
+
+    /// Follows the write at `position`, which forgets the audience's deleted rows up to `through`. The audience
+    /// must have reached `position`, and tentative writes must be undone.
+    pub fn forget_deletions(
+        &mut self,
+        audience: Audience,
+        position: Position,
+        through: Position,
+    ) -> Result<()> {
+        self.folding().forget_deletions(audience, position, through)
     }
 
     /// The digest of an audience's confirmed state. For a loading circle, of its state so far.
@@ -601,6 +609,10 @@ impl Rows {
         &self.catalog
     }
 
+    pub(crate) fn unix_ms(&self) -> u64 {
+        self.entropy.unix_ms()
+    }
+
     pub(crate) fn searches(&self) -> &Searches {
         &self.searches
     }
@@ -634,6 +646,16 @@ pub(crate) struct LoadTarget<'a> {
 impl<'a> LoadTarget<'a> {
     pub(crate) fn digest(&mut self, audience: Audience) -> &mut digest::Sum {
         self.digests.of(audience)
+    }
+
+    /// For the audience's records of deleted rows, as they are at `at`.
+    pub(crate) fn filing(&mut self, audience: Audience, at: Position) -> Filing<'_> {
+        Filing {
+            tables: self.tables,
+            audience,
+            digest: self.digests.of(audience),
+            at,
+        }
     }
 
     pub(crate) fn index_edits(&mut self) -> &mut UnsortedEdits {

@@ -1,7 +1,5 @@
 //! Installing, changing and removing the schema.
 
-use std::collections::BTreeSet;
-
 use circlestore_protocol::{Audience, Position};
 use rusqlite::config::DbConfig;
 
@@ -9,7 +7,7 @@ use crate::{
     Result, Rows,
     local::create_planned,
     schema::{Schema, quote, search},
-    state::{catalog::INSTALLING, deletions, sql},
+    state::{catalog::INSTALLING, sql},
 };
 
 /// How many more threads SQLite may use to sort an index.
@@ -80,9 +78,13 @@ impl Rows {
         self.connection.execute(save, [schema.encode()])?;
         self.list_circle_migrations(schema)?;
         self.load_catalog()?;
-        let mut erased = BTreeSet::new();
-        deletions::erase_dropped_deletions(self.tables(), &mut erased)?;
-        self.fold.note_erased(erased);
+        let circles = self.tables().circles_with_records()?;
+        for audience in circles.into_iter().chain([Audience::Store]) {
+            let mut target = self.load_target();
+            let mut filing = target.filing(audience, schema.latest_position());
+            let erased = filing.erase_dropped_legacy()?;
+            self.fold.note_erased(erased);
+        }
         Ok(())
     }
 

@@ -219,7 +219,7 @@ impl Rows {
     fn load_catalog(&mut self) -> Result<()> {
         self.ignore_changes();
         self.catalog = Arc::new(Catalog::load(&self.connection)?);
-        self.sandbox.state().use_schema(self.catalog.schema());
+        self.sandbox.state().use_catalog(&self.catalog);
         self.local_tables = LocalTables::load(&self.connection)?;
         self.searches = Searches::load(&self.connection, &self.catalog, &self.sandbox.progress())?;
         let rows = self.searches.touches(self.catalog.schema());

@@ -171,6 +171,19 @@ pub(crate) fn row_content(table: &Table, position: Position, row: &Row) -> Strin
     object.finish()
 }
 
+/// Some of a row's values as a JSON object of columns.
+pub(crate) fn values_content(
+    table: &Table,
+    position: Position,
+    values: &[(ColumnId, Value)],
+) -> String {
+    let mut object = JsonObject::new();
+    for (id, value) in values {
+        object.add(&table.columns[*id].name_at(position), value);
+    }
+    object.finish()
+}
+
 /// A change as a JSON object of columns. Values that fit no column are named by their place: `#0`,
 /// `#1`, ...
 pub(crate) fn content(

@@ -22,9 +22,7 @@ use crate::{
 
 /// The most bytes of parents that one conflict keeps. A checkpoint can carry a record of several
 /// times that.
-pub(super) const LIST_BYTES: usize = 8 * limits::WRITE_BYTES;
-/// A deleted row whose content is no longer than this fits in such a list.
-pub(super) const LARGE_BYTES: usize = LIST_BYTES / 2;
+const LIST_BYTES: usize = 8 * limits::WRITE_BYTES;
 
 #[derive(Default)]
 pub(crate) struct DeletedParents {
@@ -51,13 +49,14 @@ impl DeletedParents {
         self.rows.push((table, row));
     }
 
-    /// The rows that have these keys, and their own deleted parents, as JSON lists.
+    /// The rows that have these keys, and their own deleted parents, as JSON lists. Beside them are those
+    /// that are too large for a list.
     pub(crate) fn parents(
         &self,
         tables: Tables<'_>,
         position: Position,
         mut wanted: Vec<Key>,
-    ) -> Vec<String> {
+    ) -> (Vec<String>, Vec<(TableId, Row)>) {
         let mut found = BTreeSet::new();
         while let Some(key) = wanted.pop() {
             if let Some(&index) = self.by_key.get(&key).filter(|&&index| found.insert(index)) {
@@ -69,7 +68,7 @@ impl DeletedParents {
                 ));
             }
         }
-        let mut lists = Vec::<String>::new();
+        let (mut lists, mut large) = (Vec::<String>::new(), Vec::new());
         for (table, row) in found.into_iter().map(|index| &self.rows[index]) {
             let table = &tables.catalog().schema()[*table];
             let (name, content) = (
@@ -82,11 +81,12 @@ impl DeletedParents {
                     list.extend([",", &parent])
                 }
                 // A checkpoint might not be able to carry a conflict that kept it.
-                _ if parent.len() > LIST_BYTES => {}
+                _ if parent.len() > LIST_BYTES => large.push((table.id, row.clone())),
                 _ => lists.push(parent),
             }
         }
-        lists.into_iter().map(|list| format!("[{list}]")).collect()
+        let lists = lists.into_iter().map(|list| format!("[{list}]"));
+        (lists.collect(), large)
     }
 }
 

@@ -1,5 +1,5 @@
-//! An audience's digest: a hash of the set of its confirmed rows, versions and conflicts, kept up
-//! row by row, and of the chain of its lost parts. The store's also covers the schema's history and
+//! An audience's digest: a hash of the set of its confirmed rows, versions, conflicts and deleted rows,
+//! kept up row by row, and of the chain of its lost parts. The store's also covers the schema's history and
 //! the reference history. Beside that, a checkpoint carries only the authors' sequence numbers.
 //!
 //! It is LtHash (Lewi, Kim, Maykov and Weis, 2019): each element's hash is expanded to 1,024 lanes
@@ -14,6 +14,7 @@ use rusqlite::{Connection, OptionalExtension};
 use super::{
     catalog::Catalog,
     conflicts,
+    deletions::Record,
     edit::RowEdit,
     lost::{LossLink, Lost},
     lost_migrations::hashed_conflict,
@@ -82,6 +83,14 @@ impl Sum {
 
     pub(crate) fn remove_conflict(&mut self, row: &Row) {
         self.count(Sign::Minus, &pack(vec![b'c'], &hashed_conflict(row)));
+    }
+
+    pub(super) fn add_deleted(&mut self, record: &Record) {
+        (record.element()).inspect(|it| self.count(Sign::Plus, it));
+    }
+
+    pub(super) fn remove_deleted(&mut self, record: &Record) {
+        (record.element()).inspect(|it| self.count(Sign::Minus, it));
     }
 
     pub(crate) fn add_row(&mut self, catalog: &Catalog, table: TableId, row: &Row) {
@@ -257,6 +266,9 @@ pub(crate) fn recompute_digest(tables: Tables<'_>, audience: Audience) -> Result
         true
     })?;
     conflicts::scan(tables.connection(), audience, |row| sum.add_conflict(&row))?;
+    for record in tables.records_where(audience, "is_state") {
+        sum.add_deleted(&record?);
+    }
     conclude(
         tables,
         audience,

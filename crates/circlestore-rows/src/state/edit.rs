@@ -36,6 +36,11 @@ impl RowEdit {
         self.new.as_ref().or(self.old.as_ref())
     }
 
+    /// The row that it deletes, if it does.
+    pub(crate) fn deleted(&self) -> Option<&Row> {
+        self.old.as_ref().filter(|_| self.new.is_none())
+    }
+
     /// Whether it inserts or deletes the row, or changes one of these columns.
     pub(crate) fn changes_any(&self, columns: &[ColumnId]) -> bool {
         match (&self.old, &self.new) {

@@ -5,7 +5,6 @@ pub(crate) mod catalog;
 pub(crate) mod changes;
 pub(crate) mod conflicts;
 pub(crate) mod deleted_parents;
-pub(crate) mod deleted_since;
 pub(crate) mod deletions;
 pub(crate) mod digest;
 pub(crate) mod displaced;
@@ -23,11 +22,8 @@ pub(crate) mod originals;
 pub(crate) mod orphans;
 
 pub(crate) mod reference_history;
-pub(crate) mod renewals;
-
 mod resolved;
 pub(crate) mod retired_keys;
-pub(crate) mod returns;
 pub(crate) mod sequences;
 pub(crate) mod statements;
 pub(crate) mod step_limit;

@@ -23,27 +23,54 @@ CREATE TABLE IF NOT EXISTS circlestore_conflicts (
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
 
--- What writes have lately deleted or nulled. See deletions.rs.
+-- What writes have deleted or nulled. See deletions/. `changed` is the position that last changed a record, for
+-- delta checkpoints, and `is_undoing` says that an undecided write of this device has used it.
 CREATE TABLE IF NOT EXISTS circlestore__store_deletions (
   audience   TEXT NOT NULL,
   position   INTEGER NOT NULL,
+  ordinal    INTEGER NOT NULL,
   write      TEXT NOT NULL,
   author     TEXT NOT NULL,
   noted_at   INTEGER NOT NULL,
+  kept_from  INTEGER NOT NULL,
+  changed    INTEGER NOT NULL,
+  is_state   INTEGER NOT NULL,
+  is_undoing INTEGER NOT NULL DEFAULT 0,
   table_name TEXT NOT NULL,
   change     TEXT NOT NULL,
-  content    TEXT NOT NULL,
-  ordinal    INTEGER NOT NULL
+  content
 );
-CREATE TABLE IF NOT EXISTS circlestore__circle_deletions AS SELECT * FROM circlestore__store_deletions WHERE FALSE;
+CREATE INDEX IF NOT EXISTS circlestore__store_deletions_in_order
+  ON circlestore__store_deletions (audience, position, ordinal, changed);
+CREATE INDEX IF NOT EXISTS circlestore__store_deletions_by_age
+  ON circlestore__store_deletions (audience, kept_from, position, noted_at, write, ordinal) WHERE ordinal = 0;
+CREATE TABLE IF NOT EXISTS circlestore__circle_deletions (
+  audience   TEXT NOT NULL,
+  position   INTEGER NOT NULL,
+  ordinal    INTEGER NOT NULL,
+  write      TEXT NOT NULL,
+  author     TEXT NOT NULL,
+  noted_at   INTEGER NOT NULL,
+  kept_from  INTEGER NOT NULL,
+  changed    INTEGER NOT NULL,
+  is_state   INTEGER NOT NULL,
+  is_undoing INTEGER NOT NULL DEFAULT 0,
+  table_name TEXT NOT NULL,
+  change     TEXT NOT NULL,
+  content
+);
+CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_in_order
+  ON circlestore__circle_deletions (audience, position, ordinal, changed);
+CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_by_age
+  ON circlestore__circle_deletions (audience, kept_from, position, noted_at, write, ordinal) WHERE ordinal = 0;
+CREATE INDEX IF NOT EXISTS circlestore__missed_deletions
+  ON circlestore__circle_deletions (audience, position, ordinal) WHERE change = 'missed';
+CREATE INDEX IF NOT EXISTS circlestore__set_aside
+  ON circlestore_conflicts (audience, position) WHERE error = 'ParentDeleted';
 CREATE VIEW IF NOT EXISTS circlestore_deletions AS
-  SELECT audience, position, write, author, noted_at, table_name, change, content FROM circlestore__store_deletions
-  UNION ALL
-  SELECT audience, position, write, author, noted_at, table_name, change, content FROM circlestore__circle_deletions;
-CREATE UNIQUE INDEX IF NOT EXISTS circlestore__store_deletions_in_order
-  ON circlestore__store_deletions (audience, position, ordinal);
-CREATE UNIQUE INDEX IF NOT EXISTS circlestore__circle_deletions_in_order
-  ON circlestore__circle_deletions (audience, position, ordinal);
+  SELECT audience, position, write, author, noted_at, table_name, change, circlestore_deleted(content) AS content
+  FROM (SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions)
+  WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long') AND NOT is_undoing;
 -- How long the store's relays keep every write. At most one row.
 CREATE TABLE IF NOT EXISTS circlestore__retention (id INTEGER PRIMARY KEY, seconds INTEGER NOT NULL);
 

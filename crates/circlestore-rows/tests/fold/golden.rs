@@ -1,6 +1,6 @@
 //! Bytes that devices of different versions must agree on. A failure here means a change of format.
 
-use circlestore_protocol::{Audience, WriteId};
+use circlestore_protocol::{Audience, Position, StoreFormat, WriteId};
 use circlestore_rows::{Loss, OpenedPart};
 use data_encoding::HEXLOWER;
 
@@ -8,7 +8,23 @@ use crate::device::{Device, Entry};
 
 #[test]
 fn parts_conflicts_and_digests_keep_their_form() {
+    assert_eq!(
+        digest_in(StoreFormat::SIX),
+        "10c79482b85e94af2e171d28fc700c21b17e1a907732cc552c82548a0173f297"
+    );
+    // It has the deleted row too.
+    assert_eq!(
+        digest_in(StoreFormat::SEVEN),
+        "1f22b45f2969788d98326e1482e2550a36d4910aac145fb643546f2179198c36"
+    );
+}
+
+fn digest_in(format: StoreFormat) -> String {
     let mut device = Device::new("CREATE TABLE t (id TEXT PRIMARY KEY, a, b, c)", &[]);
+    device
+        .rows
+        .set_formats(&[(Position::START, format)])
+        .unwrap();
     device.write("INSERT INTO t (id) VALUES ('kept'), ('gone')");
     let draft = device.draft(
         "INSERT INTO t VALUES ('01900000-0000-7000-8000-000000000001', 1e20, x'00ff', 9e999);
@@ -41,8 +57,5 @@ fn parts_conflicts_and_digests_keep_their_form() {
         r#"CheckFailed|t|{"id":"kept","b":-3,"c":"é\""}"#,
     ];
     assert_eq!(device.conflicts(), conflicts);
-    assert_eq!(
-        device.rows.digest(Audience::Store).unwrap().to_string(),
-        "10c79482b85e94af2e171d28fc700c21b17e1a907732cc552c82548a0173f297"
-    );
+    device.rows.digest(Audience::Store).unwrap().to_string()
 }

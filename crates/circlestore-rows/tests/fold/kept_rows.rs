@@ -69,12 +69,16 @@ fn a_restored_update_is_converted_with_the_rest_of_its_row() {
 }
 
 #[test]
-fn an_undo_counts_a_row_as_left_if_a_value_that_it_needs_has_been_erased() {
+fn a_deleted_row_is_converted_before_a_drop_erases_what_its_new_column_is_made_from() {
     let mut member = patients();
     member.write("DELETE FROM med");
     let delete = member.write("DELETE FROM patient");
     member.migrate(MOVE_COLUMNS);
-    assert_eq!(member.device.undo(&delete, BEN), (0, 1));
+    assert_eq!(member.device.undo(&delete, BEN), (1, 0));
+    assert_eq!(
+        member.device.read("SELECT name FROM patient"),
+        ["Rosa Diaz"]
+    );
 }
 
 #[test]

@@ -176,9 +176,12 @@ fn patients_back_after(assignment: &str) -> (Vec<String>, usize) {
 }
 
 #[test]
-fn a_row_that_is_too_large_to_come_back_keeps_no_other_from_it() {
+fn a_row_that_no_write_could_carry_comes_back() {
     for assignment in ["a = a || a", "b = a, c = a, d = a, e = a, f = a"] {
-        assert_eq!(patients_back_after(assignment), (vec!["2".into()], 1));
+        assert_eq!(
+            patients_back_after(assignment),
+            (vec!["1".into(), "2".into()], 0)
+        );
     }
 }
 
@@ -236,16 +239,12 @@ fn a_row_that_is_too_large_already_stops_no_later_migration_of_its_table() {
     assert!(error.contains("no write can carry"), "{error}");
 }
 
-// Known issue mend-3.
 #[test]
-#[should_panic(expected = "stays deleted")]
 fn a_deleted_row_with_a_value_larger_than_a_write_comes_back() {
     assert_eq!(patients_back_after("a = a || a").1, 0, "it stays deleted");
 }
 
-// Known issue mend-3.
 #[test]
-#[should_panic(expected = "stays deleted")]
 fn a_circles_row_whose_value_a_migration_has_doubled_comes_back() {
     let mut device = Device::new(SCHEMA, &[A]);
     device.write(FIRST_ROWS);
@@ -327,12 +326,17 @@ fn in_format_5_a_row_whose_text_no_conflict_can_hold_does_not_stop_its_circle() 
 fn a_deleted_row_that_is_too_long_for_a_checkpoint_does_not_stop_checkpoints() {
     let schema = "CREATE TABLE patient (id INTEGER PRIMARY KEY, a, b, c, d, e, f, g, h)";
     let (mut device, mut joiner) = (Device::new(schema, &[]), Device::new(schema, &[]));
-    let text = "printf('%.*c', 1600000, char(1))";
+    let text = "printf('%.*c', 1900000, char(1))";
     device.write(&format!(
         "INSERT INTO patient (id, a) VALUES (1, {text}), (2, 'x')"
     ));
-    let ddl = "UPDATE patient SET b = a, c = a, d = a, e = a, f = a, g = a, h = a";
-    migrate_unbounded(&mut device, ddl);
+    for ddl in [
+        "UPDATE patient SET a = a || a",
+        "UPDATE patient SET a = a || a",
+        "UPDATE patient SET b = a, c = a, d = a, e = a, f = a, g = a, h = a",
+    ] {
+        migrate_unbounded(&mut device, ddl);
+    }
     let delete = device.write("DELETE FROM patient");
     let checkpoint = device.publish(Audience::Store, None);
     joiner.load(&checkpoint, ImportMode::Install).unwrap();

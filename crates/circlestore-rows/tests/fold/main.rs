@@ -5,6 +5,7 @@ mod checkpoints;
 mod costs;
 mod counters;
 mod delete_actions;
+mod deleted_rows;
 mod device;
 mod dishonest;
 mod drops;

@@ -199,6 +199,13 @@ fn checkpoints_carry_retired_keys_until_their_table_is_dropped() {
         let mut untouched = Device::new(schema, &[]);
         untouched.position = Position(device.position.0 - 1);
         untouched.migrate("DROP TABLE supply");
+        // Each forgets a deleted row, after which nothing shows how many it has had.
+        for device in [&mut device, &mut untouched] {
+            device.migrate("CREATE TABLE t (id TEXT PRIMARY KEY)");
+            device.write("INSERT INTO t VALUES ('a')");
+            device.write("DELETE FROM t");
+            device.forget_all();
+        }
         device.assert_agrees(&untouched, Audience::Store);
     }
 }
@@ -217,6 +224,8 @@ fn older_writes_and_migrations_retire_no_key_and_follow_none() {
         outcome.unwrap().unwrap();
     };
     let mut device = Device::new(SUPPLIES, &[]);
+    let formats = [(Position::START, circlestore_protocol::StoreFormat::SIX)];
+    device.rows.set_formats(&formats).unwrap();
     let empty = device.rows.digest(Audience::Store).unwrap();
     device.write("INSERT INTO supply VALUES (5, 'gloves')");
     let mut delete = device.make(NO_GLOVES);

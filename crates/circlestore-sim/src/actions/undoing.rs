@@ -12,10 +12,13 @@ use crate::{
     world::World,
 };
 
-const KNOWN: &str = "SELECT write, position, audience, 'noted' FROM circlestore_deletions WHERE change NOT IN ('returned', 'relinked')
+const KNOWN: &str = "SELECT write, position, audience, 'noted' FROM circlestore_deletions
     UNION SELECT write, position, audience, 'set aside' FROM circlestore_conflicts WHERE error = 'ParentDeleted'";
 
 const DELETED_AFTER: &str = "SELECT audience, table_name, content FROM circlestore_deletions WHERE position > ? AND change = 'delete'";
+
+const LISTED: &str =
+    "SELECT audience, table_name, content FROM circlestore_deletions WHERE position = ?";
 
 const ONLY_NULLED: &str =
     "SELECT audience FROM circlestore_deletions WHERE position = ? AND audience <> 'store'
@@ -64,6 +67,13 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
         Vec::from_iter(places.map(|(_, it, _)| *it))
     };
     let (noted, with_conflicts) = (audiences_where(true), audiences_where(false));
+    // A restore may bring back parents too.
+    let is_first = !(world.checker.resolving.iter()).any(|it| it.1 == position);
+    let listed: Vec<[String; 3]> = select(
+        world.phones[phone].device(),
+        LISTED,
+        &[position.cast_signed().into()],
+    )?;
     world.checker.resolving.insert((phone, position));
     world
         .checker
@@ -123,8 +133,20 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
                         && find(&after.rows, row).is_none()
                         && !world.checker.was_shown_as_set_aside(position, row)
                 };
+                // A row that an earlier undo has brought back is no longer listed, and may have gone again.
+                let is_listed = |row: &ModelRow| {
+                    listed.iter().any(|[audience, table, content]| {
+                        *audience == row.audience.to_string()
+                            && *table == row.table
+                            && row.has_key_of(content)
+                    })
+                };
+                let was_back = |row: &ModelRow| !is_first && !is_listed(row);
                 let taken = before.rows.difference(&after.rows).filter(|it| {
-                    noted.contains(&it.audience) && !was_resolved(it) && !has_expired(it)
+                    noted.contains(&it.audience)
+                        && !was_resolved(it)
+                        && !has_expired(it)
+                        && !was_back(it)
                 });
                 let taken = taken.map(|row| (row.clone(), find(&after.rows, row).cloned()));
                 for (row, remainder) in taken.collect::<Vec<_>>() {

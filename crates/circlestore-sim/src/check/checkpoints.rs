@@ -111,6 +111,7 @@ impl Checker {
             // A relay admits and ignores a vouch for a manifest that it has pruned, and a liar's
             // counts for nothing.
             WriteKind::RejectionNotice => self.follow_rejection_notice(entry)?,
+            WriteKind::Forget(through) => self.follow_forget(position, audience, through.0)?,
             WriteKind::Vouch(_) | WriteKind::AskFullCheckpoint if is_false => {}
             WriteKind::Vouch(vouch) => self.follow_vouch(position, user, vouch.manifest.0)?,
             WriteKind::AskFullCheckpoint => self.follow_request(entry.author, audience)?,

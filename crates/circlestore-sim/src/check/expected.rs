@@ -20,6 +20,7 @@ use super::{
     permissions::ModelWriter,
     resolutions::KeptRow,
     rewrites::{ModelRewrite, ModelRewrites},
+    undos::{ModelRecords, ShownRecord},
     versions::ModelVersions,
 };
 use crate::{
@@ -48,6 +49,8 @@ pub struct Opened {
     pub lengths: BTreeMap<Audience, u64>,
     /// The table and content of the rows that a restore names instead of carrying.
     pub named_rows: BTreeMap<Audience, Vec<[String; 2]>>,
+    /// The records that an undo names. `None` is one that no app was shown.
+    pub undone: BTreeMap<Audience, Vec<Option<ShownRecord>>>,
     /// Set if it is an admin's migration.
     pub migration: Option<Migration>,
     /// Whether it is in a format in which a migration must name the schema that it was written for.
@@ -106,6 +109,7 @@ pub struct Expected {
     pub(super) may_keep: BTreeSet<(u64, Audience)>,
     /// The position of the write that took each place's conflicts away.
     pub(super) resolved: BTreeMap<(u64, Audience), u64>,
+    pub(super) records: ModelRecords,
     /// The position from which the store has format 6.
     pub format_6_from: Option<u64>,
     pub orphans: usize,
@@ -143,6 +147,7 @@ impl Expected {
             lost_changes: BTreeMap::new(),
             may_keep: BTreeSet::new(),
             resolved: BTreeMap::new(),
+            records: ModelRecords::default(),
             format_6_from: None,
             orphans: 0,
             spared: 0,
@@ -188,12 +193,14 @@ impl Expected {
         if converted.parts != write.parts {
             self.events.push("late write converted");
         }
-        let write = &self.spelled_out(&converted);
+        let mut spelled_out = self.spelled_out(&converted);
+        let own_undos = self.spell_out_undos(position, &mut spelled_out);
+        let write = &spelled_out;
         let rewrite = write
             .migration
             .as_ref()
             .and_then(|it| ModelRewrite::of(&it.ddl));
-        let (translated, stranded) = self.numbering.translate(write);
+        let (mut translated, stranded) = self.numbering.translate(write);
         let (mut verdicts, effect) = match &write.migration {
             Some(migration @ Migration { ddl, terms, .. }) => {
                 let head = self.heads.values().next_back().copied().unwrap_or_default();
@@ -223,18 +230,24 @@ impl Expected {
                 ([(Audience::Store, applies)].into(), Effect::default())
             }
             None => {
-                let mut left = self.without_stale_parts(position, write, &translated);
-                left.parts
-                    .extend(unconvertible.into_iter().map(|it| (it, None)));
-                let writer = ModelWriter {
+                let mut writer = ModelWriter {
                     user: write.user.clone(),
                     is_admin: write.by_admin,
                     manages: write.manages.clone(),
                     returned: self.inserts_of(write, &write.returned),
                     discarded: self.inserts_of(write, &write.discarded),
                 };
-                (self.outsider.writer, self.insider.writer) = (writer.clone(), writer);
+                let used = self.leave_out_deleted_since((write, &mut translated), &mut writer);
+                for (audience, part) in self.numbering.translate(&own_undos).0.parts {
+                    let returned = writer.returned.entry(audience).or_default();
+                    returned.extend(part.into_iter().flat_map(|it| it.changes));
+                }
+                let mut left = self.without_stale_parts(position, write, &translated);
+                left.parts
+                    .extend(unconvertible.into_iter().map(|it| (it, None)));
+                (self.outsider.writer, self.insider.writer) = (writer.clone(), writer.clone());
                 let decided = self.decide_parts(position, &left)?;
+                self.follow_undos(position, (&translated, &writer), &used, &decided.0);
                 for oracle in [&self.outsider, &self.insider] {
                     self.events.extend(oracle.refusals.take());
                 }
@@ -460,7 +473,9 @@ impl Expected {
             }
             let is_kept = |part: &OpenedPart| match part.terms.purpose {
                 WritePurpose::Edit | WritePurpose::Refill => true,
-                WritePurpose::Move | WritePurpose::Restore(None) => is_spared,
+                WritePurpose::Move | WritePurpose::Restore(None) | WritePurpose::Undo(_) => {
+                    is_spared
+                }
                 WritePurpose::Dismiss(_) | WritePurpose::Restore(Some(_)) => false,
             };
             if !part.as_ref().is_none_or(is_kept) {

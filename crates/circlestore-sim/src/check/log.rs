@@ -410,6 +410,11 @@ impl Checker {
             if let Some(write) = entry.write().filter(|write| write.has_changes()) {
                 let verdicts = expected.decide(position, &self.open(entry, write))?;
                 self.note_verdicts(position, &verdicts);
+            } else if let Some(write) = entry.write()
+                && let WriteKind::Forget(through) = write.kind
+            {
+                let forgets = write.parts().map(|it| (position, it.audience, through.0));
+                expected.records.forgets.extend(forgets);
             }
         }
         self.expected = Some(expected);
@@ -658,6 +663,9 @@ impl Checker {
             manages: self.managed.get(&position).cloned().unwrap_or_default(),
             returned: former_rows(true),
             discarded: former_rows(false),
+            undone: (parts.iter())
+                .filter_map(|(of, part)| Some((*of, self.undone_by(position, *of, part.as_ref()?))))
+                .collect(),
             named_rows: parts.iter().filter_map(named).collect(),
             lengths: parts
                 .keys()

@@ -31,6 +31,7 @@ mod rules;
 mod secrecy;
 mod snapshots;
 mod trimming;
+mod undos;
 mod versions;
 mod wire;
 
@@ -142,6 +143,8 @@ pub struct Checker {
     pub resolving: BTreeSet<(usize, u64)>,
     /// The table and content of each place's conflicts, when an app last set out to restore them.
     restoring: BTreeMap<(u64, Audience), Vec<resolutions::ShownConflict>>,
+    /// The records of deleted rows that apps were shown before they undid or restored.
+    undoing: undos::ShownRecords,
     /// The audiences that each write's author managed at its position.
     managed: BTreeMap<u64, BTreeSet<Audience>>,
     pub published: checkpoints::PublishedCheckpoints,

@@ -153,7 +153,7 @@ impl Numbering {
 }
 
 /// The simulation's apps write no blobs.
-fn value_of(json: &serde_json::Value) -> Option<Value> {
+pub(super) fn value_of(json: &serde_json::Value) -> Option<Value> {
     let number = json
         .as_i64()
         .map(Value::Integer)

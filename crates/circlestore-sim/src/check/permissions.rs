@@ -23,6 +23,7 @@ pub struct ModelWriter {
     /// The store is among them for an admin.
     pub manages: BTreeSet<Audience>,
     /// The rows that the write takes back from conflicts, in which a delete or a migration had put them.
+    /// The changes that undo her own deletes are here too.
     pub returned: BTreeMap<Audience, Vec<RowChange>>,
     /// Such rows whose conflicts it takes away without that.
     pub discarded: BTreeMap<Audience, Vec<RowChange>>,
@@ -60,6 +61,37 @@ pub fn first_name(table: &str) -> &str {
     table.trim_end_matches("_b")
 }
 
+fn is_ruled(unruled: &BTreeSet<String>, table: &ModelTable) -> bool {
+    !table.rule_comments().is_empty() && !unruled.contains(first_name(&table.name))
+}
+
+impl ModelWriter {
+    fn may_update(
+        &self,
+        unruled: &BTreeSet<String>,
+        table: &ModelTable,
+        author: Option<&str>,
+    ) -> bool {
+        let is_own = table.author_place().is_none() || author == Some(&self.user);
+        !is_ruled(unruled, table) || !table.name.starts_with("append_") && is_own
+    }
+
+    pub(super) fn may_delete(
+        &self,
+        unruled: &BTreeSet<String>,
+        table: &ModelTable,
+        audience: Audience,
+        author: Option<&str>,
+    ) -> bool {
+        match table.name.split('_').next() {
+            _ if !is_ruled(unruled, table) => true,
+            Some("kept") => self.is_admin,
+            Some("managed") => self.manages.contains(&audience),
+            _ => self.may_update(unruled, table, author),
+        }
+    }
+}
+
 impl Oracle {
     /// Follows a rebuild that has applied.
     pub(super) fn follow_rule_change(&mut self, table: &str, ddl: &str) {
@@ -76,29 +108,19 @@ impl Oracle {
     }
 
     fn is_ruled(&self, table: &ModelTable) -> bool {
-        !table.rule_comments().is_empty() && !self.unruled.contains(first_name(&table.name))
+        is_ruled(&self.unruled, table)
     }
 
     fn table_of(&self, change: &RowChange) -> Option<&ModelTable> {
         self.catalog.tables.get(usize::from(change.table().0))
     }
 
-    /// Whether a row with this author is the writer's to change, as far as authors go.
-    fn is_own(&self, table: &ModelTable, author: Option<&str>) -> bool {
-        table.author_place().is_none() || author == Some(&self.writer.user)
-    }
-
     fn may_update(&self, table: &ModelTable, author: Option<&str>) -> bool {
-        !self.is_ruled(table) || !table.name.starts_with("append_") && self.is_own(table, author)
+        self.writer.may_update(&self.unruled, table, author)
     }
 
     fn may_delete(&self, table: &ModelTable, audience: Audience, author: Option<&str>) -> bool {
-        match table.name.split('_').next() {
-            _ if !self.is_ruled(table) => true,
-            Some("kept") => self.writer.is_admin,
-            Some("managed") => self.writer.manages.contains(&audience),
-            _ => self.may_update(table, author),
-        }
+        (self.writer).may_delete(&self.unruled, table, audience, author)
     }
 
     pub(super) fn authors(&self) -> rusqlite::Result<Authors> {
@@ -159,7 +181,9 @@ impl Oracle {
                     (is_returned || !is_forged)
                         && (!overwrites || self.may_update(table, author) && !is_forged)
                 }
-                RowChange::Update { .. } => !is_forged && self.may_update(table, author),
+                RowChange::Update { .. } => {
+                    is_returned || !is_forged && self.may_update(table, author)
+                }
                 RowChange::Delete { .. } => self.may_delete(table, audience, author),
             };
             let mut users = written

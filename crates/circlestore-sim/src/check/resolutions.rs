@@ -229,7 +229,7 @@ impl Checker {
                 });
         }
         self.restoring.extend(shown);
-        Ok(())
+        self.app_undoes(device, position)
     }
 
     /// Whether the write at `position` lost in all of its audiences, and these are not all of them.
@@ -336,6 +336,7 @@ mod tests {
             .into(),
             lengths: [(Audience::Store, position), (circle, position)].into(),
             named_rows: BTreeMap::new(),
+            undone: BTreeMap::new(),
             migration: None,
             is_chained: false,
         }

@@ -209,6 +209,12 @@ impl Checker {
         self.trimmed.logged_at.push(self.diary.now());
     }
 
+    /// The same as [`Self::is_old`], to the second in which a relay counts.
+    pub(super) fn is_nearly_old(&self, position: u64) -> bool {
+        let logged_at = self.trimmed.logged_at.get(position as usize - 1);
+        logged_at.is_some_and(|it| self.diary.now() + 1000 - it >= self.trimmed.retention_ms)
+    }
+
     /// Whether an entry has been in the log for the retention.
     pub fn is_old(&self, position: u64) -> bool {
         self.diary.now() - self.trimmed.logged_at[position as usize - 1]

@@ -102,6 +102,9 @@ impl ModelVersions {
                 .filter(|it| written(it.0) && it.1.name.starts_with("first_"));
             firsts.any(|(number, column)| {
                 let Some(row) = row else { return !is_guarded };
+                if matches!(part.terms.purpose, circlestore_rows::WritePurpose::Undo(_)) {
+                    return false;
+                }
                 let nulling = table
                     .table
                     .references

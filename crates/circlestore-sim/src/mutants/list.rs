@@ -249,7 +249,16 @@ pub const MUTANTS: &[Mutant] = &[
         edit(PERMISSION, "circle.into(), at)", "circle.into(), Rosters::NOW)"),
     ]},
     Mutant { name: "an-undo-forgets-nulled-references", breaks: Outcome, edits: &[
-        edit("circlestore-rows/src/state/deletions.rs", "if notes_nulls =>", "if false && notes_nulls =>"),
+        edit("circlestore-rows/src/fold/filing.rs", "filter(|_| has_cut)", "filter(|_| has_cut && false)"),
+    ]},
+    Mutant { name: "an-undo-uses-nothing-up", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/state/deletions/mod.rs", "self.replace(&record, &record.emptied(Kind::Spent))?;", "drop(record);"),
+    ]},
+    Mutant { name: "anyone-undoes-as-the-deleter", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/fold/undone.rs", "match record.origin.author == self.writer.user {", "match record.origin.author != self.writer.user {"),
+    ]},
+    Mutant { name: "delta-checkpoints-forget-nothing", breaks: Soundness, edits: &[
+        edit("circlestore-rows/src/state/deletions/carrying.rs", "return self.forget_as_loaded(record.kept_from);", "return self.forget_as_loaded(position);"),
     ]},
     Mutant { name: "a-load-adds-no-index-entries", breaks: Soundness, edits: &[
         edit("circlestore-rows/src/checkpoint/indexes.rs", "[(false, &edit.old), (true, &edit.new)]", "[(false, &edit.old)]"),

@@ -9,7 +9,7 @@ use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, Va
 use super::transaction;
 use crate::{
     Device, Error, Result,
-    storage::{Database, Sql, outbox, undos},
+    storage::{Database, outbox},
 };
 
 /// What [`Device::undo_delete`] or [`Device::restore_voided_rows`] has done.
@@ -62,20 +62,15 @@ impl Device {
     /// Brings back the rows that `write` deleted or set aside, and sets the references that it nulled
     /// again, in one audience or in all that this device may write. That takes one write or several.
     ///
-    /// It leaves alone what is back already, or has been back. It leaves out what the write rules keep from this user.
-    /// A write of the undo loses if another undo reaches the log first with one of its rows.
-    /// The write must be no older than the store's retention, or the call fails with `NothingToUndo`.
+    /// Each row comes back once at most. It leaves out what this user neither deleted nor may insert.
+    /// A write of the undo loses as `AlreadyResolved` if another undo reaches the log first with one of its rows.
+    /// Once the store's retention has passed and the rows are forgotten, the call fails with `NothingToUndo`.
     pub fn undo_delete(&self, write: WriteId, audience: Option<Audience>) -> Result<Undone> {
         self.enqueue(|database, id| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             let user = (database.user()?, database.directory().is_admin(database.user()?)?);
-            let mut undo = database.rows().undo_planner().start_undeleting(write, audience, user)?;
-            for item in database.outbox().items() {
-                if item.task.copies_rows() && item.showing.is_shown() {
-                    undo.note_undecided(outbox::draft_of(database, item)?);
-                }
-            }
-            let mut queue = UndoQueue { device: self, database, delete: write, first: id, writes: Vec::new(), named: BTreeSet::new() };
+            let undo = database.rows().undo_planner().start_undeleting(write, audience, user)?;
+            let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new() };
             let mut left = 0;
             for &audience in undo.audiences() {
                 queue.undo_in(&undo, audience)?;
@@ -87,9 +82,9 @@ impl Device {
             let why = match (&queue.writes[..], left) {
                 ([], 0) => "all that this device knows of is back already",
                 ([], _) => {
-                    "what is still gone needs rows that are not back, is not this user's to write, or came back and \
-                     was taken away again; undo it in the store first, or on a device of the rows' author or of an \
-                     admin, or undo the later write"
+                    "what is still gone needs rows that are not back, is not this user's to write, or does not fit \
+                     the schema; undo it in the store first, or on a device of its deleter, of the rows' author or \
+                     of an admin, or undo a later delete of those rows"
                 }
                 (writes, _) => {
                     let ids = || Vec::from_iter(writes.iter().map(ToString::to_string));
@@ -136,7 +131,6 @@ impl Device {
 struct UndoQueue<'a> {
     device: &'a Device,
     database: &'a mut Database,
-    delete: WriteId,
     first: WriteId,
     writes: Vec<WriteId>,
     /// The undecided writes that those depend on.
@@ -188,10 +182,6 @@ impl UndoQueue<'_> {
                 .undo_planner()
                 .plan_relinking(undo, audience)?,
         )?;
-        // An undo that queues nothing fails, and the claims that it has waived would then hold again.
-        if self.writes.is_empty() && undo.waived_in(audience) > 0 {
-            self.push((self.database.rows().undo_planner()).draft_reliance(undo, audience)?)?;
-        }
         Ok(())
     }
 
@@ -202,7 +192,7 @@ impl UndoQueue<'_> {
             .undo_planner()
             .draft_return_of_set_aside(undo, audience)?;
         match draft.map_or(Ok(()), |draft| self.push(draft)) {
-            // It leaves out a row that has been deleted since, and this user has no right to that.
+            // The rows stay among the conflicts, for somebody who has the right.
             Err(error) if error.name() == Loss::NotPermitted.name() => Ok(()),
             outcome => outcome,
         }
@@ -222,9 +212,6 @@ impl UndoQueue<'_> {
             _ => self.device.next_id(self.database),
         };
         transaction::queue_draft(self.database, self.device.id(), id, draft)?;
-        if let Some(item) = self.database.outbox().item(id) {
-            undos::keep(self.database.connection(), item.seq, self.delete)?;
-        }
         self.writes.push(id);
         Ok(())
     }

@@ -38,7 +38,6 @@ pub(crate) mod staging;
 mod stored_undo;
 pub(crate) mod traces;
 mod unapplied;
-pub(crate) mod undos;
 mod witnessed;
 mod write_ids;
 

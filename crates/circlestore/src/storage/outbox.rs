@@ -795,15 +795,7 @@ fn move_to_finished(
         .progress
         .latest_item_time
         .max(database.time_of(item));
-    let drops_copies = task.copies_rows()
-        && match state {
-            ItemState::Rejected => true,
-            // An undo leaves no conflicts, and a migration may have erased its values from the records of the delete.
-            ItemState::Lost => {
-                super::undos::delete_undone_by(database.connection(), seq)?.is_none()
-            }
-            _ => false,
-        };
+    let drops_copies = task.copies_rows() && matches!(state, ItemState::Rejected | ItemState::Lost);
     if drops_copies {
         // A row that only a lost write had put there is not of the audience that it was to be
         // taken from.
@@ -821,9 +813,6 @@ fn move_to_finished(
     stored_undo::forget(database.connection(), seq)?;
     if task.may_use_names() {
         super::names::forget(database.connection(), seq)?;
-    }
-    if task.copies_rows() {
-        super::undos::forget(database.connection(), seq)?;
     }
     database.run(
         "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied'",

@@ -60,13 +60,6 @@ pub(crate) fn fold(
     Ok(database.rows.fold_beneath(position, write, later)?)
 }
 
-/// Goes by the confirmed rows, so it may take writes off. [`put_writes_back`] must follow in the same transaction.
-pub(crate) fn forget_old_deletions(database: &mut Database) -> Result<()> {
-    let later = database.overlay.writes_after(&database.outbox, BEFORE_ALL);
-    let later = later.as_ref().map(|it| it as &dyn LaterWrites);
-    Ok(database.rows.forget_old_deletions_beneath(later)?)
-}
-
 fn confirm_in_place(
     database: &mut Database,
     index: usize,

@@ -370,7 +370,7 @@ impl PartBody {
     }
 }
 
-/// Whether a part's summary may have [`Tag::UNDO`](circlestore_protocol::Tag::UNDO). Every new one has, if it may.
+/// Whether a part's summary may have [`Tag::UNDO`](circlestore_protocol::Tag::UNDO). No new one has.
 pub(super) fn may_be_tagged_as_an_undo(
     (audience, part): (Audience, &OpenedPart),
     format: StoreFormat,

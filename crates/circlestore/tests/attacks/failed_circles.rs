@@ -217,7 +217,6 @@ fn undos_hold_up_no_write_while_a_circle_is_out_of_view() {
 
     file_in(&folder).execute("DROP INDEX fault", []).unwrap();
     stage.sync(&[&ben]);
-    ben.undo_delete(deletes[0], None).unwrap();
     stage.sync(&[&ben, &ada]);
     assert_eq!(column(&ada, "SELECT count(*) FROM note"), [3.into()]);
 }

@@ -36,8 +36,7 @@ fn a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_ba
 }
 
 #[test]
-fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_by_a_manager_and_restored_by_nobody()
- {
+fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_whoever_restores() {
     let mut stage = Stage::with_schema(
         "CREATE TABLE patient (id TEXT PRIMARY KEY);
          CREATE TABLE med ( /* delete: managers */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
@@ -60,20 +59,14 @@ fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_by_a_mana
     run(&ann, "DELETE FROM med WHERE id = 'stopped'");
     stage.sync(&[&ada, &ann, &ben]);
 
-    assert_eq!(
-        ben.restore_conflicts(delete, None).unwrap_err().name(),
-        "NotPermitted"
-    );
-    assert_eq!(ben.undo_delete(delete, None).unwrap().left, 2);
+    assert_eq!(ben.undo_delete(delete, None).unwrap().left, 0);
     stage.sync(&[&ben, &ann]);
-    assert_eq!(ann.undo_delete(delete, None).unwrap().left, 0);
-    stage.sync(&[&ann, &ben]);
+    assert_eq!(column(&ann, "SELECT id FROM med"), ["kept".into()]);
     assert_eq!(column(&ben, "SELECT id FROM med"), ["kept".into()]);
 }
 
 #[test]
-fn a_newcomer_restores_another_authors_rows_once_she_has_undone_the_delete_that_a_checkpoint_claims()
- {
+fn a_newcomer_restores_another_authors_rows_but_for_one_that_she_has_deleted_since() {
     let mut stage = Stage::with_schema(
         "CREATE TABLE patient (id TEXT PRIMARY KEY);
          CREATE TABLE med ( /* write: author(nurse) */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
@@ -112,12 +105,14 @@ fn a_newcomer_restores_another_authors_rows_once_she_has_undone_the_delete_that_
     (ann.add_members(team, &[ben.user().unwrap()], false)).unwrap();
     stage.sync(&[&ann, &ben]);
 
-    let refusal = ben.restore_conflicts(delete, None).unwrap_err();
-    assert_eq!(refusal.name(), "CannotRestore");
-    assert_eq!(ben.undo_delete(stop, None).unwrap().left, 1);
-    stage.sync(&[&ben]);
     ben.restore_conflicts(delete, None).unwrap();
     stage.sync(&[&ben, &ann]);
+    assert_eq!(column(&ann, "SELECT id FROM med"), ["kept".into()]);
+    assert_eq!(
+        ben.undo_delete(stop, None).unwrap_err().name(),
+        "NothingToUndo"
+    );
+    assert_eq!(ann.undo_delete(stop, None).unwrap().left, 0);
     let back = column(&ann, "SELECT id FROM med ORDER BY id");
     assert_eq!(back, ["kept".into(), "stopped".into()]);
 }

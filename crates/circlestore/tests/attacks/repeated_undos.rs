@@ -141,7 +141,6 @@ fn an_undo_that_another_overtakes_on_its_way_to_the_relay_loses() {
     }
 }
 
-// Known issue tools-1.
 #[test]
 fn an_undo_loses_to_one_that_its_device_passes_over_in_a_checkpoint() {
     for is_in_the_store in [true, false] {
@@ -214,8 +213,7 @@ fn an_undo_applies_whatever_else_is_written_and_undone_meanwhile() {
         run(ann, "INSERT INTO chart VALUES ('store', 'x', NULL)");
         run(ann, "DELETE FROM chart WHERE id = 'x'");
     });
-    // Only her undo has made his guard fail.
-    assert_eq!(tries, 2);
+    assert_eq!(tries, 1);
     assert_eq!(outcome(&it.ben, undo), ["applied".into()]);
     assert_eq!(column(&it.ben, "SELECT id FROM chart"), ["c".into()]);
 }
@@ -246,7 +244,7 @@ fn a_member_who_keeps_undoing_cannot_hold_up_her_own_revocation_behind_an_undo()
 }
 
 #[test]
-fn a_withdrawn_undo_can_be_repeated_for_the_rest_and_the_edits_behind_it_are_kept() {
+fn a_lost_undo_can_be_repeated_for_the_rest_and_the_edits_behind_it_are_kept() {
     for is_in_the_store in [true, false] {
         let mut it = Mistake::new(Stage::with_schema(SCHEMA), is_in_the_store, DELETE_THE_WARD);
         let home = it.home;
@@ -268,7 +266,7 @@ fn a_withdrawn_undo_can_be_repeated_for_the_rest_and_the_edits_behind_it_are_kep
         it.stage.sync(&[&it.ann, &it.ben]);
         assert_eq!(outcome(&it.ben, late), ["AlreadyResolved".into()]);
 
-        assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, 1);
+        assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, 0);
         let edit = column(&it.ben, "SELECT write FROM circlestore_conflicts");
         let [Value::Text(edit)] = &edit[..] else {
             panic!("{edit:?}");
@@ -301,29 +299,6 @@ fn an_undo_whose_answer_was_lost_is_not_withdrawn_for_its_own_rows() {
 }
 
 #[test]
-fn an_undo_that_has_left_out_a_small_value_loses_to_one_that_has_carried_the_row_whole() {
-    // Values that no constraint reads are left out first, however small.
-    let mut stage = Stage::with_schema(
-        "CREATE TABLE scan (id TEXT PRIMARY KEY, name TEXT, front TEXT CHECK (front != 'x'), back TEXT CHECK (back != 'x'))",
-    );
-    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
-    run(
-        &ada,
-        "INSERT INTO scan VALUES ('s', 'knee', printf('%.*c', 1500000, 'a'), NULL)",
-    );
-    run(&ada, "UPDATE scan SET back = printf('%.*c', 1000000, 'b')");
-    let delete = ada.execute("DELETE FROM scan", &[]).unwrap().write.unwrap();
-    stage.sync(&[&ada, &ben]);
-    assert!(ben.undo_delete(delete, None).unwrap().writes.len() > 1);
-    (ada.migrate_with("ALTER TABLE scan DROP COLUMN back", Allow { destroy: true })).unwrap();
-    stage.sync(&[&ada]);
-    assert_eq!(ada.undo_delete(delete, None).unwrap().writes.len(), 1);
-    run(&ada, "DELETE FROM scan");
-    stage.sync(&[&ada, &ben, &ada]);
-    assert_eq!(column(&ada, "SELECT id FROM scan"), []);
-}
-
-#[test]
 fn a_write_that_is_rejected_after_many_failed_guards_gets_its_notice() {
     let stage = Stage::with_schema(&SCHEMA.replace("SET NULL", "CASCADE"));
     let mut it = Mistake::new(stage, true, DELETE_THE_CHART);
@@ -349,7 +324,7 @@ fn a_write_that_is_rejected_after_many_failed_guards_gets_its_notice() {
 }
 
 #[test]
-fn an_undo_of_a_large_row_loses_to_one_that_has_carried_the_row_whole() {
+fn an_undo_of_a_large_row_loses_to_another_across_a_drop() {
     let mut stage =
         Stage::with_schema("CREATE TABLE scan (id TEXT PRIMARY KEY, front TEXT, back TEXT)");
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
@@ -360,7 +335,7 @@ fn an_undo_of_a_large_row_loses_to_one_that_has_carried_the_row_whole() {
     run(&ada, "UPDATE scan SET back = printf('%.*c', 1000000, 'b')");
     let delete = ada.execute("DELETE FROM scan", &[]).unwrap().write.unwrap();
     stage.sync(&[&ada, &ben]);
-    assert_eq!(ben.undo_delete(delete, None).unwrap().writes.len(), 2);
+    assert_eq!(ben.undo_delete(delete, None).unwrap().writes.len(), 1);
     (ada.migrate_with("ALTER TABLE scan DROP COLUMN back", Allow { destroy: true })).unwrap();
     stage.sync(&[&ada]);
     assert_eq!(ada.undo_delete(delete, None).unwrap().writes.len(), 1);
@@ -369,7 +344,6 @@ fn an_undo_of_a_large_row_loses_to_one_that_has_carried_the_row_whole() {
     assert_eq!(column(&ada, "SELECT id FROM scan"), []);
 }
 
-// Known issue again-2.
 /// Ben's undo waits while Ada undoes the same delete, deletes the row again, and migrates before or after that.
 fn undo_twice_across(ddl: &str, migrates_first: bool) {
     let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");
@@ -408,17 +382,13 @@ fn an_undo_loses_to_another_across_a_migration() {
 
 const RELABEL: &str = "ALTER TABLE bed ADD COLUMN label TEXT; UPDATE bed SET label = name; ALTER TABLE bed DROP COLUMN name";
 
-// Known issue tools-1.
 #[test]
-#[should_panic(expected = "come back twice")]
-fn an_undo_loses_to_another_whose_record_a_migration_cannot_convert() {
+fn an_undo_loses_to_another_across_a_migration_that_fills_a_column_from_one_that_it_drops() {
     undo_twice_across(RELABEL, false);
 }
 
-// Known issue tools-1.
 #[test]
-#[should_panic(expected = "come back twice")]
-fn an_undo_loses_to_another_whose_record_a_rebuild_of_its_table_cannot_convert() {
+fn an_undo_loses_to_another_across_a_rebuild_of_its_table() {
     undo_twice_across(
         "CREATE TABLE new (id TEXT PRIMARY KEY, label TEXT NOT NULL); INSERT INTO new SELECT id, upper(name) FROM bed;
          DROP TABLE bed; ALTER TABLE new RENAME TO bed",
@@ -427,7 +397,7 @@ fn an_undo_loses_to_another_whose_record_a_rebuild_of_its_table_cannot_convert()
 }
 
 #[test]
-fn an_undo_that_loses_behind_a_migration_keeps_a_value_that_the_records_have_lost() {
+fn an_undo_that_loses_behind_a_migration_can_be_made_again() {
     let mut stage = Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT)");
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     run(&ada, "INSERT INTO bed VALUES ('b', 'west')");
@@ -438,19 +408,14 @@ fn an_undo_that_loses_behind_a_migration_keeps_a_value_that_the_records_have_los
     ada.migrate_with(RELABEL, Allow { destroy: true }).unwrap();
     stage.sync(&[&ada, &ben, &ada]);
     assert_eq!(outcome(&ben, undo), ["DuplicateKey".into()]);
-    // With the key free, another undo would bring the row back if any record had it.
     run(&ben, "DELETE FROM bed");
     stage.sync(&[&ben]);
-    _ = ben.undo_delete(delete, None);
-    let copies = "SELECT 1 FROM (SELECT label AS it FROM bed
-        UNION ALL SELECT content FROM circlestore_outbox UNION ALL SELECT content FROM circlestore_conflicts
-        UNION ALL SELECT content FROM circlestore_deletions UNION ALL SELECT content FROM circlestore_voided_rows)
-        WHERE it LIKE '%west%'";
-    assert_ne!(column(&ben, copies), [], "the value is nowhere");
+    ben.undo_delete(delete, None).unwrap();
+    assert_eq!(column(&ben, "SELECT label FROM bed"), ["west".into()]);
 }
 
 #[test]
-fn an_undo_applies_behind_one_of_another_row_whose_record_cannot_be_converted() {
+fn an_undo_applies_behind_one_of_another_row_across_a_migration() {
     let mut stage =
         Stage::with_schema("CREATE TABLE bed (id TEXT PRIMARY KEY, name TEXT, size INTEGER)");
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
@@ -487,7 +452,6 @@ fn an_undo_applies_behind_one_of_another_row_that_differs_only_in_what_a_migrati
     run(&ada, "DELETE FROM bed");
     ada.migrate_with(RELABEL, Allow { destroy: true }).unwrap();
     stage.sync(&[&ada, &ben, &ada]);
-    // The record of the delete has lost the name, so his write had the last copy.
     assert_eq!(column(&ada, "SELECT label FROM bed"), ["west".into()]);
 }
 
@@ -500,13 +464,13 @@ fn a_removed_member_keeps_no_row_of_an_undo_that_has_lost() {
         };
         let undo = it.undo_on(&it.ben);
         let kept = format!(
-            "SELECT json_array_length(content) FROM circlestore_outbox WHERE id = '{undo}'"
+            "SELECT 1 FROM circlestore_outbox, json_each(content) WHERE circlestore_outbox.id = '{undo}' AND value ->> 'table' = 'chart'
+             UNION ALL SELECT 1 FROM circlestore_deletions"
         );
         it.undo_on(&it.ann);
         it.stage.sync(&[&it.ann]);
         if has_read_the_verdict {
             it.stage.sync(&[&it.ben]);
-            assert_eq!(column(&it.ben, &kept), [1.into()]);
         }
         it.stage.sync(&[&it.ann]);
         it.ann
@@ -514,6 +478,6 @@ fn a_removed_member_keeps_no_row_of_an_undo_that_has_lost() {
             .unwrap();
         it.stage.sync(&[&it.ann]);
         it.stage.sync(&[&it.ben]);
-        assert_eq!(column(&it.ben, &kept), [0.into()]);
+        assert_eq!(column(&it.ben, &kept), []);
     }
 }

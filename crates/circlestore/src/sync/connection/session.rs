@@ -18,7 +18,7 @@ use crate::{
     sync::{
         copies::OwnSignatures,
         load::{download::Downloads, loader::DueCircles},
-        publish::{publisher::Publisher, vouching::Vouching},
+        publish::{forgetting::Forgetting, publisher::Publisher, vouching::Vouching},
         receive::inbound::{InboundAction, InboundMessage, merge},
         send::Sender,
         sync_state::SyncState,
@@ -35,6 +35,7 @@ pub(in crate::sync) struct Session {
 
     pub publisher: Publisher,
     pub vouching: Vouching,
+    pub forgetting: Forgetting,
     pub downloads: Downloads,
     pub due: DueCircles,
     /// The circles for which a request is on its way.

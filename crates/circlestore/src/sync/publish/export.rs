@@ -4,6 +4,7 @@
 use circlestore_protocol::{Audience, Hash, Position, WriteKind};
 
 use super::{
+    forgetting::Forgetting,
     publisher::{ExportContext, PublishContext, Publisher},
     vouching::Vouching,
 };
@@ -28,7 +29,7 @@ pub(in crate::sync) fn publish(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
         return Ok(());
     }
     let owes_first_rows = syncer.session.owes_first_rows();
-    let (publisher, _, mut context) = publishers_of(syncer);
+    let (publisher, _, _, mut context) = publishers_of(syncer);
     if !owes_first_rows {
         publisher.start_what_is_due(&mut context, now_ms)?;
     } else if !publisher.start_first_rows(&mut context) {
@@ -39,6 +40,12 @@ pub(in crate::sync) fn publish(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
         return Err(Error::RelayUnreachable(why.into()));
     }
     if let Some(audience) = syncer.session.publisher.next_to_export() {
+        if syncer.session.publisher.is_starting(audience) {
+            let (_, _, forgetting, mut context) = publishers_of(syncer);
+            if forgetting.goes_first(&mut context, audience, now_ms)? {
+                return Ok(());
+            }
+        }
         let records = syncer.rules.slice_records;
         syncer.transact(|batch| {
             let (publisher, context) = exporter_of(batch);
@@ -74,7 +81,13 @@ pub(in crate::sync) fn next_notice(
             return Ok(Some((audience, WriteKind::AskFullCheckpoint, Vec::new())));
         }
         if !syncer.session.is_passing_over(&syncer.sync_state) {
-            let (_, vouching, mut context) = publishers_of(syncer);
+            let may_forget = !syncer.sync_state.is_changing_identity;
+            let (_, vouching, forgetting, mut context) = publishers_of(syncer);
+            if may_forget
+                && let Some((audience, through)) = forgetting.next(&mut context, now_ms)?
+            {
+                return Ok(Some((audience, WriteKind::Forget(through), Vec::new())));
+            }
             if let Some((audience, vouch)) = vouching.next_vouch(&mut context, attempt, now_ms)? {
                 return Ok(Some((audience, WriteKind::Vouch(vouch.into()), Vec::new())));
             }
@@ -97,6 +110,7 @@ pub(in crate::sync) fn notice_sent(
     let attempt = session.sender.attempt();
     match kind {
         WriteKind::Vouch(vouch) => session.vouching.note_sent(audience, vouch, attempt),
+        WriteKind::Forget(_) => session.forgetting.note_sent(audience),
         WriteKind::AskFullCheckpoint => sync_state.note_full_checkpoint_asked(audience),
         WriteKind::Pin
         | WriteKind::Manifest(_)
@@ -124,7 +138,14 @@ pub(super) fn close_checkpoint(
     publisher.close(context, audience, through, digest, schedule, chain)
 }
 
-fn publishers_of(syncer: &mut Syncer) -> (&mut Publisher, &mut Vouching, PublishContext<'_>) {
+fn publishers_of(
+    syncer: &mut Syncer,
+) -> (
+    &mut Publisher,
+    &mut Vouching,
+    &mut Forgetting,
+    PublishContext<'_>,
+) {
     let context = PublishContext {
         is_hurried: syncer.owes_its_share_now(),
         device: &syncer.device,
@@ -135,6 +156,7 @@ fn publishers_of(syncer: &mut Syncer) -> (&mut Publisher, &mut Vouching, Publish
     (
         &mut syncer.session.publisher,
         &mut syncer.session.vouching,
+        &mut syncer.session.forgetting,
         context,
     )
 }

@@ -1,6 +1,7 @@
 //! Making checkpoints, and checking those that other devices make.
 
 pub(super) mod export;
+pub(super) mod forgetting;
 pub(super) mod full_checkpoint_requests;
 pub(super) mod publisher;
 mod rounds;

@@ -169,6 +169,12 @@ impl Publisher {
         (self.unanswered.len() < IN_FLIGHT_UPLOADS).then_some(*audience)
     }
 
+    /// Whether the audience's publication has yet to read its first rows.
+    pub fn is_starting(&self, audience: Audience) -> bool {
+        let stage = self.publications.get(&audience).map(|it| &it.stage);
+        matches!(stage, Some(PublicationPhase::Starting))
+    }
+
     /// Whether the relay has all the chunks that the publication has so far.
     fn has_uploaded(&self, publication: &Publication) -> bool {
         publication.unsent.is_empty()

@@ -7,7 +7,7 @@ use circlestore_protocol::{
     Audience, DeviceId, Manifest, Position, UserId, VerifiedEntry, Vouch, Write, WriteKind,
 };
 
-use super::export;
+use super::{export, forgetting};
 use crate::{
     Error, Event, Result,
     storage::{Agreed, SealedManifest, Sql},
@@ -61,6 +61,7 @@ pub(in crate::sync) fn witness(
         | WriteKind::Returned(_)
         | WriteKind::Restated(_)
         | WriteKind::Handover => Ok(()),
+        WriteKind::Forget(through) => forgetting::read(batch, audience, (position, *through)),
         WriteKind::Pin => read_pin(batch, position, entry.author, audience),
         WriteKind::Manifest(manifest) => {
             read_manifest(batch, position, entry, audience, manifest, body)

@@ -158,7 +158,6 @@ impl<'a> ReceiveBatch<'a> {
         transfer::save_transfers(self.database, self.sync_state, &self.unsaved)?;
         circles::save_circles(self)?;
         self.release_held_over()?;
-        rebase::forget_old_deletions(self.database)?;
         rebase::put_writes_back(self.database, self.identity.id())?;
         for audience in &self.unsaved.purged {
             if self.unsaved.scrubbed.contains(audience) {

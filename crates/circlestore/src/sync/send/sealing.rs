@@ -225,9 +225,12 @@ impl Sender {
                 | WriteKind::Returned(_)
                 | WriteKind::Restated(_),
             ) => FlightKind::Write,
-            Some(WriteKind::Pin | WriteKind::Manifest(_) | WriteKind::Vouch(_)) => {
-                FlightKind::CheckpointStep
-            }
+            Some(
+                WriteKind::Pin
+                | WriteKind::Manifest(_)
+                | WriteKind::Vouch(_)
+                | WriteKind::Forget(_),
+            ) => FlightKind::CheckpointStep,
         };
         let flight = Flight {
             stamp: entry.stamp,

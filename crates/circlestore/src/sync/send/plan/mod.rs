@@ -15,7 +15,6 @@ mod order;
 mod parts;
 mod resets;
 mod shared_writes;
-mod undos;
 mod writes;
 
 use circlestore_protocol::{

@@ -1,16 +1,13 @@
 //! A write's parts, ready to be sealed.
 
-use circlestore_protocol::{Audience, Chain, Head, Position, StoreFormat, Subject, UnsealedPart};
+use circlestore_protocol::{Audience, Chain, Head, Position, StoreFormat, UnsealedPart};
 use circlestore_rows::{Draft, Loss, OpenedPart};
 
 use super::{Planner, SendPlan, writes::Guards};
 use crate::{
     Result,
     storage::{Database, Item, outbox},
-    sync::{
-        body::{PartBody, may_be_tagged_as_an_undo},
-        sync_state::SyncState,
-    },
+    sync::{body::PartBody, sync_state::SyncState},
 };
 
 /// A part with no guard and no summary.
@@ -91,12 +88,7 @@ impl Planner<'_> {
     pub(super) fn summarised(&self, audience: Audience, part: &OpenedPart) -> UnsealedPart {
         let schema = self.database.rows().schema();
         let body = PartBody::of_logged_changes((audience, part), schema, &self.sync_state.rosters);
-        let mut summary = schema.and_then(|schema| schema.summarise(audience, part));
-        if let Some(summary) = &mut summary
-            && may_be_tagged_as_an_undo((audience, part), self.sync_state.rosters.store().format())
-        {
-            summary.tags.push(Subject::Undo);
-        }
+        let summary = schema.and_then(|schema| schema.summarise(audience, part));
         UnsealedPart {
             summary,
             ..plain_part((self.database, self.sync_state), audience, body)

@@ -63,10 +63,7 @@ impl Planner<'_> {
         }
         if audiences.len() == 1 {
             let draft = outbox::draft_of(self.database, item)?;
-            return match draft.parts.iter().find(|(_, part)| part.brings_back()) {
-                Some((&audience, part)) => self.plan_undo(item, (audience, part), first),
-                None => Ok(Some(SendPlan::as_it_is(item, self.parts(&draft)))),
-            };
+            return Ok(Some(SendPlan::as_it_is(item, self.parts(&draft))));
         }
         self.plan_spanning(item, audiences, first)
     }

@@ -1,0 +1,158 @@
+//! Filing what a confirmed write has deleted, and using up what it has brought back.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, Position};
+
+use super::{Folding, confirmed::Confirmed, merge::Merged, verdict};
+use crate::{
+    OpenedPart, Result, RowChange, WritePurpose,
+    key::Key,
+    schema::{Roles, TableId},
+    state::{
+        conflicts::Origin,
+        deletions::{Deleted, Kind},
+        edit::RowEdit,
+    },
+    value::Row,
+};
+
+impl Folding<'_> {
+    /// Follows the `Forget` at `position`, which the audience has reached. Tentative writes must be undone.
+    pub(crate) fn forget_deletions(
+        &mut self,
+        audience: Audience,
+        position: Position,
+        through: Position,
+    ) -> Result<()> {
+        let unix_ms = self.entropy.unix_ms();
+        let mut confirmed = self.confirmed(Origin::of_migration(position), false, false);
+        confirmed.filing(audience).forget(through, unix_ms)
+    }
+}
+
+impl Confirmed<'_> {
+    pub(super) fn file(
+        &mut self,
+        audience: Audience,
+        deleted: impl IntoIterator<Item = (Kind, Deleted)>,
+    ) -> Result<()> {
+        let mut deleted = deleted.into_iter().peekable();
+        if deleted.peek().is_none() {
+            return Ok(());
+        }
+        // While the log is read for a second time, an undecided undo can be waiting for these.
+        self.fold.note_conflicts(audience, self.origin.position);
+        self.fold.make_way()?;
+        let (origin, unix_ms) = (self.origin, self.clock.unix_ms());
+        self.filing(audience).file(origin, unix_ms, deleted)
+    }
+
+    /// Files the rows that these edits delete for good, and then the references that they cut.
+    pub(super) fn file_deletions(&mut self, audience: Audience, merged: &Merged) -> Result<()> {
+        if merged.is_a_move {
+            return Ok(());
+        }
+        let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
+        let deleted = merged.edits.iter().filter_map(|edit| {
+            let (table, old) = (&schema[edit.table], edit.deleted()?);
+            let is_set_aside = !merged.set_aside.is_empty()
+                && merged.set_aside.contains(&Key::primary(table, old));
+            (!is_set_aside).then(|| (Kind::Delete, Deleted::row(table, at, old)))
+        });
+        // A write carries the actions for a parent that it has deleted and inserted again, and ORMs
+        // null references themselves before a delete. Those are undone with the rest.
+        let has_cut = merged.has_nulled || merged.edits.iter().any(|it| it.new.is_none());
+        let cut = merged.edits.iter().filter(|_| has_cut).filter_map(|edit| {
+            let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
+            Some((
+                Kind::Update,
+                Deleted::references(&schema[edit.table], at, old, new)?,
+            ))
+        });
+        self.file(audience, deleted.chain(cut))
+    }
+
+    /// Files the store rows that a circle's conflicts need, and are too large for.
+    pub(super) fn file_large_parents(
+        &mut self,
+        audience: Audience,
+        parents: Vec<(TableId, Row)>,
+    ) -> Result<()> {
+        let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
+        let record = |(table, row)| (Kind::Parent, Deleted::row(&schema[table], at, &row));
+        self.file(audience, parents.into_iter().map(record))
+    }
+
+    /// Follows a part that has applied, before its conflicts are resolved and its edits recorded.
+    pub(super) fn follow_applied(
+        &mut self,
+        audience: Audience,
+        part: &OpenedPart,
+        merged: &Merged,
+    ) -> Result<()> {
+        let purpose = &part.terms.purpose;
+        match purpose {
+            WritePurpose::Undo(undone) => (undone.named.iter())
+                .try_for_each(|it| self.filing(audience).spend(undone.position, it))?,
+            WritePurpose::Restore(Some(restored)) if audience != Audience::Store => {
+                let at = restored.position;
+                (self.filing(audience)).file_left_out(at, |it| purpose.names(at, it))?
+            }
+            WritePurpose::Restore(_) => self.filing(audience).spend_legacy(&merged.edits)?,
+            _ => {}
+        }
+        self.file_missed_deletes(audience, part, merged)
+    }
+
+    /// Files the keys of a circle's deletes that found no row, if that may have been set aside.
+    fn file_missed_deletes(
+        &mut self,
+        audience: Audience,
+        part: &OpenedPart,
+        merged: &Merged,
+    ) -> Result<()> {
+        let is_a_delete = |change: &&RowChange| matches!(change, RowChange::Delete { .. });
+        let (fold, schema) = (self.fold, self.fold.tables.catalog().schema());
+        if audience == Audience::Store
+            || merged.is_a_move
+            || !part.changes.iter().any(|it| is_a_delete(&it))
+        {
+            return Ok(());
+        }
+        let Ok(part) = verdict(fold.translated(audience, part))? else {
+            return Ok(());
+        };
+        let key = |it: &RowEdit| Some(Key::primary(&schema[it.table], it.old.as_ref()?));
+        let found: BTreeSet<_> = merged.edits.iter().filter_map(key).collect();
+        // Only write rules ask for the roles, and a device looks them up only if there are any.
+        let has_rules = schema.has_write_rules_at(fold.position);
+        let roles = Roles {
+            is_admin: has_rules && fold.writer.is_admin,
+            is_manager: has_rules && fold.manages(audience)?,
+        };
+        let mut missed = Vec::new();
+        for change in part.changes.iter().filter(is_a_delete) {
+            if let Ok((table, row)) = verdict(fold.check_shape(audience, change))?
+                && !table.past.is_dropped_at(fold.position)
+                && !found.contains(&Key::primary(table, &row))
+            {
+                let deleted = Deleted::missed(table, fold.position, &row, roles);
+                missed.push((Kind::Missed, deleted));
+            }
+        }
+        match !missed.is_empty() && self.has_rows_set_aside(audience)? {
+            true => self.file(audience, missed),
+            false => Ok(()),
+        }
+    }
+
+    /// Of the confirmed conflicts, some of which an undecided restore or dismissal may be hiding.
+    fn has_rows_set_aside(&self, audience: Audience) -> Result<bool> {
+        if self.fold.tables.has_rows_set_aside(audience)? {
+            return Ok(true);
+        }
+        self.fold.note_all_conflicts();
+        Ok(self.fold.make_way()? && self.fold.tables.has_rows_set_aside(audience)?)
+    }
+}

@@ -1,0 +1,94 @@
+//! The deleted rows and nulled references that an undo names. Every reader takes them from its own
+//! [records](crate::state::deletions), which are the same on all, and the undo uses those up.
+
+use circlestore_protocol::Audience;
+
+use super::{Fold, permission::Source};
+use crate::{
+    Loss, OpenedPart, Read, Result, RowChange, Undone, WritePurpose,
+    key::Key,
+    state::deletions::{Kind, Record},
+};
+
+/// A change that a part names, and what its author counts as having read of its row.
+pub(super) struct Reversed {
+    pub(super) change: RowChange,
+    pub(super) source: Source,
+    pub(super) read: Read,
+}
+
+impl Fold<'_> {
+    /// The changes that reverse the records which the part names.
+    pub(super) fn undone_changes(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Result<Vec<Reversed>> {
+        let WritePurpose::Undo(Undone {
+            position, named, ..
+        }) = &part.terms.purpose
+        else {
+            return Ok(Vec::new());
+        };
+        self.note_conflicts(audience, *position);
+        let (mut changes, mut next) = (Vec::new(), 0);
+        for ordinals in named {
+            // Each record is read once at most, so the work is bounded by what the audience holds.
+            if ordinals.start < next || ordinals.is_empty() {
+                return Err(Loss::Malformed.because("an undo names records out of order"));
+            }
+            next = ordinals.end;
+            let mut found = 0;
+            for record in self.tables.free_records(audience, *position, ordinals) {
+                changes.extend(self.reversed(&record?)?);
+                found += 1;
+            }
+            if found < ordinals.len() {
+                return Err(Loss::AlreadyResolved.because(
+                    "another undo has brought back what it names, or the retention has passed",
+                ));
+            }
+        }
+        Ok(changes)
+    }
+
+    /// `None` if there is nothing left to do for the record.
+    fn reversed(&self, record: &Record) -> Result<Option<Reversed>> {
+        if !matches!(record.kind, Kind::Delete | Kind::Update | Kind::Erased) {
+            return Err(Loss::Malformed.because("an undo names a record that holds no row"));
+        }
+        let unfit = |_| Loss::SchemaChanged.because("a migration has left no place for its rows");
+        let Some(mut change) = (record.reversal(self.tables, self.position)?).map_err(unfit)?
+        else {
+            return Ok(None);
+        };
+        let source = match record.origin.author == self.writer.user {
+            true => Source::Deleter,
+            false => Source::Writer,
+        };
+        let mut read = Read::new();
+        if matches!(change, RowChange::Update { .. }) {
+            let (table, like) = self.check_shape(record.audience, &change)?;
+            self.note_row(&Key::primary(table, &like));
+            if let (Some(row), RowChange::Update { values, .. }) =
+                (self.tables.row(table, &like)?, &mut change)
+            {
+                let relinked = record.relinked(self.tables, (table, &row), values)?;
+                if relinked == row {
+                    return Ok(None);
+                }
+                values.retain(|(id, value)| relinked[*id] == *value);
+                let version = self.tables.version(record.audience, table, &row)?;
+                for &(id, _) in &*values {
+                    let merge = table.columns[id].merge;
+                    read.push((id, merge.read(&row[id], || Ok(version.of_column(id)))?));
+                }
+            }
+        }
+        Ok(Some(Reversed {
+            change,
+            source,
+            read,
+        }))
+    }
+}

@@ -1,0 +1,354 @@
+//! Deleted rows are state: an undo uses them up for every reader, and only the log forgets them.
+
+use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
+use circlestore_rows::{ImportMode, Loss, WritePurpose};
+
+use crate::{
+    device::{A, B, BEN, CLEO, Device, Entry, MAY},
+    undeleting::{CARE, DELETE, MEDICATIONS, ROWS, SCHEMA, joining_from, restore, with_rows},
+};
+
+const LISTED: &str =
+    "SELECT table_name, change, content FROM circlestore_deletions ORDER BY 1, 2, 3";
+
+/// The first write of an undo in an audience.
+fn first_write(device: &Device, delete: &Entry, audience: Audience, author: UserId) -> Entry {
+    let planner = device.rows.undo_planner();
+    let undo = (planner.start_undeleting(delete.id, None, (author, false))).unwrap();
+    let mut steps = planner.plan_reinsertion(&undo, audience).unwrap();
+    steps.extend(planner.plan_relinking(&undo, audience).unwrap());
+    let draft = device.rows.restore_planner().draft_step(steps.remove(0));
+    Entry {
+        author,
+        ..Entry::new(draft.unwrap().parts)
+    }
+}
+
+/// A device with rows that can publish delta checkpoints, and another with the same rows.
+fn publisher_and_loader() -> [Device; 2] {
+    let [mut publisher, mut loader] = [(); 2].map(|()| Device::new(SCHEMA, &[A]));
+    for audience in [Audience::Store, A.into()] {
+        publisher.rows.track(audience, Position::START).unwrap();
+    }
+    loader.fold(&publisher.write(ROWS));
+    [publisher, loader]
+}
+
+fn catch_up_by_checkpoints(loader: &mut Device, publisher: &mut Device) {
+    let from = loader.position;
+    for audience in [Audience::Store, A.into()] {
+        let checkpoint = publisher.publish(audience, Some(from));
+        loader.load(&checkpoint, ImportMode::Advance(from)).unwrap();
+        loader.assert_agrees(publisher, audience);
+    }
+    loader.position = publisher.position;
+    assert_eq!(loader.read(LISTED), publisher.read(LISTED));
+}
+
+#[test]
+fn a_late_undo_loses_whatever_has_happened_since_the_first() {
+    let sequels: [fn(&mut Device); 4] = [
+        |_| {},
+        |it| it.forget_all(),
+        |it| it.migrate("ALTER TABLE chart RENAME COLUMN home TO base"),
+        |it| {
+            it.migrate(
+                "ALTER TABLE bed ADD code; UPDATE bed SET code = text; ALTER TABLE bed DROP text",
+            )
+        },
+    ];
+    let mistakes = [
+        ("DELETE FROM chart WHERE id = 'out'", A.into()),
+        ("DELETE FROM bed", Audience::Store),
+        ("REPLACE INTO ward (id) VALUES ('w')", Audience::Store),
+    ];
+    for (sequel, (sql, audience)) in sequels.iter().flat_map(|it| mistakes.map(|of| (it, of))) {
+        let [mut member, mut away] = publisher_and_loader();
+        let delete = member.write(sql);
+        away.fold(&delete);
+        let late = first_write(&away, &delete, audience, CLEO);
+        assert_eq!(member.undo(&delete, BEN).1, 0);
+        member.write(sql);
+        catch_up_by_checkpoints(&mut away, &mut member);
+        for device in [&mut member, &mut away] {
+            sequel(device);
+            let rows = device.all_rows();
+            assert_eq!(device.loss(&late), Some(Loss::AlreadyResolved), "{sql}");
+            assert_eq!(device.all_rows(), rows);
+        }
+    }
+}
+
+#[test]
+fn an_undo_that_was_made_before_a_migration_brings_back_converted_rows() {
+    let mut device = with_rows();
+    let delete = device.write("DELETE FROM ward WHERE id = 'x'");
+    let undo = first_write(&device, &delete, Audience::Store, BEN);
+    device.migrate(
+        "ALTER TABLE ward ADD code; UPDATE ward SET code = upper(name); ALTER TABLE ward DROP name",
+    );
+    assert_eq!(
+        device.read(LISTED),
+        [r#"ward|delete|{"id":"x","secret":null,"code":"WEST"}"#]
+    );
+    assert_eq!(device.loss(&undo), None);
+    assert_eq!(
+        device.read("SELECT code FROM ward ORDER BY id"),
+        ["EAST", "WEST"]
+    );
+}
+
+#[test]
+fn rows_follow_a_rebuild_under_another_key_or_stay_listed_and_count_as_left() {
+    let patient = "patient TEXT REFERENCES patient ON DELETE CASCADE";
+    let cases = [
+        (
+            "id INTEGER PRIMARY KEY, note TEXT",
+            "SELECT id, note, patient FROM visit",
+            0,
+        ),
+        (
+            "id TEXT PRIMARY KEY, note TEXT",
+            "SELECT visit.id, note, name FROM visit JOIN patient ON patient = patient.id",
+            2,
+        ),
+    ];
+    for (columns, select, left) in cases {
+        let mut device = Device::new(
+            &format!(
+                "CREATE TABLE patient (id TEXT PRIMARY KEY, name TEXT);
+                 CREATE TABLE visit (id TEXT PRIMARY KEY, {patient}, note TEXT, secret TEXT)"
+            ),
+            &[],
+        );
+        device.write("INSERT INTO patient VALUES ('r', 'Rosa'); INSERT INTO visit VALUES ('1', 'r', 'Fell', NULL), ('2', 'r', 'Slept', NULL)");
+        let delete = device.write("DELETE FROM patient");
+        device.migrate_as_signed(&format!(
+            "CREATE TABLE new ({columns}, {patient}); INSERT INTO new {select};
+             DROP TABLE visit; ALTER TABLE new RENAME TO visit"
+        ));
+        assert_eq!(device.undo(&delete, BEN).1, left);
+        let notes =
+            "SELECT note FROM visit UNION SELECT content ->> 'note' FROM circlestore_deletions";
+        assert_eq!(device.read(notes), ["Fell", "Slept"]);
+        assert_eq!(device.read("SELECT 1 FROM visit").len(), 2 - left);
+        assert!(!device.read(LISTED).concat().contains("secret"));
+    }
+}
+
+#[test]
+fn a_nulled_reference_counts_as_left_while_its_row_is_moved_or_deleted() {
+    let mut device = Device::new(SCHEMA, &[A, B]);
+    device.write(ROWS);
+    let delete = device.write(DELETE);
+    let moving = (device.rows).draft_move("chart", &["out".into()], A.into(), B.into());
+    assert_eq!(device.loss(&Entry::new(moving.unwrap().parts)), None);
+    let later = device.write("DELETE FROM trolley WHERE id = 't'");
+    assert_eq!(device.undo(&delete, BEN).1, 2);
+    device.undo(&later, BEN);
+    assert_eq!(device.undo(&delete, BEN), (1, 1));
+    assert_eq!(device.read("SELECT ward FROM trolley"), ["w", "w"]);
+}
+
+#[test]
+fn an_undo_leaves_a_reference_that_is_set_while_it_is_on_its_way() {
+    let mut device = with_rows();
+    let delete = device.write("DELETE FROM bed; REPLACE INTO ward (id) VALUES ('w')");
+    device.write("INSERT INTO bed VALUES (1, '', 'w')");
+    let undo = first_write(&device, &delete, Audience::Store, BEN);
+    device.write("UPDATE trolley SET ward = 'x' WHERE id = 't'");
+    assert_eq!(device.loss(&undo), None);
+    assert_eq!(
+        device.read("SELECT ward FROM trolley ORDER BY id"),
+        ["x", "w"]
+    );
+}
+
+#[test]
+fn only_the_deleter_and_those_who_may_insert_a_row_bring_it_back() {
+    for (author, loss) in [(BEN, None), (CLEO, None), (MAY, Some(Loss::NotPermitted))] {
+        let mut device = with_rows();
+        device.write(&format!("INSERT INTO report VALUES ('r', '{BEN}', 'w')"));
+        let mut delete = Entry::new(device.draft("DELETE FROM report").unwrap().parts);
+        (delete.author, delete.by_admin) = (CLEO, true);
+        assert_eq!(device.loss(&delete), None);
+        let undo = first_write(&device, &delete, Audience::Store, CLEO);
+        assert_eq!(device.loss(&Entry { author, ..undo }), loss);
+        let authors = Vec::from_iter(loss.is_none().then(|| BEN.to_string()));
+        assert_eq!(device.read("SELECT author FROM report"), authors);
+    }
+}
+
+#[test]
+fn an_undo_that_names_badly_or_has_not_paid_loses_and_uses_nothing_up() {
+    let mut device = with_rows();
+    let delete = device.write(DELETE);
+    let (undo, listed) = (
+        first_write(&device, &delete, Audience::Store, BEN),
+        device.read(LISTED),
+    );
+    for (named, padding, loss) in [
+        (vec![0..1, 0..2], 99, Loss::Malformed),
+        (vec![0..1, 1..1], 99, Loss::Malformed),
+        (vec![0..1, 1..2], 1, Loss::Malformed),
+        (vec![0..1, 2..u32::MAX], 1 << 20, Loss::AlreadyResolved),
+    ] {
+        let mut forged = undo.clone();
+        let part = forged.parts[0].1.as_mut().unwrap();
+        let WritePurpose::Undo(undone) = &mut part.terms.purpose else {
+            panic!("{part:?}")
+        };
+        (undone.named, undone.padding) = (named, vec![0; padding]);
+        assert_eq!(device.loss(&forged), Some(loss));
+        assert_eq!(device.read(LISTED), listed);
+    }
+}
+
+#[test]
+fn an_undecided_undo_hides_its_records_until_it_is_taken_off() {
+    let mut device = with_rows();
+    let delete = device.write("DELETE FROM trolley");
+    let (undo, listed) = (
+        first_write(&device, &delete, Audience::Store, BEN),
+        device.read(LISTED),
+    );
+    let (_, shown) = device.show(&undo);
+    assert_eq!(device.read(LISTED), [""; 0]);
+    device.rows.shown().undo(&shown).unwrap();
+    assert_eq!(device.read(LISTED), listed);
+}
+
+#[test]
+fn a_restore_uses_up_the_parents_that_it_brings_back() {
+    let mut device = Device::new(CARE, &[A]);
+    device.write(MEDICATIONS);
+    let delete = device.write("DELETE FROM patient");
+    assert_eq!(restore(&mut device, &delete), Ok(()));
+    device.write("DELETE FROM medication; DELETE FROM patient");
+    assert_eq!(device.undo(&delete, BEN), (0, 0));
+    assert_eq!(device.read("SELECT 1 FROM patient"), [""; 0]);
+}
+
+#[test]
+fn a_delta_checkpoint_tells_of_records_that_are_filed_used_erased_renewed_and_forgotten() {
+    let steps: [fn(&mut Device); 6] = [
+        |it| drop(it.write(DELETE)),
+        |it| {
+            let delete = it.write("DELETE FROM trolley");
+            it.undo(&delete, BEN);
+        },
+        |it| it.migrate("ALTER TABLE ward DROP secret"),
+        |it| it.forget_all(),
+        |it| drop(it.write("UPDATE chart SET home = 'x'")),
+        |it| it.forget_all(),
+    ];
+    for stride in 1..=steps.len() {
+        let [mut publisher, mut loader] = publisher_and_loader();
+        for steps in steps.chunks(stride) {
+            steps.iter().for_each(|step| step(&mut publisher));
+            catch_up_by_checkpoints(&mut loader, &mut publisher);
+        }
+        assert_eq!(loader.read(LISTED), [""; 0]);
+    }
+}
+
+#[test]
+fn a_checkpoint_with_a_record_that_the_log_has_not_filed_or_used_is_refused() {
+    for forge in [
+        "UPDATE circlestore__circle_deletions SET change = 'spent', content = NULL",
+        "UPDATE circlestore__circle_deletions SET author = '0303030303030303'",
+        "DELETE FROM circlestore__circle_deletions",
+    ] {
+        let [mut forger, mut loader] = publisher_and_loader();
+        let from = loader.position;
+        forger.write("DELETE FROM chart WHERE id = 'out'");
+        assert_eq!(forger.rows.connection().execute(forge, []), Ok(1));
+        let loaded = loader.load(&forger.publish(A, Some(from)), ImportMode::Advance(from));
+        assert_eq!(loaded.unwrap_err().name(), "BadCheckpoint", "{forge}");
+    }
+}
+
+#[test]
+fn a_forget_reaches_only_what_was_deleted_up_to_its_position_and_no_newcomer_learns_that() {
+    let mut device = with_rows();
+    let old = device.write("DELETE FROM ward WHERE id = 'x'");
+    let (late, through) = (
+        first_write(&device, &old, Audience::Store, BEN),
+        device.position,
+    );
+    let young = device.write("DELETE FROM trolley WHERE id = 't'");
+    device.position = device.position.next();
+    (device
+        .rows
+        .forget_deletions(Audience::Store, device.position, through))
+    .unwrap();
+    for device in [&mut joining_from(&mut device), &mut device] {
+        assert_eq!(
+            device.read(LISTED),
+            [r#"trolley|delete|{"id":"t","ward":"w"}"#]
+        );
+        let undo = (device.rows.undo_planner()).start_undeleting(old.id, None, (BEN, false));
+        assert_eq!(undo.unwrap_err().name(), "NothingToUndo");
+        assert_eq!(device.loss(&late), Some(Loss::AlreadyResolved));
+        assert_eq!(device.undo(&young, BEN), (1, 0));
+    }
+}
+
+#[test]
+fn a_deleted_blob_takes_no_more_room_than_it_did() {
+    let mut device = Device::new(
+        "CREATE TABLE photo (id INTEGER PRIMARY KEY, pixels BLOB)",
+        &[],
+    );
+    for _ in 0..8 {
+        device.write("INSERT INTO photo (pixels) VALUES (randomblob(1000000))");
+    }
+    let pages = |it: &Device| -> u32 {
+        let connection = it.rows.connection();
+        (connection.pragma_query_value(None, "page_count", |row| row.get(0))).unwrap()
+    };
+    let before = pages(&device);
+    device.write("DELETE FROM photo");
+    assert!(pages(&device) < before + before / 6);
+    let listed = "SELECT sum(length(content ->> '$.pixels.blob')) FROM circlestore_deletions";
+    assert_eq!(device.read(listed), ["16000000"]);
+}
+
+/// A device whose store is raised to format 7 just after these statements.
+fn raised_after(sql: &str) -> (Device, Entry) {
+    let mut device = Device::new(SCHEMA, &[A]);
+    let formats = [
+        (Position::START, StoreFormat::SIX),
+        (Position(3), StoreFormat::SEVEN),
+    ];
+    device.rows.set_formats(&formats).unwrap();
+    device.write(ROWS);
+    let delete = device.write(sql);
+    (device, delete)
+}
+
+#[test]
+fn a_delete_from_before_format_7_is_in_no_digest_and_is_undone_once_by_plain_inserts() {
+    let (mut device, delete) = raised_after(DELETE);
+    let (without, _) = raised_after(DELETE);
+    let drop_records = "DELETE FROM circlestore__store_deletions";
+    assert_eq!(without.rows.connection().execute(drop_records, []), Ok(4));
+    let digest = |it: &Device| it.rows.digest(Audience::Store).unwrap();
+    assert_eq!(
+        digest(&without),
+        without.rows.recompute_digest(Audience::Store).unwrap()
+    );
+
+    let undo = first_write(&device, &delete, Audience::Store, BEN);
+    let part = undo.parts[0].1.as_ref().unwrap();
+    assert_eq!(
+        (&part.terms.purpose, part.changes.len()),
+        (&WritePurpose::Restore(None), 2)
+    );
+    assert_eq!(device.undo(&delete, BEN).1, 0);
+    assert_eq!(device.all_rows(), with_rows().all_rows());
+    device.write("DELETE FROM chart; DELETE FROM bed; UPDATE trolley SET ward = NULL");
+    assert_eq!(device.undo(&delete, BEN), (0, 0));
+    device.forget_all();
+    assert_eq!(device.read(LISTED), [""; 0]);
+}

@@ -1,0 +1,408 @@
+//! What an undo brings back, and that each deleted row comes back once at most, and only until it is forgotten.
+//!
+//! An undo names records by their ordinals, so their content is taken from what its app was shown. Whether they are
+//! still there is worked out here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore::{Audience, Device, Value};
+use circlestore_rows::{OpenedPart, RowChange, WritePurpose};
+
+use super::{
+    Checker,
+    expected::{ConflictKind, Expected, ExpectedVerdicts, Opened},
+    permissions::{ModelWriter, first_name},
+};
+use crate::{
+    catalog::{ModelRow, ModelTable, key_in, select},
+    violation::{Checked, ensure},
+};
+
+const SHOWN: &str = "SELECT audience, ordinal, author, kept_from, table_name, change, circlestore_deleted(content),
+      hex(substr(content, 1, 16))
+    FROM (SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions)
+    WHERE position = ? AND change IN ('delete', 'update')";
+
+/// A record of a deleted row, or of a nulled reference.
+#[derive(Clone)]
+pub struct ShownRecord {
+    /// How long the log was.
+    shown_at: u64,
+    deleter: String,
+    kept_from: u64,
+    /// The position whose names it has.
+    as_of: u64,
+    table: String,
+    is_a_row: bool,
+    content: String,
+}
+
+/// Each time that an app was shown a record, by its position, audience and ordinal.
+pub type ShownRecords = BTreeMap<(u64, Audience, u32), Vec<ShownRecord>>;
+
+/// A circle's delete that found no row.
+struct Missed {
+    position: u64,
+    audience: Audience,
+    /// The table's first name, and the row's id.
+    key: (String, Value),
+    by: ModelWriter,
+}
+
+/// What the log has done to the records.
+#[derive(Default)]
+pub(super) struct ModelRecords {
+    spent: BTreeSet<(u64, Audience, u32)>,
+    /// Each `Forget`: its position and audience, and the position that it names.
+    pub(super) forgets: Vec<(u64, Audience, u64)>,
+    missed: Vec<Missed>,
+    /// Where any was, even one that a restore has used up.
+    has_missed: BTreeSet<(u64, Audience)>,
+}
+
+fn named_by(part: &OpenedPart) -> impl Iterator<Item = (u64, u32)> {
+    let undone = match &part.terms.purpose {
+        WritePurpose::Undo(undone) => Some(undone),
+        _ => None,
+    };
+    undone.into_iter().flat_map(|it| {
+        let ordinals = it.named.iter().flat_map(Clone::clone);
+        ordinals.map(|ordinal| (it.position.0, ordinal))
+    })
+}
+
+/// The second number of a record's bytes, which are given in hexadecimal.
+fn second_number(hex: &str) -> u64 {
+    let byte = |at| u64::from_str_radix(&hex[at..at + 2], 16).unwrap_or(0);
+    let bytes: Vec<_> = (0..hex.len()).step_by(2).map(byte).collect();
+    let number = bytes.split_inclusive(|it| *it < 128).nth(1).unwrap_or(&[]);
+    number.iter().rfold(0, |sum, it| sum << 7 | it & 127)
+}
+
+impl Checker {
+    /// Notes the records at `position`, which an app is about to undo or may need for a restore.
+    pub(super) fn app_undoes(&mut self, device: &Device, position: u64) -> Checked {
+        for [
+            audience,
+            ordinal,
+            deleter,
+            kept_from,
+            table,
+            change,
+            content,
+            bytes,
+        ] in select(device, SHOWN, &[position.cast_signed().into()])?
+        {
+            let audience = audience.parse().unwrap_or(Audience::Store);
+            let place = (position, audience, ordinal.parse().unwrap_or_default());
+            self.undoing.entry(place).or_default().push(ShownRecord {
+                shown_at: self.log.len() as u64,
+                deleter,
+                kept_from: kept_from.parse().unwrap_or_default(),
+                as_of: second_number(&bytes),
+                table,
+                is_a_row: change == "delete",
+                content,
+            });
+        }
+        Ok(())
+    }
+
+    /// The records that the part at `position` names.
+    pub(super) fn undone_by(
+        &self,
+        position: u64,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Vec<Option<ShownRecord>> {
+        let shown = |(at, ordinal)| {
+            let mut all = self.undoing.get(&(at, audience, ordinal))?.iter();
+            all.rfind(|it| it.shown_at < position).cloned()
+        };
+        named_by(part).map(shown).collect()
+    }
+
+    pub(super) fn follow_forget(
+        &mut self,
+        position: u64,
+        audience: Audience,
+        through: u64,
+    ) -> Checked {
+        ensure!(
+            self.is_nearly_old(through),
+            Outcome,
+            "the entry at {position} forgets what was deleted at {through}, within the retention"
+        );
+        self.diary.count("deleted rows forgotten");
+        let forgets = self.expected.iter_mut().map(|it| &mut it.records.forgets);
+        forgets.for_each(|it| it.push((position, audience, through)));
+        Ok(())
+    }
+}
+
+impl Expected {
+    /// Adds what the write's parts name to their changes. A part that names what is not there is taken out, and so
+    /// loses. Returns the changes that reverse its author's own deletes.
+    pub(super) fn spell_out_undos(&mut self, position: u64, write: &mut Opened) -> Opened {
+        let mut own = write.clone();
+        own.parts.clear();
+        for (&audience, records) in &write.undone {
+            let Some(Some(part)) = write.parts.get_mut(&audience) else {
+                continue;
+            };
+            let (mut hers, mut is_late) = (OpenedPart::default(), false);
+            for ((at, ordinal), record) in Vec::from_iter(named_by(part)).into_iter().zip(records) {
+                let is_spent = self.records.spent.contains(&(at, audience, ordinal));
+                let Some(record) = record
+                    .as_ref()
+                    .filter(|it| self.is_kept((at, audience), it))
+                else {
+                    self.events.push("undo of what has been forgotten");
+                    is_late = true;
+                    continue;
+                };
+                self.events
+                    .extend(is_spent.then_some("undo that another has overtaken"));
+                is_late |= is_spent;
+                if self.heads.range(at..position).next().is_some() {
+                    self.events.push("undo across a migration");
+                }
+                let change = self.reversal((position, audience), record);
+                hers.changes
+                    .extend(change.clone().filter(|_| record.deleter == write.user));
+                part.changes.extend(change);
+            }
+            own.parts.insert(audience, Some(hers));
+            if is_late {
+                part.changes = vec![RowChange::Delete {
+                    table: circlestore_rows::schema::TableId(u16::MAX),
+                    key: Vec::new(),
+                }];
+            }
+        }
+        own
+    }
+
+    /// Whether the write at `at` has taken anything from the audience, which no `Forget` has reached. A reset may
+    /// have made that write lose.
+    fn is_kept(&self, (at, audience): (u64, Audience), record: &ShownRecord) -> bool {
+        let mut kept_from = record.kept_from;
+        for &(position, of, through) in &self.records.forgets {
+            if of == audience && through >= kept_from && position > kept_from {
+                if !self.is_still_nulled((position, audience), record) {
+                    return false;
+                }
+                kept_from = position;
+            }
+        }
+        let mut gone = self.at(at - 1).rows.difference(&self.at(at).rows);
+        gone.any(|it| it.audience == audience) || self.records.has_missed.contains(&(at, audience))
+    }
+
+    /// The row that a record is about, and its table, as they are at a position.
+    fn row_of(
+        &self,
+        (position, audience): (u64, Audience),
+        record: &ShownRecord,
+    ) -> Option<(&ModelTable, &ModelRow)> {
+        let (state, name) = (self.at(position), first_name(&record.table));
+        let table = (state.catalog.tables.iter()).find(|it| first_name(&it.name) == name)?;
+        let row = state.rows.iter().find(|it| {
+            it.audience == audience && it.table == table.name && it.has_key_of(&record.content)
+        });
+        Some((table, row?))
+    }
+
+    /// The numbers of the record's columns that are NULL at a position, each with its name there and its former value.
+    fn nulled(&self, place: (u64, Audience), record: &ShownRecord) -> Vec<(usize, String, Value)> {
+        let numbering = |at: u64| self.numberings.range(..=at).next_back().map(|it| it.1);
+        let content: serde_json::Value = serde_json::from_str(&record.content).unwrap_or_default();
+        let found = || {
+            let (number, then) = numbering(record.as_of)?.named(&record.table)?;
+            let now = numbering(place.0)?.numbered(number)?;
+            let cells: Option<Vec<serde_json::Value>> =
+                (self.row_of(place, record)).and_then(|it| serde_json::from_str(&it.1.values).ok());
+            let columns = now.kept_columns().enumerate();
+            let nulled = columns.filter_map(|(index, (number, column))| {
+                let (_, former) = then.kept_columns().find(|it| it.0 == number)?;
+                let value = content.get(&former.name).filter(|_| !former.is_key())?;
+                let is_null = cells.as_ref().is_none_or(|it| it[index].is_null());
+                is_null.then(|| (number, column.name.clone(), value_of(value)))
+            });
+            Some(nulled.collect())
+        };
+        found().unwrap_or_default()
+    }
+
+    fn is_still_nulled(&self, place: (u64, Audience), record: &ShownRecord) -> bool {
+        let Some((table, _)) = self.row_of(place, record) else {
+            return false;
+        };
+        let is_to_the_store = |name: &String| {
+            let mut references = table.references.iter();
+            references.any(|it| it.column == *name && it.audience.as_deref() != Some("audience"))
+        };
+        place.1 != Audience::Store
+            && !record.is_a_row
+            && (self.nulled(place, record).iter()).any(|it| is_to_the_store(&it.1))
+    }
+
+    fn reversal(&self, place: (u64, Audience), record: &ShownRecord) -> Option<RowChange> {
+        let (_, then) = self.numberings.range(..=record.as_of).next_back()?;
+        let mut change = [match record.is_a_row {
+            true => (self.numbering).insert_of(then, &record.table, &record.content)?,
+            false => {
+                let nulled = self.nulled(place, record).into_iter();
+                let values: Vec<_> = nulled.map(|it| (it.0, it.2)).collect();
+                values.first()?;
+                RowChange::Update {
+                    table: circlestore_rows::schema::TableId(then.named(&record.table)?.0 as u16),
+                    key: vec![value_of(key_in(
+                        &serde_json::from_str(&record.content).ok()?,
+                    ))],
+                    values,
+                }
+            }
+        }];
+        self.rewrites.convert_since(record.as_of, &mut change);
+        change.into_iter().next()
+    }
+
+    /// Takes out of a restore the rows that have been deleted since they were set aside. It needs no right to
+    /// discard those, and nor does a dismissal. Returns the missed deletes that a restore thereby uses up.
+    pub(super) fn leave_out_deleted_since(
+        &mut self,
+        (write, translated): (&Opened, &mut Opened),
+        writer: &mut ModelWriter,
+    ) -> Vec<(Audience, usize)> {
+        let mut used = Vec::new();
+        for (&audience, part) in &mut translated.parts {
+            let Some(part) = part else { continue };
+            for at in part.terms.purpose.resolved() {
+                let mut owed = self.owed.get(&(at.0, audience)).into_iter().flatten();
+                if owed.any(|it| it.kind != ConflictKind::ParentDeleted) {
+                    continue;
+                }
+                let former = [&write.returned, &write.discarded].map(|it| it.get(&audience));
+                let former = former.into_iter().flatten().flatten();
+                let former = [(
+                    audience,
+                    former.filter(|it| it.0 == at.0).cloned().collect(),
+                )];
+                let mut rows = self.inserts_of(write, &former.into());
+                let mut rows = rows.remove(&audience).unwrap_or_default();
+                let later = self.records.missed.iter().enumerate();
+                for (index, missed) in
+                    later.filter(|it| it.1.audience == audience && it.1.position > at.0)
+                {
+                    let taken = self.take(missed, &mut rows);
+                    let is_restored = matches!(&part.terms.purpose, WritePurpose::Restore(Some(it)) if it.position == at);
+                    used.extend((is_restored && !taken.is_empty()).then_some((audience, index)));
+                    let returned = writer.returned.entry(audience).or_default();
+                    (part.changes).retain(|it| !(taken.contains(it) && returned.contains(it)));
+                    let discarded = writer.discarded.entry(audience).or_default();
+                    discarded.retain(|it| !taken.contains(it));
+                }
+            }
+        }
+        let left_out = used.iter().map(|_| "restore that leaves out a deleted row");
+        self.events.extend(left_out);
+        used
+    }
+
+    /// Takes the inserts of the rows that a missed delete would have reached, if it may delete them all.
+    fn take(&self, missed: &Missed, rows: &mut Vec<RowChange>) -> Vec<RowChange> {
+        let catalog = &self.at(u64::MAX).catalog;
+        let (mut keys, mut taken) = (vec![missed.key.clone()], Vec::new());
+        loop {
+            let count = taken.len();
+            for row in &*rows {
+                let (RowChange::Insert { values, .. }, Some(table)) =
+                    (row, catalog.tables.get(usize::from(row.table().0)))
+                else {
+                    continue;
+                };
+                let key = (first_name(&table.name).to_owned(), values[0].clone());
+                let mut cells = table.plain_columns().zip(values);
+                let is_a_child = cells.any(|(column, value)| {
+                    table.references.iter().any(|it| {
+                        let parent = (first_name(&it.parent).to_owned(), value.clone());
+                        it.column == column.name
+                            && it.on_delete != "SET NULL"
+                            && it.audience.as_deref() == Some("audience")
+                            && !taken.is_empty()
+                            && keys.contains(&parent)
+                    })
+                });
+                if (key == missed.key || is_a_child) && !taken.contains(row) {
+                    let author = table
+                        .author_place()
+                        .and_then(|it| values.get(it)?.as_text());
+                    let unruled = &self.at(missed.position).unruled;
+                    if !missed
+                        .by
+                        .may_delete(unruled, table, missed.audience, author)
+                    {
+                        return Vec::new();
+                    }
+                    keys.push(key);
+                    taken.push(row.clone());
+                }
+            }
+            if taken.len() == count {
+                rows.retain(|it| !taken.contains(it));
+                return taken;
+            }
+        }
+    }
+
+    /// Follows the parts that have applied. `write` is in the oracle's numbers.
+    pub(super) fn follow_undos(
+        &mut self,
+        position: u64,
+        (write, writer): (&Opened, &ModelWriter),
+        used: &[(Audience, usize)],
+        verdicts: &ExpectedVerdicts,
+    ) {
+        let used: BTreeSet<_> = used
+            .iter()
+            .filter(|it| verdicts[&it.0])
+            .map(|it| it.1)
+            .collect();
+        let mut indexes = 0..;
+        (self.records.missed).retain(|_| indexes.next().is_some_and(|it| !used.contains(&it)));
+        let before = self.at(position - 1).clone();
+        for (&audience, part) in write.parts.iter().filter(|it| verdicts[it.0]) {
+            let Some(part) = part else { continue };
+            let spent = named_by(part).map(|(at, ordinal)| (at, audience, ordinal));
+            self.records.spent.extend(spent);
+            for change in &part.changes {
+                if let RowChange::Delete { table, key } = change
+                    && audience != Audience::Store
+                    && part.terms.purpose != WritePurpose::Move
+                    && let Some((table, id)) = before
+                        .catalog
+                        .tables
+                        .get(usize::from(table.0))
+                        .zip(key.first())
+                    && let content = serde_json::json!({ "id": id.to_json() }).to_string()
+                    && !before.rows.iter().any(|it| {
+                        it.audience == audience && it.table == table.name && it.has_key_of(&content)
+                    })
+                {
+                    self.records.has_missed.insert((position, audience));
+                    self.records.missed.push(Missed {
+                        position,
+                        audience,
+                        key: (first_name(&table.name).to_owned(), id.clone()),
+                        by: writer.clone(),
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn value_of(json: &serde_json::Value) -> Value {
+    super::numbering::value_of(json).unwrap_or_default()
+}

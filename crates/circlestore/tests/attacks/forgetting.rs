@@ -1,0 +1,155 @@
+//! The end of the retention, at which an audience forgets its deleted rows.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use circlestore::{Audience, Device, Entropy, SystemEntropy, Value, WriteId};
+use circlestore_protocol::{Position, WriteKind};
+
+use crate::{
+    mallory::Mallory,
+    stage::{Stage, column, eager, run},
+};
+
+const HOUR_MS: u64 = 60 * 60 * 1000;
+const WEEK_MS: u64 = 7 * 24 * HOUR_MS;
+
+/// So many milliseconds ahead of the system's.
+#[derive(Default)]
+struct Ahead(AtomicU64);
+
+impl Entropy for Ahead {
+    fn fill(&self, bytes: &mut [u8]) {
+        SystemEntropy.fill(bytes);
+    }
+
+    fn unix_ms(&self) -> u64 {
+        SystemEntropy.unix_ms() + self.0.load(Relaxed)
+    }
+}
+
+/// Ann has deleted a note in the store and one in her circle with Ben, who has read that.
+struct Mistake {
+    stage: Stage,
+    anns_clock: Arc<Ahead>,
+    ann: Device,
+    ben: Device,
+    delete: WriteId,
+}
+
+impl Mistake {
+    fn new() -> Self {
+        let (mut stage, anns_clock) = (Stage::new(), Arc::new(Ahead::default()));
+        stage.relay.set_unix_ms(SystemEntropy.unix_ms());
+        let (ann, ben) = (
+            stage.hire_with("Ann", anns_clock.clone()),
+            stage.hire("Ben"),
+        );
+        let team = stage.circle(&ann, &[&ben]);
+        let notes =
+            format!("INSERT INTO note (audience, body) VALUES ('store', 'a'), ('{team}', 'b')");
+        run(&ann, &notes);
+        let delete = ann.execute("DELETE FROM note", &[]).unwrap().write.unwrap();
+        stage.sync(&[&ann, &ben]);
+        Self {
+            stage,
+            anns_clock,
+            ann,
+            ben,
+            delete,
+        }
+    }
+
+    /// For Ann and for the relay.
+    fn pass(&mut self, ms: u64) {
+        self.anns_clock.0.store(ms, Relaxed);
+        self.stage.relay.set_unix_ms(self.anns_clock.unix_ms());
+    }
+
+    fn count_forgets(&self) -> usize {
+        let log = self.stage.engine.full_records(self.ben.store());
+        let writes = log.iter().filter_map(|it| it.record.entry.write());
+        (writes.filter(|it| matches!(it.kind, WriteKind::Forget(_)))).count()
+    }
+}
+
+fn listed(device: &Device) -> Vec<Value> {
+    column(
+        device,
+        "SELECT content ->> 'body' FROM circlestore_deletions ORDER BY 1",
+    )
+}
+
+#[test]
+fn one_device_has_every_reader_forget_once_the_retention_has_passed_and_a_later_undo_loses() {
+    let mut it = Mistake::new();
+    let (ann, ben) = (it.ann.clone(), it.ben.clone());
+    it.pass(WEEK_MS - HOUR_MS);
+    it.stage.sync(&[&ann, &ben]);
+    assert_eq!(listed(&ben), ["a".into(), "b".into()]);
+
+    let late = ben.undo_delete(it.delete, None).unwrap().writes;
+    it.pass(WEEK_MS + 12 * HOUR_MS);
+    it.stage.sync(&[&ann, &ben, &ann]);
+    assert_eq!(it.count_forgets(), 2);
+    for write in late {
+        let error = format!("SELECT error FROM circlestore_outbox WHERE id = '{write}'");
+        assert_eq!(column(&ben, &error), ["AlreadyResolved".into()]);
+    }
+    for device in [&ann, &ben] {
+        assert_eq!(
+            (listed(device), column(device, "SELECT 1 FROM note")),
+            (vec![], vec![])
+        );
+        let again = device.undo_delete(it.delete, None);
+        assert_eq!(again.unwrap_err().name(), "NothingToUndo");
+    }
+}
+
+#[test]
+fn a_device_whose_clock_is_ahead_makes_nobody_forget_and_still_syncs() {
+    let mut it = Mistake::new();
+    it.anns_clock.0.store(2 * WEEK_MS, Relaxed);
+    run(&it.ann, "INSERT INTO notice VALUES ('n', NULL)");
+    it.stage.sync(&[&it.ann, &it.ann, &it.ben]);
+    assert_eq!(it.count_forgets(), 0);
+    assert_eq!(column(&it.ben, "SELECT id FROM notice"), ["n".into()]);
+    assert_eq!(it.ann.undo_delete(it.delete, None).unwrap().left, 0);
+}
+
+#[test]
+fn a_relay_refuses_to_forget_what_is_within_the_retention_or_yet_to_come() {
+    let mut it = Mistake::new();
+    let mut mallory = Mallory::hired(&mut it.stage);
+    let head = it.stage.engine.full_records(it.ben.store()).len() as u64;
+    for (passed, through, is_saved) in [
+        (WEEK_MS - HOUR_MS, head, false),
+        (2 * WEEK_MS, head + 1, false),
+        (2 * WEEK_MS, head, true),
+    ] {
+        it.pass(passed);
+        let kind = WriteKind::Forget(Position(through));
+        let forget = mallory.notice(&it.stage, Audience::Store, kind, Vec::new());
+        assert_eq!(mallory.submit(&mut it.stage, forget).is_ok(), is_saved);
+    }
+}
+
+#[test]
+fn a_publisher_has_expired_rows_forgotten_before_it_reads_any_for_a_checkpoint() {
+    let mut it = Mistake::new();
+    it.pass(WEEK_MS + HOUR_MS);
+    it.stage.sync(&[&it.ann]);
+    assert_eq!(it.count_forgets(), 0);
+    it.stage.rules = eager();
+    it.stage.sync(&[&it.ann, &it.ben]);
+    assert_eq!(listed(&it.ben), ["a".into()]);
+    let log = it.stage.engine.full_records(it.ben.store());
+    let kinds = log
+        .iter()
+        .filter_map(|it| Some(&it.record.entry.write()?.kind));
+    let mut kinds = kinds.skip_while(|it| **it == WriteKind::Changes);
+    assert!(matches!(kinds.next(), Some(WriteKind::Forget(_))));
+    assert_eq!(kinds.next(), Some(&WriteKind::Pin));
+}
