@@ -142,7 +142,16 @@ pub enum Command {
     },
     UpgradeStore,
     RestartStore,
+    Restart {
+        audience: String,
+        #[serde(default)]
+        source: Option<String>,
+    },
     EndRestart,
+    ConfirmMembers {
+        audience: String,
+    },
+    AskRestartStatus,
     PassFor {
         user: String,
     },

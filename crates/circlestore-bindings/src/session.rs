@@ -265,7 +265,17 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         }
         Command::UpgradeStore => Reply::Flag(device.upgrade_store()?),
         Command::RestartStore => device.restart_store()?.into(),
+        Command::Restart { audience, source } => {
+            let source = source.map(|it| parse(&it)).transpose()?;
+            device
+                .restart(device.find_audience(&audience)?, source)?
+                .into()
+        }
         Command::EndRestart => device.end_restart()?.into(),
+        Command::ConfirmMembers { audience } => device
+            .confirm_members(device.find_audience(&audience)?)?
+            .into(),
+        Command::AskRestartStatus => device.ask_restart_status().map(|()| Reply::Nothing)?,
         Command::PassFor { user } => {
             Reply::Id(device.pass_for(device.find_user(&user)?).to_string())
         }

@@ -124,16 +124,6 @@ pub fn creators(device: &Device, command: CreatorsCommand, output: Output) -> Re
     }
 }
 
-pub fn restart(device: &Device, end: bool, output: Output) -> Result<()> {
-    match end {
-        true => output.queued(device.end_restart()?, "end the restart"),
-        false => output.queued(
-            device.restart_store()?,
-            "restart the store from this device",
-        ),
-    }
-}
-
 pub fn reload(device: &Device, output: Output) -> Result<()> {
     device.reload()?;
     let text = "This device reads the log again at its next sync.";

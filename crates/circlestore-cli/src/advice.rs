@@ -15,6 +15,9 @@ pub fn advice(name: &str) -> String {
         _ if name == OutboxItem::OVER_BUDGET => {
             "this user has spent a budget at the relay; the outbox goes out when it is renewed, by midnight UTC".into()
         }
+        _ if name == OutboxItem::NOT_A_SOURCE => {
+            "that device has not synced since the loss, or its rows do not continue the relay's log; let it sync, or choose another".into()
+        }
         _ => "`circlestore outbox` has its content".into(),
     }
 }

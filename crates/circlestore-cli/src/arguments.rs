@@ -46,13 +46,8 @@ pub enum Command {
     Upgrade,
     /// Read the log again at the next sync, if this device has loaded false rows; it keeps its outbox
     Reload,
-    /// As an admin, after a restore that lost writes: have every device follow the restored log, and give
-    /// back what it lacks
-    Restart {
-        /// End the restart, once the devices that had read further are back
-        #[arg(long)]
-        end: bool,
-    },
+    /// As an admin, resume a store whose relay has lost the end of its log
+    Restart(crate::restart::RestartArguments),
     /// Move every store of an embedded relay to a cluster, and retire its folder
     Move(Box<backup::BackupArguments>),
     /// Show the latest entries in a relay's folder: all that the relay can tell of them

@@ -66,6 +66,8 @@ pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
         findings.push(Finding::new("AccessLost", message));
     }
     findings.extend(hidden_audiences(&status, &Names::of(device)?));
+    let recovering = crate::restart::waiting(device)?.into_iter();
+    findings.extend(recovering.map(|it| Finding::new(it.error, it.text)));
     findings.extend(waiting_items(device, &status)?);
 
     let mut lines = Vec::from_iter(findings.iter().map(|Finding { name, message }| {

@@ -25,6 +25,7 @@ mod progress;
 mod rekey;
 mod relay;
 mod resets;
+mod restart;
 mod schema;
 mod signals;
 mod sql;
@@ -114,7 +115,7 @@ fn run(
         Command::Move(arguments) => backup::move_to_cluster(*arguments, output),
         Command::Upgrade => administration::upgrade(&folder.open()?, output),
         Command::Reload => administration::reload(&folder.open()?, output),
-        Command::Restart { end } => administration::restart(&folder.open()?, end, output),
+        Command::Restart(arguments) => restart::run(&folder.open()?, arguments, output),
         Command::Inspect(arguments) => inspect::run(&arguments, output),
         Command::Schema(SchemaCommand::Check { file }) => schema::check(&file, output),
         Command::Init(arguments) => enrolment::init(&folder, arguments, output),

@@ -51,6 +51,7 @@ pub fn status(device: &Device, output: Output) -> Result<()> {
         let name = circlestore::OutboxItem::OVER_BUDGET;
         output.text(format_args!("{name}: {}.", crate::advice::advice(name)))?;
     }
+    (crate::restart::waiting(device)?.iter()).try_for_each(|it| output.text(&it.text))?;
     output.text(audience_table(&status, &Names::of(device)?))
 }
 

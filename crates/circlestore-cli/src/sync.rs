@@ -38,6 +38,7 @@ struct Account {
 pub fn run(device: &Device, timeout: Option<Duration>, output: Output) -> Result<()> {
     let account = Account::of_sync(device, timeout)?;
     output.reply(account.to_json(), account.lines().join("\n"))?;
+    (crate::restart::waiting(device)?.iter().take(LISTED)).for_each(|it| output.hint(&it.text));
     let waiting = "SELECT DISTINCT waiting.name FROM circlestore_waiting AS waiting
                    JOIN circlestore_circles ON id = circle WHERE reason = 'keys-changed'";
     for row in device.query(waiting, &[])?.rows.iter().take(LISTED) {

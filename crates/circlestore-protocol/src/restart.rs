@@ -104,7 +104,7 @@ impl FirstSigned {
     }
 
     /// The entry that was signed, if it was for this audience.
-    pub(crate) fn entry(&self, audience: Audience) -> Entry {
+    pub fn entry(&self, audience: Audience) -> Entry {
         let roster = RosterChange {
             audience,
             seen: self.seen,

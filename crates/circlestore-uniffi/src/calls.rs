@@ -327,13 +327,29 @@ impl Core {
         self.queue.run(Command::UpgradeStore).await
     }
 
-    /// After a relay was restored from an old backup: has every device follow it and give back what
-    /// it lacks. Only an admin may.
+    /// After a relay has lost the end of its log: resumes the store from the furthest device of an admin or a keeper.
+    /// Only an admin may.
     pub async fn restart_store(&self) -> Result<String> {
         self.queue.run(Command::RestartStore).await
     }
 
-    /// Ends a restart, once the devices that had read further are back. Only an admin may.
+    /// Resumes `store` or a circle from one device's rows, or else the best. That takes an admin or a manager.
+    #[uniffi::method(default(source = None))]
+    pub async fn restart(&self, audience: String, source: Option<String>) -> Result<String> {
+        self.queue.run(Command::Restart { audience, source }).await
+    }
+
+    /// Accepts an audience's present members, after the log has lost a removal. `circlestore_restart` lists the newcomers.
+    pub async fn confirm_members(&self, audience: String) -> Result<String> {
+        self.queue.run(Command::ConfirmMembers { audience }).await
+    }
+
+    /// Makes the next sync bring `circlestore_restart` up to date. An admin is then told of all circles.
+    pub async fn ask_restart_status(&self) -> Result<()> {
+        self.queue.run(Command::AskRestartStatus).await
+    }
+
+    /// Resumes every circle that is still waiting for devices. Only an admin may.
     pub async fn end_restart(&self) -> Result<String> {
         self.queue.run(Command::EndRestart).await
     }

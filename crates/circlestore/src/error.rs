@@ -199,7 +199,8 @@ pub enum Error {
     SchemaUnconfirmed,
     /// A write stays pending, because the relay's log may have lost a removal or a migration.
     #[error(
-        "the relay has been restored; writes stay pending until the admins' and the managers' devices have connected, or an admin restarts the store"
+        "the relay has lost the end of its log, or may have; writes stay pending until their audience has resumed, \
+         and `circlestore restart --status` says what that is waiting for"
     )]
     RelayRestored,
     #[error("the relay does not know this store or this device; check the relay's address")]
@@ -219,8 +220,8 @@ pub enum Error {
     RelayTampered(#[from] Tampering),
     #[error(
         "the relay has lost history that this device has seen, as after a restore from a backup; if there is no newer \
-         one, an admin must restart the store (`circlestore restart`) on a device that is older than the backup, and \
-         this device then carries on by itself"
+         one, an admin must resume the store (`circlestore restart`), and this device then carries on by itself, \
+         unless the log has lost its joining"
     )]
     RelayRolledBack,
     #[error(

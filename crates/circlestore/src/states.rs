@@ -98,4 +98,8 @@ impl OutboxItem {
     /// The error of a `pending` item that a relay has refused because its user has spent a budget.
     /// The items behind it wait too. All go out by themselves when the budget is renewed.
     pub const OVER_BUDGET: &str = "OverBudget";
+
+    /// The error of a rejected `restart`: the device that it names has not connected since the loss, or its rows do
+    /// not continue the relay's log.
+    pub const NOT_A_SOURCE: &str = "NotASource";
 }

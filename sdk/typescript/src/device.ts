@@ -279,7 +279,7 @@ export class Device {
   }
 
   /**
-   * After a relay was restored from an old backup: has every device follow it and give back what it lacks.
+   * After a relay has lost the end of its log: resumes the store from the furthest device of an admin or a keeper.
    * Only an admin may.
    */
   restartStore(): Promise<string> {
@@ -294,7 +294,22 @@ export class Device {
     return this.#run("upgradeStore");
   }
 
-  /** Ends a restart, once the devices that had read further are back. Only an admin may. */
+  /** Resumes `store` or a circle from one device's rows, or else the best. That takes an admin or a manager. */
+  restart(audience: string, options: { source?: string } = {}): Promise<string> {
+    return this.#run("restart", { audience }, options);
+  }
+
+  /** Accepts an audience's present members, after the log has lost a removal. `circlestore_restart` lists the newcomers. */
+  confirmMembers(audience: string): Promise<string> {
+    return this.#run("confirmMembers", { audience });
+  }
+
+  /** Makes the next sync bring `circlestore_restart` up to date. An admin is then told of all circles. */
+  async askRestartStatus(): Promise<void> {
+    await this.#run("askRestartStatus");
+  }
+
+  /** Resumes every circle that is still waiting for devices. Only an admin may. */
   endRestart(): Promise<string> {
     return this.#run("endRestart");
   }

@@ -59,6 +59,7 @@ export type RejectionName =
   | "KeysChanged"
   | "NeedsConsent"
   | "CircleClosed"
+  | "NotASource"
   | "AmbiguousName";
 
 /** The error of a `saved` write whose verdict this device cannot learn, having lost access first. Do not make it again. */

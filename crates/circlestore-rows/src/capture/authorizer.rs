@@ -39,8 +39,9 @@ const DESCRIBING_PRAGMAS: [&str; 7] = [
 /// The last three show what is in other tables' pages and indexes.
 const PRIVATE_PREFIXES: [&str; 4] = ["circlestore__", "sqlite_stat", "sqlite_dbpage", "dbstat"];
 /// Private by name, but the views among the system tables read them.
-const BEHIND_SYSTEM_VIEWS: [&str; 6] = [
+const BEHIND_SYSTEM_VIEWS: [&str; 7] = [
     "circlestore__held_over",
+    "circlestore__missing_authors",
     "circlestore__store_deletions",
     "circlestore__circle_deletions",
     "circlestore__queue",

@@ -109,6 +109,32 @@ impl<'a> LooseRows<'a> {
         Ok(())
     }
 
+    /// Reads the rows that a folder of format 6 had kept through a restart, each with its table's id, under the
+    /// `schema` that was kept with them.
+    pub fn of_format_6(
+        (audience, position): (Audience, Position),
+        schema: &[u8],
+        rows: &[(u32, Vec<u8>)],
+    ) -> Result<Vec<LooseRow>> {
+        const DAMAGED: crate::Error = crate::Error::Damaged("former rows");
+        let schema = crate::schema::Schema::decode(schema).ok_or(DAMAGED)?;
+        let mut loose = Vec::new();
+        for (id, bytes) in rows {
+            let row: crate::value::Row = postcard::from_bytes(bytes).or(Err(DAMAGED))?;
+            // One that has followed a write under a later schema may be of a table that this one lacks.
+            let table = schema.tables.iter().find(|it| u32::from(it.id.0) == *id);
+            if let Some(table) = table.filter(|it| row.len() >= it.columns.len()) {
+                loose.push(LooseRow {
+                    audience,
+                    position,
+                    table: table.name_at(LATEST).to_string(),
+                    content: row_content(table, LATEST, &row),
+                });
+            }
+        }
+        Ok(loose)
+    }
+
     /// Whether its table has the row, with the same values.
     pub fn is_back(&self, row: &LooseRow) -> Result<bool> {
         Ok(self.edit_for(row)?.is_some_and(|it| it.old == it.new))

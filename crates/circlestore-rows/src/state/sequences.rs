@@ -139,6 +139,19 @@ impl<'a> Sequences<'a> {
             .unwrap_or_default())
     }
 
+    /// The authors whose latest write with changes may be after `position`, each with a position that it is not after.
+    pub fn authors_after(
+        &self,
+        audience: Audience,
+        position: Position,
+    ) -> Result<Vec<(Position, Position)>> {
+        let select = "SELECT author, position FROM circlestore__numbers WHERE audience = ? AND position > ? AND writes > 0";
+        let mut select = self.connection.prepare_cached(select)?;
+        let read = |row: &Row<'_>| Ok((position_at(row, 0)?, position_at(row, 1)?));
+        let authors = select.query_map((audience.to_string(), sql(position)), read)?;
+        Ok(authors.collect::<Result<_, _>>()?)
+    }
+
     /// Those of all the audience's authors.
     pub fn author_sequences(&self, audience: Audience) -> Result<AuthorSequences> {
         let select = "SELECT number, write_sequence, writes, writes_hash, author FROM circlestore__numbers WHERE audience = ?";

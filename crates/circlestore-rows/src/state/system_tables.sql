@@ -74,28 +74,6 @@ CREATE VIEW IF NOT EXISTS circlestore_deletions AS
 -- How long the store's relays keep every write. At most one row.
 CREATE TABLE IF NOT EXISTS circlestore__retention (id INTEGER PRIMARY KEY, seconds INTEGER NOT NULL);
 
--- The rows from before a restart, how far each device had written in them, and the writes that they are about to follow.
--- See former_state.rs.
-CREATE TABLE IF NOT EXISTS circlestore__former_rows (
-  audience TEXT NOT NULL,
-  table_id INTEGER NOT NULL,
-  key      BLOB NOT NULL,
-  row      BLOB NOT NULL,
-  PRIMARY KEY (audience, table_id, key)
-) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS circlestore__former_authors (
-  audience       TEXT NOT NULL,
-  device         BLOB NOT NULL,
-  write_sequence INTEGER NOT NULL,
-  writes         INTEGER NOT NULL,
-  PRIMARY KEY (audience, device)
-) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS circlestore__former_news (
-  position INTEGER NOT NULL,
-  audience TEXT NOT NULL,
-  PRIMARY KEY (position, audience)
-) WITHOUT ROWID;
-
 -- How far each circle has come that is behind the store. Only a staging copy has any between transactions.
 CREATE TABLE IF NOT EXISTS circlestore__lagging (
   circle   TEXT PRIMARY KEY,

@@ -5,7 +5,7 @@ use rusqlite::Connection;
 
 use crate::{Device, Result};
 
-const SYSTEM_TABLES: [&str; 14] = [
+const SYSTEM_TABLES: [&str; 15] = [
     "circlestore_circle_migrations",
     "circlestore_circles",
     "circlestore_users",
@@ -19,6 +19,7 @@ const SYSTEM_TABLES: [&str; 14] = [
     "circlestore_conflicts",
     "circlestore_deletions",
     "circlestore_voided_rows",
+    "circlestore_voided_authors",
     "circlestore_outbox",
 ];
 

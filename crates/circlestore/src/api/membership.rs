@@ -388,7 +388,7 @@ pub(super) fn push_change(database: &mut Database, id: WriteId, intent: Intent) 
     push_roster_task(database, id, Task::Change(intent), &content)
 }
 
-fn push_roster_task(
+pub(super) fn push_roster_task(
     database: &mut Database,
     id: WriteId,
     task: Task,

@@ -1,30 +1,105 @@
-//! Going on after a relay has been restored from a backup that lacks the end of the log.
+//! Going on after a relay has lost the end of its log.
 
-use circlestore_protocol::{Intent, RestartStep, WriteId};
+use circlestore_protocol::{
+    Audience, Choice, CircleId, DeviceId, Intent, Rejection, RestartStep, WriteId,
+};
+use serde_json::json;
 
 use super::membership;
-use crate::{Device, Result};
+use crate::{
+    Device, Result,
+    storage::{
+        Database, Sql, Task,
+        restart_records::{self, Request, STATUS_ASKED},
+    },
+};
 
 impl Device {
-    /// Tells every device to follow the log that the relays now have, and to give back what that lacks.
-    /// Only an admin may. Call it once devices fail with `RelayRolledBack`, and then sync.
+    /// Resumes a store whose relay has lost the end of its log. Only an admin may. Call it once devices fail with
+    /// `RelayRolledBack` or `RelayRestored`, and then sync. It does nothing to a store that is not waiting for it.
     ///
-    /// This device goes first, so use the admin's device that had read furthest. It gives back the signed
-    /// entries that it has kept. If it lacks some of the store's writes, it restates its rows instead.
+    /// The store continues from the rows of the admin's or keeper's device that has read furthest, among those that
+    /// have connected since the loss. Other devices send their own later writes again.
     pub fn restart_store(&self) -> Result<WriteId> {
-        self.queue_restart(RestartStep::Begin)
+        self.restart(Audience::Store, None)
     }
 
-    /// Ends a restart, once the devices that had read further are back. From then on no device may give
-    /// back another's entries, and no admin or manager may restate rows. Only an admin may.
-    pub fn end_restart(&self) -> Result<WriteId> {
-        self.queue_restart(RestartStep::End)
-    }
-
-    fn queue_restart(&self, step: RestartStep) -> Result<WriteId> {
-        self.enqueue(|database, id| {
-            membership::require_admin(database)?;
-            membership::push_change(database, id, Intent::Restart(step))
+    /// Resumes an audience from the rows of one device, or else of the best that has connected since the loss.
+    /// That takes an admin, or for a circle one of its managers. Most circles resume by themselves.
+    ///
+    /// The item is rejected as `NotASource` if that device has not connected, or its rows do not continue the log.
+    pub fn restart(&self, audience: Audience, from: Option<DeviceId>) -> Result<WriteId> {
+        let choice = match audience {
+            Audience::Store => Choice::Store { from },
+            Audience::Circle(circle) => Choice::Circle { circle, from },
+        };
+        self.queue_request(Request::Resume(choice), |database| match audience {
+            Audience::Store => membership::require_admin(database),
+            Audience::Circle(circle) => require_manager(database, circle),
         })
+    }
+
+    /// Stops waiting for devices: each circle that has yet to resume does so from the best device that has connected.
+    /// Only an admin may.
+    pub fn end_restart(&self) -> Result<WriteId> {
+        let request = Request::Resume(Choice::AllCircles);
+        self.queue_request(request, membership::require_admin)
+    }
+
+    /// Accepts an audience's present members, after the log has lost a removal. Remove those who should not be
+    /// there first: `circlestore_restart` lists the newcomers.
+    ///
+    /// It ends this device's doubt. By an admin or a manager it also lets the audience take writes again, and ends
+    /// the doubt of each device that knew her as one.
+    pub fn confirm_members(&self, audience: Audience) -> Result<WriteId> {
+        self.queue_request(Request::Confirm(audience), |_| Ok(()))
+    }
+
+    /// Makes the next sync bring `circlestore_restart` up to date. An admin is then told of all circles.
+    pub fn ask_restart_status(&self) -> Result<()> {
+        self.write(|database| database.put(STATUS_ASKED, &()))
+    }
+
+    fn queue_request(
+        &self,
+        request: Request,
+        check: impl FnOnce(&Database) -> Result<()>,
+    ) -> Result<WriteId> {
+        let text = |from: Option<DeviceId>| from.map(|it| it.to_string());
+        let (step, content) = match request {
+            Request::Resume(Choice::Store { from: None }) => {
+                (RestartStep::Begin, json!({ "step": "begin" }))
+            }
+            Request::Resume(Choice::Store { from }) => (
+                RestartStep::Begin,
+                json!({ "step": "begin", "from": text(from) }),
+            ),
+            Request::Resume(Choice::Circle { circle, from }) => (
+                RestartStep::End,
+                json!({ "step": "circle", "circle": circle.to_string(), "from": text(from) }),
+            ),
+            Request::Resume(Choice::AllCircles) => (RestartStep::End, json!({ "step": "end" })),
+            Request::Confirm(audience) => (
+                RestartStep::End,
+                json!({ "step": "confirm", "audience": audience.to_string() }),
+            ),
+        };
+        self.enqueue(|database, id| {
+            check(database)?;
+            let task = Task::Change(Intent::Restart(step));
+            membership::push_roster_task(database, id, task, &content)?;
+            restart_records::keep_request(database, id, request).map(|()| id)
+        })
+    }
+}
+
+fn require_manager(database: &Database, circle: CircleId) -> Result<()> {
+    let sql =
+        "SELECT 1 FROM circlestore__members WHERE circle = ? AND user = ? AND role = 'manager'";
+    let place = (circle.to_string(), database.user()?.to_string());
+    let manages = !database.select(sql, place, |_| Ok(()))?.is_empty();
+    match manages || database.directory().is_admin(database.user()?)? {
+        true => Ok(()),
+        false => Err(Rejection::NotPermitted.into()),
     }
 }

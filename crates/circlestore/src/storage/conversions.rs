@@ -34,7 +34,7 @@ pub(super) fn convert(connection: &Connection, newest: u32) -> Result<()> {
     if steps_due()?.is_empty() {
         return Ok(());
     }
-    if !connection.table_exists(None, MARK_OF_STABLE)? {
+    if steps_due()?.len() == STEPS.len() && !connection.table_exists(None, MARK_OF_STABLE)? {
         return Err(Error::OlderFormat(OLDEST));
     }
     connection.pragma_update(None, "synchronous", "FULL")?;

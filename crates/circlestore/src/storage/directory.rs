@@ -339,8 +339,12 @@ impl<'a> Directory<'a> {
     }
 
     pub fn clear(&self) -> Result<()> {
+        self.0.clear(&["circles"])?;
+        self.clear_all_but_circles()
+    }
+
+    pub fn clear_all_but_circles(&self) -> Result<()> {
         self.0.clear(&[
-            "circles",
             "users",
             "former_users",
             "devices",

@@ -4,7 +4,8 @@
 //! lost, whoever had their keys. So the device holds the rows over until their audience is back in
 //! view. If no reset has come between, it then drops them all. Otherwise it keeps those that are not
 //! back, which the app finds in `circlestore_voided_rows`, until they are restored or dismissed.
-//! The rows that a restored relay has lost, and that nobody has given back, end there too.
+//! So do rows that hold [writes which a resumed log lacks](missing_authors). Their `is_voided` is 2, and no purge
+//! erases them.
 //!
 //! None of this is state: it is in no digest and no checkpoint.
 
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, Position};
 use circlestore_rows::LooseRow;
 
-use super::{Database, Sql};
+use super::{Database, Sql, missing_authors};
 use crate::Result;
 
 /// The audiences that have yet to come back, each with the position at which it left the view.
@@ -52,37 +53,40 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
                      SELECT NULL, audience, ?2, FALSE, table_name, content, error FROM circlestore_conflicts
                      WHERE audience = ?1 AND table_name NOT NULL";
     database.run(conflicts, (&name, at))?;
+    list(database, audience)?;
     let earlier = awaited(database)?.get(&audience).copied();
     set_awaited(database, audience, earlier.max(Some(position)))
 }
 
-/// Lists one change of a write as voided. Like a conflict it can be read, and is not restored.
-#[expect(dead_code, reason = "for following a resumed log")]
-pub(crate) fn keep_change(database: &Database, change: &LooseRow, error: &str) -> Result<()> {
-    let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, TRUE, ?, ?, ?)";
-    let (name, at) = (change.audience.to_string(), change.position.0.cast_signed());
-    let values = (name, at, &change.table, &change.content, error);
-    database.run(insert, values).map(drop)
+/// Lists the rows that have just been held over, if they hold writes that the log may lack.
+pub(crate) fn list(database: &Database, audience: Audience) -> Result<()> {
+    if missing_authors::note_listed(database, audience)? {
+        let sql =
+            "UPDATE circlestore__held_over SET is_voided = 2 WHERE audience = ? AND NOT is_voided";
+        database.run(sql, [audience.to_string()])?;
+    }
+    Ok(())
+}
+
+/// Lists a row that has left the view long ago.
+pub(crate) fn list_row(database: &Database, row: &LooseRow) -> Result<()> {
+    let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, 2, ?, ?, NULL)";
+    let (audience, position) = (row.audience.to_string(), row.position.0.cast_signed());
+    (database.run(insert, (audience, position, &row.table, &row.content))).map(drop)
+}
+
+/// Erases those rows, since their writes are back. Returns whether there were any.
+pub(crate) fn clear_list(database: &Database, audience: Audience) -> Result<bool> {
+    let sql = "DELETE FROM circlestore__held_over WHERE audience = ? AND is_voided = 2";
+    Ok(database.run(sql, [audience.to_string()])? > 0)
 }
 
 /// A reset has rewritten an audience's history from `since` on. The store's is every circle's too.
 pub(crate) fn note_reset(database: &Database, audience: Audience, since: Position) -> Result<()> {
     let sql = "UPDATE circlestore__held_over SET is_voided = TRUE
-               WHERE ?1 IN ('store', audience) AND position >= ?2 AND NOT is_voided";
+               WHERE ?1 IN ('store', audience) AND position >= ?2 AND is_voided <> TRUE";
     let place = (audience.to_string(), since.0.cast_signed());
     database.run(sql, place).map(drop)
-}
-
-/// Lists all that is held over of an audience that will not come back, each row once.
-#[expect(dead_code, reason = "for following a resumed log")]
-pub(crate) fn void_all(database: &Database, audience: Audience) -> Result<()> {
-    let repeats = "DELETE FROM circlestore__held_over WHERE audience = ?1 AND error IS NULL AND id NOT IN
-                     (SELECT max(id) FROM circlestore__held_over WHERE audience = ?1 AND error IS NULL
-                      GROUP BY table_name, content)";
-    database.run(repeats, [audience.to_string()])?;
-    let void = "UPDATE circlestore__held_over SET is_voided = TRUE WHERE audience = ?";
-    database.run(void, [audience.to_string()])?;
-    set_awaited(database, audience, None)
 }
 
 /// Drops what is no longer a last copy, now that the audience is back. Tentative writes must be undone.
@@ -140,12 +144,15 @@ fn read_voided(
 /// Erases what resets have taken from an audience, and returns whether there was anything.
 pub(crate) fn dismiss(database: &Database, audience: Audience) -> Result<bool> {
     let sql = "DELETE FROM circlestore__held_over WHERE audience = ? AND is_voided";
+    missing_authors::dismiss(database, audience)?;
     Ok(database.run(sql, [audience.to_string()])? > 0)
 }
 
-/// Erases all that is held over of an audience that the device has lost. With the store it loses all.
+/// Erases what is held over of an audience that the device has lost, unless the log may lack it. With the store it
+/// loses all.
 pub(crate) fn forget(database: &Database, audience: Audience) -> Result<()> {
-    let sql = "DELETE FROM circlestore__held_over WHERE ?1 IN ('store', audience)";
+    let sql =
+        "DELETE FROM circlestore__held_over WHERE ?1 IN ('store', audience) AND is_voided <> 2";
     database.run(sql, [audience.to_string()])?;
     set_awaited(database, audience, None)
 }

@@ -22,8 +22,8 @@ mod item;
 
 mod keys;
 mod lanes;
-pub(crate) mod legacy_kept;
 pub(crate) mod merges;
+pub(crate) mod missing_authors;
 pub(crate) mod names;
 mod new_code;
 pub(crate) mod outbox;
@@ -31,10 +31,13 @@ mod overlay;
 pub(crate) mod overtaken;
 pub(crate) mod places;
 pub(crate) mod rebase;
+pub(crate) mod restart_records;
+pub(crate) mod sent_writes;
 mod shared;
 
 mod sql;
 pub(crate) mod staging;
+pub(crate) mod stamped_changes;
 mod stored_undo;
 pub(crate) mod traces;
 mod unapplied;
@@ -553,8 +556,8 @@ impl Database {
             "_authors",
         ])?;
         self.clear(&["_transfers", "_chunks", "_tails"])?;
+        self.clear(&["_sent_writes", "_stamped_changes"])?;
         self.directory().clear()?;
-        legacy_kept::forget(self, circlestore_protocol::Audience::Store)?;
         self.forget(IMPORT_REQUEST)?;
         self.forget(outbox::LAST_SEQ)?;
         self.progress = ReadProgress::default();

@@ -19,7 +19,7 @@ use super::{
     overlay::{Overlay, stored},
     parsed,
     places::Places,
-    rebase, stored_undo, traces,
+    rebase, sent_writes, stored_undo, traces,
     unapplied::Unapplied,
 };
 use crate::{Event, ItemState, OutboxItem, Result};
@@ -80,7 +80,7 @@ impl Outbox {
     }
 
     /// The `seq` of the latest item, whether or not it is still queued.
-    pub(super) fn last_seq(&self) -> i64 {
+    pub fn last_seq(&self) -> i64 {
         self.last_seq
     }
 
@@ -504,6 +504,34 @@ pub(crate) fn is_passed(database: &Database, item: &Item) -> bool {
         && item
             .write_sequence
             .is_some_and(|it| it <= database.progress.write_sequence)
+        && !sent_writes::may_go_again(database, item)
+}
+
+/// Makes the items that were saved after `sure` pending again, and returns them. The positions after `shared` may
+/// mean other entries now, so no item has seen them.
+pub(crate) fn forget_receipts_after(
+    database: &mut Database,
+    sure: Position,
+    shared: Position,
+) -> Result<Vec<WriteId>> {
+    database.forget(LATEST_CHANGE)?;
+    database.outbox.changed = true;
+    let mut forgotten = Vec::new();
+    for item in &mut database.outbox.items {
+        forgotten.extend(item.saved.take_if(|it| *it > sure).map(|_| item.id));
+        item.made_at = item.made_at.min(shared);
+        item.rosters_seen = item.rosters_seen.min(shared);
+        let sql =
+            "UPDATE circlestore__queue SET saved = ?, made_at = ?, losses_seen = ? WHERE seq = ?";
+        let row = (
+            saved_bytes(item.saved),
+            item.made_at.0.cast_signed(),
+            encode(&(&item.losses_seen, item.rosters_seen)),
+            item.seq,
+        );
+        database.rows.connection().run(sql, row)?;
+    }
+    Ok(forgotten)
 }
 
 /// Makes the saved items pending again, since they were saved in a log that the device has left.
@@ -677,6 +705,7 @@ pub(crate) fn finish_item(
             let has_verdict = state != ItemState::Saved;
             if has_verdict && !is_in_doubt {
                 Places(database.connection()).close(id)?;
+                sent_writes::note_verdict(database, id, state, error)?;
             }
             (
                 is_new,
@@ -795,6 +824,7 @@ fn move_to_finished(
         .progress
         .latest_item_time
         .max(database.time_of(item));
+    sent_writes::keep(database, item, state, error)?;
     let drops_copies = task.copies_rows() && matches!(state, ItemState::Rejected | ItemState::Lost);
     if drops_copies {
         // A row that only a lost write had put there is not of the audience that it was to be

@@ -142,12 +142,11 @@ pub(crate) fn verify_checksum(copy: &mut Database, load: &impl Serialize) -> Res
     })
 }
 
-/// The carried tables are compared with the original's instead. Downloads and kept writes are large, and
+/// The carried tables are compared with the original's instead. Downloads are large, and
 /// have hashes or signatures of their own.
 fn checksum(copy: &mut Database, load: &impl Serialize) -> Result<Hash> {
     let mut except = carried_tables()?;
-    let large = DOWNLOADS.iter().chain(&super::legacy_kept::KEPT_WRITES);
-    except.extend(large.map(|name| name.to_string()));
+    except.extend(DOWNLOADS.map(String::from));
     let records = copy.rows.hash_of_records(&except)?;
     Ok(digest("staging copy", &(records, load)))
 }
@@ -287,9 +286,7 @@ fn carried_tables() -> Result<Vec<String>> {
     let mut names: Vec<String> = select
         .query_map([], |row| row.get(0))?
         .collect::<Result<_, _>>()?;
-    let is_loaded =
-        |name: &str| DOWNLOADS.contains(&name) || super::legacy_kept::KEPT_WRITES.contains(&name);
-    names.retain(|name| !is_loaded(name));
+    names.retain(|name| !DOWNLOADS.contains(&name.as_str()));
     names.push(circlestore_rows::Rows::LAST_TICKS.into());
     Ok(names)
 }

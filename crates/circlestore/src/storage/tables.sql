@@ -157,53 +157,6 @@ CREATE TABLE circlestore__tails (
 );
 CREATE INDEX circlestore__tails_by_circle ON circlestore__tails (audience, circle, last);
 
--- Signed entries that this device keeps for the store's retention, in case a relay is restored from a backup that lacks
--- them. See kept_entries.rs. Writes are in two tables, so that the purge of a circle need not write the store's again.
--- `reached` is how many bytes a table has been given, up to and with the row. Those kept as context count from below 0.
-CREATE TABLE circlestore__kept_store_writes (
-  reached  INTEGER PRIMARY KEY,
-  audience TEXT NOT NULL,
-  position INTEGER NOT NULL,
-  noted_at INTEGER NOT NULL,
-  body     BLOB NOT NULL
-);
-CREATE TABLE circlestore__kept_circle_writes (
-  reached  INTEGER PRIMARY KEY,
-  audience TEXT NOT NULL,
-  position INTEGER NOT NULL,
-  noted_at INTEGER NOT NULL,
-  body     BLOB NOT NULL
-);
-CREATE TABLE circlestore__kept_changes (
-  reached  INTEGER PRIMARY KEY,
-  audience TEXT NOT NULL,
-  position INTEGER NOT NULL,
-  noted_at INTEGER NOT NULL,
-  body     BLOB NOT NULL
-);
--- Those that it had when it left its history for a restored log, until that has them. `era` falls with each such time.
-CREATE TABLE circlestore__owed_writes (
-  era      INTEGER NOT NULL,
-  position INTEGER NOT NULL,
-  audience TEXT NOT NULL,
-  body     BLOB NOT NULL,
-  PRIMARY KEY (era, position, audience)
-) WITHOUT ROWID;
-CREATE TABLE circlestore__owed_changes (
-  era      INTEGER NOT NULL,
-  position INTEGER NOT NULL,
-  audience TEXT NOT NULL,
-  body     BLOB NOT NULL,
-  PRIMARY KEY (era, position, audience)
-) WITHOUT ROWID;
--- The keys that it had then.
-CREATE TABLE circlestore__former_keys (
-  audience TEXT NOT NULL,
-  epoch    INTEGER NOT NULL,
-  key      BLOB NOT NULL,
-  PRIMARY KEY (audience, epoch, key)
-) WITHOUT ROWID;
-
 -- The rows and conflicts of audiences that have left the view to be read again. See held_over.rs.
 CREATE TABLE circlestore__held_over (
   id         INTEGER PRIMARY KEY,
@@ -217,3 +170,58 @@ CREATE TABLE circlestore__held_over (
 CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
 CREATE VIEW circlestore_voided_rows AS
   SELECT audience, position, table_name, content, error FROM circlestore__held_over WHERE is_voided;
+
+-- This device's own writes and migrations that are in the log, for the store's retention. See sent_writes.rs.
+CREATE TABLE circlestore__sent_writes (
+  seq            INTEGER PRIMARY KEY,
+  id             TEXT NOT NULL,
+  write_sequence INTEGER NOT NULL,
+  position       INTEGER NOT NULL,
+  noted_at       INTEGER NOT NULL,
+  in_question    INTEGER NOT NULL,
+  former_ids     INTEGER NOT NULL, -- how many ids the device had left behind
+  error          TEXT, -- why it lost
+  audiences      TEXT NOT NULL,
+  made_at        INTEGER NOT NULL,
+  losses_seen    BLOB NOT NULL,
+  task           BLOB NOT NULL,
+  draft          BLOB NOT NULL,
+  content        TEXT -- a write has it only once it is in question
+);
+-- The roster changes that it has read, as relays stamped them. See stamped_changes.rs.
+CREATE TABLE circlestore__stamped_changes (
+  position INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  noted_at INTEGER NOT NULL,
+  change   BLOB NOT NULL
+);
+-- The authors whose writes it has read, and a resumed log may lack. See missing_authors.rs.
+CREATE TABLE circlestore__missing_authors (
+  audience    TEXT NOT NULL,
+  author      INTEGER NOT NULL,
+  writes      INTEGER NOT NULL,
+  writes_hash BLOB NOT NULL,
+  position    INTEGER NOT NULL,
+  is_gone     INTEGER NOT NULL,
+  is_listed   INTEGER NOT NULL,
+  device      TEXT,
+  user        TEXT,
+  PRIMARY KEY (audience, author, writes, writes_hash)
+) WITHOUT ROWID;
+CREATE VIEW circlestore_voided_authors AS
+  SELECT DISTINCT audience, device, user FROM circlestore__missing_authors WHERE is_listed;
+-- What waits after a relay has lost the end of its log. See restart_records.rs.
+CREATE TABLE circlestore_restart (
+  audience TEXT NOT NULL,
+  reason   TEXT NOT NULL,
+  device   TEXT,
+  user     TEXT,
+  position INTEGER
+);
+-- What a folder of format 6 kept for restarts, until its first sync has converted that. See recovery/conversion.rs.
+CREATE TABLE circlestore__unconverted (
+  kind     TEXT NOT NULL,
+  audience TEXT NOT NULL,
+  number   INTEGER NOT NULL,
+  body     BLOB NOT NULL
+);

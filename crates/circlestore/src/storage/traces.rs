@@ -12,7 +12,7 @@ use rusqlite::Connection;
 
 use super::{
     Database, Durability, LockedDatabase, Seed, Settings, SharedDatabase, Sql, merges, parsed,
-    staging,
+    sent_writes, staging,
 };
 use crate::{Error, Result};
 
@@ -21,12 +21,9 @@ pub(super) const OWED: &str = "tables to scrub";
 const FREE_PAGES: &str = "";
 
 /// The library's tables that can hold a circle's values or keys, or the names of a store's users.
-const OWN: [&str; 15] = [
+const OWN: [&str; 12] = [
+    "__sent_writes",
     "__held_over",
-    "__kept_circle_writes",
-    "__owed_writes",
-    "__former_keys",
-    "__former_rows",
     "__queue",
     "__undo_pieces",
     "__finished",
@@ -78,6 +75,7 @@ pub(crate) fn note_drops(database: &mut Database) -> Result<bool> {
     if tables.is_empty() {
         Ok(false)
     } else {
+        sent_writes::erase(database, Audience::Store)?;
         owe_scrubbing(database, tables).map(|()| true)
     }
 }
@@ -132,6 +130,7 @@ fn owe(database: &mut Database, more: Vec<String>) -> Result<()> {
 /// keeps it until it is dismissed, because it is in no log. A write loses its
 /// other parts too: if it was a move, they hold the audience's rows.
 fn forget_own_content(database: &Database, device: DeviceId, audience: Audience) -> Result<()> {
+    sent_writes::erase(database, audience)?;
     let created = database.select(
         "SELECT id FROM circlestore__finished WHERE kind = 'create'",
         [],

@@ -267,7 +267,7 @@ impl PartBody {
         }
     }
 
-    fn unmarked(self) -> Self {
+    pub fn unmarked(self) -> Self {
         match self {
             Self::Marked(_, body) => *body,
             body => body,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, DeviceId, FirstSigned, Keyring, Position, Rosters, UserId, WriteId,
+    Audience, FirstSigned, Keyring, Position, Rosters, WriteId,
     codec::decode_start,
     message::{Mark, PositionedEntry},
 };
@@ -18,6 +18,7 @@ use crate::{
         connection::greeting::{ConnectionPurpose, Invited},
         load::first_trim_points,
         receive::{batch::ReceiveBatch, expected_writes, reopened, writes},
+        recovery::{is_a_known_admins, is_revoked_in, keeps_the_custodian},
         send::hidden_circles,
     },
 };
@@ -182,23 +183,11 @@ pub(in crate::sync) fn follow_if_restarted(
         Some(it) => !has_seen(syncer, it.id)? && is_trusted(it.author) && is_signed(it.id),
         None => false,
     };
-    let custodian = restored.store().custodian();
-    if custodian.is_some()
-        && former
-            .store()
-            .settled_custodian()
-            .is_some_and(|it| it != custodian)
-    {
+    if !keeps_the_custodian(former, restored) {
         return Err(Error::RelayRolledBack);
     }
     // A device that the restored log has revoked is shown nothing after that.
-
-    let revoked_at = restored.store().principal(me).and_then(|it| it.span.until);
-    let is_revoked = revoked_at.is_some_and(|at| {
-        restored
-            .chain(Audience::Store)
-            .is_some_and(|it| it.last() == at)
-    }) && (shown.last_actor).is_some_and(|it| may_end(former, restored, it, me));
+    let is_revoked = is_revoked_in(former, restored, shown.last_actor, me);
     if !(is_restarted || is_revoked) {
         // A device that is only behind need not know the restarting admin as one.
         let (unchecked, restarts) = (&mut syncer.greeting.unchecked, restored.restarts().all());
@@ -211,53 +200,6 @@ pub(in crate::sync) fn follow_if_restarted(
     syncer.transact_with(Durability::Durable, |batch| {
         rewind(batch, restored, head.position)
     })
-}
-
-fn is_a_known_admins(former: &Rosters, restored: &Rosters, device: DeviceId) -> bool {
-    known_user(former, restored, device).is_some_and(|it| former.store().is_admin(it))
-}
-
-/// Whose a device of `restored` is, if `former` has it as live, or has one that it was linked from. A
-/// replacement code does not count: any admin of the restored log can make one for her.
-fn known_user(former: &Rosters, restored: &Rosters, device: DeviceId) -> Option<UserId> {
-    let principal = |id| restored.store().principal(id);
-    // Each step leads to an earlier enrolment of the same user, so this ends.
-    let chain = std::iter::successors(principal(device), |it| principal(it.sponsor()?));
-    let (is, was) = chain
-        .take_while(|it| !it.is_for_another())
-        .find_map(|it| Some((it, former.store().principal(it.keys.id())?)))?;
-    (is.keys == was.keys && was.span.until.is_none()).then_some(was.user)
-}
-
-/// Whether `actor`, which has ended this device in `restored`, could have done so in `former` too.
-fn may_end(former: &Rosters, restored: &Rosters, actor: DeviceId, me: DeviceId) -> bool {
-    let Some(user) = former.store().principal(me).map(|it| it.user) else {
-        return false;
-    };
-    // A roster forgets only what has ended. Where `restored` has forgotten less, something that `former` lacks may be
-    // one of those. Its position would prove nothing, since a relay can log an old entry late.
-    let is_known_or_new = |id: DeviceId| {
-        former.store().principal(id).is_some()
-            || restored.horizon(Audience::Store) >= former.horizon(Audience::Store)
-    };
-    let is_a_good_replacement = |id: DeviceId| {
-        let code = restored.store().principal(id);
-        let code = code.filter(|it| it.user == user && it.is_for_another());
-        let was = former.store().principal(id);
-        code.and_then(|it| it.maker()).is_some_and(|it| is_a_known_admins(former, restored, it))
-            && was.is_none_or(|it| it.span.until.is_none())
-            && is_known_or_new(id)
-            // This device then has the only copy of a circle.
-            && !(restored.safely_replaced(id).is_some() && former.relies_on(user))
-    };
-    // No roster forgets an admin's devices, but `former` may have done so before she became one.
-    let is_admin = |it| former.store().is_admin(it) && restored.store().was_ever_admin(it);
-    let may_revoke = |it| is_admin(it) || (it == user && is_known_or_new(actor));
-    known_user(former, restored, actor).is_some_and(may_revoke)
-        || restored
-            .store()
-            .sponsor_of(actor)
-            .is_some_and(is_a_good_replacement)
 }
 
 fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {

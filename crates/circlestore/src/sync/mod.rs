@@ -8,7 +8,7 @@
 //! | `send` | chooses what may go out of the outbox, then seals it and tracks it until it is saved |
 //! | `load` | catches up from checkpoints |
 //! | `publish` | makes checkpoints, and vouches for those of others |
-//! | `restart` | follows a log that was restored from a backup, and gives back what that lacks |
+//! | `recovery` | goes on after a relay has lost the end of its log |
 //! | `reloading` | reads the log again when the user asks |
 //! | `merger` | drops old versions from files that overwrite nothing, while there is time |
 //!
@@ -25,6 +25,7 @@ mod load;
 mod merger;
 mod publish;
 mod receive;
+mod recovery;
 mod relay_clock;
 mod reloading;
 
@@ -154,7 +155,7 @@ impl Syncer {
     /// Reads the device's rosters and keys.
     pub fn new(device: &Device) -> Result<Self> {
         let has_traces = !device.wipe_traces();
-        Ok(Self {
+        let mut syncer = Self {
             sync_state: device.lock().read(|database| {
                 device.refresh_identity(database)?;
                 SyncState::load(database, device.store())
@@ -179,7 +180,8 @@ impl Syncer {
             loader: Loader::default(),
             merger: Merger::default(),
             shrinker: Shrinker::default(),
-        })
+        };
+        recovery::convert(&mut syncer).map(|()| syncer)
     }
 
     /// Says whether to load checkpoints, and when to publish them.
@@ -318,6 +320,9 @@ impl Syncer {
             last_verdicts::poll(self, now_ms)?;
         }
         if self.session.is_open() {
+            recovery::poll(self, now_ms)?;
+        }
+        if self.session.is_open() {
             hidden_circles::fetch(self)?;
             send::send_entries(self, now_ms)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
@@ -404,6 +409,7 @@ impl Syncer {
         self.wipe_again_at = 0;
         self.may_have_to_reload = true;
         self.session.sender.note_sync_wanted();
+        self.session.reporter.note_sync_wanted();
     }
 
     /// The longest that the relay has promised to stay silent, once it has welcomed the device.
@@ -429,6 +435,12 @@ impl Syncer {
     pub fn obstacle(&self) -> Option<crate::Error> {
         let has_read_all = self.session.has_reached_head() && !self.sync_state.is_loading();
         match self.standing() {
+            SyncStatus::Working if has_read_all && self.session.reporter.is_held_up() => {
+                Some(crate::Error::RelayRestored)
+            }
+            SyncStatus::BadCheckpoint(audience) if self.sync_state.recovery.waits(audience) => {
+                Some(crate::Error::RelayRestored)
+            }
             SyncStatus::Working if has_read_all => self.session.sender.obstacle(),
             standing => standing.obstacle(),
         }
@@ -451,6 +463,7 @@ impl Syncer {
             SyncStatus::Greeting
         } else if !session.has_reached_head()
             || session.sender.is_busy(self.owes_its_share_now())
+            || session.reporter.is_busy()
             || sync_state.is_loading()
         {
             SyncStatus::Working

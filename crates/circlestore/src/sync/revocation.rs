@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Event, ItemState, OutboxItem, Result,
-    storage::{Database, held_over, legacy_kept, traces},
+    storage::{Database, held_over, traces},
 };
 
 /// Follows a `Welcome`. If the revocation came before it, the circles that no verdict needs get
@@ -99,8 +99,7 @@ fn erase_device(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.database.rows_mut().purge_all()?;
     held_over::forget(batch.database, Audience::Store)?;
     batch.database.directory().clear()?;
-    legacy_kept::forget(batch.database, Audience::Store)?;
-    traces::owe_scrubbing(batch.database, legacy_kept::tables_with_keys())?;
+    super::recovery::forget_everything(batch)?;
     circles::drop_unused_keys(batch)?;
     circles::drop_keys(batch, Audience::Store)?;
     traces::erase_seed(batch.database, batch.identity.keys())?;

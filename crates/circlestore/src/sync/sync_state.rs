@@ -16,6 +16,7 @@ use super::{
         tails::TailSize, transfer::Transfer,
     },
     receive::writes::OpenedWrite,
+    recovery::Recovery,
     send::hidden_circles::Tally,
 };
 use crate::{
@@ -83,6 +84,7 @@ pub(super) struct SyncState {
     /// For the circles that cannot be loaded. They are brought up to date again in each run.
     pub tallies: BTreeMap<CircleId, Tally>,
 
+    pub recovery: Recovery,
     pub rereading: Option<Rereading>,
     /// It is reading the log again at its user's wish, and takes no checkpoint that it can do without.
     pub is_replaying: bool,
@@ -114,6 +116,7 @@ impl SyncState {
             applied: BTreeMap::new(),
             tallies: BTreeMap::new(),
 
+            recovery: Recovery::load(database)?,
             rereading: Rereading::load(database)?,
             is_replaying: database.get::<()>(super::reloading::REPLAYING)?.is_some(),
             owed_to_codes: database.get(OWED_TO_CODES)?.unwrap_or_default(),

@@ -29,6 +29,10 @@ const STEP_MS: u64 = 20;
 /// An honest sync takes a few dozen steps.
 const STEPS: u64 = 3000;
 
+thread_local! {
+    static RELAYS: std::cell::Cell<u64> = const { std::cell::Cell::new(1) };
+}
+
 pub struct Stage {
     pub engine: Memory,
     pub relay: Stepped,
@@ -241,7 +245,9 @@ fn relay_on(engine: &Memory) -> Stepped {
         least_saving_bytes: 0,
         ..Limits::default()
     };
-    Stepped::new(engine.clone(), limits, 1)
+    // Each relay draws another term.
+    let seed = RELAYS.replace(RELAYS.get() + 1);
+    Stepped::new(engine.clone(), limits, seed)
 }
 
 fn in_memory() -> Connection {

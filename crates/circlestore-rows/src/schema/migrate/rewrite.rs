@@ -115,7 +115,7 @@ impl Schema {
     }
 
     /// How many rewrites the migrations up to `position` have made.
-    pub(crate) fn rewrites_through(&self, position: Position) -> u32 {
+    pub fn rewrites_through(&self, position: Position) -> u32 {
         self.rewrites.partition_point(|it| it.position <= position) as u32
     }
 

@@ -84,5 +84,83 @@ UPDATE circlestore__queue SET undo = unhex(hex(undo) || '0000') WHERE length(und
 INSERT INTO circlestore__undo_pieces SELECT seq, max(piece) + 1, x'0000' FROM circlestore__undo_pieces GROUP BY seq;
 
 -- Recovery.
+CREATE TABLE circlestore__sent_writes (
+  seq            INTEGER PRIMARY KEY,
+  id             TEXT NOT NULL,
+  write_sequence INTEGER NOT NULL,
+  position       INTEGER NOT NULL,
+  noted_at       INTEGER NOT NULL,
+  in_question    INTEGER NOT NULL,
+  former_ids     INTEGER NOT NULL, -- how many ids the device had left behind
+  error          TEXT, -- why it lost
+  audiences      TEXT NOT NULL,
+  made_at        INTEGER NOT NULL,
+  losses_seen    BLOB NOT NULL,
+  task           BLOB NOT NULL,
+  draft          BLOB NOT NULL,
+  content        TEXT -- a write has it only once it is in question
+);
+CREATE TABLE circlestore__stamped_changes (
+  position INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  noted_at INTEGER NOT NULL,
+  change   BLOB NOT NULL
+);
+CREATE TABLE circlestore__missing_authors (
+  audience    TEXT NOT NULL,
+  author      INTEGER NOT NULL,
+  writes      INTEGER NOT NULL,
+  writes_hash BLOB NOT NULL,
+  position    INTEGER NOT NULL,
+  is_gone     INTEGER NOT NULL,
+  is_listed   INTEGER NOT NULL,
+  device      TEXT,
+  user        TEXT,
+  PRIMARY KEY (audience, author, writes, writes_hash)
+) WITHOUT ROWID;
+CREATE VIEW circlestore_voided_authors AS
+  SELECT DISTINCT audience, device, user FROM circlestore__missing_authors WHERE is_listed;
+CREATE TABLE circlestore_restart (
+  audience TEXT NOT NULL,
+  reason   TEXT NOT NULL,
+  device   TEXT,
+  user     TEXT,
+  position INTEGER
+);
+CREATE TABLE circlestore__unconverted (
+  kind     TEXT NOT NULL,
+  audience TEXT NOT NULL,
+  number   INTEGER NOT NULL,
+  body     BLOB NOT NULL
+);
+CREATE TABLE IF NOT EXISTS circlestore__former_rows (audience, table_id, key, row);
+CREATE TABLE IF NOT EXISTS circlestore__former_authors (audience, device, write_sequence, writes);
+-- A kept write starts with its author's id, and the record of progress with the user's.
+INSERT INTO circlestore__unconverted
+  SELECT 'write', audience, position, body
+  FROM (SELECT * FROM circlestore__kept_store_writes UNION ALL SELECT * FROM circlestore__kept_circle_writes)
+  WHERE lower(hex(substr(body, 1, 8))) IN (SELECT id FROM circlestore_devices
+    WHERE user = (SELECT lower(hex(substr(value, 2, 8))) FROM circlestore__meta WHERE name = 'progress'))
+  UNION ALL SELECT 'owed write', audience, position, body FROM circlestore__owed_writes
+  UNION ALL SELECT 'change', audience, position, body FROM circlestore__kept_changes
+  UNION ALL SELECT 'key', audience, epoch, key FROM circlestore__former_keys
+  UNION ALL SELECT 'row', audience, table_id, row FROM circlestore__former_rows WHERE table_id >= -1
+  UNION ALL SELECT 'author', audience, writes, device FROM circlestore__former_authors
+  UNION ALL SELECT 'record', 'store', 0, value FROM circlestore__meta WHERE name = 'recovery';
+DROP TABLE circlestore__kept_store_writes;
+DROP TABLE circlestore__kept_circle_writes;
+DROP TABLE circlestore__kept_changes;
+DROP TABLE circlestore__owed_writes;
+DROP TABLE circlestore__owed_changes;
+DROP TABLE circlestore__former_keys;
+DROP TABLE circlestore__former_rows;
+DROP TABLE circlestore__former_authors;
+DROP TABLE IF EXISTS circlestore__former_news;
+DELETE FROM circlestore__meta WHERE name GLOB 'write marks*' OR name GLOB 'spare wraps *' OR name IN (
+  'restating writes by audience', 'corrections left to others', 'signed before rewind', 'own writes restated',
+  'forgotten ids', 'forgotten members', 'witnessed writes', 'former readers', 'lapses', 'outlived periods',
+  'former meanings', 'former circle migrations', 'former items', 'removals in a restart', 'lost from',
+  'own writes lost from', 'own writes back whole', 'former deletes', 'rewound as no admin', 'kept out',
+  'former managers', 'first order', 'forgotten authors', 'restatings');
 
 -- Copies of a device.

@@ -5,8 +5,8 @@
 //! these takes a connection.
 
 use circlestore_protocol::{
-    Audience, Change, CircleClaim, Identity, Keyring, OfferTerms, Position, Rosters, SnapshotCopy,
-    StoreChange, StoreId, Versions,
+    Audience, Change, CircleClaim, Identity, Keyring, LogTerms, OfferTerms, Position, Rosters,
+    SnapshotCopy, StoreChange, StoreId, Versions,
     message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -74,6 +74,7 @@ pub(in crate::sync) struct Invited {
     pub keyring: Keyring,
     /// The rosters are complete up to here.
     pub head: Mark,
+    pub terms: Option<LogTerms>,
     pub first_schema: Option<FirstSchema>,
     /// The device that made the latest change to the store's roster.
     pub last_actor: Option<circlestore_protocol::DeviceId>,
@@ -221,7 +222,16 @@ impl Greeting {
                 self.challenge = Some(nonce);
                 self.answer(store)
             }
-            (ToDevice::Rosters { entries, wraps, .. }, ConnectionPurpose::Code(invited), true) => {
+            (
+                ToDevice::Rosters {
+                    entries,
+                    wraps,
+                    stamps,
+                },
+                ConnectionPurpose::Code(invited),
+                true,
+            ) => {
+                invited.terms = stamps.terms.or(invited.terms.take());
                 invited.read(entries)?;
                 for wrap in &wraps {
                     invited
@@ -324,6 +334,7 @@ impl Invited {
             rosters: Rosters::new(store),
             keyring: Keyring::default(),
             head: Mark::default(),
+            terms: None,
             first_schema: None,
             last_actor: None,
             signer: None,
@@ -333,7 +344,7 @@ impl Invited {
         })
     }
 
-    fn adopt(&mut self, copies: Vec<SnapshotCopy>) -> Result<()> {
+    pub fn adopt(&mut self, copies: Vec<SnapshotCopy>) -> Result<()> {
         for copy in self.snapshot_pieces.complete(copies) {
             let (audience, position) = copy.place().ok_or(Tampering::Nonsense)?;
             let adopted = (self.rosters.adopt(&copy, self.code.id(), Position::START))
@@ -348,10 +359,10 @@ impl Invited {
         Ok(())
     }
 
-    fn read(&mut self, entries: Vec<PositionedEntry>) -> Result<()> {
+    pub fn read(&mut self, entries: Vec<PositionedEntry>) -> Result<()> {
         let steps = verify(
             vec![InboundMessage {
-                action: InboundAction::Rosters(vec![]),
+                action: InboundAction::Rosters(Default::default()),
                 entries,
             }],
             &self.rosters,

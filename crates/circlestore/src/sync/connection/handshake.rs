@@ -15,12 +15,12 @@ use super::{
 };
 use crate::{
     Error, Result, Syncer, Tampering,
-    storage::{Database, Durability, Enrolment, Sql},
+    storage::{Database, Durability, Enrolment, Sql, stamped_changes},
     sync::{
         copies::CopyEnrolment,
         legacy_restarts,
         receive::{batch::ReceiveBatch, rosters::drop_false_keys},
-        revocation,
+        recovery, revocation,
     },
 };
 
@@ -72,11 +72,15 @@ pub(in crate::sync) fn greet(
             {
                 return Ok(None);
             }
-            return Ok(Some(message));
+            return match syncer.greeting.is_for_device() {
+                true => recovery::intercept(syncer, now_ms, message),
+                false => Ok(Some(message)),
+            };
         }
         GreetingStep::SayHello => {
             let cursors = syncer.cursors()?;
             legacy_restarts::note_hello(syncer, cursors.roster.position)?;
+            recovery::note_hello(syncer, cursors.roster.position);
             syncer.say_hello(cursors);
         }
         GreetingStep::Send(message) => syncer.session.outgoing.push(message),
@@ -262,6 +266,7 @@ fn adopt(
     Invited {
         rosters,
         head,
+        terms,
         first_schema,
         ..
     }: Invited,
@@ -280,6 +285,7 @@ fn adopt(
             .keys()
             .keep_first_schema(&first_schema.ok_or(Tampering::Nonsense)?)?;
         batch.database.keys().keep_rosters(&rosters)?;
+        stamped_changes::keep_terms(batch.database, &terms.unwrap_or_default())?;
         (
             batch.sync_state.rosters,
             batch.database.progress_mut().roster,

@@ -57,6 +57,8 @@ pub(in crate::sync) enum EndReason {
     CircleFailed,
     /// The device has been away for so long that the relay wants a greeting that names its circles.
     CirclesAskedFor,
+    /// The store has stopped or resumed, so what the relay takes the device to have is no longer so.
+    LogResumed,
     /// The device was revoked in the middle of a load.
     RevokedWhileLoading,
 }

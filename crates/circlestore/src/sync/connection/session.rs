@@ -19,7 +19,8 @@ use crate::{
         copies::OwnSignatures,
         load::{download::Downloads, loader::DueCircles},
         publish::{forgetting::Forgetting, publisher::Publisher, vouching::Vouching},
-        receive::inbound::{InboundAction, InboundMessage, merge},
+        receive::inbound::{InboundAction, InboundMessage, RosterExtras, merge},
+        recovery::{Parted, Reporter},
         send::Sender,
         sync_state::SyncState,
     },
@@ -32,6 +33,8 @@ pub(in crate::sync) struct Session {
     pub outgoing: Outgoing,
     pub sender: Sender,
     pub own_signatures: OwnSignatures,
+    pub parted: Parted,
+    pub reporter: Reporter,
 
     pub publisher: Publisher,
     pub vouching: Vouching,
@@ -249,10 +252,18 @@ impl Session {
         match (message, self.is_welcome()) {
             (
                 ToDevice::Rosters {
-                    mut entries, wraps, ..
+                    mut entries,
+                    wraps,
+                    stamps,
                 },
                 _,
             ) => {
+                let positions = entries.iter().map(|it| it.position);
+                let extras = RosterExtras {
+                    wraps,
+                    terms: stamps.terms,
+                    stamps: positions.zip(stamps.changes).collect(),
+                };
                 entries.retain(|positioned| {
                     !crate::sync::receive::rosters::is_known(
                         &sync_state.rosters,
@@ -260,7 +271,7 @@ impl Session {
                         &positioned.entry,
                     )
                 });
-                step(InboundAction::Rosters(wraps), entries)
+                step(InboundAction::Rosters(extras), entries)
             }
             (ToDevice::SnapshotBytes(bytes), _) => {
                 self.snapshot_pieces.add(&bytes)?;
@@ -338,6 +349,9 @@ impl Session {
                 true,
             ) => {
                 let is_news = self.sender.note_refused(now_ms, attempt, id, refusal, at);
+                if refusal == Refusal::Restored {
+                    self.reporter.note_held_back();
+                }
                 match refusal {
                     Refusal::OverBudget(_) if is_news => {
                         step(InboundAction::OverBudget(id), vec![])

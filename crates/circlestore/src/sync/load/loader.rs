@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Device, Error, Event, FileCopy, Result,
     storage::{
-        Database, Durability, Sql, merges, rebase,
+        Database, Durability, Sql, merges, missing_authors, rebase,
         staging::{self, PageUse},
     },
     sync::{
@@ -721,6 +721,12 @@ pub(in crate::sync) fn hold_block_for_purge(
             .any(|it| batch.database.outbox().awaits_verdict_in(*it))
     {
         return Ok(false);
+    }
+
+    for circle in &left {
+        if missing_authors::are_in_view(batch.database, (*circle).into())? {
+            return Ok(false);
+        }
     }
 
     let limit = batch.size_rule.limit(batch.database)?;

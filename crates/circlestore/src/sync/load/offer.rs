@@ -13,6 +13,7 @@ use crate::{
     sync::{
         publish::witness,
         receive::{batch::ReceiveBatch, circles, inbound::Verified},
+        recovery,
         sync_state::{CircleLoad, SyncState},
     },
 };
@@ -102,6 +103,11 @@ pub(in crate::sync) fn read_offer(
         .entry(audience)
         .or_default()
         .note_route();
+    if let (Audience::Store, Some((_, first))) = (audience, load_plan.first()) {
+        let manifest = first.write().and_then(|it| it.manifest());
+        let horizon = manifest.map(|it| it.reference_history_after);
+        recovery::list_circles_before(batch, horizon.unwrap_or_default())?;
+    }
     match check_load_plan(
         batch.database,
         batch.sync_state,
@@ -209,7 +215,9 @@ fn check_vouched(
         .user_of(entry.author)
         .ok_or(Tampering::Nonsense)?;
     let reader = sync_state.user_of(batch.identity.id()).unwrap_or_default();
-    if rosters.may_load_unvouched(reader, audience, publisher, pin) {
+    if rosters.may_load_unvouched(reader, audience, publisher, pin)
+        || rosters.may_load_from_source(audience, entry.author, pin, start)
+    {
         return Ok(Grounds::Confirmed);
     }
     // A user who has been alone for the retention has had the log trimmed on her word, and

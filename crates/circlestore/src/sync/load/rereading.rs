@@ -70,6 +70,16 @@ pub(in crate::sync) fn begin(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     Ok(())
 }
 
+/// The same for a log that lacks some of the rows' writes. They stay in view until it has been read as far as `until`.
+pub(in crate::sync) fn begin_until(batch: &mut ReceiveBatch<'_>, until: Position) -> Result<()> {
+    begin_after_reset(batch)?;
+    if batch.sync_state.rereading.is_some() {
+        batch.database.put(FORMER_ROWS_AT, &until)?;
+        batch.sync_state.rereading = Rereading::load(batch.database)?;
+    }
+    Ok(())
+}
+
 /// The same after a reset. The log may no longer have a row, so none may be left out of those that are held over.
 pub(in crate::sync) fn begin_after_reset(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     if batch.sync_state.rereading.is_none() {

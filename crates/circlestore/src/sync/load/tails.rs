@@ -379,6 +379,13 @@ fn keep_page(
     for (position, entry) in entries {
         let part = entry.write().and_then(|write| write.part(circle.into()));
         let part = part.ok_or(Tampering::Entry(position, Denial::Invalid))?;
+        if batch
+            .sync_state
+            .rosters
+            .has_dropped(part.audience, position)
+        {
+            continue;
+        }
         batch.sync_state.check_part(position, &entry, part)?;
         if !batch.sync_state.can_decide(part.audience, part.epoch) {
             missing = Some(part.epoch);

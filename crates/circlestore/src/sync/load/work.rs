@@ -19,7 +19,7 @@ use super::{progress::Applied, transfer::Transfer};
 use crate::{
     Device, Error, Event, Result, Tampering,
     storage::{
-        Database, Sql, rebase,
+        Database, Sql, missing_authors, rebase,
         staging::{self, PageUse},
         traces,
     },
@@ -359,10 +359,11 @@ impl Load {
         };
         // The verdicts on the device's last writes there may have to be read from its rows, so such
         // a circle is left for the switch to purge. No write that is made from now on can be saved.
-        if device
-            .lock()
-            .read(|database| Ok(database.outbox().awaits_verdict_in(circle)))?
-        {
+        if device.lock().read(|database| {
+            // So is one whose rows must first be listed.
+            let must_be_listed = missing_authors::are_in_view(database, circle.into())?;
+            Ok(must_be_listed || database.outbox().awaits_verdict_in(circle))
+        })? {
             return Ok(());
         }
 

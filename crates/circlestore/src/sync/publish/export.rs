@@ -57,6 +57,12 @@ pub(in crate::sync) fn publish(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     Ok(())
 }
 
+/// Starts a full checkpoint whatever the device's rules say, and returns true, unless one is under way.
+pub(in crate::sync) fn start_full_checkpoint(syncer: &mut Syncer, audience: Audience) -> bool {
+    let (publisher, _, _, mut context) = publishers_of(syncer);
+    publisher.start_full(&mut context, audience)
+}
+
 /// Each slice of an export takes all the undecided writes off and puts them back, so an export
 /// waits for a long queue. It does not wait for one that is stuck, which may be waiting for a
 /// checkpoint itself.

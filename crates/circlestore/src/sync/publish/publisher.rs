@@ -295,7 +295,8 @@ impl Publisher {
                 held.is_some_and(|held| held.load.is_none()) && rules.first_weight < u64::MAX
             }
         };
-        let may_write = !rosters.is_read_only(context.device.id(), audience);
+        let may_write = !rosters.is_read_only(context.device.id(), audience)
+            && context.sync_state.recovery.is_open(rosters, audience);
         if !may_publish
             || !may_write
             || rosters
@@ -420,6 +421,19 @@ impl Publisher {
             self.start(context, Audience::Store, Due::FULL_CHECKPOINT);
         }
         true
+    }
+
+    /// Starts a full checkpoint, and returns true, unless one is under way.
+    pub(super) fn start_full(
+        &mut self,
+        context: &mut PublishContext<'_>,
+        audience: Audience,
+    ) -> bool {
+        let is_idle = !self.publications.contains_key(&audience);
+        if is_idle {
+            self.start(context, audience, Due::FULL_CHECKPOINT);
+        }
+        is_idle
     }
 
     pub(super) fn export_slice(

@@ -24,7 +24,7 @@ use crate::{
         connection::{handshake, session::Session},
         copies, legacy_restarts,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
-        revocation,
+        recovery, revocation,
         send::{self, hidden_circles},
         sync_state::SyncState,
     },
@@ -59,6 +59,8 @@ pub(in crate::sync) struct Unsaved {
     /// Those of them whose synced rows a staging copy has scrubbed already.
     pub scrubbed: BTreeSet<Audience>,
     pub has_unused_files: bool,
+    /// A store that has resumed has had roster changes, or a doubt has ended.
+    pub has_resumes: bool,
     /// The circles that this device does not hold, and of which it has only now let go of a key or
     /// an own write.
     pub outlived: BTreeSet<Audience>,
@@ -91,9 +93,17 @@ impl<'a> ReceiveBatch<'a> {
         &mut self,
         InboundMessage { action, entries }: InboundMessage<Verified>,
     ) -> Result<()> {
+        // Anything but more of the rosters shows that they are complete.
+        let is_of_rosters = matches!(
+            action,
+            InboundAction::Rosters(_) | InboundAction::Snapshots(_)
+        );
+        if !is_of_rosters && self.session.are_rosters_incomplete() && !self.session.is_over() {
+            recovery::follow_resumes(self)?;
+        }
         match action {
             _ if self.session.is_over() || self.database.progress().revoked => Ok(()),
-            InboundAction::Rosters(wraps) => rosters::read_rosters(self, entries, &wraps),
+            InboundAction::Rosters(extras) => rosters::read_rosters(self, entries, &extras),
             InboundAction::Snapshots(copies) => snapshots::read_snapshots(self, &copies),
             InboundAction::Receipts(receipts) => receipts
                 .into_iter()
@@ -110,6 +120,7 @@ impl<'a> ReceiveBatch<'a> {
             }
             InboundAction::Welcome(head, retention_s) => {
                 self.database.rows().set_retention(retention_s)?;
+                recovery::forget_old(self.database)?;
                 self.welcome(head, retention_s.into())
             }
             InboundAction::Block { after, through } => {
@@ -148,6 +159,7 @@ impl<'a> ReceiveBatch<'a> {
 
     /// Sets `has_traces` if it leaves something to scrub.
     pub fn finish(&mut self, has_traces: &mut bool) -> Result<Vec<Event>> {
+        recovery::conclude(self)?;
         // A staging copy may have keys or rows that are about to be wiped out here.
         if !self.unsaved.purged.is_empty() || !self.unsaved.outlived.is_empty() {
             loader::abandon_staging(self)?;
@@ -215,7 +227,9 @@ impl<'a> ReceiveBatch<'a> {
 
     /// Notes that one of this device's entries is in the log.
     pub fn note_own(&mut self, receipt: EntryReceipt) -> Result<()> {
-        if receipt.stamp.number > self.database.progress().last.number {
+        if receipt.stamp.number > self.database.progress().last.number
+            || self.sync_state.recovery.has_questions()
+        {
             send::heed_notice(self, receipt.stamp.id)?;
             if let Some(saved) =
                 outbox::mark_saved(self.database, receipt.stamp.id, receipt.position)?

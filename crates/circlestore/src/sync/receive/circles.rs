@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use super::{batch::ReceiveBatch, sequences, verdicts};
 use crate::{
     AudienceState, Event, Result,
-    storage::{CheckpointState, Sql, held_over, legacy_kept},
+    storage::{CheckpointState, Sql, held_over, missing_authors},
     sync::{
         body::PartBody,
         load::{first_trim_points, loader, retry_state, tails, transfer},
@@ -312,12 +312,15 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
 
 pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
     batch.take_writes_off()?;
+    if missing_authors::are_in_view(batch.database, circle.into())? {
+        let position = batch.database.progress().data.position;
+        held_over::keep(batch.database, circle.into(), position)?;
+    }
     held_over::forget(batch.database, circle.into())?;
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
     hidden_circles::forget_tally(batch, circle)?;
     first_trim_points::forget_circle(batch.database, circle)?;
-    legacy_kept::forget(batch.database, circle.into())?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;
     batch.sync_state.held.remove(&circle);

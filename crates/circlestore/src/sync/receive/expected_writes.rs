@@ -317,3 +317,12 @@ pub(in crate::sync) fn forget(database: &Database) -> Result<()> {
     let sql = "DELETE FROM circlestore__meta WHERE name GLOB ? || '*'";
     database.run(sql, [EXPECTED]).map(drop)
 }
+
+/// Makes the numbers say nothing until the device next goes on from the audience's state.
+pub(in crate::sync) fn lose_count(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+    let unknown = Expected {
+        restarts: None,
+        ..Expected::nothing(batch)
+    };
+    batch.database.put(&name(audience), &unknown)
+}

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    Change, CircleId, DeviceId, Entry, Hash, Offer, Position, PublicKeys, Rosters, SequenceProof,
-    SnapshotCopy, StoreChange, VerifiedEntry, Wrap, WriteId, map_batches_on_a_few_cores,
+    Change, ChangeStamp, CircleId, DeviceId, Entry, Hash, LogTerms, Offer, Position, PublicKeys,
+    Rosters, SequenceProof, SnapshotCopy, StoreChange, VerifiedEntry, Wrap, WriteId,
+    map_batches_on_a_few_cores,
     message::{EntryReceipt, Mark, PositionedEntry},
 };
 
@@ -17,7 +18,7 @@ pub(in crate::sync) struct InboundMessage<E> {
 }
 
 pub(in crate::sync) enum InboundAction {
-    Rosters(Vec<Wrap>),
+    Rosters(RosterExtras),
     Snapshots(Vec<SnapshotCopy>),
     Receipts(Vec<EntryReceipt>),
     OwnProofs(Vec<SequenceProof>),
@@ -38,6 +39,15 @@ pub(in crate::sync) enum InboundAction {
         through: Position,
         is_continued: bool,
     },
+}
+
+/// What comes with roster changes.
+#[derive(Default)]
+pub(in crate::sync) struct RosterExtras {
+    pub wraps: Vec<Wrap>,
+    pub terms: Option<LogTerms>,
+    /// By the positions of their changes.
+    pub stamps: BTreeMap<Position, ChangeStamp>,
 }
 
 pub(in crate::sync) type Verified = (Position, VerifiedEntry);

@@ -10,20 +10,26 @@ use circlestore_protocol::{
     message::{EntryReceipt, Mark, ToDevice},
 };
 
-use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots};
+use super::{
+    batch::ReceiveBatch,
+    circles,
+    inbound::{RosterExtras, Verified},
+    snapshots,
+};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
     storage::{
         FirstSchema, Sql, Task,
         cancelled_adds::{self, ShutOut},
-        held_over, outbox, overtaken, rebase,
+        held_over, outbox, overtaken, rebase, stamped_changes,
     },
     sync::{
         connection::phase::EndReason,
         copies,
         load::{rereading, retry_state},
         publish::witness,
+        recovery,
         sync_state::OWED_TO_CODES,
     },
 };
@@ -98,8 +104,13 @@ pub(in crate::sync) fn follow_formats(batch: &mut ReceiveBatch<'_>) -> Result<()
 pub(in crate::sync) fn read_rosters(
     batch: &mut ReceiveBatch<'_>,
     entries: Vec<Verified>,
-    wraps: &[Wrap],
+    RosterExtras {
+        wraps,
+        terms,
+        stamps,
+    }: &RosterExtras,
 ) -> Result<()> {
+    (terms.iter()).try_for_each(|it| stamped_changes::keep_terms(batch.database, it))?;
     batch.session.expect_more_rosters();
     batch.session.sender.review_keys();
     let mut order = RosterOrder::default();
@@ -107,6 +118,7 @@ pub(in crate::sync) fn read_rosters(
         if !is_known(&batch.sync_state.rosters, position, &entry) {
             order.check(&batch.sync_state.rosters, position, &entry)?;
             read_change(batch, position, &entry)?;
+            recovery::keep_change(batch.database, stamps, position, &entry)?;
             require_readable(&batch.sync_state.rosters)?;
         }
     }

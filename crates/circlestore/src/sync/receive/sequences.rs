@@ -13,7 +13,7 @@ use circlestore_rows::MadeAt;
 use crate::{
     Result, Tampering,
     storage::{Database, IdCipher, Sql, identity},
-    sync::{body::PartBody, sync_state::SyncState},
+    sync::{body::PartBody, recovery, sync_state::SyncState},
 };
 
 /// Takes a write into an audience, unless that has had it, or a later one of its author's, or may
@@ -31,6 +31,7 @@ pub(in crate::sync) fn count_write(
             .map_err(|denial| Tampering::Entry(position, denial))?;
     }
     let author = sync_state.rosters.enrolment(entry.author);
+    recovery::note_write(database, sync_state, audience, author)?;
     let made = made_at(database, sync_state, entry);
     let mut is_later = database.rows().sequences().count_write(
         audience,
@@ -43,6 +44,7 @@ pub(in crate::sync) fn count_write(
         },
         position,
     )?;
+    recovery::note_write(database, sync_state, audience, author)?;
     let kind = entry.write().map(|write| &write.kind);
     let mut times = restated_times(sync_state, entry, part).into_iter();
     for (author, given) in kind
@@ -112,7 +114,8 @@ pub(in crate::sync) fn check_order(
     entry: &VerifiedEntry,
     write: &Write,
 ) -> Result<()> {
-    if !write.has_sequence() {
+    // After a resume an author sends again the parts that a circle lacks, behind her later writes to other audiences.
+    if !write.has_sequence() || !sync_state.rosters.resumes(Audience::Store).is_empty() {
         return Ok(());
     }
     let next = SequenceNumbers::of(entry);

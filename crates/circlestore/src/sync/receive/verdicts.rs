@@ -166,7 +166,7 @@ pub(super) fn shows_past(
 /// Each audience comes with how far this device had seen its losses when it made the write. If
 /// a later one has been pruned, that may have been this write's, so having no record does not
 /// show that it applied. Nor does it unless one of the audiences is [sure to have the write](expected_writes).
-fn read_verdict(
+pub(in crate::sync) fn read_verdict(
     batch: &mut ReceiveBatch<'_>,
     id: WriteId,
     reached: Position,

@@ -203,6 +203,14 @@ fn fold(
     if write.in_store != write.part(Audience::Store).is_some() {
         return Err(Tampering::Entry(position, Denial::Invalid).into());
     }
+    // The steps of a source that was replaced stay in the log, and count for nothing.
+    if write
+        .parts()
+        .all(|it| batch.sync_state.rosters.has_dropped(it.audience, position))
+        && !write.has_changes()
+    {
+        return Ok(());
+    }
     sequences::check_order(batch.database, batch.sync_state, position, entry, write)?;
 
     let opened = open_ready_parts(batch, position, entry, write)?;

@@ -9,6 +9,7 @@
 //! | `sealing` | turns a plan into an entry |
 //! | `pipeline` | tracks entries until the relay answers, with the `receipts` and the `pauses` that follow |
 //! | `cutting_in` | connects again when a removal waits behind many writes in flight |
+//! | `resumes` | sends the roster changes of a recovery |
 //! | `rejections` | ends the items that can never be sent |
 //! | `sender` | holds the state of all these |
 
@@ -24,6 +25,7 @@ mod plan;
 mod raising;
 mod receipts;
 mod rejections;
+mod resumes;
 mod sealing;
 mod sender;
 mod unasked;
@@ -32,5 +34,6 @@ pub(super) use self::{
     outbound::send_entries,
     plan::is_migration_in_doubt,
     rejections::{heed_notice, may_be_forgotten},
+    resumes::{may_send_unasked, send_change, send_resume},
     sender::Sender,
 };

@@ -196,7 +196,7 @@ impl Pipeline {
     }
 
     /// How many more entries and bytes may be sent.
-    fn room(&self) -> (usize, usize) {
+    pub fn room(&self) -> (usize, usize) {
         let bytes = limits::IN_FLIGHT_BYTES.saturating_sub(self.bytes);
         (
             if bytes == 0 {

@@ -69,7 +69,9 @@ fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bo
         .next_task(&mut context, &sender.pipeline, moment)
     {
         let id = context.new_id();
-        if sender.send_change(&mut context, basis, id, &task).is_ok() {
+        let is_held =
+            (context.sync_state.recovery).holds_change(&context.sync_state.rosters, &task);
+        if !is_held && sender.send_change(&mut context, basis, id, &task).is_ok() {
             return true;
         }
     }
@@ -87,6 +89,16 @@ fn send_checkpoint_step(syncer: &mut Syncer, basis: Basis) -> Result<bool> {
         return Ok(false);
     };
     let sync_state = &syncer.sync_state;
+    if !(sync_state.recovery).may_send(&sync_state.rosters, syncer.identity.id(), audience, &kind) {
+        export::notice_sent(
+            &mut syncer.session,
+            &mut syncer.sync_state,
+            audience,
+            &kind,
+            false,
+        );
+        return Ok(true);
+    }
     let part = syncer.device.lock().read(|database| {
         let body = match &kind {
             WriteKind::Manifest(it) => {

@@ -205,7 +205,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     suspend fun closeCircle(circle: String): String = dispatched { core.closeCircle(circle) }
 
     /**
-     * After a relay was restored from an old backup: has every device follow it and give back what it lacks.
+     * After a relay has lost the end of its log: resumes the store from the furthest device of an admin or a keeper.
      * Only an admin may.
      */
     suspend fun restartStore(): String = dispatched { core.restartStore() }
@@ -216,7 +216,21 @@ class Device private constructor(private val core: Core) : AutoCloseable {
      */
     suspend fun upgradeStore(): Boolean = dispatched { core.upgradeStore() }
 
-    /** Ends a restart, once the devices that had read further are back. Only an admin may. */
+    /** Resumes `store` or a circle from one device's rows, or else the best. That takes an admin or a manager. */
+    suspend fun restart(audience: String, source: String? = null): String = dispatched {
+        core.restart(audience, source)
+    }
+
+    /**
+     * Accepts an audience's present members, after the log has lost a removal.
+     * `circlestore_restart` lists the newcomers.
+     */
+    suspend fun confirmMembers(audience: String): String = dispatched { core.confirmMembers(audience) }
+
+    /** Makes the next sync bring `circlestore_restart` up to date. An admin is then told of all circles. */
+    suspend fun askRestartStatus(): Unit = dispatched { core.askRestartStatus() }
+
+    /** Resumes every circle that is still waiting for devices. Only an admin may. */
     suspend fun endRestart(): String = dispatched { core.endRestart() }
 
     /** The pass of an invited person whom this device adds to circles. Give it to her yourself. */

@@ -149,7 +149,10 @@ impl Planner<'_> {
             && self.is_current()
             && !self.sync_state.is_changing_identity;
         let heads = Heads::new(outbox, SentWrites::default());
-        match heads.ordinary().find(|it| is_settled && it.task.is_write()) {
+        let next = heads.ordinary().find(|it| is_settled && it.task.is_write());
+        match next.filter(|it| {
+            !(self.sync_state.recovery).holds(&self.sync_state.rosters, self.identity.id(), it)
+        }) {
             Some(item) => Ok(self.cause_to_reject(item)?.map(|it| (item, it))),
             None => Ok(None),
         }
@@ -208,6 +211,9 @@ impl Planner<'_> {
     /// Every item is planned here. `None` means that it waits, and so does the rest of its lane unless that is the
     /// urgent one.
     fn plan_item(&self, item: &Item, first: bool) -> Result<Option<SendPlan>> {
+        if (self.sync_state.recovery).holds(&self.sync_state.rosters, self.identity.id(), item) {
+            return Ok(None);
+        }
         if let Some(rejection) = self.cause_to_reject(item)? {
             return Ok(self.reject(rejection));
         }

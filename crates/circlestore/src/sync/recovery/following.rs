@@ -1,0 +1,273 @@
+//! Following a resume. Rows that the log continues stay where they are. Others are read again, and are
+//! [listed](super::lists) if they hold a write that the log lacks.
+
+use circlestore_protocol::{Audience, CircleId, Position, Rejection, Resumption, Rosters, Wait};
+
+use super::{
+    doubts::{self, LostChanges},
+    lists, numbered_anew, own_writes,
+    reports::chain_in_view,
+};
+use crate::{
+    AudienceState, ItemState, Result,
+    storage::{OwnWrites, held_over, missing_authors, outbox, stamped_changes},
+    sync::{
+        connection::phase::EndReason,
+        load::{first_trim_points, rereading, transfer},
+        receive::{batch::ReceiveBatch, circles, expected_writes, reopened},
+        revocation,
+        send::hidden_circles,
+    },
+};
+
+/// Where a device's history and a resumed log part.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Parting {
+    /// A position up to here means the same entry in both.
+    pub shared: Position,
+    /// The log has every entry up to here, of every audience. Later writes stay only up to their audience's cut.
+    pub sure: Position,
+    /// The log has the store's writes up to here.
+    pub cut: Position,
+}
+
+/// Follows the resumes that the rosters have gained in an ordinary session, once they are complete.
+pub(in crate::sync) fn follow_resumes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let (rosters, followed) = (
+        &batch.sync_state.rosters,
+        batch.sync_state.recovery.record.followed,
+    );
+    let Some(&latest) = rosters.latest_resume(Audience::Store) else {
+        return Ok(());
+    };
+    batch.unsaved.has_resumes = true;
+    let enrolled = rosters.enrolment(batch.identity.id());
+    if latest.position > followed && Position::START < enrolled && enrolled < latest.position {
+        // The relay has found this device's cursor on its log.
+        let cursor = batch.database.progress().roster.position;
+        let parting = Parting {
+            shared: cursor,
+            sure: cursor,
+            cut: lowest_cut(rosters.resumes(Audience::Store), |it| {
+                it.position > followed
+            }),
+        };
+        follow_store(batch, parting, &latest, false)?;
+    }
+    follow_circles(batch)
+}
+
+/// The lowest cut of the resumes that are new.
+pub(super) fn lowest_cut(resumes: &[Resumption], is_new: impl Fn(&Resumption) -> bool) -> Position {
+    let cuts = resumes
+        .iter()
+        .filter(|it| is_new(it))
+        .map(|it| it.resume.cut);
+    cuts.fold(Position::HIGHEST, Position::min)
+}
+
+/// Follows the store's `latest` resume. With `must_reread`, no rows stay whatever writes they hold.
+pub(super) fn follow_store(
+    batch: &mut ReceiveBatch<'_>,
+    parting: Parting,
+    latest: &Resumption,
+    must_reread: bool,
+) -> Result<()> {
+    let Parting { shared, cut, .. } = parting;
+    let is_ahead = chain_in_view(batch.database, batch.sync_state, Audience::Store)
+        .map_or(batch.sync_state.rereading.is_some(), |it| {
+            it.last() > shared.min(cut)
+        });
+    tracing::warn!(
+        ?parting,
+        is_ahead,
+        must_reread,
+        "the store has resumed after a loss"
+    );
+    note_what_may_be_lost(batch, parting)?;
+    if latest.resume.source == Some(batch.identity.id()) {
+        lists::note_authors(batch, Audience::Store, (parting.sure, shared))?;
+    }
+    own_writes::question(batch, parting, latest.resume.cut)?;
+    let last = &mut batch.database.progress_mut().last;
+    *last = numbered_anew(*last);
+
+    let circles = Vec::from_iter(batch.sync_state.held.keys().copied());
+    for audience in circles
+        .iter()
+        .map(|it| Audience::from(*it))
+        .chain([Audience::Store])
+    {
+        forget_own_count(batch, audience)?;
+    }
+    // What has been downloaded, and what was said of trimming, is of the lost log.
+    transfer::drop_transfer(batch, Audience::Store)?;
+    hidden_circles::forget_tallies(batch)?;
+    batch.sync_state.retry_states.clear();
+    if is_ahead || must_reread {
+        rereading::begin_until(batch, latest.position)?;
+    } else {
+        for circle in circles {
+            let chain = chain_in_view(batch.database, batch.sync_state, circle.into());
+            if chain.is_none_or(|it| it.last() > shared) {
+                circles::reload(batch, circle, None)?;
+            }
+        }
+        let data = &mut batch.database.progress_mut().data;
+        data.position = data.position.min(shared);
+    }
+    first_trim_points::forget(batch.database)?;
+
+    let source = latest
+        .resume
+        .source
+        .map(|it| (Audience::Store, Wait::Checkpoint(it)));
+    (batch.sync_state.recovery).set_waiting(batch.database, Vec::from_iter(source))?;
+    batch.session.end(EndReason::LogResumed);
+    Ok(())
+}
+
+/// Notes the authors of the writes in view that the log may lack.
+fn note_what_may_be_lost(
+    batch: &mut ReceiveBatch<'_>,
+    Parting { shared, sure, cut }: Parting,
+) -> Result<()> {
+    batch.take_writes_off()?;
+    missing_authors::note_gone_after(batch.database, shared)?;
+    let ready = batch
+        .sync_state
+        .held
+        .iter()
+        .filter(|(_, it)| it.load.is_none());
+    for circle in Vec::from_iter(ready.map(|(circle, _)| *circle)) {
+        lists::note_authors(batch, circle.into(), (sure, shared))?;
+    }
+    lists::note_authors(batch, Audience::Store, (shared.min(cut), shared))?;
+    // Rows that are being read again have left the view already.
+    if batch.sync_state.rereading.is_some() {
+        held_over::list(batch.database, Audience::Store)?;
+    }
+    Ok(())
+}
+
+/// Follows the circles' resumes that are new. The rosters must be complete.
+pub(super) fn follow_circles(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let (rosters, followed) = (
+        &batch.sync_state.rosters,
+        batch.sync_state.recovery.record.followed,
+    );
+    let latest = |circle: &CircleId| Some((*circle, *rosters.latest_resume((*circle).into())?));
+    let resumed = batch.sync_state.held.keys().filter_map(latest);
+    let resumed = Vec::from_iter(resumed.filter(|(_, it)| it.position > followed));
+    let positions = resumed
+        .iter()
+        .map(|(_, it)| it)
+        .chain(rosters.latest_resume(Audience::Store));
+    let reached = positions
+        .map(|it| it.position)
+        .fold(followed, Position::max);
+    if reached == followed {
+        return Ok(());
+    }
+    for (circle, latest) in resumed {
+        follow_circle(batch, circle, &latest)?;
+    }
+    batch.sync_state.recovery.record.followed = reached;
+    batch.sync_state.recovery.save(batch.database)
+}
+
+fn follow_circle(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+    latest: &Resumption,
+) -> Result<()> {
+    let (audience, rosters) = (circle.into(), &batch.sync_state.rosters);
+    let chain = chain_in_view(batch.database, batch.sync_state, audience);
+    let is_ahead = chain.is_some_and(|it| rosters.has_dropped(audience, it.last()));
+    let is_level = chain.is_some_and(|it| it.head() == latest.resume.head);
+    let followed = batch.sync_state.recovery.record.followed;
+    let resumes = rosters.resumes(audience);
+    let cut = lowest_cut(resumes, |it| it.position > followed);
+    // Without a source the log has the writes that this copy lacks.
+    let has_gap = (resumes.iter()).any(|it| it.position > followed && it.resume.source.is_some());
+    if is_ahead {
+        batch.take_writes_off()?;
+        lists::note_authors(batch, audience, (cut, Position::HIGHEST))?;
+    }
+    if is_ahead || (has_gap && !is_level) {
+        forget_own_count(batch, audience)?;
+        circles::reload(batch, circle, None)?;
+        first_trim_points::forget_circle(batch.database, circle)?;
+        hidden_circles::forget_tally(batch, circle)?;
+        batch.sync_state.retry_states.remove(&audience);
+    }
+    let mut waiting = batch.sync_state.recovery.waiting.clone();
+    waiting.retain(|(of, _)| *of != audience);
+    waiting.extend(
+        latest
+            .resume
+            .source
+            .map(|it| (audience, Wait::Checkpoint(it))),
+    );
+    batch
+        .sync_state
+        .recovery
+        .set_waiting(batch.database, waiting)
+}
+
+/// A state that the device loads next may have fewer of its writes than it has counted, or more.
+pub(super) fn forget_own_count(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+    if let Some((state, _)) = batch.checkpoint_state(audience) {
+        state.own = OwnWrites::default();
+    }
+    expected_writes::lose_count(batch, audience)
+}
+
+/// Empties the rosters, since the log lacks some of their changes. The rows must have left the view.
+pub(super) fn leave_rosters(batch: &mut ReceiveBatch<'_>, lost: &[LostChanges]) -> Result<()> {
+    doubts::raise(batch, lost)?;
+    let me = batch.identity.id();
+    let changes = lost.iter().flat_map(|it| &it.changes);
+    for change in changes.filter(|it| it.entry.author == me) {
+        let error = Some(Rejection::Superseded.name());
+        let ended = outbox::finish_item(
+            batch.database,
+            change.entry.stamp.id,
+            ItemState::Rejected,
+            error,
+        )?;
+        batch.events.extend(ended);
+    }
+    stamped_changes::forget_all(batch.database)?;
+    reopened::forget(batch.database)?;
+
+    // Each circle stays listed, so that the app is told to wait. One that it has only just created is in no roster yet.
+    let shown = batch.database.directory().shown_circles()?.into_iter();
+    let circles = Vec::from_iter(shown.filter_map(|(audience, ..)| audience.circle()));
+    batch.database.directory().clear_all_but_circles()?;
+    for circle in circles
+        .into_iter()
+        .filter(|it| batch.sync_state.held.contains_key(it))
+    {
+        (batch.database.directory()).show_circle(circle, None, AudienceState::Reloading, None)?;
+    }
+    // A link says nothing of this log.
+    (batch.database.keys()).keep_expected_circles(&Default::default())?;
+    let sync_state = &mut *batch.sync_state;
+    (sync_state.recovery.record.left).extend(sync_state.rosters.resumes(Audience::Store));
+    sync_state.recovery.record.followed = Position::START;
+    sync_state.rosters = Rosters::new(sync_state.rosters.id());
+    batch.unsaved.rosters.clear();
+    batch.database.keys().keep_rosters(&sync_state.rosters)
+}
+
+/// Ends a device that the log has revoked. It is shown no resume, so it lists all that the log may lack.
+pub(super) fn end_revoked(batch: &mut ReceiveBatch<'_>, parting: Parting) -> Result<()> {
+    note_what_may_be_lost(batch, parting)?;
+    own_writes::question(batch, parting, parting.cut)?;
+    if missing_authors::are_in_view(batch.database, Audience::Store)? {
+        let position = batch.database.rows_position()?;
+        held_over::keep(batch.database, Audience::Store, position)?;
+    }
+    revocation::end_revoked_id(batch)
+}

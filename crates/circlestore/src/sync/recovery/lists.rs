@@ -1,0 +1,155 @@
+//! A device erases no write that the log lacks.
+//!
+//! When it learns of a loss, it notes the authors whose writes in its rows may be lost. If such rows then leave the
+//! view, those that are not back are listed in `circlestore_voided_rows`. The list clears itself once every author
+//! is struck out: the log has kept her writes in their places, or her hash shows that those very writes are back.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Audience, Position, Resumption, Rosters};
+
+use super::reports::chain_in_view;
+use crate::{
+    Event, Result,
+    storage::{
+        Database, held_over,
+        missing_authors::{self, MissingAuthor},
+    },
+    sync::{
+        receive::{batch::ReceiveBatch, circles},
+        sync_state::SyncState,
+    },
+};
+
+/// Notes the authors who have written after `sure` to the audience's rows in view. The log has other entries after
+/// `shared`.
+pub(super) fn note_authors(
+    batch: &mut ReceiveBatch<'_>,
+    audience: Audience,
+    (sure, shared): (Position, Position),
+) -> Result<()> {
+    let sequences = batch.database.rows().sequences();
+    let authors = sequences.authors_after(audience, sure)?;
+    if authors.is_empty() {
+        return Ok(());
+    }
+    // A position in a loaded state is that of the checkpoint, which may be later than the audience's last write.
+    let last = chain_in_view(batch.database, batch.sync_state, audience).map(|it| it.last());
+    if last.is_some_and(|it| it <= sure) {
+        return Ok(());
+    }
+    let principals = batch.sync_state.rosters.store().principals();
+    let devices = principals.filter(|(_, it)| it.is_device());
+    let names = BTreeMap::from_iter(devices.map(|(id, it)| (it.span.from, (id, it.user))));
+    for (author, position) in authors {
+        let position = last.map_or(position, |last| last.min(position));
+        let missing = MissingAuthor {
+            author,
+            position,
+            is_gone: position > shared,
+            is_listed: false,
+        };
+        let numbers = sequences.sequence_numbers(audience, author)?;
+        let names = names.get(&author).copied().unzip();
+        missing_authors::note(batch.database, audience, &missing, numbers, names)?;
+    }
+    let count = missing_authors::count(batch.database, audience)?;
+    batch.sync_state.recovery.listed.insert(audience, count);
+    Ok(())
+}
+
+/// Comes before and after a write is counted, since an author's hash is that of her lost writes only until her next.
+pub(in crate::sync) fn note_write(
+    database: &Database,
+    sync_state: &SyncState,
+    audience: Audience,
+    author: Position,
+) -> Result<()> {
+    // A staging copy may change only what a load changes.
+    if sync_state.recovery.listed.contains_key(&audience) && sync_state.staged.is_none() {
+        missing_authors::strike_if_back(database, audience, author)?;
+    }
+    Ok(())
+}
+
+/// Comes before a load of the store whose reference history starts at `horizon`. That load would drop the circles
+/// which are further behind, and keep no copy.
+pub(in crate::sync) fn list_circles_before(
+    batch: &mut ReceiveBatch<'_>,
+    horizon: Position,
+) -> Result<()> {
+    if batch.database.progress().data.position >= horizon {
+        return Ok(());
+    }
+    for audience in batch.sync_state.recovery.listed.clone().into_keys() {
+        if let Some(circle) = audience.circle()
+            && missing_authors::are_in_view(batch.database, audience)?
+        {
+            circles::reload(batch, circle, None)?;
+        }
+    }
+    Ok(())
+}
+
+/// Clears the lists that are no longer the last copy of anything.
+pub(super) fn review(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    if batch.sync_state.recovery.listed.is_empty() {
+        return Ok(());
+    }
+    let is_news = |it: &Event| {
+        matches!(
+            it,
+            Event::Connected | Event::Loaded { .. } | Event::Circle { .. }
+        )
+    };
+    let has_news = batch.events.iter().any(is_news) || batch.unsaved.has_resumes;
+    for (audience, before) in batch.sync_state.recovery.listed.clone() {
+        if has_news {
+            strike_authors(batch, audience)?;
+        }
+        let count = missing_authors::count(batch.database, audience)?;
+        batch.sync_state.recovery.listed.insert(audience, count);
+        if batch.sync_state.recovery.is_in_doubt(audience) {
+            continue;
+        }
+        if count == 0 {
+            batch.unsaved.has_strays |= held_over::clear_list(batch.database, audience)?;
+            batch.sync_state.recovery.listed.remove(&audience);
+        } else if (has_news || count < before)
+            && chain_in_view(batch.database, batch.sync_state, audience).is_some()
+            && !missing_authors::are_in_view(batch.database, audience)?
+        {
+            batch.take_writes_off()?;
+            held_over::drop_those_back(batch.database, audience)?;
+        }
+    }
+    Ok(())
+}
+
+fn strike_authors(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+    let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
+    let chain = chain_in_view(database, batch.sync_state, audience);
+    let is_out = (rosters.access(batch.identity.id(), audience, Rosters::NOW)).is_none();
+    // A source may yet fail to publish. So its word counts only once these rows have its writes, or cannot get them.
+    // The source's own copy is the last until it has published.
+    let is_settled = |it: &Resumption| match it.resume.source == Some(batch.identity.id()) {
+        true => !is_out && !batch.sync_state.recovery.waits(audience),
+        false => is_out || chain.is_some_and(|chain| chain.last() >= it.resume.cut),
+    };
+    let has_resumed =
+        !rosters.awaits_resume(audience) && rosters.latest_resume(audience).is_some_and(is_settled);
+    for missing in missing_authors::of(database, audience)? {
+        let is_judged =
+            (rosters.latest_resume(audience)).is_some_and(|it| it.position > missing.position);
+        if has_resumed
+            && is_judged
+            && !missing.is_gone
+            && !rosters.has_dropped(audience, missing.position)
+        {
+            missing_authors::strike(database, audience, &missing)?;
+        } else if chain.is_some() && missing.is_listed {
+            missing_authors::strike_if_back(database, audience, missing.author)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,451 @@
+//! A device sends the parts of its own writes that the log lacks, in order, under their first ids and numbers.
+//!
+//! An audience's sequence numbers say which writes it has, once it has resumed and the device has loaded it. Until
+//! that is known of a write, the later ones wait behind it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{Anchor, Audience, DeviceId, Hash, Position, Rejection, Rosters};
+use circlestore_rows::{Draft, Loss};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    following::{Parting, forget_own_count},
+    reports::chain_in_view,
+};
+use crate::{
+    Event, ItemState, Result,
+    storage::{
+        Item, Task, outbox,
+        sent_writes::{self, SentWrite},
+    },
+    sync::receive::{batch::ReceiveBatch, own_writes::check_own_writes, verdicts},
+};
+
+/// What a device has yet to find out about its own writes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Questions {
+    /// The store's rows must have come this far.
+    cut: Position,
+    /// The later positions in these writes are of a history that the log does not share.
+    shared: Position,
+    /// The last item that was made on the former rows, once they have been replaced.
+    through: Option<i64>,
+    /// The items up to this one may go out.
+    settled: i64,
+    /// For each item that was made under a lost migration, the schema's head then.
+    schemas: BTreeMap<i64, Hash>,
+    /// The same for all items after this one, up to `through`.
+    later_schema: Option<(i64, Hash)>,
+}
+
+impl Questions {
+    pub fn holds(&self, item: &Item) -> bool {
+        item.seq > self.settled
+    }
+
+    fn schema_of(&self, seq: i64) -> Option<Hash> {
+        let later = self.later_schema.filter(|(after, _)| seq > *after);
+        self.schemas
+            .get(&seq)
+            .copied()
+            .or(later.map(|(_, head)| head))
+    }
+}
+
+/// Whether an audience has its part of a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    Present,
+    Missing,
+    /// The audience has yet to resume, or to load.
+    Unknown,
+    /// The user is no longer in it.
+    Left,
+}
+
+/// What is to be done with a write that the log lacks.
+#[derive(PartialEq, Eq)]
+enum Fate {
+    Send,
+    /// A migration ahead of it in the outbox may bring its schema back.
+    Wait,
+    Reject(&'static str),
+}
+
+/// Puts in question the writes that the log may lack. The rows must still be the former ones, with no tentative writes.
+pub(super) fn question(
+    batch: &mut ReceiveBatch<'_>,
+    parting: Parting,
+    cut: Position,
+) -> Result<()> {
+    let earlier = batch.sync_state.recovery.record.questions.take();
+    let mut questions = Questions {
+        cut,
+        shared: earlier
+            .as_ref()
+            .map_or(parting.shared, |it| it.shared.min(parting.shared)),
+        through: None,
+        settled: 0,
+        later_schema: earlier.as_ref().and_then(|it| it.later_schema),
+        schemas: earlier.map(|it| it.schemas).unwrap_or_default(),
+    };
+    sent_writes::question(batch.database, parting.sure.min(parting.cut))?;
+    note_lost_schemas(batch, &mut questions, parting.shared.min(parting.cut))?;
+    let forgotten = outbox::forget_receipts_after(
+        batch.database,
+        parting.sure.min(parting.cut),
+        parting.shared,
+    )?;
+    batch.events.extend(forgotten.into_iter().map(pending));
+    batch.sync_state.recovery.record.questions = Some(questions);
+    batch.sync_state.recovery.save(batch.database)
+}
+
+fn pending(id: circlestore_protocol::WriteId) -> Event {
+    Event::Outbox {
+        id,
+        state: ItemState::Pending,
+        error: None,
+    }
+}
+
+/// Notes which writes were made under the migrations after `kept`, or have been converted for them.
+fn note_lost_schemas(
+    batch: &ReceiveBatch<'_>,
+    questions: &mut Questions,
+    kept: Position,
+) -> Result<()> {
+    let database = &*batch.database;
+    let Some(schema) = database.rows().schema() else {
+        return Ok(());
+    };
+    let mut lost = database.rows().originals().anchors()?;
+    lost.retain(|it| it.applied_at > kept);
+    let Some(latest) = lost.last() else {
+        return Ok(());
+    };
+    let kept_rewrites = schema.rewrites_through(kept);
+    let mut note = |seq, made_at, draft: Draft| {
+        let is_converted = draft
+            .parts
+            .values()
+            .any(|it| it.terms.rewrites_seen > kept_rewrites);
+        let made_under = lost.iter().rfind(|it| it.applied_at <= made_at);
+        if let Some(anchor) = made_under.or(is_converted.then_some(latest)) {
+            questions.schemas.entry(seq).or_insert(anchor.head());
+        }
+    };
+    for write in sent_writes::in_question(database)?
+        .iter()
+        .filter(|it| it.task.is_write())
+    {
+        note(
+            write.seq,
+            write.made_at,
+            sent_writes::draft_of(database, write.seq)?,
+        );
+    }
+    for item in database
+        .outbox()
+        .items()
+        .iter()
+        .filter(|it| it.task.is_write())
+    {
+        note(item.seq, item.made_at, outbox::draft_of(database, item)?);
+    }
+    questions.later_schema = Some((database.outbox().last_seq(), latest.head()));
+    Ok(())
+}
+
+/// Settles the writes in question, in order, as far as their audiences are back.
+pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let Some(questions) = &batch.sync_state.recovery.record.questions else {
+        return Ok(());
+    };
+    let store = chain_in_view(batch.database, batch.sync_state, Audience::Store);
+    let is_back = store.is_some() && batch.database.progress().data.position >= questions.cut;
+    if !is_back || batch.session.are_rosters_incomplete() {
+        return Ok(());
+    }
+    let (mut questions, before) = (questions.clone(), (questions.through, questions.settled));
+    let through = *questions
+        .through
+        .get_or_insert(batch.database.outbox().last_seq());
+    finish_those_in_the_log(batch, questions.settled, through)?;
+
+    let sent = sent_writes::in_question(batch.database)?;
+    let queued = batch.database.outbox().items().iter();
+    let queued = queued.filter(|it| it.write_sequence.is_some() && it.saved.is_none());
+    let seqs = queued
+        .map(|it| it.seq)
+        .filter(|it| (questions.settled + 1..=through).contains(it));
+    let seqs = BTreeSet::from_iter(seqs.chain(sent.iter().map(|it| it.seq)));
+    let (mut again, mut rejected, mut is_done) = (Vec::new(), Vec::new(), true);
+    for seq in seqs {
+        let may_migrate = again
+            .iter()
+            .any(|(it, _): &(&SentWrite, _)| !it.task.is_write())
+            || has_migration_before(batch, seq);
+        let is_settled = match sent.binary_search_by_key(&seq, |it| it.seq) {
+            Ok(index) => {
+                let write = &sent[index];
+                settle_sent(
+                    batch,
+                    &questions,
+                    (write, may_migrate),
+                    &mut again,
+                    &mut rejected,
+                )?
+            }
+            Err(_) => settle_queued(batch, &questions, (seq, may_migrate), &mut rejected)?,
+        };
+        if !is_settled {
+            is_done = false;
+            break;
+        }
+        questions.settled = seq;
+    }
+
+    if !again.is_empty() {
+        tracing::info!(
+            count = again.len(),
+            "the device queues writes again that the log has lost"
+        );
+        batch.take_writes_off()?;
+        sent_writes::queue_again(batch.database, &again, questions.shared)?;
+        batch
+            .events
+            .extend(again.iter().map(|(it, _)| pending(it.id)));
+    }
+    for &(id, error) in &rejected {
+        batch.finish_item(id, ItemState::Rejected, Some(error))?;
+    }
+    batch.withdraw_dependents(&rejected.iter().map(|(id, _)| *id).collect())?;
+    if !is_done && before == (questions.through, questions.settled) {
+        return Ok(());
+    }
+    sent_writes::let_go_again(batch.database, through)?;
+    batch.sync_state.recovery.record.questions = (!is_done).then_some(questions);
+    batch.sync_state.recovery.save(batch.database)
+}
+
+fn has_migration_before(batch: &ReceiveBatch<'_>, seq: i64) -> bool {
+    let mut earlier = batch
+        .database
+        .outbox()
+        .items()
+        .iter()
+        .take_while(|it| it.seq < seq);
+    batch
+        .sync_state
+        .recovery
+        .record
+        .questions
+        .as_ref()
+        .is_some_and(|it| it.schema_of(seq).is_some())
+        && earlier.any(|it| matches!(it.task, Task::Migrate(_)))
+}
+
+/// Takes the queued writes out of the outbox that the resumed rows hold already, whole or in part. They then count as
+/// sent, and stay in question.
+fn finish_those_in_the_log(batch: &mut ReceiveBatch<'_>, after: i64, through: i64) -> Result<()> {
+    let mut found = Vec::new();
+    for item in batch
+        .database
+        .outbox()
+        .items()
+        .iter()
+        .filter(|it| after < it.seq && it.seq <= through)
+    {
+        let Some(number) = item
+            .write_sequence
+            .filter(|_| item.saved.is_none() && item.may_be_signed)
+        else {
+            continue;
+        };
+        let mut present = Vec::new();
+        for &(audience, losses_seen) in &item.losses_seen {
+            if part_in(batch, audience, batch.identity.id(), number)? == Part::Present {
+                present.push((audience, losses_seen));
+            }
+        }
+        if !present.is_empty() {
+            found.push((item.id, item.seq, present));
+        }
+    }
+    let reached = batch.database.progress().data.position;
+    for (id, seq, present) in found {
+        let rosters = &batch.sync_state.rosters;
+        let cuts = present
+            .iter()
+            .filter_map(|(it, _)| Some(rosters.latest_resume(*it)?.resume.cut));
+        let position = cuts.fold(reached, Position::min);
+        batch
+            .events
+            .extend(outbox::mark_saved(batch.database, id, position)?);
+        (present.iter()).try_for_each(|(audience, _)| forget_own_count(batch, *audience))?;
+        verdicts::read_verdict(batch, id, reached, &present)?;
+        sent_writes::question_one(batch.database, seq)?;
+        // The state has counted the write already.
+        for (audience, _) in present {
+            forget_own_count(batch, audience)?;
+            check_own_writes(batch, audience, reached)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns false if that has to wait.
+fn settle_sent<'w>(
+    batch: &mut ReceiveBatch<'_>,
+    questions: &Questions,
+    (write, may_migrate): (&'w SentWrite, bool),
+    again: &mut Vec<(&'w SentWrite, BTreeSet<Audience>)>,
+    rejected: &mut Vec<(circlestore_protocol::WriteId, &'static str)>,
+) -> Result<bool> {
+    let author = write.former_author.unwrap_or(batch.identity.id());
+    let mut parts = BTreeMap::new();
+    for audience in write.task.written() {
+        parts.insert(
+            audience,
+            part_in(batch, audience, author, write.write_sequence)?,
+        );
+    }
+    let has = |wanted| parts.values().any(|it| *it == wanted);
+    if has(Part::Unknown) {
+        return Ok(false);
+    }
+    let is_unlisted = |it: &Audience| batch.sync_state.rosters.chain(*it).is_none();
+    if !has(Part::Missing) && !parts.keys().any(is_unlisted) {
+        // A circle that the user has left no longer tells whether it has the write.
+        if has(Part::Left) {
+            batch
+                .events
+                .extend(outbox::withdraw_verdict(batch.database, write.id)?);
+            return sent_writes::forget(batch.database, write).map(|()| true);
+        }
+        return sent_writes::settle(batch.database, write).map(|()| true);
+    }
+    let fate = if has(Part::Left) {
+        Fate::Reject(Rejection::AccessLost.name())
+    } else if write.former_author.is_some() {
+        Fate::Reject(Loss::DeviceCopied.name())
+    } else {
+        let draft = sent_writes::draft_of(batch.database, write.seq)?;
+        fate_of(batch, questions, (write.seq, may_migrate), &draft)?
+    };
+    if fate == Fate::Wait {
+        return Ok(false);
+    }
+    // What had lost has changed no row, and a migration cannot be withdrawn.
+    if write.has_lost && (fate != Fate::Send || !write.task.is_write()) {
+        return sent_writes::forget(batch.database, write).map(|()| true);
+    }
+    if let Fate::Reject(error) = fate {
+        rejected.push((write.id, error));
+    }
+    parts.retain(|_, part| *part != Part::Present);
+    again.push((write, parts.into_keys().collect()));
+    Ok(true)
+}
+
+/// The same for a write of which no part is known to be in the log.
+fn settle_queued(
+    batch: &ReceiveBatch<'_>,
+    questions: &Questions,
+    (seq, may_migrate): (i64, bool),
+    rejected: &mut Vec<(circlestore_protocol::WriteId, &'static str)>,
+) -> Result<bool> {
+    let Some(item) = batch
+        .database
+        .outbox()
+        .item_at(seq)
+        .filter(|it| it.task.is_write())
+    else {
+        return Ok(true);
+    };
+    for audience in item
+        .task
+        .written()
+        .into_iter()
+        .filter(|_| item.may_be_signed)
+    {
+        let number = item.write_sequence.unwrap_or(0);
+        if part_in(batch, audience, batch.identity.id(), number)? == Part::Unknown {
+            return Ok(false);
+        }
+    }
+    let draft = outbox::draft_of(batch.database, item)?;
+    match fate_of(batch, questions, (seq, may_migrate), &draft)? {
+        Fate::Wait => return Ok(false),
+        Fate::Reject(error) => rejected.push((item.id, error)),
+        Fate::Send => {}
+    }
+    Ok(true)
+}
+
+/// A write is not sent if it needs a migration or a position that is gone.
+fn fate_of(
+    batch: &ReceiveBatch<'_>,
+    questions: &Questions,
+    (seq, may_migrate): (i64, bool),
+    draft: &Draft,
+) -> Result<Fate> {
+    if let Some(head) = questions.schema_of(seq).filter(|_| !draft.parts.is_empty()) {
+        let anchors = batch.database.rows().originals().anchors()?;
+        if !anchors.iter().map(Anchor::head).any(|it| it == head) {
+            return Ok(match may_migrate {
+                true => Fate::Wait,
+                false => Fate::Reject(Loss::SchemaChanged.name()),
+            });
+        }
+    }
+    let names_what_is_gone = draft.parts.iter().any(|(audience, part)| {
+        let mut positions = part.terms.purpose.resolved().into_iter();
+        positions
+            .any(|it| it > questions.shared || batch.sync_state.rosters.has_dropped(*audience, it))
+    });
+    Ok(match names_what_is_gone {
+        true => Fate::Reject(Loss::AlreadyResolved.name()),
+        false => Fate::Send,
+    })
+}
+
+fn part_in(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+    author: DeviceId,
+    number: u64,
+) -> Result<Part> {
+    let rosters = &batch.sync_state.rosters;
+    if rosters
+        .access(batch.identity.id(), audience, Rosters::NOW)
+        .is_none()
+    {
+        return Ok(Part::Left);
+    }
+    let cut = rosters.latest_resume(audience).map(|it| it.resume.cut);
+    let chain = chain_in_view(batch.database, batch.sync_state, audience);
+    if rosters.awaits_resume(audience) || chain.is_none_or(|it| Some(it.last()) < cut) {
+        return Ok(Part::Unknown);
+    }
+    let sequences = batch.database.rows().sequences();
+    let numbers = sequences.sequence_numbers(audience, rosters.enrolment(author))?;
+    Ok(match numbers.write >= number {
+        true => Part::Present,
+        false => Part::Missing,
+    })
+}
+
+/// A revoked device sends nothing again, and no longer knows what has come of its writes in question.
+pub(super) fn give_up(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    for write in sent_writes::in_question(batch.database)? {
+        batch
+            .events
+            .extend(outbox::withdraw_verdict(batch.database, write.id)?);
+        sent_writes::forget(batch.database, &write)?;
+    }
+    batch.sync_state.recovery.record.questions = None;
+    batch.sync_state.recovery.save(batch.database)
+}

@@ -1,0 +1,461 @@
+//! A relay loses the end of its log, and devices go on.
+
+use circlestore::{Audience, CircleId, Device, ItemState, Value, WriteId};
+use circlestore_relay::{mark_as_restored, testing::Memory};
+use futures_util::FutureExt;
+
+use crate::{
+    restores::{self, TAKE, failure, with_team},
+    stage::{Stage, column, run},
+};
+
+const LEFT: &str = "SELECT count FROM stock WHERE id = 'gloves'";
+const NOTES: &str = "SELECT body FROM note ORDER BY body";
+const VOIDED: &str =
+    "SELECT coalesce(content ->> 'body', content ->> 'id') FROM circlestore_voided_rows ORDER BY 1";
+const MISSING: &str = "SELECT DISTINCT device FROM circlestore_voided_authors";
+const WAITING: &str = "SELECT DISTINCT reason FROM circlestore_restart ORDER BY 1";
+
+fn note(circle: CircleId, body: &str) -> String {
+    format!("INSERT INTO note (audience, body) VALUES ('{circle}', '{body}');")
+}
+
+fn stock(id: &str) -> String {
+    format!("INSERT INTO stock VALUES ('{id}', '{id}', 1);")
+}
+
+fn write(device: &Device, sql: &str) -> WriteId {
+    device.execute(sql, &[]).unwrap().write.unwrap()
+}
+
+fn texts(device: &Device, sql: &str) -> Vec<String> {
+    let values = column(device, sql).into_iter();
+    values.map(|it| it.as_text().unwrap().to_owned()).collect()
+}
+
+fn outcome(device: &Device, id: WriteId) -> (ItemState, Option<String>) {
+    let item = device.outbox_item(id).unwrap().unwrap();
+    (item.state, item.error)
+}
+
+fn rejected(error: &str) -> (ItemState, Option<String>) {
+    (ItemState::Rejected, Some(error.into()))
+}
+
+/// Syncs each device as far as it gets, which may be to a wait for another.
+fn try_sync(stage: &mut Stage, devices: &[&Device]) {
+    for device in devices {
+        stage.crash_after(device, 150, |_, _| {});
+    }
+}
+
+/// As the command `restore` does. The relay knows that it may lack the end.
+fn restore(stage: &mut Stage, backup: &Memory) {
+    stage.engine = backup.backup();
+    let marked = mark_as_restored(stage.ada.store(), &stage.engine).now_or_never();
+    marked.unwrap().unwrap();
+    stage.restart_relay();
+}
+
+/// Restores a backup, lets these devices report, and has Ada resume the store.
+fn resume(stage: &mut Stage, backup: &Memory, reporting: &[&Device]) {
+    let ada = stage.ada.clone();
+    restore(stage, backup);
+    try_sync(stage, reporting);
+    let restart = ada.restart_store().unwrap();
+    try_sync(stage, &[&ada]);
+    assert_eq!(outcome(&ada, restart), (ItemState::Applied, None));
+}
+
+/// Brings the devices level, and checks that they agree and can write.
+#[track_caller]
+fn settle(stage: &mut Stage, devices: &[&Device]) {
+    try_sync(stage, devices);
+    try_sync(stage, devices);
+    for (number, device) in devices.iter().enumerate() {
+        let sql = format!("REPLACE INTO stock (id, count) VALUES ('z{number}', random())");
+        let id = write(device, &sql);
+        stage.sync(&[device]);
+        assert_eq!(outcome(device, id), (ItemState::Applied, None));
+    }
+    stage.sync(devices);
+    let statuses = Vec::from_iter(devices.iter().map(|it| it.status().unwrap().audiences));
+    for (audience, status) in statuses.iter().flatten() {
+        let mut others = statuses.iter().filter_map(|it| it.get(audience));
+        assert!(others.all(|it| it.digest == status.digest), "{audience}");
+    }
+    for device in devices {
+        assert_eq!(device.damaged_audiences().unwrap(), []);
+    }
+}
+
+#[test]
+fn a_restart_of_a_store_that_has_lost_nothing_changes_nothing() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let position = ada.status().unwrap().position;
+    let items = [ada.restart_store().unwrap(), ada.end_restart().unwrap()];
+    stage.sync(&[&ada]);
+    assert_eq!(items.map(|it| outcome(&ada, it).0), [ItemState::Applied; 2]);
+    assert_eq!(ada.status().unwrap().position, position);
+    assert_eq!(ben.restart_store().unwrap_err().name(), "NotPermitted");
+}
+
+#[test]
+fn the_store_and_a_circle_continue_from_their_sources_and_a_device_that_is_behind_loads() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    let backup = stage.engine.backup();
+    let dose = write(&cleo, &(note(circle, "dose") + TAKE));
+    stage.sync(&[&cleo]);
+    run(&ben, &note(circle, "later"));
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &ada]);
+    run(&dan, TAKE);
+
+    restore(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    assert_eq!(failure(&mut stage, &dan), "RelayRestored");
+    assert_eq!(texts(&dan, WAITING), ["admin"]);
+    ada.restart_store().unwrap();
+    stage.sync(&[&ada, &ben, &cleo, &dan]);
+
+    settle(&mut stage, &[&ada, &ben, &cleo, &dan]);
+    assert_eq!(column(&dan, LEFT), [Value::from(7)]);
+    assert_eq!(texts(&cleo, NOTES), ["dose", "later"]);
+    assert_eq!(outcome(&cleo, dose), (ItemState::Applied, None));
+    for device in [&ada, &ben, &cleo, &dan] {
+        assert_eq!(
+            [VOIDED, MISSING, WAITING].map(|it| column(device, it).len()),
+            [0; 3]
+        );
+    }
+}
+
+#[test]
+fn a_device_that_is_ahead_sends_its_own_writes_again_and_lists_the_others_until_they_are_back() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &(stock("masks") + &note(circle, "by Cleo")));
+    stage.sync(&[&cleo]);
+    let own = write(&ben, &(note(circle, "by Ben") + TAKE));
+    stage.sync(&[&ben]);
+    resume(&mut stage, &backup, &[]);
+    try_sync(&mut stage, &[&ben]);
+    ada.end_restart().unwrap();
+    stage.sync(&[&ada, &ben]);
+
+    assert_eq!(outcome(&ben, own), (ItemState::Applied, None));
+    assert_eq!(
+        (column(&ben, LEFT), texts(&ben, NOTES)),
+        (vec![9.into()], vec!["by Ben".into()])
+    );
+    assert_eq!(texts(&ben, VOIDED), ["by Cleo", "masks"]);
+    assert_eq!(texts(&ben, MISSING), [cleo.id().to_string()]);
+
+    settle(&mut stage, &[&cleo, &ben, &ada]);
+    assert_eq!(texts(&ben, NOTES), ["by Ben", "by Cleo"]);
+    assert_eq!(column(&ada, LEFT), [Value::from(9)]);
+    for device in [&ben, &cleo] {
+        assert_eq!([VOIDED, MISSING].map(|it| column(device, it).len()), [0; 2]);
+    }
+}
+
+#[test]
+fn the_rows_of_an_author_who_never_returns_can_be_restored_from_the_list() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &stock("masks"));
+    stage.sync(&[&cleo, &ben]);
+    resume(&mut stage, &backup, &[]);
+    settle(&mut stage, &[&ben, &ada]);
+
+    assert_eq!(texts(&ben, VOIDED), ["masks"]);
+    assert_eq!(ben.restore_voided_rows(Audience::Store).unwrap().left, 0);
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(
+        texts(&ada, "SELECT id FROM stock WHERE id = 'masks'"),
+        ["masks"]
+    );
+}
+
+#[test]
+fn an_admin_can_name_any_device_as_the_source() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &(note(circle, "dose") + TAKE));
+    stage.sync(&[&cleo, &ben]);
+    restore(&mut stage, &backup);
+    try_sync(&mut stage, &[&ben]);
+
+    let absent = ada.restart(Audience::Store, Some(cleo.id())).unwrap();
+    try_sync(&mut stage, &[&ada]);
+    assert_eq!(outcome(&ada, absent), rejected("NotASource"));
+    ada.restart(Audience::Store, Some(ben.id())).unwrap();
+    try_sync(&mut stage, &[&ada]);
+    assert!(texts(&ada, WAITING).contains(&"checkpoint".into()));
+
+    settle(&mut stage, &[&ben, &ada]);
+    assert_eq!(
+        (column(&ada, LEFT), texts(&ben, NOTES)),
+        (vec![9.into()], vec!["dose".into()])
+    );
+    assert_eq!(column(&ben, VOIDED), []);
+}
+
+#[test]
+fn a_write_whose_receipt_was_lost_with_the_log_applies_once() {
+    for source_has_it in [true, false] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        let dose = write(&cleo, &(note(circle, "dose") + TAKE));
+        let length = stage.engine.full_records(ada.store()).len();
+        for steps in 1.. {
+            stage.crash_after(&cleo, steps, |_, _| {});
+            stage.sync(&[&ben]);
+            if stage.engine.full_records(ada.store()).len() > length {
+                break;
+            }
+        }
+        assert_eq!(outcome(&cleo, dose).0, ItemState::Pending);
+        if source_has_it {
+            stage.sync(&[&ada]);
+        }
+        resume(&mut stage, &backup, &[&ben]);
+        settle(&mut stage, &[&ben, &cleo, &ada]);
+        assert_eq!(outcome(&cleo, dose), (ItemState::Applied, None));
+        assert_eq!(
+            (column(&ada, LEFT), texts(&ben, NOTES)),
+            (vec![9.into()], vec!["dose".into()])
+        );
+    }
+}
+
+#[test]
+fn only_the_part_that_a_circle_lacks_is_sent_again() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    let dose = write(&cleo, &(note(circle, "dose") + TAKE));
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo, &ada]);
+    resume(&mut stage, &backup, &[&ben]);
+    ben.restart(circle.into(), None).unwrap();
+    stage.sync(&[&ben]);
+    assert_eq!(
+        (column(&ben, LEFT), column(&ben, NOTES)),
+        (vec![8.into()], vec![])
+    );
+
+    settle(&mut stage, &[&cleo, &ben, &ada]);
+    assert_eq!(outcome(&cleo, dose), (ItemState::Applied, None));
+    assert_eq!(
+        (column(&ben, LEFT), texts(&ben, NOTES)),
+        (vec![8.into()], vec!["dose".into()])
+    );
+    assert_eq!(column(&cleo, VOIDED), []);
+}
+
+#[test]
+fn a_write_that_had_lost_loses_again() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &stock("masks"));
+    let second = write(&ben, &stock("masks"));
+    stage.sync(&[&cleo, &ben]);
+    let lost = (ItemState::Lost, Some("DuplicateKey".into()));
+    assert_eq!(outcome(&ben, second), lost);
+    resume(&mut stage, &backup, &[]);
+
+    settle(&mut stage, &[&ben, &ada]);
+    assert_eq!(outcome(&ben, second), lost);
+    assert_eq!(column(&ada, "SELECT id FROM stock WHERE id = 'masks'"), []);
+    assert_eq!(ada.conflicts().unwrap().rows.len(), 1);
+}
+
+#[test]
+fn a_write_that_needs_a_lost_migration_is_rejected_and_its_author_sends_that_migration_again() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let laptop = stage.link(&ada);
+    stage.sync(&[&laptop, &ada]);
+    let backup = stage.engine.backup();
+    laptop
+        .migrate("ALTER TABLE stock ADD COLUMN shelf TEXT")
+        .unwrap();
+    stage.sync(&[&laptop, &ben]);
+    let shelve = "UPDATE stock SET shelf = 'top'";
+    let [bens, adas] = [&ben, &laptop].map(|it| write(it, shelve));
+    stage.sync(&[&ben, &laptop]);
+    resume(&mut stage, &backup, &[]);
+
+    settle(&mut stage, &[&ben, &ada]);
+    assert_eq!(outcome(&ben, bens), rejected("SchemaChanged"));
+    assert!(
+        ben.outbox_item(bens)
+            .unwrap()
+            .unwrap()
+            .content
+            .contains("top")
+    );
+    settle(&mut stage, &[&laptop, &ben, &ada]);
+    assert_eq!(outcome(&laptop, adas), (ItemState::Applied, None));
+    assert_eq!(
+        texts(&ben, "SELECT shelf FROM stock WHERE id = 'gloves'"),
+        ["top"]
+    );
+}
+
+#[test]
+fn roster_changes_come_back_as_they_were() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    let (dan, eve) = (stage.hire("Dan"), stage.hire("Eve"));
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[dan.user().unwrap()], false)
+        .unwrap();
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    run(&ben, &note(circle, "secret"));
+    ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ben, &ada, &ben]);
+    resume(&mut stage, &backup, &[]);
+
+    settle(&mut stage, &[&ben, &dan, &cleo, &ada]);
+    assert_eq!(
+        (texts(&dan, NOTES), texts(&cleo, NOTES)),
+        (vec!["secret".into()], vec![])
+    );
+    stage.sync_with(&eve, |_, _| {}).unwrap();
+    assert!(eve.status().unwrap().revoked);
+    assert_eq!(column(&eve, VOIDED), []);
+}
+
+#[test]
+fn a_device_that_had_read_a_lost_removal_seals_nothing_until_a_manager_has_confirmed_the_members() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[dan.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben, &dan, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    let removal = ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    resume(&mut stage, &backup, &[&dan]);
+    ada.end_restart().unwrap();
+    stage.sync(&[&ada]);
+
+    let secret = write(&cleo, &note(circle, "secret"));
+    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+    let newcomers = "SELECT user FROM circlestore_restart WHERE reason = 'doubt'";
+    assert_eq!(texts(&cleo, newcomers), [dan.user().unwrap().to_string()]);
+    // An admin outside the circle was no manager on the other side.
+    ada.confirm_members(circle.into()).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+    assert_eq!(outcome(&cleo, secret).0, ItemState::Pending);
+
+    stage.sync(&[&ben]);
+    assert_eq!(outcome(&ben, removal), rejected("Superseded"));
+    ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    ben.confirm_members(circle.into()).unwrap();
+    settle(&mut stage, &[&ben, &cleo, &dan, &ada]);
+    assert_eq!(
+        (texts(&ben, NOTES), texts(&dan, NOTES)),
+        (vec!["secret".into()], vec![])
+    );
+}
+
+#[test]
+fn a_lost_revocation_holds_all_writes_until_an_admin_has_confirmed_the_members() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let phone = stage.link(&ben);
+    stage.sync(&[&phone, &ben, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    ben.revoke(&[], &[phone.id()]).unwrap();
+    stage.sync(&[&ben]);
+    resume(&mut stage, &backup, &[&cleo]);
+    try_sync(&mut stage, &[&cleo, &ben]);
+
+    run(&cleo, TAKE);
+    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+    assert!(texts(&cleo, WAITING).contains(&"confirmation".into()));
+    ben.revoke(&[], &[phone.id()]).unwrap();
+    try_sync(&mut stage, &[&ben]);
+    ada.confirm_members(Audience::Store).unwrap();
+    settle(&mut stage, &[&ada, &ben, &cleo]);
+    assert_eq!(column(&ben, LEFT), [Value::from(9)]);
+    assert_eq!(column(&ben, WAITING), []);
+}
+
+#[test]
+fn a_member_who_is_removed_before_her_circle_has_resumed_lists_the_rows_that_only_she_has() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&cleo, &note(circle, "only here"));
+    stage.sync(&[&cleo]);
+    resume(&mut stage, &backup, &[&ben]);
+    ben.restart(circle.into(), None).unwrap();
+    stage.sync(&[&ben]);
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+
+    settle(&mut stage, &[&ben, &cleo, &ada]);
+    assert_eq!(
+        (texts(&cleo, NOTES), texts(&cleo, VOIDED)),
+        (vec![], vec!["only here".into()])
+    );
+    assert!(cleo.dismiss_voided_rows(circle.into()).unwrap());
+    assert_eq!(column(&cleo, MISSING), []);
+}
+
+#[test]
+fn a_second_loss_of_the_same_writes_and_of_the_first_resume_is_recovered_from() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    for round in ["first", "second"] {
+        run(&cleo, &(note(circle, round) + TAKE));
+        stage.sync(&[&cleo, &ben]);
+        resume(&mut stage, &backup, &[&ben, &cleo]);
+        settle(&mut stage, &[&ben, &cleo, &ada]);
+    }
+    assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+    assert_eq!(texts(&ben, NOTES), ["first", "second"]);
+}
+
+#[test]
+fn a_device_that_is_killed_at_any_step_of_following_loses_no_write_and_repeats_none() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &ada]);
+    run(&ben, &(note(circle, "dose") + TAKE));
+    stage.sync(&[&ben, &cleo]);
+    run(&ben, TAKE);
+    resume(&mut stage, &backup, &[]);
+    for steps in 1..40 {
+        stage.crash_after(&ben, steps, |_, _| {});
+        stage.crash_after(&cleo, steps, |_, _| {});
+    }
+    settle(&mut stage, &[&ben, &cleo, &ada]);
+    assert_eq!(
+        (column(&ada, LEFT), texts(&cleo, NOTES)),
+        (vec![7.into()], vec!["dose".into()])
+    );
+    assert_eq!([&ben, &cleo].map(|it| column(it, VOIDED).len()), [0; 2]);
+}
+
+#[test]
+fn writes_that_a_copied_back_relay_has_taken_stay_and_the_lost_ones_follow_them() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&ben, &(note(circle, "lost") + TAKE));
+    stage.sync(&[&ben]);
+    restores::restore(&mut stage, &backup);
+    run(&cleo, &(note(circle, "taken") + TAKE));
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo]);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    ada.restart_store().unwrap();
+
+    settle(&mut stage, &[&ada, &cleo, &ben]);
+    assert_eq!(column(&ada, LEFT), [Value::from(7)]);
+    assert_eq!(texts(&cleo, NOTES), ["lost", "taken"]);
+    assert_eq!(column(&ben, VOIDED), []);
+}
