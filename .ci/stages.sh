@@ -33,8 +33,9 @@ start() {
   echo "--- $name began at $SECONDS s"
   (
     trap - INT
-    began=$SECONDS
-    trap 'echo $? $began $((SECONDS - began)) >"$logs/$name.end"' EXIT
+    # A command that fails ends the function's own variables before the trap runs.
+    began=$SECONDS ending=$logs/$name.end
+    trap 'echo $? $began $((SECONDS - began)) >"$ending"' EXIT
     eval "${commands[$name]}"
   ) >"$logs/$name" 2>&1 </dev/null &
   running[$name]=$!
