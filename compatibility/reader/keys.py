@@ -7,7 +7,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV, ChaCha20Poly1305
-from grammar import decode, encode
+from grammar import Cursor, decode, encode
 
 KEM = b"KEM\x00\x20"
 HPKE = b"HPKE\x00\x20\x00\x01\x00\x03"
@@ -87,6 +87,11 @@ def read_code(text):
     else:
         assert version == "cs1"
         data = base64.urlsafe_b64decode(rest + "==")
-    code, checksum = decode("(Code, bytes[4])", data)
-    assert checksum == digest("code", "Code", code)[:4] and kind == CODE_KINDS[code["kind"][0]]
+    cursor = Cursor(data)
+    code, checksum = cursor.read("(Code, bytes[4])")
+    if cursor.has_more():
+        expected = digest("code", "Code, KnownCircles", code, decode("KnownCircles", data[cursor.at :]))
+    else:
+        expected = digest("code", "Code", code)
+    assert checksum == expected[:4] and kind == CODE_KINDS[code["kind"][0]]
     return code

@@ -61,8 +61,8 @@ pub struct Restore {
     /// first
     #[arg(long, conflicts_with_all = ["from", "data", "store"])]
     from_archive: bool,
-    /// Nothing was saved after the backup, so take writes at once; otherwise they wait for the admins'
-    /// and the managers' devices, or for a restart
+    /// Nothing was saved after the backup, so take writes at once; otherwise they wait until an
+    /// admin runs `restart`, or every device has connected
     #[arg(long)]
     nothing_lost: bool,
     #[command(flatten)]
@@ -162,6 +162,18 @@ fn sync_names(folder: &Path) -> io::Result<()> {
 }
 
 pub fn restore(arguments: Restore, output: Output) -> Result<()> {
+    let stops = !arguments.nothing_lost;
+    copy_back(arguments, output)?;
+    if stops {
+        output.hint(
+            "The stores take no writes yet. Start the relay, let devices connect for a few minutes, and then run \
+             `circlestore restart` on an admin's device.",
+        );
+    }
+    Ok(())
+}
+
+fn copy_back(arguments: Restore, output: Output) -> Result<()> {
     let (from, logs, is_gated) = (arguments.from, arguments.logs, !arguments.nothing_lost);
     report(output, "Restored", async {
         let Some(from) = from else {

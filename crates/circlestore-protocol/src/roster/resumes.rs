@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Rosters;
 use crate::{
-    Audience, Change, CircleChange, Denial, DeviceId, Entry, Hash, Position, RecoveryChange,
-    Rejection, Resume, Role, Setting, StoreChange, WriteKind, denial::require,
+    Audience, Change, CircleChange, CodeKind, Denial, DeviceId, Entry, Hash, Position,
+    RecoveryChange, Rejection, Resume, Role, Setting, StoreChange, WriteKind, denial::require,
 };
 
 /// A [`Resume`] that is in a roster.
@@ -163,6 +163,16 @@ impl Rosters {
         self.store.acting_user(device, position).is_ok_and(|user| {
             self.store.is_admin_at(user, position)
                 || self.role(user, audience, position) == Some(Role::Manager)
+        })
+    }
+
+    /// Whether this is an admin's unused paper key. A stopped store still takes its use, since only an
+    /// admin's device can resume it.
+    pub fn is_admins_paper_key(&self, code: DeviceId) -> bool {
+        self.store.principal(code).is_some_and(|it| {
+            it.code_kind() == Some(CodeKind::PaperKey)
+                && it.span.until.is_none()
+                && self.store.is_admin(it.user)
         })
     }
 

@@ -122,7 +122,9 @@ impl Admission {
             }
             Request::Submit {
                 signer, submission, ..
-            } if desk.halts().stop_the_store(&self.state) => {
+            } if desk.halts().stop_the_store(&self.state)
+                && !self.uses_an_admins_paper_key(&submission) =>
+            {
                 let entry = submission.entry.trust(self.rosters().id(), signer);
                 self.resume_store(entry, desk, moment, &mut filed)
             }
@@ -148,6 +150,14 @@ impl Admission {
         let at = self.tip().position;
         let refused = |refusal| SequencerAnswer::Refused { refusal, at };
         (saved.map_or_else(refused, SequencerAnswer::Saved), filed)
+    }
+
+    /// Its join takes the next position, so no device's history extends the log any more. That is still
+    /// better than a store which nobody can resume.
+    fn uses_an_admins_paper_key(&self, submission: &Submission) -> bool {
+        let code = submission.entry.roster().and_then(|it| it.change.sponsor());
+        code.is_some_and(|it| self.rosters().is_admins_paper_key(it))
+            && !self.state.history().is_half_resumed()
     }
 
     /// Logs the roster changes that devices have returned, each at its first position, and then the

@@ -268,7 +268,18 @@ async fn follows_this_log(
 ) -> Result<bool, End> {
     let (roster, data) = (hello.roster, hello.data);
     let is_revoked = known.is_some_and(|it| it.is_revoked);
-    if log.is_stopped() || roster.position.max(data.position) > log.head().position {
+    // A new device must hear that it is unknown, before it tries its code.
+    let is_new = known.is_none() && roster == Mark::default();
+    let may_join = || {
+        is_new
+            || log
+                .view()
+                .state
+                .rosters()
+                .is_admins_paper_key(hello.keys.id())
+    };
+    if (log.is_stopped() && !may_join()) || roster.position.max(data.position) > log.head().position
+    {
         return Ok(false);
     }
     if lacks(log, roster.position) {

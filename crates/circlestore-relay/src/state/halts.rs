@@ -7,11 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::LogState;
 
-/// Halts only ever accumulate, so relays can merge theirs in any order. The log ends each.
+/// Halts only ever accumulate, so relays can merge theirs in any order. Nothing but a lift, or the log, ends one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Halts {
     /// The log may have lost what came after this position. A later resume of the store ends the stop.
     stopped_after: Option<Position>,
+    /// How often the store has been stopped.
+    stops: u64,
+    /// The latest of those stops that has proved needless, and so has ended without a resume.
+    needless: u64,
     /// The lost changes that devices are in doubt about, each with the first device that showed it.
     doubts: BTreeMap<(Audience, Hash), DeviceId>,
 }
@@ -24,7 +28,7 @@ impl Halts {
         let restarted_at = restarts.latest().map(|it| it.position);
         let ended_at = history.resumed_at().max(restarted_at.unwrap_or_default());
         history.is_half_resumed()
-            || self.stopped_after >= Some(ended_at)
+            || (self.stopped_after >= Some(ended_at) && self.stops > self.needless)
             || (restarts.open_at(Rosters::NOW).is_some() && history.resumed_at() < ended_at)
     }
 
@@ -62,6 +66,12 @@ impl Halts {
     /// Stops the store, whose log ends as this state does.
     pub(crate) fn stop(&mut self, state: &LogState) {
         self.stopped_after = self.stopped_after.max(Some(state.tip().position));
+        self.stops += 1;
+    }
+
+    /// Ends a stop, since every device has shown that the log lacks nothing.
+    pub(crate) fn lift(&mut self) {
+        self.needless = self.stops;
     }
 
     /// Returns whether it is new.
@@ -74,11 +84,15 @@ impl Halts {
     /// Whether it has all that the other has.
     pub(crate) fn includes(&self, other: &Self) -> bool {
         self.stopped_after >= other.stopped_after
+            && self.stops >= other.stops
+            && self.needless >= other.needless
             && (other.doubts.keys()).all(|it| self.doubts.contains_key(it))
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
         self.stopped_after = self.stopped_after.max(other.stopped_after);
+        self.stops = self.stops.max(other.stops);
+        self.needless = self.needless.max(other.needless);
         for ((audience, lost), shown_by) in &other.doubts {
             self.add_doubt(*audience, *lost, *shown_by);
         }
@@ -108,7 +122,8 @@ impl From<RestoreGate> for Halts {
         let stops = claims.map(|it| it.at).chain(waits.then_some(gate.since));
         Self {
             stopped_after: stops.max(),
-            doubts: BTreeMap::new(),
+            stops: 1,
+            ..Self::default()
         }
     }
 }

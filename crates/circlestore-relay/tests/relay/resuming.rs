@@ -603,3 +603,67 @@ fn the_same_backup_can_be_restored_twice() {
         assert_eq!(world[bob].state_of(STORE), world[ADA].state_of(STORE));
     }
 }
+
+#[test]
+fn a_stop_ends_by_itself_once_every_device_has_shown_that_nothing_was_lost() {
+    let (mut world, bob, cy, circle, backup) = backed_up(Limits::default());
+    let code = world.code(ADA, |keys| Intent::Link {
+        keys,
+        expires: u64::MAX,
+    });
+    let newer = world.backup();
+    let level = world.devices.clone();
+    let phone = world.join(&code);
+    world.devices[..phone].clone_from_slice(&level);
+
+    world.restore(&backup);
+    for who in [ADA, bob, cy] {
+        assert_eq!(world.part(who).store, StoreStanding::Stopped);
+    }
+    world.restore(&newer);
+    let standings = [ADA, bob, cy].map(|who| world.part(who).store);
+    assert_eq!(
+        standings,
+        [
+            StoreStanding::Stopped,
+            StoreStanding::Stopped,
+            StoreStanding::Serving
+        ]
+    );
+    world.restart();
+    world.reconnect(bob);
+    world.try_to_write(bob, circle).unwrap();
+    assert_eq!(world.part(phone).store, StoreStanding::Stopped);
+}
+
+#[test]
+fn an_admin_who_has_only_her_paper_key_can_resume_a_stopped_store() {
+    let mut world = World::new();
+    let bob = world.user();
+    let paper_keys = [bob, ADA].map(|who| world.code(who, |keys| Intent::PaperKey { keys }));
+    let backup = world.backup();
+    world.restore(&backup);
+
+    let [mut bobs, mut adas] = paper_keys;
+    world.greet(&mut bobs);
+    assert_eq!(bobs.inbox, [ToDevice::Parted]);
+    let answer = world.enrol(bobs.store(), bobs.successor().1);
+    assert!(
+        matches!(
+            answer,
+            ToDevice::Refused {
+                refusal: Refusal::Restored,
+                ..
+            }
+        ),
+        "{answer:?}"
+    );
+
+    world.greet(&mut adas);
+    let laptop = world.join(&adas);
+    world.part(laptop);
+    world.resume(laptop, FROM_THE_BEST);
+    world.follow(bob);
+    world.open(bob, STORE);
+    world.try_to_write(bob, STORE).unwrap();
+}

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use circlestore_protocol::{
-    Audience, AudienceReport, CopyReport, DeviceId, LogTerms, Position, Rosters, StampedChange,
-    Term,
+    Audience, AudienceReport, CopyReport, DeviceId, LogTerms, Position, Principal, Rosters,
+    StampedChange, Term,
 };
 
 use crate::{
@@ -56,6 +56,7 @@ pub(super) struct Reports {
     changes: BTreeMap<(Audience, Position), Vec<ReturnedChange>>,
     /// Thousands of devices report the same few.
     histories: Vec<Arc<LogTerms>>,
+    has_seen_more: bool,
     unknown_claims: usize,
     changes_bytes: usize,
 }
@@ -81,6 +82,28 @@ impl Reports {
     /// The devices that had not followed the latest resume when they first reported.
     pub fn lost_marks(&self) -> &BTreeMap<DeviceId, Followed> {
         &self.lost_marks
+    }
+
+    /// Whether every device of the store has reported, and none has read what the log lacks.
+    pub fn show_that_nothing_is_lost(&self, state: &LogState) -> bool {
+        let (store, tip) = (state.rosters().store(), state.tip().position);
+        let devices = store.recipient_count() - store.unused_invites().count();
+        let has_reported = |(id, it): (DeviceId, &Principal)| {
+            !it.is_device() || it.span.until.is_some() || self.lost_marks.contains_key(&id)
+        };
+        let is_within =
+            |it: &Followed| it.shared_with(state.history().terms()).min(tip) == it.through;
+        let mut claims = self.claims.values().flat_map(|it| it.values());
+        !self.has_seen_more
+            && self.lost_marks.len() >= devices
+            && store.principals().all(has_reported)
+            && self.lost_marks.values().all(is_within)
+            && claims.all(|it| it.roster_last <= tip)
+    }
+
+    /// Notes that some device has read what the log lacks. Another copy of it may report less.
+    pub fn note_loss(&mut self) {
+        self.has_seen_more = true;
     }
 
     /// The change that came after `previous` in one history of a roster.

@@ -99,10 +99,25 @@ impl RecoveryDesk {
             through
         };
         if is_believed {
+            if store == StoreStanding::Stopped && shared < report.roster.position {
+                self.reports.note_loss();
+            }
             let followed = self.reports.followed(terms, through);
             standing.wanted = self.keep(state, (device, &followed), store, &mut report, now);
         }
-        match store {
+        if store == StoreStanding::Stopped && self.reports.show_that_nothing_is_lost(state) {
+            self.halts.lift();
+            if !self.halts.stop_the_store(state) {
+                tracing::info!(store = %rosters.id(), "every device has reported, and none had read further than the log goes");
+                self.reports = Default::default();
+                standing.store = if shared < report.roster.position {
+                    StoreStanding::Unproven
+                } else {
+                    StoreStanding::Serving
+                };
+            }
+        }
+        match standing.store {
             StoreStanding::Stopped => self.advise_stopped(state, device, &report, &mut standing),
             StoreStanding::Serving if is_enrolled => {
                 self.keep_doubts(state, device, &report.doubts);
