@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The restored relay did not know that it lacked anything, and served the devices that had read no further than the backup.
 
-**Fix.** `restore` closes [a gate](../../docs/operating/restoring.md#what-a-restored-relay-waits-for) on each store (`relay/src/state/restore_gate.rs`). It is kept with the trim points, so every engine has it, and it outlasts a relay's restart and a backup.
+**Fix.** `restore` closes [a gate](../../docs/operating/restoring.md) on each store (`relay/src/state/restore_gate.rs`). It is kept with the trim points, so every engine has it, and it outlasts a relay's restart and a backup.
 The sequencer then refuses writes, migrations, sealed names and roster snapshots, until an admin has restarted the store and her device has given back what it has.
 
 - **A restore that lost nothing.** One admin's device that has seen no rollback cannot open the gate, since it may have been asleep. So the gate waits for every device of an admin, and in a circle for every device of its managers.

@@ -52,7 +52,8 @@ impl RecoveryDesk {
         };
         let has_the_source =
             |it: &&Followed| source.is_none_or(|own| own.shared_with(&it.terms) == own.through);
-        let furthest_first = (marks.values().filter(extends_the_log))
+        let believed = || marks.values().filter(|it| it.is_proven).chain(source);
+        let furthest_first = (believed().filter(extends_the_log))
             .filter(has_the_source)
             .sorted_by_key(|it| std::cmp::Reverse(it.through))
             .unique_by(|it| Arc::as_ptr(&it.terms));
@@ -61,10 +62,7 @@ impl RecoveryDesk {
             .next()
             .unwrap_or_else(|| Continuation::of_the_log(state, tip));
         // The histories that lose have used positions too.
-        let used = marks
-            .values()
-            .map(|it| it.through)
-            .filter(|it| *it < FURTHEST);
+        let used = believed().map(|it| it.through).filter(|it| *it < FURTHEST);
         let used = used.fold(continuation.position, Position::max);
         continuation.position = Position(used.0 + SKIP);
         (used < FURTHEST)

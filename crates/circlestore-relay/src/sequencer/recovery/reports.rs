@@ -25,6 +25,8 @@ const OWN_WRITES: usize = 256;
 pub(super) struct Followed {
     pub terms: Arc<LogTerms>,
     pub through: Position,
+    /// If not, there is no stamp to check, and only a plain member says so.
+    pub is_proven: bool,
 }
 
 /// One device's word about one audience.
@@ -137,7 +139,7 @@ impl Reports {
     }
 
     /// The shared copy of a history's terms up to a position.
-    pub fn followed(&mut self, terms: &LogTerms, through: Position) -> Followed {
+    pub fn followed(&mut self, terms: &LogTerms, through: Position, is_proven: bool) -> Followed {
         let begun = terms.through(through);
         let known = self.histories.iter().find(|it| it.0 == begun).cloned();
         let terms = known.unwrap_or_else(|| {
@@ -146,7 +148,11 @@ impl Reports {
             self.histories.push(new.clone());
             new
         });
-        Followed { terms, through }
+        Followed {
+            terms,
+            through,
+            is_proven,
+        }
     }
 
     /// Notes how far a device had read of a history that the log may have lost.

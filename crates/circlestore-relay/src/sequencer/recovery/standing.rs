@@ -57,7 +57,9 @@ impl RecoveryDesk {
         }
         let has_resumed_since = history.resumed_at() > shared;
         // Where there are no stamps an admin's word will do, unless she may only be late for an old restart.
-        let may_be_late = terms.0.is_empty() && rosters.restarts().latest().is_some();
+        let may_be_late = terms.0.is_empty()
+            && rosters.restarts().latest().is_some()
+            && !self.halts.stop_the_store(state);
         let is_proven = evidence == Evidence::Genuine
             || (evidence == Evidence::Unstamped && is_admin && !may_be_late);
         if shared < through && is_proven && !has_resumed_since && !self.halts.stop_the_store(state)
@@ -102,7 +104,7 @@ impl RecoveryDesk {
             if store == StoreStanding::Stopped && shared < report.roster.position {
                 self.reports.note_loss();
             }
-            let followed = self.reports.followed(terms, through);
+            let followed = self.reports.followed(terms, through, is_proven);
             standing.wanted = self.keep(state, (device, &followed), store, &mut report, now);
         }
         if store == StoreStanding::Stopped && self.reports.show_that_nothing_is_lost(state) {
