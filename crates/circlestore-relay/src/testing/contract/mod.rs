@@ -20,7 +20,7 @@ use futures_util::{StreamExt, future::join_all};
 
 use crate::{
     engine::{Batch, Engine, EngineError, LogRange},
-    record::{FiledWrap, FullRecord, Record, RecordStream, Tip},
+    record::{FiledWrap, FullRecord, Record, RecordNote, RecordStream, Tip},
 };
 
 const ANN: DeviceId = DeviceId([1; 8]);
@@ -41,6 +41,7 @@ pub async fn check(engine: &dyn Engine) {
         store: StoreId([id; 16]),
         tip: Tip::default(),
         full_records: Vec::new(),
+        skips_to: None,
     };
     an_append_moves_the_head_of_its_own_store_only(sample(1), sample(2)).await;
     an_append_to_another_head_changes_nothing(sample(3)).await;
@@ -59,6 +60,7 @@ pub async fn check(engine: &dyn Engine) {
     chunk_store::a_trimmed_change_takes_its_wraps_along(sample(19)).await;
     chunk_store::trimmed_records_are_passed_over(sample(16)).await;
     chunk_store::an_imported_log_has_gaps_and_goes_on(sample(17)).await;
+    positions_may_skip_where_records_were_lost(sample(20)).await;
 }
 
 /// A log under construction. Engines check no signature, so its entries have none.
@@ -68,6 +70,8 @@ struct SampleLog<'a> {
     store: StoreId,
     tip: Tip,
     full_records: Batch,
+    /// The position of the next record, if it is not the next.
+    skips_to: Option<Position>,
 }
 
 impl SampleLog<'_> {
@@ -145,6 +149,11 @@ impl SampleLog<'_> {
             self.tip.position.0,
             entry,
         );
+        let note = RecordNote {
+            position: self.skips_to.take(),
+            ..RecordNote::default()
+        };
+        let record = record.with_note(self.store, note);
         let wrap = |(index, &recipient)| {
             let bytes = vec![index as u8; Wrap::BYTES].into();
             FiledWrap::new(
@@ -189,10 +198,7 @@ impl SampleLog<'_> {
             .expect("a page");
         assert!(page.is_last, "a small answer takes one page");
         for record in &page.items {
-            assert_eq!(
-                *record,
-                self.full_records[record.previous.position.0 as usize].record
-            );
+            assert!(self.full_records.iter().any(|it| it.record == *record));
         }
         page.items
             .iter()
@@ -243,6 +249,44 @@ async fn an_append_moves_the_head_of_its_own_store_only(
     );
     let stores = log.engine.stores().await.expect("the stores");
     assert!(stores.contains(&log.store) && !stores.contains(&other.store));
+}
+
+async fn positions_may_skip_where_records_were_lost(mut log: SampleLog<'_>) {
+    const FAR: u64 = 1 << 33;
+    let first = log.write(ANN, &[STORE], 10);
+    log.append(vec![first]).await;
+    let mut batch = Batch::new();
+    for position in [7, FAR] {
+        log.skips_to = Some(Position(position));
+        batch.push(log.change(STORE, &[BOB], Vec::new()));
+    }
+    log.append(batch).await;
+    let last = log.write(BOB, &[STORE], 10);
+    log.append(vec![last]).await;
+
+    assert_eq!(log.head().await, log.tip);
+    for (after, skipped) in [(0, 0), (1, 1), (3, 1), (7, 2), (900, 2), (FAR, 3)] {
+        let rest = &log.full_records[skipped..];
+        assert_eq!(log.followed(after as usize).await, rest);
+        let positions: Vec<_> = rest.iter().map(|it| it.record.position().0).collect();
+        assert_eq!(
+            log.positions(&[(RecordStream::Log, after, FAR + 1)]).await,
+            positions
+        );
+    }
+    assert_eq!(
+        log.positions(&[(RecordStream::Writes(STORE), 3, FAR + 1)])
+            .await,
+        [FAR + 1]
+    );
+    assert_eq!(
+        log.positions(&[(RecordStream::Log, 7, FAR - 1)]).await,
+        [0; 0]
+    );
+    assert_eq!(
+        log.wraps(BOB, 900, FAR, ALL).await,
+        log.full_records[2].wraps
+    );
 }
 
 async fn an_append_to_another_head_changes_nothing(mut log: SampleLog<'_>) {
