@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use circlestore_protocol::{
-    Audience, Position, Rosters, UserId, WriteId, limits,
+    Audience, Position, Resumption, Rosters, UserId, WriteId, limits,
     message::{CloseReason, Hello, Mark, ToDevice},
 };
 
@@ -283,8 +283,7 @@ async fn follows_this_log(
         return Ok(false);
     }
     if lacks(log, roster.position) {
-        // A device whose revocation has been returned is never shown the resume.
-        return Ok(is_revoked && log.view().state.history().issued(roster) == Some(true));
+        return Ok(false);
     }
     // What a revoked device is sent depends on its marks having been checked.
     if is_to_send && !is_revoked {
@@ -294,8 +293,10 @@ async fn follows_this_log(
         return Ok(false);
     }
     // A device that has followed a resume has worked out how much of its data stays.
-    let resumed_at = log.view().state.history().resumed_at();
-    let has_kept_its_data = data.position < resumed_at && resumed_at <= roster.position;
+    let is_between =
+        |it: &Resumption| data.position < it.position && it.position <= roster.position;
+    let has_kept_its_data =
+        (log.view().state.rosters().resumes(Audience::Store).iter()).any(is_between);
     let is_trimmed = data.position < log.trim_points().trimmed(Audience::Store);
     if data != roster
         && !has_kept_its_data

@@ -4,7 +4,7 @@ use circlestore_protocol::{message::*, *};
 use circlestore_relay::{Limits, testing::Memory, transfer};
 use futures_util::FutureExt;
 
-use crate::{publishing::*, reporting::FROM_THE_BEST, world::*};
+use crate::{device::Device, publishing::*, reporting::FROM_THE_BEST, world::*};
 
 const WAITS: Result<Position, Refusal> = Err(Refusal::Restored);
 
@@ -131,6 +131,8 @@ fn lost_roster_changes_come_back_at_their_first_positions() {
     assert_eq!(world[ADA].rosters.chain(circle), lost.chain(circle));
     let resume = world[ADA].rosters.latest_resume(STORE).unwrap();
     assert_eq!(resume.previous, lost.chain(STORE).unwrap().last());
+    assert_eq!(world.part(cy).store, StoreStanding::Resumed);
+    world[cy] = Device::new(world[cy].identity.clone(), world[cy].store());
     assert_eq!(world.reconnect(cy).pop(), bye(CloseReason::Revoked));
     world.try_to_write(dan, STORE).unwrap();
 
@@ -368,6 +370,19 @@ fn a_circle_waits_for_a_member_who_had_read_further_and_resumes_from_its_manager
 
     world.follow(bob);
     assert_eq!(world.resume(bob, None).cut, cut);
+    world.read(ADA);
+    let (users, decided_at) = (vec![world[bob].user()], world.head());
+    let removal = world[ADA].change(Intent::Remove {
+        circle: circle.circle().unwrap(),
+        users,
+        decided_at,
+        destroy: false,
+    });
+    assert_eq!(
+        world.submit(ADA, &removal),
+        WAITS,
+        "his device has the only copy"
+    );
     let published = world.publish_as_source(bob, circle);
     let (id, head) = (circle.circle().unwrap(), world.head());
     assert_eq!(
@@ -666,4 +681,25 @@ fn an_admin_who_has_only_her_paper_key_can_resume_a_stopped_store() {
     world.follow(bob);
     world.open(bob, STORE);
     world.try_to_write(bob, STORE).unwrap();
+}
+
+#[test]
+fn a_device_that_has_followed_one_resume_is_served_after_the_next() {
+    let (mut world, bob, _, _, backup) = backed_up(Limits::default());
+    world.write(bob, &[STORE]);
+    world.settle();
+    let data = world[bob].data;
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[bob]);
+    let second = world.backup();
+    world.restore(&second);
+    resume_from_ada(&mut world, &[]);
+    world[bob].data = Mark {
+        link: [0; 8],
+        ..data
+    };
+    assert!(matches!(
+        world.reconnect(bob)[..],
+        [.., ToDevice::Welcome { .. }]
+    ));
 }

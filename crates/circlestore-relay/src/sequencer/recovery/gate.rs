@@ -131,7 +131,7 @@ impl RecoveryDesk {
         let changes_members = matches!(roster.change, Change::Circle(_));
         let waits = (seals_a_name && self.halts.hold(audience, rosters))
             || (forgets && self.halts.close(audience, state))
-            || (changes_members && rosters.awaits_resume(audience));
+            || (changes_members && state.is_resuming(audience));
         if waits {
             Err(Refusal::Restored)
         } else {
