@@ -8,6 +8,13 @@ syncing for 484 s behind 5,300 changes of members.
 **Chosen.** [Three lanes](../docs/guide/writes.md#the-order-of-sending). What an item waits for is one number: the `seq` of the latest item in one other
 lane. It is worked out from an index of "latest item about this circle, code or right", so queueing stays logarithmic.
 
+| the revocation of a phone, from another process than the one that syncs | queued after | saved after |
+| --- | --- | --- |
+| behind 15,999 creations and adds | 145 ms | 331 ms |
+| behind 364 writes of 2 kB in flight, which the relay reads at 20 kB/s | 23 ms | 436 ms |
+
+One run each of `TEAMS=8000 cargo test --workspace --test end_to_end outbox:: -- --nocapture`, in a test build, on 32 cores at a load of about 50.
+
 ## What was decided on the way
 
 | question | chosen | why not the other way |

@@ -230,6 +230,9 @@ pub enum Command {
         id: String,
         reached: Milestone,
     },
+    Retry {
+        id: String,
+    },
     Dismiss {
         id: String,
     },

@@ -369,6 +369,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
                 Reply::Nothing
             }
         }
+        Command::Retry { id } => device.retry(parse(&id)?)?.into(),
         Command::Dismiss { id } => Reply::Flag(device.dismiss(parse(&id)?)?),
         Command::Execute { .. }
         | Command::Begin { .. }

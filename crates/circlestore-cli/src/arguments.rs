@@ -198,6 +198,11 @@ pub enum Command {
     /// Work with one row
     #[command(subcommand)]
     Row(conflicts::RowCommand),
+    /// Make a rejected write again, once you have the right back
+    Retry {
+        /// The write, as `outbox` lists it
+        id: WriteId,
+    },
     /// Take finished items out of the outbox
     Dismiss {
         /// The items

@@ -194,6 +194,7 @@ fn run(
         Command::Conflicts { command } => conflicts::run(&folder.open()?, command, output),
         Command::Undo(which) => conflicts::undo(&folder.open()?, which, output),
         Command::Row(command) => conflicts::move_row(&folder.open()?, command, output),
+        Command::Retry { id } => status::retry(&folder.open()?, id, output),
         Command::Dismiss { ids, all } => status::dismiss(&folder.open()?, ids, all, output),
     }
 }

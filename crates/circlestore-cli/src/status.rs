@@ -1,4 +1,4 @@
-//! `status`, `outbox`, `conflicts` and `dismiss`: where a device stands, with no network.
+//! `status`, `outbox`, `conflicts`, `retry` and `dismiss`: where a device stands, with no network.
 
 use circlestore::{AudienceStatus, Device, ResultSet, Status, Value, WriteId};
 use serde_json::json;
@@ -135,6 +135,14 @@ fn list_with_content(name: &str, mut rows: ResultSet, output: Output) -> Result<
         }
     }
     output.list(name, &rows)
+}
+
+pub fn retry(device: &Device, rejected: WriteId, output: Output) -> Result<()> {
+    let write = device.retry(rejected)?;
+    output.reply(
+        json!({ "write": write.to_string() }),
+        format_args!("Made {rejected} again as {write}. It is sent on sync."),
+    )
 }
 
 pub fn dismiss(device: &Device, mut ids: Vec<WriteId>, all: bool, output: Output) -> Result<()> {

@@ -58,6 +58,9 @@ pub enum Error {
         "these conflicts cannot be restored: {0}; make the change by hand from their content, and dismiss them"
     )]
     CannotRestore(&'static str),
+    /// A rejected write cannot be made again.
+    #[error("this item cannot be retried: {0}")]
+    CannotRetry(&'static str),
     /// There is nothing of the write's deletes that this device can bring back.
     #[error("write {write} cannot be undone: {why}")]
     NothingToUndo {
@@ -187,6 +190,7 @@ impl Error {
             Self::NotAMember { .. } => "NotAMember",
             Self::NoSuchConflict(_) => "NoSuchConflict",
             Self::CannotRestore(_) => "CannotRestore",
+            Self::CannotRetry(_) => "CannotRetry",
             Self::NothingToUndo { .. } => "NothingToUndo",
             Self::CannotMove { .. } => "CannotMove",
             Self::InvalidText => "InvalidText",

@@ -44,7 +44,7 @@ pub use capture::{
     LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet, Undeleting,
     UndoPlanner,
 };
-pub use capture::{LooseRow, LooseRows, PuttingBack};
+pub use capture::{LooseRow, LooseRows, PuttingBack, Retrier, RetryTerms};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;
 pub use error::{Error, Result};

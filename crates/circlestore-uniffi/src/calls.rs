@@ -397,6 +397,11 @@ impl Core {
             .await
     }
 
+    /// Makes a rejected write again, once this user has the right back. Returns the new write, which takes its place in the outbox.
+    pub async fn retry(&self, id: String) -> Result<String> {
+        self.queue.run(Command::Retry { id }).await
+    }
+
     /// Takes a finished item out of the outbox. Returns whether there was one.
     pub async fn dismiss(&self, id: String) -> Result<bool> {
         self.queue.run(Command::Dismiss { id }).await

@@ -320,6 +320,7 @@ class Device:
     dismiss_voided_rows = _as_it_is(core.Core.dismiss_voided_rows)
     saved = _as_it_is(core.Core.saved)
     verdict = _as_it_is(core.Core.verdict)
+    retry = _as_it_is(core.Core.retry)
     dismiss = _as_it_is(core.Core.dismiss)
     roster_log = _as_it_is(core.Core.roster_log)
     export_bytes = _as_it_is(core.Core.export_bytes)

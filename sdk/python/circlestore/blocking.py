@@ -238,6 +238,7 @@ class Device:
     dismiss_voided_rows = _blocking(aio.Device.dismiss_voided_rows)
     saved = _blocking(aio.Device.saved)
     verdict = _blocking(aio.Device.verdict)
+    retry = _blocking(aio.Device.retry)
     dismiss = _blocking(aio.Device.dismiss)
     log = _blocking(aio.Device.log)
     roster_log = _blocking(aio.Device.roster_log)

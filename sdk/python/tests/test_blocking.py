@@ -139,6 +139,23 @@ class Blocking(RelayCase):
         self.assertEqual(bo.verdict(bo.restore_conflicts(transaction.write)).state, "applied")
         self.assertEqual((bo.query("SELECT value FROM item"), bo.conflicts()), ([{"value": 2}], []))
 
+    def test_a_rejected_write_is_retried_once(self):
+        bo = self.join("Bo", online=False)
+        self.ada.sync()
+        team = self.ada.create_circle("Team")
+        self.ada.saved(self.ada.add_members(team, ["Bo"]))
+        bo.set_online(True)
+        bo.sync()
+        bo.set_online(False)
+        write = bo.execute("INSERT INTO note VALUES (?, 'a', 'Slept well')", [team]).write
+        self.ada.remove_members(team, ["Bo"])
+        self.ada.saved(self.ada.add_members(team, ["Bo"]))
+        bo.set_online(True)
+        bo.sync()
+        self.assertEqual(bo.verdict(write).error, "AccessLost")
+        self.assertEqual(bo.verdict(bo.retry(write)).state, "applied")
+        self.assertRaises(CirclestoreError.UnknownItem, bo.retry, write)
+
     def test_a_delete_is_undone(self):
         self.ada.execute(ADD, ["gloves", 1])
         delete = self.ada.execute("DELETE FROM item").write

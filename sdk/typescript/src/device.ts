@@ -372,6 +372,11 @@ export class Device {
     return this.#awaitItem(id, "verdict", options);
   }
 
+  /** Makes a rejected write again, once this user has the right back. The new write takes its place. */
+  retry(id: string): Promise<string> {
+    return this.#run("retry", { id });
+  }
+
   /** Takes a finished item out of the outbox. Returns whether there was one. */
   dismiss(id: string): Promise<boolean> {
     return this.#run("dismiss", { id });

@@ -40,6 +40,7 @@ export type CommitErrorName =
   | "NoSuchConflict"
   | "NothingToUndo"
   | "CannotRestore"
+  | "CannotRetry"
   | "CannotMove"
   | "InvalidSql"
   | "InvalidText"

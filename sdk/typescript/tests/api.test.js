@@ -408,6 +408,23 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         return [left, await ada.query("SELECT nurse FROM claim"), await nameOf(ada.undoDelete(write))];
       }));
 
+    test("a rejected write is retried once its author is back in the circle, and once only", () =>
+      returns(["AccessLost", "applied", "UnknownItem"], async ({ ada, bo, nameOf }) => {
+        await ada.sync();
+        const team = await ada.createCircle("Team");
+        await ada.saved(await ada.addMembers(team, ["Bo"]));
+        await bo.sync();
+        await bo.setOnline(false);
+        const { write } = await bo.execute("INSERT INTO note (circle, author) VALUES (?, 'Bo')", [team]);
+        await ada.removeMembers(team, ["Bo"]);
+        await ada.saved(await ada.addMembers(team, ["Bo"]));
+        await bo.setOnline(true);
+        await bo.sync();
+        const { error } = await bo.verdict(write);
+        const { state } = await bo.verdict(await bo.retry(write));
+        return [error, state, await nameOf(bo.retry(write))];
+      }));
+
     test("one device's lost write is restored by another, and a dismissed one is gone for both", () =>
       returns(
         [["UniqueTaken", "UniqueTaken"], [], [{ nurse: "Ada" }, { nurse: "Bo" }]],

@@ -30,6 +30,7 @@ mod local;
 mod membership;
 mod mirror;
 mod monitoring;
+mod outbox;
 mod restoring;
 mod rust_guides;
 mod searches;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -375,7 +375,7 @@ fn not_an_audience(table: &Table, row: &Row) -> Error {
 
 /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
 /// Resolving a write's conflicts is listed as a delete from `circlestore_conflicts`.
-pub(crate) fn describe(catalog: &Catalog, draft: &Draft) -> String {
+pub(crate) fn describe(catalog: &Catalog, draft: &Draft, position: Position) -> String {
     let mut listed = String::with_capacity(768);
     listed.push('[');
     for (audience, part) in &draft.parts {
@@ -395,9 +395,9 @@ pub(crate) fn describe(catalog: &Catalog, draft: &Draft) -> String {
         for (change, read) in part.changes_and_reads() {
             let table = catalog.schema().table(change.table());
             list(
-                table.map(|table| &*table.name),
+                table.map(|table| table.name_at(position)).as_deref(),
                 change.kind(),
-                conflicts::content(table, LATEST, change, read),
+                conflicts::content(table, position, change, read),
             );
         }
         if let crate::WritePurpose::Undo(undone) = &part.terms.purpose {

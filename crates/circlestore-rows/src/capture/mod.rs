@@ -24,6 +24,7 @@ pub(crate) mod recorder;
 mod renumbering;
 
 mod restore;
+mod retrying;
 mod sandbox;
 pub(crate) mod splitting;
 pub(crate) mod sql;
@@ -36,6 +37,7 @@ pub use history::LogDescriber;
 pub use loose_rows::{LooseRow, LooseRows, PuttingBack};
 pub use parents::RestorePlanner;
 pub use restore::ConflictResolver;
+pub use retrying::{Retrier, RetryTerms};
 pub use undeleting::UndoPlanner;
 
 pub use history::{LoggedChange, RowFilter};

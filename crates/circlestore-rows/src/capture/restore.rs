@@ -350,7 +350,7 @@ pub(super) fn row_of<'a>(
 }
 
 impl<'a> Restoration<'a> {
-    fn new(tables: Tables<'a>) -> Self {
+    pub(super) fn new(tables: Tables<'a>) -> Self {
         Self {
             tables,
             edits: BTreeMap::new(),
@@ -366,6 +366,11 @@ impl<'a> Restoration<'a> {
             ignores_present_rows: true,
             ..Self::new(tables)
         }
+    }
+
+    /// Returns whether any of them gives a row another key.
+    pub(super) fn redo_all(&mut self, kept: Vec<Kept>, _: Position) -> Result<bool> {
+        kept.iter().try_for_each(|it| self.redo(it)).map(|()| false)
     }
 
     fn redo(&mut self, conflict: &Kept) -> Result<()> {

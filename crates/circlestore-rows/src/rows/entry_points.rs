@@ -147,7 +147,17 @@ impl Rows {
     /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
     /// Resolving a write's conflicts is listed as a delete from `circlestore_conflicts`.
     pub fn describe(&self, draft: &Draft) -> String {
-        draft::describe(&self.catalog, draft)
+        self.describe_at(draft, crate::schema::LATEST)
+    }
+
+    /// The same, by the names that tables and columns had at a position.
+    pub fn describe_at(&self, draft: &Draft, position: circlestore_protocol::Position) -> String {
+        draft::describe(&self.catalog, draft, position)
+    }
+
+    /// Drafts the writes that make rejected ones again.
+    pub fn retrier(&self) -> crate::Retrier<'_> {
+        crate::Retrier(self.tables())
     }
 
     /// Says whether the rows are older than some that the app has been shown. Its queries then fail as they do

@@ -116,6 +116,26 @@ impl Kept {
         })
     }
 
+    /// One change of a write that never entered the log: its table, its kind and its content, under the schema at
+    /// `position`.
+    pub(crate) fn of_rejected(
+        audience: Audience,
+        position: Position,
+        (table, change, content): (String, String, String),
+    ) -> Self {
+        Self {
+            audience,
+            position,
+            ordinal: 0,
+            parts: 1,
+            is_by_a_migration: false,
+            error: String::new(),
+            table: Some(table),
+            change: Some(change),
+            content,
+        }
+    }
+
     /// Whether it is a row that went with its parent, and not a change that had no effect.
     pub(crate) fn is_set_aside(&self) -> bool {
         self.error == "ParentDeleted"

@@ -18,6 +18,7 @@ pub(crate) mod recovery;
 pub(crate) mod repairs;
 mod resets;
 mod restarts;
+mod retrying;
 pub(crate) mod status;
 pub(crate) mod transaction;
 mod waiting_commits;

@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, Epoch, Hash, Position, WriteId};
 
 use crate::{
     AudienceState, Device, ItemState, OutboxItem, Result,
-    storage::{Sql, outbox, rebase},
+    storage::{Database, Sql, outbox, rebase},
 };
 
 /// One audience on one device.
@@ -111,17 +111,7 @@ impl Device {
 
     /// One item of the outbox, unless it has been pruned or dismissed.
     pub fn outbox_item(&self, id: WriteId) -> Result<Option<OutboxItem>> {
-        let sql = "SELECT kind, state, error, content FROM circlestore_outbox WHERE id = ?";
-        let mut found = self.lock_current()?.select(sql, [id.to_string()], |row| {
-            let state = ItemState::named(row.get_ref(1)?.as_str()?);
-            Ok(OutboxItem {
-                kind: row.get(0)?,
-                state,
-                error: row.get(2)?,
-                content: row.get(3)?,
-            })
-        })?;
-        Ok(found.pop())
+        outbox_item_in(&*self.lock_current()?, id)
     }
 
     /// Takes a finished item out of the outbox. Returns whether there was one.
@@ -143,4 +133,18 @@ impl Device {
             && (self.status()?.audiences.get(&Audience::Store))
                 .is_some_and(|it| it.error.is_none()))
     }
+}
+
+pub(super) fn outbox_item_in(database: &Database, id: WriteId) -> Result<Option<OutboxItem>> {
+    let sql = "SELECT kind, state, error, content FROM circlestore_outbox WHERE id = ?";
+    let mut found = database.select(sql, [id.to_string()], |row| {
+        let state = ItemState::named(row.get_ref(1)?.as_str()?);
+        Ok(OutboxItem {
+            kind: row.get(0)?,
+            state,
+            error: row.get(2)?,
+            content: row.get(3)?,
+        })
+    })?;
+    Ok(found.pop())
 }

@@ -19,7 +19,7 @@ use super::{
     overlay::{Overlay, stored},
     parsed,
     places::Places,
-    rebase, sent_writes, stored_undo, traces,
+    rebase, retries, sent_writes, stored_undo, traces,
     unapplied::Unapplied,
 };
 use crate::{Event, ItemState, OutboxItem, Result};
@@ -758,6 +758,7 @@ pub(crate) fn dismiss(database: &mut Database, id: WriteId) -> Result<bool> {
         return Ok(false);
     };
     Places(database.connection()).prune(seq)?;
+    retries::forget(database, id)?;
     database.put(LAST_SEQ, &database.outbox.last_seq)?;
     // A purge spares a rejected item, so this may be the last of a circle that the user has left.
     if was_rejected {
@@ -825,6 +826,9 @@ fn move_to_finished(
         .latest_item_time
         .max(database.time_of(item));
     sent_writes::keep(database, item, state, error)?;
+    if state == ItemState::Rejected && retries::is_for_a_right(error) {
+        retries::note_rejected(database, item)?;
+    }
     let drops_copies = task.copies_rows() && matches!(state, ItemState::Rejected | ItemState::Lost);
     if drops_copies {
         // A row that only a lost write had put there is not of the audience that it was to be

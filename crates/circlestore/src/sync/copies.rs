@@ -33,7 +33,7 @@ use crate::{
     Error, Event, ItemState, OutboxItem, Result, Tampering,
     storage::{
         Database, Durability, IdCipher, Item, Seed, Settings, Sql, Successor, Task, identity,
-        outbox, overtaken, traces,
+        outbox, overtaken, retries, traces,
     },
 };
 
@@ -374,10 +374,11 @@ fn take_identity(
     let (original, device) = (batch.identity.id(), successor.id());
     batch.take_writes_off()?;
     let moved_by_others = batch.sync_state.rosters.store().moved_before(device);
-    withdraw_in_doubt(
-        batch,
-        identity::doubtful_writes(batch.database, successor, &moved_by_others),
-    )?;
+    let mut doubtful = identity::doubtful_writes(batch.database, successor, &moved_by_others);
+    let retries = retries::queued(batch.database)?;
+    let retries = (retries.iter()).filter_map(|seq| batch.database.outbox().item_at(*seq));
+    doubtful.extend(retries.filter(|it| it.saved.is_none()).map(|it| it.id));
+    withdraw_in_doubt(batch, doubtful)?;
     withdraw_dependents_of_old_writes(batch)?;
     carry_audiences_over(batch, enrolled);
 

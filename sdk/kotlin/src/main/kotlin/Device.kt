@@ -271,6 +271,9 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error `NoVerdict`. */
     suspend fun verdict(id: String): OutboxItem = dispatched { core.verdict(id) }
 
+    /** Makes a rejected write again, once this user has the right back. The new write takes its place. */
+    suspend fun retry(id: String): String = dispatched { core.retry(id) }
+
     /** Takes a finished item out of the outbox. Returns whether there was one. */
     suspend fun dismiss(id: String): Boolean = dispatched { core.dismiss(id) }
 

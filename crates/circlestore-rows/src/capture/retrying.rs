@@ -1,0 +1,161 @@
+//! Making a rejected write again, from its content and the rows as they are now.
+//!
+//! Its changes are redone as a restore's are. But its author has been shown no conflict, so what she made it depend on
+//! still counts: a `first` column or a strict write's rows must be as she read them.
+
+use circlestore_protocol::{Audience, Position, WriteId};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Draft,
+    restore::{Restoration, row_of},
+};
+use crate::{
+    Error, Loss, Result, Value,
+    key::Key,
+    state::{kept::Kept, tables::Tables},
+    value::pack,
+};
+
+/// What a retry must know of a write beside its content. It holds no value of any row.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetryTerms {
+    /// The content has the names and the values of the schema at this position.
+    pub position: Position,
+    is_strict: bool,
+    /// For each `first` column that it sets, a hash of its place, and the write that had last set it.
+    claims: Vec<(Hash, WriteId)>,
+    /// A hash of all that a strict write has read.
+    read: Option<Hash>,
+}
+
+type Hash = [u8; 16];
+
+/// One entry of a write's content.
+#[derive(Deserialize)]
+struct ListedChange {
+    audience: String,
+    table: String,
+    change: String,
+    content: serde_json::Value,
+}
+
+const UNREADABLE: Error = Error::CannotRetry(
+    "its content does not fit the schema, or a migration has changed that in a way that it cannot follow",
+);
+
+impl RetryTerms {
+    /// Stands in for those of a write that was rejected before they were kept. Such a write may set no `first` column.
+    pub fn unknown() -> Self {
+        Self {
+            position: Position::START,
+            is_strict: false,
+            claims: Vec::new(),
+            read: None,
+        }
+    }
+
+    /// Follows the writes that it has read, where those have been retried under other ids.
+    pub fn follow_retries<E>(
+        &mut self,
+        retry_of: impl Fn(WriteId) -> Result<WriteId, E>,
+    ) -> Result<(), E> {
+        for (_, set_by) in &mut self.claims {
+            *set_by = retry_of(*set_by)?;
+        }
+        Ok(())
+    }
+}
+
+/// Drafts the writes that make rejected ones again.
+pub struct Retrier<'a>(pub(crate) Tables<'a>);
+
+impl Retrier<'_> {
+    /// `made_at` is the position of the rows that the write was made on.
+    pub fn terms_of(&self, draft: &Draft, made_at: Position) -> RetryTerms {
+        let (tables, schema) = (self.0, self.0.catalog().schema());
+        let (mut claims, mut read) = (Vec::new(), Vec::new());
+        for (&audience, part) in &draft.parts {
+            for (change, values) in part.changes_and_reads().filter(|it| !it.1.is_empty()) {
+                let (table, row) = row_of(tables, audience, change);
+                let key = Key::primary(table, &row);
+                for (id, value) in values {
+                    let rule = table.columns.get(*id).map(|it| it.merge);
+                    match (rule, value) {
+                        // A row's version is a sum of ids, which a retry of an earlier write changes.
+                        (None, _) => {}
+                        (Some(_), _) if part.terms.strict => read.push(hash(&(&key, id, value))),
+                        (Some(rule), Value::Integer(version)) if rule.insists_on_version() => {
+                            claims.push((hash(&(&key, id)), WriteId(version.to_le_bytes())))
+                        }
+                        (Some(_), _) => {}
+                    }
+                }
+            }
+        }
+        claims.sort();
+        read.sort();
+        // The write may have been converted since.
+        let seen = draft.parts.values().map(|it| it.terms.rewrites_seen).max();
+        let converted_to = schema.rewrites().iter().take(seen.unwrap_or(0) as usize);
+        let is_strict = draft.parts.values().any(|it| it.terms.strict);
+        RetryTerms {
+            position: converted_to.map(|it| it.position).fold(made_at, Ord::max),
+            is_strict,
+            claims,
+            read: is_strict.then(|| hash(&read)),
+        }
+    }
+
+    /// The audiences that a write's content names.
+    pub fn audiences_of(content: &str) -> Result<Vec<Audience>> {
+        let audiences = listed(content)?.into_iter().map(|it| it.audience.parse());
+        audiences.collect::<Result<_, _>>().or(Err(UNREADABLE))
+    }
+
+    /// A write that makes the changes in `content` again, and no others.
+    pub fn draft(&self, content: &str, terms: &RetryTerms) -> Result<Draft> {
+        let mut changes = Vec::new();
+        for it in listed(content)? {
+            let audience = it.audience.parse().or(Err(UNREADABLE))?;
+            let change = (it.table, it.change, it.content.to_string());
+            changes.push(Kept::of_rejected(audience, terms.position, change));
+        }
+        let draft = self.redo(changes, terms).map_err(|error| match error {
+            Error::CannotRestore(why) => Error::CannotRetry(why),
+            other => other,
+        })?;
+        let now = self.terms_of(&draft, terms.position);
+        if (now.read, &now.claims) != (terms.read, &terms.claims) {
+            let why = "a row that it insists on has changed since it was first made";
+            return Err(Loss::ChangedSinceRead.because(why.to_owned()));
+        }
+        if draft.parts.is_empty() {
+            return Err(Error::CannotRetry(
+                "the rows are already as it would leave them",
+            ));
+        }
+        Ok(draft)
+    }
+
+    fn redo(&self, changes: Vec<Kept>, terms: &RetryTerms) -> Result<Draft> {
+        let mut restoration = Restoration::new(self.0);
+        let updates_keys = restoration.redo_all(changes, terms.position)?;
+        let (edits, assumptions) = restoration.finish()?;
+        let is_strict = terms.is_strict || updates_keys;
+        let mut draft = Draft::new(self.0, edits, &Default::default(), is_strict)?;
+        draft.assumptions = assumptions;
+        Ok(draft)
+    }
+}
+
+fn listed(content: &str) -> Result<Vec<ListedChange>> {
+    serde_json::from_str(content).or(Err(UNREADABLE))
+}
+
+fn hash(value: &impl Serialize) -> Hash {
+    let mut hash = Hash::default();
+    let mut hasher = blake3::Hasher::new_derive_key("circlestore retry terms");
+    (hasher.update(&pack(Vec::new(), value)).finalize_xof()).fill(&mut hash);
+    hash
+}

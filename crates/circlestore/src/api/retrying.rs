@@ -1,0 +1,117 @@
+//! Making a rejected write again, once its author has the right back.
+
+use circlestore_protocol::{DeviceId, Position, Rosters, WriteId};
+use circlestore_rows::{Error::CannotRetry, Retrier, RetryTerms};
+
+use super::{status::outbox_item_in, transaction};
+use crate::{
+    Device, Error, ItemState, OutboxItem, Result,
+    storage::{
+        Database,
+        retries::{self, RejectedWrite},
+    },
+};
+
+impl Device {
+    /// Makes a write again that was rejected as `AccessLost`, `NotPermitted` or `CircleClosed`, and returns the new
+    /// write. That takes the place of the rejected one in the outbox, so a second call fails with `UnknownItem`.
+    ///
+    /// It inserts and deletes the same rows, and sets only the columns that the write had set. It fails as a commit
+    /// does if the right is still missing, or if the write breaks a rule on the rows as they are now. If it is strict,
+    /// or sets a `first` column, what it had read must not have changed. Retry several writes oldest first.
+    pub fn retry(&self, rejected: WriteId) -> Result<WriteId> {
+        self.enqueue(|database, id| {
+            let item = outbox_item_in(database, rejected)?.ok_or(Error::UnknownItem(rejected))?;
+            require_a_rejected_write(&item)?;
+            database.rows().schema().ok_or(Error::NotJoined)?;
+            if database.is_reading_again()? {
+                return Err(circlestore_rows::Error::StoreReloading.into());
+            }
+            let record = match retries::rejected_write(database, rejected)? {
+                Some(record) => record,
+                None => record_for_an_older_rejection(database, &item)?,
+            };
+            let mut terms = record.terms.ok_or(CannotRetry(
+                "it is a move, a restore or an undo, which can be asked for again",
+            ))?;
+            let audiences = Retrier::audiences_of(&item.content)?;
+            transaction::check_circles(database, audiences.iter().filter_map(|it| it.circle()))?;
+            let rosters = database.keys().load_rosters(self.store())?;
+            require_no_copy(database, (&rosters, self.id()), record.made_at)?;
+            require_earlier_writes(database, &record.builds_on)?;
+
+            terms.follow_retries(|id| retries::latest_retry(database, id))?;
+            let draft = database.rows().retrier().draft(&item.content, &terms)?;
+            transaction::queue_draft(database, self.id(), id, draft)?;
+            retries::replace(database, rejected, id).map(|()| id)
+        })
+    }
+}
+
+fn require_a_rejected_write(item: &OutboxItem) -> Result<()> {
+    let why = match item.state {
+        _ if item.kind != "write" => "it is no write of rows, and can be asked for again",
+        ItemState::Rejected if retries::is_for_a_right(item.error.as_deref()) => return Ok(()),
+        ItemState::Rejected => "it was not rejected for want of a right",
+        ItemState::Pending => "it is still pending, and goes out by itself",
+        ItemState::Saved | ItemState::Applied => "it is in the log",
+        ItemState::Lost => "it has lost, so its changes are in the conflicts: restore those",
+        ItemState::Unknown => "another copy of this device may have sent it",
+    };
+    Err(CannotRetry(why).into())
+}
+
+/// A folder of format 6 kept only the content. That of a move is its deletes alone.
+fn record_for_an_older_rejection(database: &Database, item: &OutboxItem) -> Result<RejectedWrite> {
+    let schema = database.rows().schema().ok_or(Error::NotJoined)?;
+    if schema.migrations().any(|(at, _)| at > Position::START) {
+        let why = "an earlier version of the library has rejected it, and the schema may have changed since";
+        return Err(CannotRetry(why).into());
+    }
+    let changes: Vec<serde_json::Value> = serde_json::from_str(&item.content).unwrap_or_default();
+    let is_plain = changes.iter().any(|it| it["change"] != "delete");
+    Ok(RejectedWrite {
+        terms: is_plain.then(RetryTerms::unknown),
+        made_at: Position::START,
+        builds_on: Vec::new(),
+    })
+}
+
+/// Each copy of a device that has parted from it since the write was made holds that write too.
+fn require_no_copy(
+    database: &Database,
+    (rosters, me): (&Rosters, DeviceId),
+    made_at: Position,
+) -> Result<()> {
+    let (store, first) = (rosters.store(), rosters.store().first_id(me));
+    let has_parted = |id: &DeviceId| {
+        *id != first && store.first_id(*id) == first && rosters.enrolment(*id) > made_at
+    };
+    if database.progress().identity.successor().is_some()
+        || store.siblings(me).iter().any(has_parted)
+    {
+        let why = "this device has been copied or restored from a backup, and another copy may have retried it";
+        return Err(CannotRetry(why).into());
+    }
+    Ok(())
+}
+
+/// Without the write that inserted a row, an edit of it could land on another's row with the same key.
+fn require_earlier_writes(database: &Database, builds_on: &[WriteId]) -> Result<()> {
+    for &earlier in builds_on {
+        let latest = retries::latest_retry(database, earlier)?;
+        let why = match outbox_item_in(database, latest)?.map(|it| it.state) {
+            Some(ItemState::Pending | ItemState::Saved | ItemState::Applied) => continue,
+            // Only an applied item leaves the outbox by itself.
+            None if latest != earlier => continue,
+            Some(ItemState::Rejected) => {
+                "it builds on an earlier write that was rejected: retry that one first"
+            }
+            Some(ItemState::Lost | ItemState::Unknown) | None => {
+                "it builds on an earlier write that has not applied"
+            }
+        };
+        return Err(CannotRetry(why).into());
+    }
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! What is kept of a rejected write beside its content, so that it can be made again, and once only.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Position, Rejection, WriteId, codec::encode};
+use circlestore_rows::RetryTerms;
+use serde::{Deserialize, Serialize};
+
+use super::{Database, Item, Sql, Task, outbox};
+use crate::Result;
+
+/// These start the names of records, and a write's id follows. The first lasts as long as its item.
+const REJECTED: &str = "rejected write ";
+/// The id of the write's retry, for as long as some rejected write may build on it.
+const RETRIED: &str = "retried write ";
+/// The `seq` of each retry that may still be queued.
+const QUEUED: &str = "queued retries";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RejectedWrite {
+    /// `None` for a move, a restore or an undo, whose content is not all kept.
+    pub terms: Option<RetryTerms>,
+    pub made_at: Position,
+    /// The earlier writes that it builds on, and that had not applied.
+    pub builds_on: Vec<WriteId>,
+}
+
+/// Whether a write with this error was rejected for want of a right, which its author may get back.
+pub(crate) fn is_for_a_right(error: Option<&str>) -> bool {
+    use Rejection::{AccessLost, CircleClosed, NotPermitted};
+    ([AccessLost, NotPermitted, CircleClosed].iter()).any(|it| Some(it.name()) == error)
+}
+
+/// Comes before an item that has been rejected so leaves the queue's table.
+pub(super) fn note_rejected(database: &Database, item: &Item) -> Result<()> {
+    let Task::Write(write) = &item.task else {
+        return Ok(());
+    };
+    let mut terms = None;
+    if !item.task.copies_rows() {
+        let draft = outbox::draft_of(database, item)?;
+        let terms = terms.insert(database.rows.retrier().terms_of(&draft, item.made_at));
+        if terms.position != item.made_at {
+            let content = database.rows.describe_at(&draft, terms.position);
+            let sql = "UPDATE circlestore__queue SET content = ? WHERE seq = ?";
+            database.run(sql, (content, item.seq))?;
+        }
+    }
+    let builds_on = database.outbox.dependencies_of(write).map(|(_, id)| id);
+    let record = RejectedWrite {
+        terms,
+        made_at: item.made_at,
+        builds_on: builds_on.collect(),
+    };
+    database.put(&format!("{REJECTED}{}", item.id), &record)
+}
+
+pub(crate) fn rejected_write(database: &Database, id: WriteId) -> Result<Option<RejectedWrite>> {
+    database.get(&format!("{REJECTED}{id}"))
+}
+
+/// The latest write in the line of retries that starts with `id`.
+pub(crate) fn latest_retry(database: &Database, mut id: WriteId) -> Result<WriteId> {
+    while let Some(retry) = database.get(&format!("{RETRIED}{id}"))? {
+        id = retry;
+    }
+    Ok(id)
+}
+
+/// Takes the rejected write out of the outbox, now that `retry` is queued in its place.
+pub(crate) fn replace(database: &mut Database, id: WriteId, retry: WriteId) -> Result<()> {
+    database.put(&format!("{RETRIED}{id}"), &retry)?;
+    outbox::dismiss(database, id)?;
+    let mut queued = queued(database)?;
+    queued.retain(|seq| database.outbox.item_at(*seq).is_some());
+    queued.extend(database.outbox.item(retry).map(|it| it.seq));
+    database.put(QUEUED, &queued)
+}
+
+/// Follows an item's dismissal.
+pub(super) fn forget(database: &Database, id: WriteId) -> Result<()> {
+    database.forget(&format!("{REJECTED}{id}"))?;
+    let any = "SELECT 1 FROM circlestore__meta WHERE name GLOB 'rejected write *' LIMIT 1";
+    if database.select(any, [], |_| Ok(()))?.is_empty() {
+        let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *'";
+        database.run(sql, [])?;
+    } else if latest_retry(database, id)? == id {
+        // If it was itself a retry, nothing shows any more that its line has applied.
+        let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *' AND value = ?";
+        database.run(sql, [encode(&id)])?;
+    }
+    Ok(())
+}
+
+/// The `seq` of each queued retry. A device that turns out to be a copy takes none of them along, since the other
+/// copy may have retried the same write.
+pub(crate) fn queued(database: &Database) -> Result<BTreeSet<i64>> {
+    Ok(database.get(QUEUED)?.unwrap_or_default())
+}
