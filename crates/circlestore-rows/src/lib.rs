@@ -40,9 +40,9 @@ mod value;
 mod verdict;
 
 pub use capture::{
-    ConflictResolver, Dependencies, Draft, FirstRows, GuardRules, InsertedRows, LogDescriber,
-    LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet, Undeleting,
-    UndoPlanner,
+    ConflictResolver, Dependencies, Draft, FirstRows, GuardRules, InsertedRows, LateWrites,
+    LogDescriber, LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet,
+    Undeleting, UndoPlanner,
 };
 pub use capture::{LooseRow, LooseRows, PuttingBack, Retrier, RetryTerms};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};

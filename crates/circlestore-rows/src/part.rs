@@ -401,6 +401,16 @@ impl OpenedPart {
         }
     }
 
+    /// Whether it has changes, or names conflicts whose changes readers are to make.
+    pub(crate) fn changes_rows(&self) -> bool {
+        !self.changes.is_empty() || !self.terms.purpose.restored().is_empty()
+    }
+
+    /// Whether it loses unless some of its rows have [the values that it expects](Additions::expected).
+    pub(crate) fn expects_values(&self) -> bool {
+        (self.terms.additions.expected.iter()).any(|it| !it.is_empty())
+    }
+
     /// Whether it has a delete, or names conflicts that could hold one.
     pub fn may_delete(&self) -> bool {
         let is_a_delete = |change| matches!(change, &RowChange::Delete { .. });

@@ -14,6 +14,8 @@
 //!   plays it after the first.
 //! - `migrating` is a third, in which two admins change keys, references, types and merge rules under offline
 //!   writers. Another seed in three plays that.
+//! - `converting` is a fourth, in which generated migrations meet late writes and retries, and are compared with
+//!   plain SQLite. The last seed in three plays that.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
 //! ```
@@ -26,6 +28,7 @@ mod actions;
 mod auditing;
 mod catalog;
 mod check;
+mod converting;
 mod coverage;
 mod deceit;
 mod diary;

@@ -9,6 +9,8 @@ use serde_json::json;
 use super::{
     cascades,
     dependencies::{Assumptions, Fingerprint, InsertedRows},
+    meaning::{Meaning, Rekeyed},
+    restore::row_of,
 };
 use crate::{
     Error, Loss, OpenedPart, Read, Result, RowChange, Value,
@@ -37,6 +39,9 @@ pub struct Draft {
     /// Needed only until it is queued.
     #[serde(skip)]
     pub(super) assumptions: Assumptions,
+    /// Whether a conversion has given it other values, so that it counts as made before that migration.
+    #[serde(skip)]
+    pub(super) is_altered: bool,
 }
 
 impl Draft {
@@ -56,10 +61,11 @@ impl Draft {
     /// Its bytes in a device's folder.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = pack(Vec::new(), self);
-        if !self.parts.values().any(OpenedPart::has_additions) {
+        if !self.is_altered && !self.parts.values().any(OpenedPart::has_additions) {
             return bytes;
         }
-        (self.parts.values()).fold(bytes, |bytes, part| pack(bytes, &part.terms.additions))
+        let additions = self.parts.values().map(|part| &part.terms.additions);
+        pack(additions.fold(bytes, pack), &self.is_altered)
     }
 
     /// The reverse of [`Self::encode`].
@@ -71,25 +77,69 @@ impl Draft {
                 (part.terms.additions, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
             }
         }
+        draft.is_altered = rest == [1];
         Ok(draft)
     }
 
     /// `tables` are as they were before the edits.
     pub(super) fn new(
         tables: Tables<'_>,
-        mut edits: Vec<RowEdit>,
+        edits: Vec<RowEdit>,
         minted: &BTreeSet<[u8; 16]>,
         strict: bool,
     ) -> Result<Self> {
-        edits
-            .iter_mut()
-            .for_each(|edit| leave_dropped_columns(&tables.catalog().schema()[edit.table], edit));
-        edits.retain(|edit| edit.old != edit.new);
-        let edits = if strict {
-            cascades::spell_out(tables, edits)?
-        } else {
-            edits
+        let mut edits = net_edits(tables, edits);
+        if strict {
+            edits = cascades::spell_out(tables, edits)?;
+        }
+        Self::of_edits(tables, edits, minted, strict)
+    }
+
+    /// The same for an app's statements, whose changes are kept as conflicts if they lose. A strict write comes with the
+    /// keys that it has updated.
+    pub(super) fn of_statements(
+        tables: Tables<'_>,
+        edits: Vec<RowEdit>,
+        minted: &BTreeSet<[u8; 16]>,
+        strict: Option<&Rekeyed>,
+    ) -> Result<Self> {
+        let Some(rekeyed) = strict else {
+            return Self::new(tables, edits, minted, false);
         };
+        let (catalog, edits) = (tables.catalog(), net_edits(tables, edits));
+        let key_of = |it: &RowEdit| Some(Key::primary(&catalog.schema()[it.table], it.row()?));
+        let deleted = edits.iter().filter(|it| it.new.is_none());
+        let deleted = deleted.filter_map(key_of).collect();
+        let edits = cascades::spell_out(tables, edits)?;
+        let Meaning { implied, meant } = Meaning::of(catalog, &edits, &deleted, rekeyed);
+
+        let mut draft = Self::of_edits(tables, edits, minted, true)?;
+        for (&audience, part) in draft.parts.iter_mut().filter(|_| !implied.is_empty()) {
+            let is_implied = |(_, change): &(u32, &RowChange)| {
+                let (table, row) = row_of(tables, audience, change);
+                implied.contains(&Key::primary(table, &row))
+            };
+            let indexes = (0..).zip(&part.changes).filter(is_implied);
+            part.terms.additions.implied = indexes.map(|it| it.0).collect();
+        }
+        for edit in net_edits(tables, meant) {
+            let table = &catalog.schema()[edit.table];
+            if let Some(audience) = edit.row().and_then(|it| table.audience_of(it))
+                && let Some(part) = draft.parts.get_mut(&audience)
+            {
+                let read = read(tables, audience, &edit, false)?;
+                (part.terms.additions.meant).extend(change(table, edit).map(|it| (it, read)));
+            }
+        }
+        Ok(draft)
+    }
+
+    fn of_edits(
+        tables: Tables<'_>,
+        edits: Vec<RowEdit>,
+        minted: &BTreeSet<[u8; 16]>,
+        strict: bool,
+    ) -> Result<Self> {
         let mut draft = Self::default();
         let (mut born, mut emptied) = (BTreeSet::new(), BTreeSet::new());
         // A row that gets another key or audience is deleted, and inserted into the same table.
@@ -164,6 +214,15 @@ impl Draft {
         part.changes.extend(change(table, edit));
         Ok(())
     }
+}
+
+/// The edits that change something which is sent.
+fn net_edits(tables: Tables<'_>, mut edits: Vec<RowEdit>) -> Vec<RowEdit> {
+    edits
+        .iter_mut()
+        .for_each(|edit| leave_dropped_columns(&tables.catalog().schema()[edit.table], edit));
+    edits.retain(|edit| edit.old != edit.new);
+    edits
 }
 
 /// SQLite gives a dropped column its default in a new or replaced row, and a moved row brings its

@@ -74,6 +74,7 @@ impl<'a> GuardRules<'a> {
         let own_keys = own_keys.collect();
         !part.after.is_empty()
             || part.terms.strict
+            || part.expects_values()
             || self.may_overfill_a_row(part)
             || !part.terms.purpose.restored().is_empty()
             || self.catalog.schema().has_write_rules() && !part.terms.purpose.resolved().is_empty()
@@ -170,6 +171,7 @@ impl<'a> GuardRules<'a> {
                 && table.is_none_or(|table| table.rules().restricts_updates())
         };
         if part.terms.strict
+            || part.expects_values()
             || !part.after.is_empty()
             || part.changes.iter().any(needs_permission)
             || self.may_overfill_a_row(part)

@@ -55,6 +55,15 @@ impl KeyUpdate {
         }
     }
 
+    /// What the reference's action gives a child's columns. `None` if it has no action, or gives them their defaults.
+    pub(super) fn values_for_children(&self, reference: &Reference) -> Option<Vec<Value>> {
+        match reference.on_update {
+            OnUpdate::Cascade => Some(values_of(reference, &self.new)),
+            OnUpdate::SetNull => Some(vec![Value::Null; reference.columns.len()]),
+            OnUpdate::Restrict | OnUpdate::SetDefault => None,
+        }
+    }
+
     /// The statement that runs the reference's action on one child, and the values that it takes before
     /// that child's primary key.
     pub(super) fn action(
@@ -65,13 +74,10 @@ impl KeyUpdate {
         let (reference, statements) = (catalog.reference(id), catalog.statements(id.child));
         let columns = &reference.columns;
         match reference.on_update {
-            OnUpdate::Restrict => None,
-            OnUpdate::Cascade => {
-                Some((statements.update(columns), values_of(reference, &self.new)))
-            }
-            OnUpdate::SetNull => {
-                Some((statements.update(columns), vec![Value::Null; columns.len()]))
-            }
+            OnUpdate::Restrict | OnUpdate::Cascade | OnUpdate::SetNull => Some((
+                statements.update(columns),
+                self.values_for_children(reference)?,
+            )),
             OnUpdate::SetDefault => {
                 let columns = columns
                     .iter()

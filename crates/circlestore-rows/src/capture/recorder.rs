@@ -20,6 +20,7 @@ use super::{
     departures::{Departure, Departures},
     into_circles::{Assignments, Reached, ReachedRows},
     key_updates::{self, KeyUpdate},
+    meaning::Rekeyed,
     new_keys,
 };
 use crate::{
@@ -65,6 +66,7 @@ pub(super) struct Captured {
     minted: BTreeSet<[u8; 16]>,
     made_keys: BTreeSet<(TableId, i64)>,
     strict: bool,
+    rekeyed: Rekeyed,
 }
 
 struct Touched {
@@ -286,8 +288,9 @@ pub(crate) fn finish_capture(
         minted,
         made_keys,
         strict,
+        rekeyed,
     } = take_edits(tables, sandbox, local_tables)?;
-    let mut draft = Draft::new(tables, edits, &minted, strict)?;
+    let mut draft = Draft::of_statements(tables, edits, &minted, strict.then_some(&rekeyed))?;
     for part in draft.parts.values_mut() {
         new_keys::mark_inserts(tables.catalog().schema(), &made_keys, part);
     }
@@ -363,6 +366,7 @@ pub(super) fn take_edits(
         minted: recording.minted,
         made_keys: recording.made_keys,
         strict,
+        rekeyed: Rekeyed::of(catalog, &departures),
     })
 }
 

@@ -1,5 +1,6 @@
 //! Turning conflicts back into a write, or into one that only dismisses them.
 //!
+//! A retry is its author's change, made again: it deletes and overwrites only what she did.
 //! The changes are worked out here, from the conflicts' content and the rows as they are now, and
 //! then judged by the fold like any others. Triggers do not run: what they did the first time is
 //! among the conflicts.
@@ -16,7 +17,9 @@ use std::{
 use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
-use super::{Draft, deferring::is_too_large, dependencies::Assumptions, undeleting::Recorded};
+use super::{
+    Draft, deferring::is_too_large, dependencies::Assumptions, retried_keys, undeleting::Recorded,
+};
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
     key::Key,
@@ -42,6 +45,10 @@ const NOT_WHOLE: Error = Error::CannotRestore(
 const MAY_HAVE_APPLIED: Error = Error::CannotRestore(
     "another copy of its device may have sent the write, so it could apply twice; if its changes are missing, \
      make them again, and dismiss the conflict",
+);
+const PARENT_LOST: Error = Error::CannotRestore(
+    "a migration has changed its deleted parent in a way that a restore cannot follow; insert the parent again, and \
+     then restore",
 );
 const ALL: Range<u32> = 0..u32::MAX;
 /// The most bytes that a restore spells out. The rest of a write's limit is for the names and the
@@ -73,6 +80,8 @@ pub(super) struct Restoration<'a> {
     assumptions: Assumptions,
     /// Whether every row is taken to be absent.
     ignores_present_rows: bool,
+    /// Whether a deleted parent could not be converted. That matters only if no row has taken its place.
+    lacks_a_parent: bool,
 }
 
 /// Drafts the writes that dismiss or restore conflicts.
@@ -129,8 +138,15 @@ impl<'a> ConflictResolver<'a> {
         let mut restoration = Restoration::new(tables);
         // A lost change may be to a row that the same write set aside.
         kept.sort_by_key(|conflict| !conflict.is_set_aside());
-        for conflict in kept {
-            restoration.redo(&conflict)?;
+        // An insert may take a key that an update gives up.
+        let (inserts, others): (Vec<_>, Vec<_>) = kept.into_iter().partition(Kept::is_an_insert);
+        others.iter().try_for_each(|it| restoration.redo(it))?;
+        let updates_keys = retried_keys::follow_new_keys(tables, &mut restoration.edits)?;
+        inserts.iter().try_for_each(|it| restoration.redo(it))?;
+        if updates_keys {
+            restoration.nameable.clear();
+        } else if !tables.rules_at(position)?.parts_have_additions {
+            retried_keys::refuse_stale_pairs(tables, &restoration.edits)?;
         }
         if restoration.edits.is_empty() && !has_left_out {
             return Err(Error::CannotRestore(
@@ -140,8 +156,14 @@ impl<'a> ConflictResolver<'a> {
         restoration.bring_back_parents(position, &audiences)?;
 
         let nameable = std::mem::take(&mut restoration.nameable);
+        let lacks_a_parent = restoration.lacks_a_parent;
         let (edits, assumptions) = restoration.finish()?;
-        let mut draft = Draft::new(tables, edits, &BTreeSet::new(), false)?;
+        let mut draft = match Draft::new(tables, edits, &BTreeSet::new(), updates_keys) {
+            Err(Error::Rule(it)) if it.loss == Loss::ParentMissing && lacks_a_parent => {
+                return Err(PARENT_LOST);
+            }
+            draft => draft?,
+        };
         draft.assumptions = assumptions;
         for audience in audiences {
             let restored = Restored {
@@ -150,8 +172,9 @@ impl<'a> ConflictResolver<'a> {
                 padding: Vec::new(),
                 repeats: self.find_repeats(write, position, audience)?,
             };
-            draft.parts.entry(audience).or_default().terms.purpose =
-                WritePurpose::Restore(Some(restored));
+            let terms = &mut draft.parts.entry(audience).or_default().terms;
+            terms.purpose = WritePurpose::Restore(Some(restored));
+            terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
         }
         // A store part that only brings parents back must leave no conflicts either, if it loses.
         for part in draft
@@ -288,6 +311,7 @@ fn naming(
         }
     }
     let mut terms = crate::PartConditions {
+        strict: part.terms.strict,
         purpose: part.terms.purpose.clone(),
         rewrites_seen: part.terms.rewrites_seen,
         ..crate::PartConditions::default()
@@ -357,6 +381,7 @@ impl<'a> Restoration<'a> {
             nameable: BTreeMap::new(),
             assumptions: Assumptions::default(),
             ignores_present_rows: false,
+            lacks_a_parent: false,
         }
     }
 
@@ -394,8 +419,6 @@ impl<'a> Restoration<'a> {
                 return Err(Error::CannotRestore("a row that it updates is gone"));
             }
             (RowChange::Update { values, .. }, Some(current)) => {
-                // A conversion takes its other inputs from the row.
-                relies_on_row = !is_read_alike;
                 for (id, value) in values {
                     let column = &table.columns[id];
                     if amounts.contains(&id) {
@@ -475,7 +498,9 @@ impl<'a> Restoration<'a> {
                 row.get::<_, String>(0)
             })? {
                 for parent in serde_json::from_str::<Vec<Parent>>(&list?).map_err(|_| UNREADABLE)? {
-                    if let Some((table, row)) = self.row_of_parent(&parent, position)?? {
+                    let converted = self.row_of_parent(&parent, position)?;
+                    self.lacks_a_parent |= converted.is_err();
+                    if let Ok(Some((table, row))) = converted {
                         listed.push((table, row.clone()));
                         self.bring_back(table, row, audience, position)?;
                     }
@@ -576,7 +601,8 @@ impl<'a> Restoration<'a> {
         let is_in_doubt = rewrites.any(|it| it.table == table.id && it.conversion.is_some());
         let edit = self.edit_of(table, &row)?;
         if edit.new.is_none() && is_in_doubt {
-            return Err(UNREADABLE);
+            self.lacks_a_parent = true;
+            return Ok(());
         }
         edit.new.get_or_insert(row);
         if edit.old.is_some() {

@@ -120,7 +120,7 @@ impl Confirmed<'_> {
         {
             return Ok(());
         }
-        let Ok(part) = verdict(fold.translated(audience, part))? else {
+        let Ok(part) = verdict(fold.under_this_schema(audience, part))? else {
             return Ok(());
         };
         let key = |it: &RowEdit| Some(Key::primary(&schema[it.table], it.old.as_ref()?));

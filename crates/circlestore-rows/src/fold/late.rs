@@ -1,17 +1,14 @@
-//! Parts that were made before a migration rewrote their tables, and reach the log after it.
+//! Parts that were made before a migration, and reach the log after it.
+//!
+//! A part names tables and columns by number, so it passes renames, added columns and drops as it is. If the migration has
+//! rewritten a table, the writer must [convert it](crate::capture::late_writes) first.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::borrow::Cow;
 
-use circlestore_protocol::{Audience, StoreFormat};
+use circlestore_protocol::Audience;
 
 use super::{Fold, verdict};
-use crate::{
-    Loss, OpenedPart, Read, Result, RowChange,
-    key::Key,
-    schema::Rewrite,
-    state::{conflicts::Conflict, translation::Translator},
-    value::Row,
-};
+use crate::{Loss, OpenedPart, Result, schema::Rewrite, state::conflicts::Conflict};
 
 impl<'a> Fold<'a> {
     /// The rewrites that the part's author had not seen.
@@ -20,106 +17,49 @@ impl<'a> Fold<'a> {
         part: &OpenedPart,
     ) -> impl Iterator<Item = &'a Rewrite> + use<'a> {
         let schema = &self.tables.catalog().schema();
-        let has_changes = !part.changes.is_empty() || !part.terms.purpose.restored().is_empty();
+        let has_changes = part.changes_rows();
         let missed = schema.rewrites_missed(part.terms.rewrites_seen, self.position);
         missed.map(|(_, it)| it).take_while(move |_| has_changes)
     }
 
-    /// Whether [`Self::translated`] may give the part other values, or other tables.
-    pub(super) fn may_translate(&self, part: &OpenedPart) -> bool {
-        let (schema, seen) = (self.tables.catalog().schema(), part.terms.rewrites_seen);
-        let has_side_effects = |table| {
-            let mut effects = schema.side_effects_missed(table, (seen, self.position));
-            effects.next().is_some()
-        };
-        self.missed_by(part).next().is_some()
-            || (seen as usize) < schema.rewrites().len()
-                && part
-                    .changes
-                    .iter()
-                    .map(RowChange::table)
-                    .any(has_side_effects)
-    }
-
-    /// The part with the values that its rows would have if it had come just before those.
-    pub(super) fn translated<'p>(
+    /// The part as it is to be folded. It loses if its device has not converted it for every rewrite.
+    pub(super) fn under_this_schema<'p>(
         &self,
         audience: Audience,
         part: &'p OpenedPart,
     ) -> Result<Cow<'p, OpenedPart>> {
-        let (schema, mut translated) = (self.tables.catalog().schema(), Cow::Borrowed(part));
-        if schema.rewrites().len() <= part.terms.rewrites_seen as usize {
-            return Ok(translated);
+        let (schema, seen) = (self.tables.catalog().schema(), part.terms.rewrites_seen);
+        if !part.changes_rows() || schema.rewrites().len() <= seen as usize {
+            return Ok(Cow::Borrowed(part));
         }
-        let translator = Translator {
-            tables: self.tables,
-            audience,
-            seen: part.terms.rewrites_seen,
-            position: self.position,
-            format: self.tables.format_at(self.position)?,
-        };
-        let tables: BTreeSet<_> = part.changes.iter().map(RowChange::table).collect();
-        let concerned: Vec<_> = tables
-            .into_iter()
-            .filter(|it| translator.concerns(*it))
-            .collect();
-        let changes = part.changes_and_reads().enumerate();
-        for (index, (change, read)) in changes.filter(|(_, it)| concerned.contains(&it.0.table())) {
-            let table = &schema[change.table()];
-            let stored = self.row_met_by(audience, change, part.terms.strict)?;
-            let is_read = part.terms.strict && !matches!(change, RowChange::Insert { .. });
-            if let Some(change) = translator.translate(change, read, stored.as_ref())? {
-                translated.to_mut().changes[index] = change;
-            }
-            if let Some(stored) =
-                stored.filter(|_| is_read && translator.format >= StoreFormat::SIX)
-            {
-                let reads = &mut translated.to_mut().terms.reads;
-                reads.resize(reads.len().max(index + 1), Read::new());
-                reads[index] = translator.translate_read(table, read, &stored)?;
-            }
+        if !self.rules()?.writers_convert_late_writes {
+            return self.translated(audience, part);
         }
-        Ok(translated)
-    }
-
-    /// The stored row that has a change's key, if its values matter to the change.
-    fn row_met_by(
-        &self,
-        audience: Audience,
-        change: &RowChange,
-        strict: bool,
-    ) -> Result<Option<Row>> {
-        let table = &self.tables.catalog().schema()[change.table()];
-        let (columns, values): (Vec<_>, _) = match change {
-            _ if !table.can_hold(audience) || table.since > self.position => return Ok(None),
-            RowChange::Insert { values, .. } if table.merges_inserts => {
-                (table.sent_columns(self.position).collect(), values)
-            }
-            RowChange::Update { key, .. } => (table.sent_key().collect(), key),
-            RowChange::Delete { key, .. } if strict => (table.sent_key().collect(), key),
-            RowChange::Insert { .. } | RowChange::Delete { .. } => return Ok(None),
+        // A circle's part counts only the rewrites that can concern it.
+        let is_late = match audience {
+            Audience::Store => schema.rewrites()[seen as usize].position <= self.position,
+            Audience::Circle(_) => self.missed_by(part).next().is_some(),
         };
-        let mut like = self.tables.catalog().blank_row(table, audience);
-        (columns.into_iter().zip(values)).for_each(|(id, value)| like[id] = value.clone());
-        self.note_row(&Key::primary(table, &like));
-        self.make_way()?;
-        self.tables.row(table, &like)
+        match is_late {
+            true => Err(Loss::SchemaChanged
+                .because("it was made before a migration, and could not be converted")),
+            false => Ok(Cow::Borrowed(part)),
+        }
     }
 
     /// A part that has failed with `loss` as its conflicts are to keep it, and the name that they get.
-    /// That is `SchemaChanged` if its values are still those of the older schema, so that nobody
-    /// restores them as if they were not.
+    /// That is `SchemaChanged` if its values are still those of the older schema, or were worked out from a row's
+    /// other values. Nobody then restores them as if they were what its author means today.
     pub(super) fn as_kept<'p>(
         &self,
         audience: Audience,
         part: &'p OpenedPart,
         loss: Loss,
     ) -> Result<(Cow<'p, OpenedPart>, Loss)> {
-        Ok(match verdict(self.translated(audience, part))? {
-            Ok(translated) => (translated, loss),
-            Err(_) if self.tables.format_at(self.position)? >= StoreFormat::SIX => {
-                (Cow::Borrowed(part), Loss::SchemaChanged)
-            }
+        Ok(match verdict(self.under_this_schema(audience, part))? {
+            Ok(part) if part.expects_values() => (part, Loss::SchemaChanged),
+            Ok(part) => (part, loss),
+            Err(_) if self.rules()?.converts_exactly => (Cow::Borrowed(part), Loss::SchemaChanged),
             Err(_) => (Cow::Borrowed(part), loss),
         })
     }
@@ -140,11 +80,11 @@ impl<'a> Fold<'a> {
         let is_overtaken = self
             .missed_by(part)
             .any(|it| schema[it.table].audience.is_some());
-        let keep =
-            |(change, read)| Conflict::of_change(schema, self.position, change, read, loss.name());
         // What a restore would have brought back is still in the conflicts.
-        let is_kept = |_: &_| part.terms.purpose.restored().is_empty();
-        (self.orphan_rule && audience != Audience::Store && is_overtaken)
-            .then(|| part.changes_and_reads().filter(is_kept).map(keep).collect())
+        let keep = || match part.terms.purpose.restored() {
+            [] => Conflict::of_part(schema, self.position, part, loss),
+            _ => Vec::new(),
+        };
+        (self.orphan_rule && audience != Audience::Store && is_overtaken).then(keep)
     }
 }

@@ -3,7 +3,7 @@
 //! There is one, and it decides one audience at a time, seeing no other circle:
 //!
 //! 1. [`Fold::admit`] asks whether the part may be tried at all.
-//!    `late` then converts it, if a migration has rewritten its tables since it was made.
+//!    `late` refuses it if it has missed a migration that rewrote a table.
 //! 2. `shape` checks that each change is one that an honest writer could have made.
 //! 3. `merge` lays the changes over the stored rows, in memory, by the merge rules of `reads`.
 //!    `permission` judges each, and each of its delete actions, by its table's write rules.
@@ -24,6 +24,7 @@ mod folding;
 mod footprint;
 mod lagging;
 mod late;
+mod legacy;
 mod merge;
 mod permission;
 mod reach;
@@ -275,7 +276,7 @@ impl<'a> Fold<'a> {
         part: &OpenedPart,
         store_deaths: &[Gone],
     ) -> Result<Merged> {
-        let part = &*self.translated(audience, part)?;
+        let part = &*self.under_this_schema(audience, part)?;
         // What it will read is known only once it has read it. Each repeat follows the removal of
         // at least one later write, so the loop ends.
         loop {
@@ -320,6 +321,8 @@ impl<'a> Fold<'a> {
             .try_for_each(|table| merge.permit_table(table))?;
         part.changes_and_reads()
             .try_for_each(|(change, read)| merge.apply(change, Source::Writer, read))?;
+        (part.changes.iter().zip(&part.terms.additions.expected))
+            .try_for_each(|(change, expected)| merge.check_expected(change, expected))?;
         for (index, change) in (part.changes.len()..).zip(&named) {
             if let Some((change, source)) = change {
                 merge.apply(

@@ -3,13 +3,14 @@
 //! A `first` column is judged by its [version](crate::state::versions). A strict write is judged by
 //! its rows' values, and by their versions too where their tables keep them.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use circlestore_protocol::Audience;
 
 use super::merge::RowMerge;
 use crate::{
     Error, Loss, Result, RowChange, Value,
+    key::Key,
     merge_rule::{ColumnUpdate, MergeFailure},
     part::{Read, brief, value_read},
     schema::{ColumnId, OnDelete, Table},
@@ -47,15 +48,7 @@ impl RowMerge<'_> {
             };
             return if may_be_gone { Ok(()) } else { Err(gone()) };
         };
-        let was_nulled = |id: ColumnId| {
-            let mut nulling = table
-                .references
-                .iter()
-                .filter(|it| it.on_delete == OnDelete::SetNull && it.holds_at(self.fold.position));
-            self.bears_store_deletes()
-                && stored[id].is_null()
-                && nulling.any(|it| it.columns.contains(&id))
-        };
+        let was_nulled = |id| self.was_nulled(table, id, stored);
         if insisted.is_empty() && !self.strict {
             return Ok(());
         }
@@ -84,6 +77,55 @@ impl RowMerge<'_> {
             ))),
             false => Ok(()),
         }
+    }
+
+    /// Refuses a converted change whose row has other values than those from which it was worked out.
+    pub(super) fn check_expected(&self, change: &RowChange, expected: &Read) -> Result<()> {
+        let table = self.catalog.schema().table(change.table());
+        if expected.is_empty() || table.is_some_and(|it| it.past.is_dropped_at(self.fold.position))
+        {
+            return Ok(());
+        }
+        let (table, row) = self.fold.check_shape(self.audience, change)?;
+        let edit = self.rows.get(&Key::primary(table, &row));
+        let Some(stored) = edit.and_then(|it| it.old.as_ref()) else {
+            let gone = format!("it was converted for a row of {} that is gone", table.name);
+            let is_missed =
+                matches!(change, RowChange::Update { .. }) && !self.bears_store_deletes();
+            return if is_missed {
+                Err(Loss::SchemaChanged.because(gone))
+            } else {
+                Ok(())
+            };
+        };
+        let position = self.fold.position;
+        let mut columns = table.sent_columns(position).chain([table.version_column()]);
+        let expected: BTreeMap<_, _> = expected.iter().map(|(id, value)| (*id, value)).collect();
+        let has_changed = |&id: &ColumnId| {
+            expected
+                .get(&id)
+                .is_some_and(|it| *brief(&stored[id]) != **it)
+                && table.keeps(id, position)
+                && !self.was_nulled(table, id, stored)
+        };
+        match columns.find(has_changed) {
+            Some(id) => Err(Loss::SchemaChanged.because(format!(
+                "it was converted for another value of {}.{}",
+                table.name, table.columns[id].name
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether a delete in the store may have nulled a column, and the part must bear that.
+    fn was_nulled(&self, table: &Table, id: ColumnId, stored: &Row) -> bool {
+        let mut nulling = table
+            .references
+            .iter()
+            .filter(|it| it.on_delete == OnDelete::SetNull && it.holds_at(self.fold.position));
+        self.bears_store_deletes()
+            && stored[id].is_null()
+            && nulling.any(|it| it.columns.contains(&id))
     }
 
     /// What a column holds after a write of `written` to it.

@@ -68,7 +68,7 @@ impl Fold<'_> {
         if !is_in_the_way {
             return Err(failure.into());
         }
-        let translated = self.translated(audience, part)?;
+        let translated = self.under_this_schema(audience, part)?;
         let kept =
             (translated.changes_and_reads()).filter(|it| !matches!(it.0, RowChange::Delete { .. }));
         let conflicts = self.judge_orphans(audience, part, kept)?.conflicts;

@@ -124,12 +124,16 @@ impl Fold<'_> {
                 .filter(|it| it.since <= self.position);
             table.is_none_or(|it| key.iter().all(Value::is_null) && it.sent_key().next().is_some())
         };
-        if part.changes.iter().filter(|it| is_shapeless(it)).count() < 2
+        // What it says that it meant could be just as cheap.
+        let mut meant = part.terms.additions.meant.iter();
+        let hides_some = meant.any(|it| is_shapeless(&it.0));
+        if !hides_some && part.changes.iter().filter(|it| is_shapeless(it)).count() < 2
             || !self.rules()?.keeps_one_shapeless_change
         {
             return Ok(Cow::Borrowed(part));
         }
         let (mut trimmed, mut has_one) = (part.clone(), false);
+        trimmed.terms.additions = Default::default();
         let kept = part
             .changes_and_reads()
             .filter(|(it, _)| !is_shapeless(it) || !std::mem::replace(&mut has_one, true));

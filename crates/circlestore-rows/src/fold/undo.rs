@@ -108,6 +108,11 @@ impl Undo {
         })
     }
 
+    /// What it has done to each row. An inserted row may have only its key here.
+    pub(crate) fn edits(&self) -> impl Iterator<Item = &RowEdit> {
+        self.effects.iter().flat_map(|it| &it.merged.edits)
+    }
+
     pub(super) fn take_off(&self, tables: Tables<'_>) -> Result<()> {
         for (audience, position, ordinals) in &self.undone {
             tables.set_undoing(*audience, (*position, ordinals), false)?;
@@ -182,7 +187,6 @@ impl Effect {
         // Large writes are mostly inserts, and the outbox has their values already.
         let is_insert = |edit: &RowEdit| edit.old.is_none();
         let omits_inserts = !merged.has_nulled
-            && !fold.may_translate(part)
             && part.terms.purpose.restored().is_empty()
             && part.terms.purpose.undone_rows() == 0
             && merged.edits.iter().filter(|it| is_insert(it)).count() == inserts(part).count();

@@ -115,6 +115,11 @@ impl Rows {
         GuardRules::new(&self.catalog)
     }
 
+    /// Brings undecided writes to the present schema.
+    pub fn late_writes(&self) -> crate::LateWrites<'_> {
+        crate::LateWrites::new(self.tables())
+    }
+
     /// Describes the changes of logged writes by the names in the schema.
     pub fn log_describer(&self) -> LogDescriber<'_> {
         LogDescriber::new(&self.catalog)

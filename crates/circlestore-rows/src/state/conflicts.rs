@@ -3,7 +3,10 @@
 //! Conflicts are state, covered by the digest. So their text depends only on the log up to their
 //! position, and never on the columns, tables or names that a reader's newer schema has.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use rusqlite::{Connection, params_from_iter};
@@ -11,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{digest::Sum, tables::read_row};
 use crate::{
-    Error, Loss, OpenedPart, Read, Result, RowChange, Value,
+    Additions, Error, Loss, OpenedPart, Read, Result, RowChange, Value,
     schema::{Affinity, ColumnId, Schema, Table},
     sum::Number,
     value::Row,
@@ -81,20 +84,44 @@ impl Conflict {
         if part.is_some_and(|part| !part.terms.purpose.keeps_what_loses()) {
             return Vec::new();
         }
-        let Some(part) = part.filter(|part| !part.changes.is_empty()) else {
-            return vec![Self {
+        let mut conflicts = part.map_or(Vec::new(), |it| Self::of_part(schema, position, it, loss));
+        if conflicts.is_empty() {
+            conflicts.push(Self {
                 error: loss.name().into(),
                 table: None,
                 change: None,
                 content: "{}".to_owned(),
                 parts,
-            }];
-        };
-        let conflict = |(change, read)| Self {
-            parts,
-            ..Self::of_change(schema, position, change, read, loss.name())
-        };
-        part.changes_and_reads().map(conflict).collect()
+            });
+        }
+        conflicts.iter_mut().for_each(|it| it.parts = parts);
+        conflicts
+    }
+
+    /// One for each change that a part's author made herself.
+    pub(crate) fn of_part(
+        schema: &Schema,
+        position: Position,
+        part: &OpenedPart,
+        loss: Loss,
+    ) -> Vec<Self> {
+        let Additions { implied, meant, .. } = &part.terms.additions;
+        let implied = BTreeSet::from_iter(implied);
+        let own = (0..).zip(part.changes_and_reads());
+        let own = own.filter(|(index, _)| !implied.contains(index));
+        let own = own.map(|(_, (change, read))| {
+            Self::of_change(schema, position, change, read, loss.name())
+        });
+        let meant = meant.iter().map(|(change, read)| {
+            let table = schema
+                .table(change.table())
+                .filter(|it| it.since <= position);
+            Self {
+                content: spelled(table, position, (change, read), true),
+                ..Self::of_change(schema, position, change, read, loss.name())
+            }
+        });
+        own.chain(meant).collect()
     }
 
     /// An update of a row that is gone.
@@ -192,6 +219,16 @@ pub(crate) fn content(
     change: &RowChange,
     read: &Read,
 ) -> String {
+    spelled(table, position, (change, read), false)
+}
+
+/// If the change `may_update_its_key`, such a column is `{"from": OLD, "to": NEW}`.
+fn spelled(
+    table: Option<&Table>,
+    position: Position,
+    (change, read): (&RowChange, &Read),
+    may_update_its_key: bool,
+) -> String {
     let sent_columns = table
         .into_iter()
         .flat_map(|table| table.sent_columns(position));
@@ -216,7 +253,11 @@ pub(crate) fn content(
     let listed = listed.map(|(id, value)| (id, value, None));
     // Both lists may be a dishonest writer's, and a million long. A column's first read counts.
     let read: BTreeMap<_, _> = read.iter().rev().map(|(id, it)| (*id, it)).collect();
-    let updated = updated.iter().map(|(id, value)| {
+    let is_a_new_key = |id: &ColumnId| may_update_its_key && columns.contains(id);
+    let new_keys = updated.iter().filter(|it| is_a_new_key(&it.0));
+    let new_keys: BTreeMap<_, _> = new_keys.map(|(id, value)| (*id, value)).collect();
+    let updated = updated.iter().filter(|it| !is_a_new_key(&it.0));
+    let updated = updated.map(|(id, value)| {
         let sums = column(*id).filter(|column| column.merge.is_kept_as_amount());
         (
             Some(*id),
@@ -228,9 +269,10 @@ pub(crate) fn content(
     for (index, (id, value, amount)) in listed.chain(updated).enumerate() {
         let name = id.and_then(column).map(|column| column.name_at(position));
         let name = name.unwrap_or_else(|| format!("#{index}").into());
-        match amount {
-            Some(amount) => object.add_amount(&name, &amount),
-            None => object.add(&name, value),
+        match (amount, id.and_then(|id| new_keys.get(&id))) {
+            (Some(amount), _) => object.add_amount(&name, &amount),
+            (None, Some(new)) => object.add_new_key(&name, value, new),
+            (None, None) => object.add(&name, value),
         }
     }
     object.finish()
@@ -260,6 +302,15 @@ impl JsonObject {
         self.put_name(name);
         self.0.extend(br#"{"add":"#);
         self.put_value(amount);
+        self.0.push(b'}');
+    }
+
+    fn add_new_key(&mut self, name: &str, old: &Value, new: &Value) {
+        self.put_name(name);
+        self.0.extend(br#"{"from":"#);
+        self.put_value(old);
+        self.0.extend(br#","to":"#);
+        self.put_value(new);
         self.0.push(b'}');
     }
 

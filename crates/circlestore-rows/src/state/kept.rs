@@ -10,13 +10,12 @@ use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
 use serde_json::{Map, Value as Json};
 
 use super::{
+    converting::Since,
     sql,
     tables::{Tables, read_row},
-    translation::Translator,
 };
 use crate::{
     Error, Loss, Read, Result, RowChange, Value,
-    part::brief,
     schema::{ColumnId, LATEST, Rewrite, Table},
     sum::Number,
 };
@@ -147,6 +146,11 @@ impl Kept {
         self.is_set_aside() || self.is_by_a_migration
     }
 
+    /// Whether it is an insert that had no effect, or a row that a migration has set aside.
+    pub(crate) fn is_an_insert(&self) -> bool {
+        self.change.as_deref() == Some("insert")
+    }
+
     /// The change that restores it.
     pub(crate) fn redo(&self, tables: Tables<'_>, by: Redoing) -> Result<Redone> {
         // Such a change applied, but for its dropped columns.
@@ -169,7 +173,7 @@ impl Kept {
             columns: &columns,
             is_a_whole_row: false,
         };
-        if by.position_and_format().1 >= StoreFormat::SIX
+        if by.position_and_format().1.rules().converts_exactly
             && self.is_unconverted(tables, &content)?
         {
             return Ok(Err(Unreadable));
@@ -221,74 +225,58 @@ pub(crate) struct Content<'a> {
 }
 
 impl Content<'_> {
-    /// It as an `insert`, an `update` or a `delete`: converted as a late write would be, and
-    /// then without what has been dropped. The rules of format 5 leave that out first.
+    /// It as an `insert`, an `update` or a `delete`: converted across the migrations since, and then without what has
+    /// been dropped. An update is converted only if its own values are enough for that, so it never sets another column.
     pub(crate) fn redo(&self, kind: &str, tables: Tables<'_>, by: Redoing) -> Result<Redone> {
         let (now, format) = by.position_and_format();
+        if !format.rules().writers_convert_late_writes {
+            return self.redo_as_readers_did(kind, tables, (now, format));
+        }
         let schema = tables.catalog().schema();
         let Some(table) = schema.table_named_at(self.table, self.position) else {
             return Ok(Err(Unreadable));
         };
-        let translator = Translator {
+        let since = Since {
             tables,
             audience: self.audience,
             seen: schema.rewrites_through(self.position),
-            position: now,
-            format,
+            now,
+            is_a_verdict: matches!(by, Redoing::Folding(..)),
         };
-        let is_exact = format >= StoreFormat::SIX;
-        let may_live_on = is_exact && translator.concerns(table.id);
-        let kept_at = if may_live_on { self.position } else { now };
+        let missed = since.missed(table)?;
+        // A dropped column's value may live on in another.
+        let kept_at = if missed.is_nothing() {
+            now
+        } else {
+            self.position
+        };
         if table.past.is_dropped_at(kept_at) {
             return Ok(Ok(None));
         }
-        let last = table
-            .past
-            .dropped
-            .map_or(now, |it| now.min(Position(it.0 - 1)));
+        let last = (table.past.dropped).map_or(now, |it| now.min(Position(it.0 - 1)));
         let Redo { change, amounts } = match self.change(kind, tables, table, (kept_at, last)) {
-            Ok(Some(redo)) => redo,
-            other => return Ok(other),
+            Ok(Some(redo)) if !missed.is_nothing() => redo,
+            as_it_is => return Ok(as_it_is),
         };
-        for id in table.changeable_columns(self.position) {
-            let is_erased =
-                || !(self.columns).contains_key(&*table.columns[id].name_at(self.position));
-            if may_live_on
-                && self.is_a_whole_row
-                && is_erased()
-                && translator.has_drawn_on(table, id)?
-            {
-                return Ok(Err(Unreadable));
-            }
+        let is_erased =
+            |id: ColumnId| !(self.columns).contains_key(&*table.columns[id].name_at(self.position));
+        let mut columns = table.changeable_columns(self.position);
+        if self.is_a_whole_row && columns.any(|id| is_erased(id) && missed.has_drawn_on(id)) {
+            return Ok(Err(Unreadable));
         }
-        let stored = match &change {
-            RowChange::Update { key, .. } if may_live_on && matches!(by, Redoing::Drafting) => {
-                let mut like = tables.catalog().blank_row(table, self.audience);
-                (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value.clone());
-                tables.row(table, &like)?
-            }
-            _ => None,
-        };
-        // It is made as if its author had just read the row, and zero where it holds an amount.
-        let read = stored.iter().flatten().enumerate();
-        let read = read.filter(|(id, _)| !amounts.contains(id));
-        let read = read.map(|(id, value)| (id, brief(value).into_owned()));
-        let zeros = amounts.iter().map(|&id| (id, Value::Integer(0)));
-        let read: Read = read.chain(zeros).collect();
-        let change = match translator.translate(&change, &read, stored.as_ref()) {
+        // It is made as if its author had read zero where it holds an amount.
+        let read: Read = amounts.iter().map(|&id| (id, Value::Integer(0))).collect();
+        let change = match missed.convert(&change, (&read, &Read::new()), None) {
             Err(Error::Rule(_)) => return Ok(Err(Unreadable)),
-            translated => translated?.unwrap_or(change),
+            converted => converted?.change,
         };
-        let change = match may_live_on {
-            true => without_dropped(&schema[change.table()], change, now),
-            false => Some(change),
-        };
+        let change = without_dropped(&schema[change.table()], change, now);
         Ok(Ok(change.map(|change| Redo { change, amounts })))
     }
 
     /// It as a change to the columns that its table has at `last`, with the values of those that
     /// remain at `kept_at`.
-    fn change(
+    pub(super) fn change(
         &self,
         kind: &str,
         tables: Tables<'_>,
@@ -299,6 +287,7 @@ impl Content<'_> {
             return Err(Unreadable);
         }
         let (mut values, amounts) = self.values(table, kept_at, kind == "update")?;
+        let new_keys = self.new_keys(table)?;
         let mut key = || {
             table
                 .sent_key()
@@ -314,6 +303,7 @@ impl Content<'_> {
             // spell it differently.
             "update" => {
                 let key = key()?;
+                values.extend(new_keys);
                 if values.is_empty() {
                     return Ok(None);
                 }
@@ -338,6 +328,16 @@ impl Content<'_> {
             _ => return Err(Unreadable),
         };
         Ok(Some(Redo { change, amounts }))
+    }
+
+    /// What an update of the primary key gives its columns.
+    fn new_keys(&self, table: &Table) -> Result<Vec<(ColumnId, Value)>, Unreadable> {
+        let updated =
+            (self.columns.iter()).filter_map(|(name, json)| Some((name, json.get("to")?)));
+        let read = |(name, json): (&String, _)| {
+            (table.column_named_at(name, self.position)).zip(Value::from_json(json))
+        };
+        updated.map(|it| read(it).ok_or(Unreadable)).collect()
     }
 
     /// The values of the columns that remain at `now`, and which of them are amounts.
@@ -369,7 +369,7 @@ impl Content<'_> {
                     let amount = Value::from_json(amount).as_ref().and_then(Number::of);
                     amount.and_then(|amount| amount.stored_as(column.affinity))
                 }
-                None => Value::from_json(json),
+                None => Value::from_json(json.get("from").unwrap_or(json)),
             };
             values.insert(id, value.ok_or(Unreadable)?);
         }
@@ -378,7 +378,11 @@ impl Content<'_> {
 }
 
 /// The change without what has been dropped by `now`, unless nothing is left.
-fn without_dropped(table: &Table, mut change: RowChange, now: Position) -> Option<RowChange> {
+pub(super) fn without_dropped(
+    table: &Table,
+    mut change: RowChange,
+    now: Position,
+) -> Option<RowChange> {
     match &mut change {
         _ if table.past.is_dropped_at(now) => return None,
         RowChange::Insert { values, .. } => {

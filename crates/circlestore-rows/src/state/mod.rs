@@ -4,6 +4,7 @@
 pub(crate) mod catalog;
 pub(crate) mod changes;
 pub(crate) mod conflicts;
+pub(crate) mod converting;
 pub(crate) mod deleted_parents;
 pub(crate) mod deletions;
 pub(crate) mod digest;
@@ -15,6 +16,7 @@ pub(crate) mod formats;
 pub(crate) mod imposters;
 pub(crate) mod index_edits;
 pub(crate) mod kept;
+pub(crate) mod legacy;
 pub(crate) mod lost;
 
 mod lost_migrations;
@@ -28,7 +30,6 @@ pub(crate) mod sequences;
 pub(crate) mod statements;
 pub(crate) mod step_limit;
 pub(crate) mod tables;
-pub(crate) mod translation;
 pub(crate) mod value_lifetimes;
 pub(crate) mod versions;
 

@@ -67,6 +67,8 @@ pub struct Entry {
     /// The length of each of its audiences' chains, with it. Only tests of the loss window count
     /// them.
     pub lengths: Vec<(Audience, u64)>,
+    /// What it did on its writer's device, which converts it from that.
+    pub shown: Undo,
 }
 
 impl Entry {
@@ -88,6 +90,7 @@ impl Entry {
             withdrawn: false,
             parts: parts.into_iter().map(over_the_wire).collect(),
             lengths: Vec::new(),
+            shown: Undo::default(),
         }
     }
 
@@ -161,7 +164,10 @@ impl Device {
         self.rows.start_capture().unwrap();
         self.rows.make_strict().unwrap();
         self.rows.execute(&with_circles(sql), &[]).unwrap();
-        Entry::new(self.rows.finish_capture().unwrap().parts)
+        let entry = Entry::new(self.rows.finish_capture().unwrap().parts);
+        let (_, shown) = self.show(&entry);
+        self.rows.shown().undo(&shown).unwrap();
+        Entry { shown, ..entry }
     }
 
     /// The name of the error with which a local commit fails.
@@ -183,7 +189,32 @@ impl Device {
         let (verdicts, undo) = self.show(&entry);
         assert_eq!(verdicts.failure(), None, "{sql}");
         self.rows.shown().undo(&undo).unwrap();
-        entry
+        Entry {
+            shown: undo,
+            ..entry
+        }
+    }
+
+    /// A write as its device sends it once it has this one's schema, but has not read what came between.
+    pub fn converted(&self, entry: &Entry) -> Entry {
+        self.converted_at(entry, None)
+    }
+
+    /// The same, where the migration at `met_by` has met the very rows on which the write was made.
+    pub fn converted_at(&self, entry: &Entry, met_by: Option<Position>) -> Entry {
+        let parts = entry.parts.iter().cloned();
+        let draft = Draft::of_parts(parts.filter_map(|(of, part)| Some((of, part?))), []);
+        let late_writes = self.rows.late_writes();
+        if !late_writes.is_late(&draft) {
+            return entry.clone();
+        }
+        match late_writes.convert(&draft, &entry.shown, met_by).unwrap() {
+            Some(draft) => Entry {
+                parts: Entry::new(draft.parts).parts,
+                ..entry.clone()
+            },
+            None => entry.clone(),
+        }
     }
 
     pub fn show(&mut self, entry: &Entry) -> (Verdicts, Undo) {

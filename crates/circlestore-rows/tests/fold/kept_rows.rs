@@ -34,38 +34,131 @@ fn patients() -> Member {
 
 #[test]
 fn a_restore_converts_the_values_of_a_column_that_has_been_moved() {
-    for format in [StoreFormat::FIRST, StoreFormat::NEWEST] {
+    let mut member = patients();
+    let delete = member.write("DELETE FROM patient");
+    member.migrate(MOVE_COLUMNS);
+    assert_eq!(member.restore(delete.id), Ok(()));
+    let rows = member.device.read("SELECT name, mg FROM patient, med");
+    assert_eq!(rows, ["Rosa Diaz|500.0"]);
+    member.assert_a_newcomer_agrees();
+}
+
+#[test]
+fn a_retried_update_is_converted_only_if_that_sets_no_other_column() {
+    for (migration, outcome, name) in [
+        ("UPDATE patient SET given = upper(given)", Ok(()), "ROSE"),
+        (MOVE_COLUMNS, Err("CannotRestore"), "Rosa Diaz"),
+    ] {
         let mut member = patients();
-        let formats = [(Position::START, format)];
-        member.device.rows.set_formats(&formats).unwrap();
+        let lost = (member.device).make("UPDATE patient SET given = 'Rose', mrn = '1'");
+        member.write("INSERT INTO patient (id, mrn) VALUES ('q', '1')");
+        assert_eq!(member.fold(&lost), Some(Loss::UniqueTaken));
+        member.write("DELETE FROM patient WHERE id = 'q'");
+        member.migrate(migration);
+        assert_eq!(member.restore(lost.id), outcome);
+        assert!(member.device.read("SELECT * FROM patient")[0].contains(name));
+    }
+}
+
+#[test]
+fn rows_that_were_set_aside_come_back_once_a_parent_that_cannot_be_converted_is_there() {
+    let body = "CREATE TABLE body (patient TEXT PRIMARY KEY REFERENCES patient ON DELETE CASCADE, family TEXT);";
+    for migration in [
+        format!(
+            "{body} INSERT INTO body SELECT id, family FROM patient; ALTER TABLE patient DROP family"
+        ),
+        format!("{body} UPDATE patient SET given = given || (SELECT count(*) FROM body)"),
+        "UPDATE patient SET given = upper(given) || json(family)".to_owned(),
+    ] {
+        let mut member = patients();
         let delete = member.write("DELETE FROM patient");
-        member.migrate(MOVE_COLUMNS);
-        let raise = (member.device.position.next(), StoreFormat::NEWEST);
-        member
-            .device
-            .rows
-            .set_formats(&[formats[0], raise])
-            .unwrap();
-        assert_eq!(member.restore(delete.id), Ok(()));
-        let rows = member.device.read("SELECT name, mg FROM patient, med");
-        assert_eq!(rows, ["Rosa Diaz|500.0"]);
+        member.migrate(&migration);
+        assert_eq!(
+            member.restore(delete.id),
+            Err("CannotRestore"),
+            "{migration}"
+        );
+        member.write("INSERT INTO patient (id, given) VALUES ('p', 'typed in')");
+        assert_eq!(member.restore(delete.id), Ok(()), "{migration}");
+        let rows = member.device.read("SELECT given, grams FROM patient, med");
+        assert_eq!(rows, ["typed in|0.5"]);
         member.assert_a_newcomer_agrees();
     }
 }
 
 #[test]
-fn a_restored_update_is_converted_with_the_rest_of_its_row() {
-    let mut member = patients();
-    let lost = (member.device).make("UPDATE patient SET given = 'Rose', mrn = '1'");
-    member.write("INSERT INTO patient (id, mrn) VALUES ('q', '1')");
-    assert_eq!(member.fold(&lost), Some(Loss::UniqueTaken));
-    member.write("DELETE FROM patient WHERE id = 'q'");
-    member.migrate(MOVE_COLUMNS);
+fn a_restore_that_has_missed_a_migration_is_converted_or_leaves_the_conflicts() {
+    let moved =
+        "CREATE TABLE body AS SELECT id, family FROM patient; ALTER TABLE patient DROP family";
+    for (migration, loss, conflicts) in [
+        (MOVE_COLUMNS, None, 0),
+        (moved, Some(Loss::SchemaChanged), 1),
+    ] {
+        let mut member = patients();
+        let delete = member.write("DELETE FROM patient");
+        let draft = (member.device.rows.resolver()).draft_restoration(delete.id, None);
+        let restore = Entry::new(draft.unwrap().parts);
+        member.migrate(migration);
+        assert_eq!(member.fold(&restore), loss);
+        assert_eq!(member.device.conflicts().len(), conflicts);
+        if loss.is_none() {
+            let rows = member.device.read("SELECT name, mg FROM patient, med");
+            assert_eq!(rows, ["Rosa Diaz|500.0"]);
+        }
+    }
+}
+
+const SUPPLIES: &str = "CREATE TABLE supply (id TEXT PRIMARY KEY, qty INTEGER /* merge: sum */);
+    CREATE TABLE batch (id TEXT PRIMARY KEY, supply TEXT REFERENCES supply ON DELETE CASCADE ON UPDATE CASCADE)";
+const STOCK: &str =
+    "INSERT INTO supply VALUES ('guaze', 10); INSERT INTO batch VALUES ('old', 'guaze')";
+const RESTOCK: &str =
+    "UPDATE supply SET qty = qty + 100; INSERT INTO batch VALUES ('new', 'guaze')";
+const RESPELL: &str = "UPDATE supply SET id = 'gauze' WHERE id = 'guaze'";
+
+#[test]
+fn a_retried_update_of_a_key_takes_along_what_others_have_written() {
+    let mut member = Member::new(SUPPLIES);
+    member.write(STOCK);
+    let lost = member.device.make(RESPELL);
+    member.write(RESTOCK);
+    assert_eq!(member.fold(&lost), Some(Loss::ChangedSinceRead));
+    let kept = r#"ChangedSinceRead|supply|{"id":{"from":"guaze","to":"gauze"}}"#;
+    assert_eq!(member.device.conflicts(), [kept]);
     assert_eq!(member.restore(lost.id), Ok(()));
-    assert_eq!(
-        member.device.read("SELECT name FROM patient"),
-        ["Rose Diaz"]
-    );
+    let sql = "SELECT batch.id, supply.* FROM batch JOIN supply ON supply = supply.id ORDER BY 1";
+    assert_eq!(member.device.read(sql), ["new|gauze|110", "old|gauze|110"]);
+}
+
+#[test]
+fn a_retried_update_of_a_key_fails_for_a_new_child_that_cannot_follow() {
+    let mut member = Member::new(&SUPPLIES.replace("ON UPDATE CASCADE", ""));
+    member.write("INSERT INTO supply VALUES ('guaze', 10)");
+    let lost = member.device.make(RESPELL);
+    member.write(RESTOCK);
+    assert_eq!(member.fold(&lost), Some(Loss::ChangedSinceRead));
+    assert_eq!(member.restore(lost.id), Err("RowStillReferenced"));
+}
+
+#[test]
+fn a_key_update_that_lost_in_format_6_is_retried_only_if_its_row_is_as_it_was() {
+    let taken = "INSERT INTO supply VALUES ('gauze', 1)";
+    for (since, outcome) in [(None, Ok(())), (Some(RESTOCK), Err("CannotRestore"))] {
+        let mut member = Member::new(SUPPLIES);
+        let formats = [
+            (Position::START, StoreFormat::SIX),
+            (Position(4), StoreFormat::NEWEST),
+        ];
+        member.device.rows.set_formats(&formats).unwrap();
+        member.write(STOCK);
+        let mut lost = member.device.make(RESPELL);
+        lost.parts[0].1.as_mut().unwrap().terms.additions = Default::default();
+        member.write(taken);
+        assert_eq!(member.fold(&lost), Some(Loss::DuplicateKey));
+        member.write("DELETE FROM supply WHERE id = 'gauze'");
+        since.map(|sql| member.write(sql));
+        assert_eq!(member.restore(lost.id), outcome);
+    }
 }
 
 #[test]

@@ -1,4 +1,9 @@
 //! A write that was made before a migration does what it would have done then, or loses whole.
+//!
+//! Its writer converts it. In format 6 each reader did, and logs of that time must keep their verdicts. So these tests run
+//! in both formats, and [`by_format`] marks where the outcomes differ.
+
+use std::cell::Cell;
 
 use circlestore_protocol::{Audience, Position, StoreFormat};
 use circlestore_rows::{Loss, schema::Schema};
@@ -8,13 +13,43 @@ use crate::{
     replays::{CIRCLE, Member, rebuilt},
 };
 
+thread_local! {
+    static FORMAT: Cell<StoreFormat> = const { Cell::new(StoreFormat::NEWEST) };
+}
+
+fn in_both_formats(test: impl Fn()) {
+    for format in [StoreFormat::SIX, StoreFormat::NEWEST] {
+        FORMAT.set(format);
+        test();
+    }
+}
+
+fn by_format<T>(in_format_6: T, now: T) -> T {
+    match FORMAT.get().rules().writers_convert_late_writes {
+        true => now,
+        false => in_format_6,
+    }
+}
+
+/// For a write that the readers of format 6 told to be harmless, by an analysis that writers do not have.
+fn lost_now() -> Option<Loss> {
+    by_format(None, Some(Loss::SchemaChanged))
+}
+
+fn member_of(schema: &str) -> Member {
+    let member = Member::new(schema);
+    let formats = [(Position::START, FORMAT.get())];
+    member.device.rows.set_formats(&formats).unwrap();
+    member
+}
+
 const SHIFTS: &str = "CREATE TABLE shift (day TEXT PRIMARY KEY, nurse TEXT NOT NULL, remark TEXT);
     CREATE TABLE tally (id TEXT PRIMARY KEY, shifts INTEGER);
     CREATE TABLE agency (name TEXT PRIMARY KEY)";
 const WIDER_KEY: &str = "day TEXT, nurse TEXT NOT NULL, PRIMARY KEY (day, nurse)";
 
 fn shifts() -> Member {
-    let mut member = Member::new(SHIFTS);
+    let mut member = member_of(SHIFTS);
     member.write(
         "INSERT INTO shift VALUES ('sunday', 'ada', NULL); INSERT INTO tally VALUES ('all', 0)",
     );
@@ -23,21 +58,23 @@ fn shifts() -> Member {
 
 #[test]
 fn a_late_insert_goes_through_the_copy_that_gave_its_table_another_key() {
-    let mut member = shifts();
-    let late = (member.device)
-        .make("INSERT INTO shift VALUES ('monday', 'bea', NULL); UPDATE tally SET shifts = 1");
-    member.migrate("UPDATE shift SET nurse = nurse || '!'");
-    member.migrate(&rebuilt("shift", WIDER_KEY, "day, upper(nurse)"));
-    member.migrate(&rebuilt(
-        "shift",
-        "nurse TEXT, day TEXT, PRIMARY KEY (nurse, day)",
-        "nurse, day",
-    ));
-    assert_eq!(member.fold(&late), None);
-    let shifts = member.device.read("SELECT * FROM shift ORDER BY nurse");
-    assert_eq!(shifts, ["ADA!|sunday", "BEA!|monday"]);
-    assert_eq!(member.device.conflicts(), [""; 0]);
-    member.assert_a_newcomer_agrees();
+    in_both_formats(|| {
+        let mut member = shifts();
+        let late = (member.device)
+            .make("INSERT INTO shift VALUES ('monday', 'bea', NULL); UPDATE tally SET shifts = 1");
+        member.migrate("UPDATE shift SET nurse = nurse || '!'");
+        member.migrate(&rebuilt("shift", WIDER_KEY, "day, upper(nurse)"));
+        member.migrate(&rebuilt(
+            "shift",
+            "nurse TEXT, day TEXT, PRIMARY KEY (nurse, day)",
+            "nurse, day",
+        ));
+        assert_eq!(member.fold(&late), None);
+        let shifts = member.device.read("SELECT * FROM shift ORDER BY nurse");
+        assert_eq!(shifts, ["ADA!|sunday", "BEA!|monday"]);
+        assert_eq!(member.device.conflicts(), [""; 0]);
+        member.assert_a_newcomer_agrees();
+    });
 }
 
 #[test]
@@ -47,6 +84,7 @@ fn the_author_of_an_insert_that_has_followed_a_copy_confirms_it_in_the_new_table
     let widen = rebuilt("shift", WIDER_KEY, "day, nurse");
     author.migrate(&widen);
     reader.migrate(&widen);
+    let late = author.converted(&late);
     assert_eq!(reader.loss(&late), None);
 
     let (_, undo) = author.show(&late);
@@ -61,44 +99,48 @@ fn the_author_of_an_insert_that_has_followed_a_copy_confirms_it_in_the_new_table
 
 #[test]
 fn a_late_update_of_a_column_that_is_referenced_again_loses_as_schema_changed() {
-    let [free, bound] =
-        ["", "REFERENCES van (plate)"].map(|it| format!("id PRIMARY KEY, plate {it}"));
-    let mut member = Member::new(&format!(
-        "CREATE TABLE van (id PRIMARY KEY, plate UNIQUE); CREATE TABLE fine ({bound})"
-    ));
-    member.write("INSERT INTO van VALUES (1, 'AB 12')");
-    member.migrate(&rebuilt("fine", &free, "*"));
-    let late = member.device.make("UPDATE van SET plate = 'CD 34'");
-    member.migrate(&rebuilt("fine", &bound, "*"));
-    assert_eq!(member.fold(&late), Some(Loss::SchemaChanged));
+    in_both_formats(|| {
+        let [free, bound] =
+            ["", "REFERENCES van (plate)"].map(|it| format!("id PRIMARY KEY, plate {it}"));
+        let mut member = member_of(&format!(
+            "CREATE TABLE van (id PRIMARY KEY, plate UNIQUE); CREATE TABLE fine ({bound})"
+        ));
+        member.write("INSERT INTO van VALUES (1, 'AB 12')");
+        member.migrate(&rebuilt("fine", &free, "*"));
+        let late = member.device.make("UPDATE van SET plate = 'CD 34'");
+        member.migrate(&rebuilt("fine", &bound, "*"));
+        assert_eq!(member.fold(&late), Some(Loss::SchemaChanged));
+    });
 }
 
 #[test]
 fn a_late_change_that_cannot_follow_its_rows_to_where_they_were_copied_loses_whole() {
-    let insert = "INSERT INTO shift VALUES ('monday', 'bea', NULL)";
-    let remark = "UPDATE shift SET remark = 'late'";
-    let widened = rebuilt("shift", WIDER_KEY, "day, nurse");
-    let numbered = rebuilt("shift", "id INTEGER PRIMARY KEY, day TEXT", "NULL, day");
-    let merged = "INSERT INTO agency SELECT DISTINCT nurse FROM shift";
-    let moved = "INSERT INTO agency SELECT remark FROM shift WHERE remark NOT NULL";
-    for (change, migrations) in [
-        ("UPDATE shift SET nurse = 'bea'", &[&*widened][..]),
-        ("DELETE FROM shift", &[&widened]),
-        (
-            "INSERT INTO shift VALUES ('monday', 'bea', 'not copied')",
-            &[&widened],
-        ),
-        (insert, &[&numbered]),
-        (insert, &[merged, "DROP TABLE shift"]),
-        (remark, &[moved, "ALTER TABLE shift DROP COLUMN remark"]),
-    ] {
-        let mut member = shifts();
-        let late = (member.device).make(&format!("{change}; UPDATE tally SET shifts = 1"));
-        migrations.iter().for_each(|ddl| member.migrate(ddl));
-        assert_eq!(member.fold(&late), Some(Loss::SchemaChanged), "{change}");
-        assert_eq!(member.device.read("SELECT shifts FROM tally"), ["0"]);
-        assert_eq!(member.device.conflicts().len(), 2);
-    }
+    in_both_formats(|| {
+        let insert = "INSERT INTO shift VALUES ('monday', 'bea', NULL)";
+        let remark = "UPDATE shift SET remark = 'late'";
+        let widened = rebuilt("shift", WIDER_KEY, "day, nurse");
+        let numbered = rebuilt("shift", "id INTEGER PRIMARY KEY, day TEXT", "NULL, day");
+        let merged = "INSERT INTO agency SELECT DISTINCT nurse FROM shift";
+        let moved = "INSERT INTO agency SELECT remark FROM shift WHERE remark NOT NULL";
+        for (change, migrations) in [
+            ("UPDATE shift SET nurse = 'bea'", &[&*widened][..]),
+            ("DELETE FROM shift", &[&widened]),
+            (
+                "INSERT INTO shift VALUES ('monday', 'bea', 'not copied')",
+                &[&widened],
+            ),
+            (insert, &[&numbered]),
+            (insert, &[merged, "DROP TABLE shift"]),
+            (remark, &[moved, "ALTER TABLE shift DROP COLUMN remark"]),
+        ] {
+            let mut member = shifts();
+            let late = (member.device).make(&format!("{change}; UPDATE tally SET shifts = 1"));
+            migrations.iter().for_each(|ddl| member.migrate(ddl));
+            assert_eq!(member.fold(&late), Some(Loss::SchemaChanged), "{change}");
+            assert_eq!(member.device.read("SELECT shifts FROM tally"), ["0"]);
+            assert_eq!(member.device.conflicts().len(), 2);
+        }
+    });
 }
 
 #[test]
@@ -108,12 +150,15 @@ fn a_move_holds_across_a_migration_that_only_adds_values_unless_its_row_has_been
     let backfill = "UPDATE med SET unit = 'mg' WHERE unit IS NULL;
         ALTER TABLE med ADD label TEXT; UPDATE med SET label = upper(drug)";
     for edit in [None, Some("unit = 'g'"), Some("label = 'other'")] {
-        let mut member = Member::new(schema);
+        let mut member = member_of(schema);
         member.write("INSERT INTO med VALUES ($A, 'm', printf('%.100c', 'w'), NULL)");
         let moving =
             (member.device.rows).draft_move("med", &["m".into()], A.into(), Audience::Store);
         let moving = Entry::new(moving.unwrap().parts);
+        let (_, shown) = member.device.show(&moving);
+        member.device.rows.shown().undo(&shown).unwrap();
         member.migrate(backfill);
+        let moving = member.device.converted(&Entry { shown, ..moving });
         if let Some(edit) = edit {
             member.write(&format!("UPDATE med SET {edit}"));
             let loss = member.device.show(&moving).0.loss();
@@ -141,7 +186,7 @@ fn overtaken(
     ddl: &str,
     column: &str,
 ) -> (Option<Loss>, String) {
-    let mut member = Member::new(ACCOUNTS);
+    let mut member = member_of(ACCOUNTS);
     let insert = member
         .device
         .make("INSERT INTO account VALUES ('a', 3, NULL)");
@@ -161,38 +206,46 @@ fn overtaken(
 
 #[test]
 fn a_late_write_to_a_column_with_a_merge_rule_does_not_overwrite_what_a_migration_made_of_it() {
-    let lost = |held: &str| (Some(Loss::SchemaChanged), held.to_owned());
-    let copy = "ALTER TABLE account ADD cents INTEGER; UPDATE account SET cents = dollars * 100;";
-    let moved = format!("{copy} ALTER TABLE account DROP dollars");
-    let (add, rival) = ("dollars = dollars + 3", "dollars = 15");
-    assert_eq!(overtaken("10", add, rival, &moved, "cents"), lost("1500"));
-    assert_eq!(overtaken("10", "", rival, &moved, "cents"), lost("1500"));
-    assert_eq!(
-        overtaken("10", add, rival, copy, "cents"),
-        (None, "1800".into())
-    );
-    let moved = "ALTER TABLE account ADD nurse TEXT; UPDATE account SET nurse = upper(carer);
-        ALTER TABLE account DROP carer";
-    let claimed = overtaken("10", "carer = 'ben'", "carer = 'ada'", moved, "nurse");
-    assert_eq!(claimed, lost("ADA"));
+    in_both_formats(|| {
+        let lost = |held: &str| (Some(Loss::SchemaChanged), held.to_owned());
+        let copy =
+            "ALTER TABLE account ADD cents INTEGER; UPDATE account SET cents = dollars * 100;";
+        let moved = format!("{copy} ALTER TABLE account DROP dollars");
+        let (add, rival) = ("dollars = dollars + 3", "dollars = 15");
+        assert_eq!(overtaken("10", add, rival, &moved, "cents"), lost("1500"));
+        assert_eq!(overtaken("10", "", rival, &moved, "cents"), lost("1500"));
+        assert_eq!(
+            overtaken("10", add, rival, copy, "cents"),
+            by_format((None, "1800".into()), lost("1500"))
+        );
+        let moved = "ALTER TABLE account ADD nurse TEXT; UPDATE account SET nurse = upper(carer);
+            ALTER TABLE account DROP carer";
+        let claimed = overtaken("10", "carer = 'ben'", "carer = 'ada'", moved, "nurse");
+        assert_eq!(claimed, lost("ADA"));
+    });
 }
 
 #[test]
 fn a_late_claim_loses_to_a_value_that_a_migration_took_from_another_table() {
-    let ddl = "UPDATE account SET carer = (SELECT min(name) FROM agency)";
-    let claimed = overtaken("10", "carer = 'ben'", "dollars = 1", ddl, "carer");
-    assert_eq!(claimed, (Some(Loss::ChangedSinceRead), "ADA".into()));
+    in_both_formats(|| {
+        let ddl = "UPDATE account SET carer = (SELECT min(name) FROM agency)";
+        let claimed = overtaken("10", "carer = 'ben'", "dollars = 1", ddl, "carer");
+        let loss = by_format(Loss::ChangedSinceRead, Loss::SchemaChanged);
+        assert_eq!(claimed, (Some(loss), "ADA".into()));
+    });
 }
 
 #[test]
 fn a_late_write_to_an_empty_sum_is_not_added_to_the_constant_that_a_migration_filled_in() {
-    let filled = |first, constant| {
-        let ddl = format!("UPDATE account SET dollars = {constant} WHERE dollars IS NULL");
-        overtaken(first, "dollars = 3", "carer = 'ada'", &ddl, "dollars")
-    };
-    assert_eq!(filled("NULL", 10), (Some(Loss::SchemaChanged), "10".into()));
-    assert_eq!(filled("NULL", 0), (None, "3".into()));
-    assert_eq!(filled("1", 10), (None, "3".into()));
+    in_both_formats(|| {
+        let filled = |first, constant| {
+            let ddl = format!("UPDATE account SET dollars = {constant} WHERE dollars IS NULL");
+            overtaken(first, "dollars = 3", "carer = 'ada'", &ddl, "dollars")
+        };
+        assert_eq!(filled("NULL", 10), (Some(Loss::SchemaChanged), "10".into()));
+        assert_eq!(filled("NULL", 0), (None, "3".into()));
+        assert_eq!(filled("1", 10), (None, "3".into()));
+    });
 }
 
 #[test]
@@ -203,7 +256,7 @@ fn a_migration_cannot_leave_a_merge_rule_behind_by_accident() {
         "id, coalesce(dollars, (SELECT count(*) FROM agency)), carer",
         "lower(id), dollars, carer",
     ] {
-        let mut device = Member::new(ACCOUNTS).device;
+        let mut device = member_of(ACCOUNTS).device;
         let errors = device.try_migrate(&rebuilt("account", plain, values));
         assert!(errors.unwrap_err().to_string().contains("merge rule"));
         device.migrate(&rebuilt("account", ruled, values));
@@ -212,17 +265,20 @@ fn a_migration_cannot_leave_a_merge_rule_behind_by_accident() {
 
 #[test]
 fn a_late_update_of_a_deleted_row_is_not_converted_from_values_that_are_gone() {
-    let mut member = Member::new(&format!(
-        "CREATE TABLE dose ({CIRCLE}, id TEXT, pills INTEGER, each INTEGER, PRIMARY KEY (circle, id))"
-    ));
-    member.write("INSERT INTO dose VALUES ($A, 'd', 1, 50)");
-    let late = member.device.make("UPDATE dose SET pills = 2");
-    member.write("DELETE FROM dose");
-    member.migrate("ALTER TABLE dose ADD mg INTEGER; UPDATE dose SET mg = pills * [each]; ALTER TABLE dose DROP pills");
-    member.fold(&late);
-    let kept = r#"SchemaChanged|dose|{"id":"d","pills (dropped)":2}"#;
-    assert_eq!(member.device.conflicts(), [kept]);
-    member.assert_a_newcomer_agrees();
+    in_both_formats(|| {
+        let mut member = member_of(&format!(
+            "CREATE TABLE dose ({CIRCLE}, id TEXT, pills INTEGER, each INTEGER, PRIMARY KEY (circle, id))"
+        ));
+        member.write("INSERT INTO dose VALUES ($A, 'd', 1, 50)");
+        let late = member.device.make("UPDATE dose SET pills = 2");
+        member.write("DELETE FROM dose");
+        member.migrate("ALTER TABLE dose ADD mg INTEGER; UPDATE dose SET mg = pills * [each]; ALTER TABLE dose DROP pills");
+        member.fold(&late);
+        let kept = r#"SchemaChanged|dose|{"id":"d","pills (dropped)":2}"#;
+        let converted = r#"SchemaChanged|dose|{"id":"d","mg":100}"#;
+        assert_eq!(member.device.conflicts(), [by_format(kept, converted)]);
+        member.assert_a_newcomer_agrees();
+    });
 }
 
 #[test]
@@ -231,7 +287,7 @@ fn a_key_that_a_migration_makes_is_not_one_that_a_device_has_made_meanwhile() {
         (StoreFormat::FIRST, Some(Loss::DuplicateKey)),
         (StoreFormat::NEWEST, None),
     ] {
-        let mut member = Member::new("CREATE TABLE supply (id INTEGER PRIMARY KEY, name TEXT)");
+        let mut member = member_of("CREATE TABLE supply (id INTEGER PRIMARY KEY, name TEXT)");
         let rows = &mut member.device.rows;
         rows.set_formats(&[(Position::START, format)]).unwrap();
         rows.set_device_number(1);
@@ -253,7 +309,7 @@ const STOCK: &str = "INSERT INTO price (id, amount) VALUES ('milk', 9)";
 /// The verdict on a write that misses these migrations, and the amounts that there are then. The same
 /// statement must apply if it is made after them.
 fn after_missing(late: &str, migrations: &[&str]) -> (Option<Loss>, String) {
-    let mut member = Member::new(PRICES);
+    let mut member = member_of(PRICES);
     member.write("INSERT INTO price VALUES ('tea', 5, 4, 10); INSERT INTO exchange VALUES (100)");
     let entry = member.device.make(late);
     migrations.iter().for_each(|ddl| member.migrate(ddl));
@@ -270,122 +326,138 @@ fn after_missing(late: &str, migrations: &[&str]) -> (Option<Loss>, String) {
 
 #[test]
 fn a_late_value_loses_if_its_column_was_converted_by_a_statement_that_cannot_be_repeated() {
-    let conversions = [
-        "UPDATE price SET $X = $X * (SELECT rate FROM exchange)",
-        "UPDATE price SET $X = price.$X * rate FROM exchange",
-        "UPDATE price SET $X = $X * 100 WHERE EXISTS (SELECT 1 FROM exchange)",
-        "UPDATE price SET ($X, earlier) = ($X * 100, 0)",
-        "UPDATE price SET $X = (SELECT p.$X * rate FROM price p, exchange WHERE p.id = price.id)",
-        "INSERT INTO price (id) VALUES ('tea') ON CONFLICT DO UPDATE SET $X = $X * 100",
-        "REPLACE INTO price (id, $X) SELECT id, $X * 100 FROM price",
-        "CREATE TEMP TABLE t AS SELECT id, $X * 100 AS cents FROM price;
-         UPDATE price SET $X = (SELECT cents FROM t WHERE t.id = price.id)",
-        "CREATE TEMP TABLE t AS SELECT id, $X * rate AS cents FROM price, exchange;
-         DELETE FROM price; INSERT INTO price (id, $X) SELECT * FROM t",
-        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = $X * rate FROM exchange;
-         UPDATE price SET $X = cents",
-    ];
-    for (late, column) in [(SELL, "takings"), (REPRICE, "amount"), (STOCK, "amount")] {
-        for ddl in conversions.map(|it| it.replace("$X", column)) {
-            let (loss, _) = after_missing(late, &[&ddl]);
-            assert_eq!(loss, Some(Loss::SchemaChanged), "{late} after {ddl}");
+    in_both_formats(|| {
+        let conversions = [
+            "UPDATE price SET $X = $X * (SELECT rate FROM exchange)",
+            "UPDATE price SET $X = price.$X * rate FROM exchange",
+            "UPDATE price SET $X = $X * 100 WHERE EXISTS (SELECT 1 FROM exchange)",
+            "UPDATE price SET ($X, earlier) = ($X * 100, 0)",
+            "UPDATE price SET $X = (SELECT p.$X * rate FROM price p, exchange WHERE p.id = price.id)",
+            "INSERT INTO price (id) VALUES ('tea') ON CONFLICT DO UPDATE SET $X = $X * 100",
+            "REPLACE INTO price (id, $X) SELECT id, $X * 100 FROM price",
+            "CREATE TEMP TABLE t AS SELECT id, $X * 100 AS cents FROM price;
+             UPDATE price SET $X = (SELECT cents FROM t WHERE t.id = price.id)",
+            "CREATE TEMP TABLE t AS SELECT id, $X * rate AS cents FROM price, exchange;
+             DELETE FROM price; INSERT INTO price (id, $X) SELECT * FROM t",
+            "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = $X * rate FROM exchange;
+             UPDATE price SET $X = cents",
+        ];
+        for (late, column) in [(SELL, "takings"), (REPRICE, "amount"), (STOCK, "amount")] {
+            for ddl in conversions.map(|it| it.replace("$X", column)) {
+                let (loss, _) = after_missing(late, &[&ddl]);
+                assert_eq!(loss, Some(Loss::SchemaChanged), "{late} after {ddl}");
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn a_late_value_passes_a_backfill_or_a_seed_that_does_not_convert_its_column() {
-    for ddl in [
-        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * (SELECT rate FROM exchange)",
-        "UPDATE price SET earlier = earlier * rate FROM exchange WHERE amount > 0",
-        "UPDATE price SET amount = coalesce(amount, (SELECT rate FROM exchange))",
-        "UPDATE price SET amount = (SELECT max(amount) FROM price) WHERE amount IS NULL AND id > ''",
-        "UPDATE price SET amount = 1 WHERE amount IN (SELECT rate FROM exchange)",
-        "INSERT INTO price (id) SELECT 'salt' WHERE NOT EXISTS (SELECT 1 FROM price WHERE id = 'salt')",
-        "DELETE FROM price WHERE id = 'salt'; REPLACE INTO price (id) VALUES ('sugar')",
-    ] {
-        for late in [REPRICE, SELL, STOCK] {
-            assert_eq!(after_missing(late, &[ddl]).0, None, "{late} after {ddl}");
+    in_both_formats(|| {
+        for ddl in [
+            "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * (SELECT rate FROM exchange)",
+            "UPDATE price SET earlier = earlier * rate FROM exchange WHERE amount > 0",
+            "UPDATE price SET amount = coalesce(amount, (SELECT rate FROM exchange))",
+            "UPDATE price SET amount = (SELECT max(amount) FROM price) WHERE amount IS NULL AND id > ''",
+            "INSERT INTO price (id) SELECT 'salt' WHERE NOT EXISTS (SELECT 1 FROM price WHERE id = 'salt')",
+            "DELETE FROM price WHERE id = 'salt'; REPLACE INTO price (id) VALUES ('sugar')",
+        ] {
+            for late in [REPRICE, SELL, STOCK] {
+                assert_eq!(after_missing(late, &[ddl]).0, None, "{late} after {ddl}");
+            }
         }
-    }
+        let reset = "UPDATE price SET amount = 1 WHERE amount IN (SELECT rate FROM exchange)";
+        assert_eq!(after_missing(SELL, &[reset]).0, None);
+        for late in [REPRICE, STOCK] {
+            assert_eq!(after_missing(late, &[reset]).0, lost_now());
+        }
+    });
 }
 
 #[test]
 fn a_late_value_follows_a_conversion_that_passes_through_another_column() {
-    let there = "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100;";
-    let back = "UPDATE price SET amount = cents; ALTER TABLE price DROP cents";
-    let converted = (None, "700".to_owned());
-    assert_eq!(after_missing(REPRICE, &[there, back]), converted);
-    assert_eq!(
-        after_missing(REPRICE, &[&[there, back].concat()]),
-        converted
-    );
+    in_both_formats(|| {
+        let there = "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100;";
+        let back = "UPDATE price SET amount = cents; ALTER TABLE price DROP cents";
+        let converted = (None, "700".to_owned());
+        assert_eq!(after_missing(REPRICE, &[there, back]), converted);
+        assert_eq!(
+            after_missing(REPRICE, &[&[there, back].concat()]),
+            converted
+        );
 
-    let [there, back] = [there, back].map(|it| it.replace("amount", "takings"));
-    let (loss, _) = after_missing(SELL, &[&there, &back]);
-    assert_eq!(loss, Some(Loss::SchemaChanged));
-    let swap = "UPDATE price SET amount = earlier, earlier = amount";
-    let lost = (Some(Loss::SchemaChanged), "4".to_owned());
-    assert_eq!(after_missing(REPRICE, &[swap]), lost);
+        let [there, back] = [there, back].map(|it| it.replace("amount", "takings"));
+        let (loss, _) = after_missing(SELL, &[&there, &back]);
+        assert_eq!(loss, Some(Loss::SchemaChanged));
+        let swap = "UPDATE price SET amount = earlier, earlier = amount";
+        let lost = (Some(Loss::SchemaChanged), "4".to_owned());
+        assert_eq!(after_missing(REPRICE, &[swap]), lost);
+    });
 }
 
 #[test]
 fn a_late_change_loses_if_a_migration_has_left_only_copies_where_the_app_looks() {
-    let new_keys = "INSERT INTO price SELECT upper(id), amount, earlier, takings FROM price;
-        DELETE FROM price WHERE id <> upper(id)";
-    let new_table = "ALTER TABLE price RENAME TO backup;
-        CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER);
-        INSERT INTO price SELECT id, amount FROM backup";
-    for ddl in [new_keys, new_table] {
-        for late in [REPRICE, STOCK, "DELETE FROM price"] {
-            let lost = (Some(Loss::SchemaChanged), "5".to_owned());
-            assert_eq!(after_missing(late, &[ddl]), lost, "{late} after {ddl}");
+    in_both_formats(|| {
+        let new_keys = "INSERT INTO price SELECT upper(id), amount, earlier, takings FROM price;
+            DELETE FROM price WHERE id <> upper(id)";
+        let new_table = "ALTER TABLE price RENAME TO backup;
+            CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER);
+            INSERT INTO price SELECT id, amount FROM backup";
+        for ddl in [new_keys, new_table] {
+            for late in [REPRICE, STOCK, "DELETE FROM price"] {
+                let lost = (Some(Loss::SchemaChanged), "5".to_owned());
+                assert_eq!(after_missing(late, &[ddl]), lost, "{late} after {ddl}");
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn a_late_value_loses_whatever_name_its_column_was_converted_under() {
-    let mut applied = Vec::new();
-    for ddl in [
-        "UPDATE price SET amount = x.cents FROM (SELECT id, amount * 100 AS cents FROM price) x WHERE x.id = price.id",
-        "WITH x AS (SELECT id AS i, amount * 100 AS p FROM price) UPDATE price SET amount = (SELECT p FROM x WHERE i = id)",
-        "WITH x (i, a, b, c) AS (SELECT * FROM price) UPDATE price SET amount = a * 100 FROM x WHERE i = id",
-        "UPDATE price SET amount = earlier * (SELECT rate FROM exchange) WHERE earlier + 1 = amount",
-        "UPDATE price SET amount = rate FROM exchange WHERE rate = amount * 20",
-        "CREATE TEMP TABLE t AS SELECT id, amount * rate AS cents FROM price, exchange;
-         UPDATE price SET amount = (SELECT cents FROM t WHERE t.id = price.id)",
-        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange;
-         UPDATE price SET amount = cents WHERE EXISTS (SELECT 1 FROM exchange)",
-        "ALTER TABLE price ADD cents INTEGER AS (amount * 100);
-         UPDATE price SET amount = cents WHERE EXISTS (SELECT 1 FROM exchange)",
-        "INSERT INTO price (id, earlier) SELECT id, amount * 100 FROM price WHERE true
-         ON CONFLICT DO UPDATE SET amount = excluded.earlier",
-    ] {
-        for late in [REPRICE, STOCK] {
-            if after_missing(late, &[ddl]).0 != Some(Loss::SchemaChanged) {
-                applied.push((late, ddl));
+    in_both_formats(|| {
+        let mut applied = Vec::new();
+        for ddl in [
+            "UPDATE price SET amount = x.cents FROM (SELECT id, amount * 100 AS cents FROM price) x WHERE x.id = price.id",
+            "WITH x AS (SELECT id AS i, amount * 100 AS p FROM price) UPDATE price SET amount = (SELECT p FROM x WHERE i = id)",
+            "WITH x (i, a, b, c) AS (SELECT * FROM price) UPDATE price SET amount = a * 100 FROM x WHERE i = id",
+            "UPDATE price SET amount = earlier * (SELECT rate FROM exchange) WHERE earlier + 1 = amount",
+            "UPDATE price SET amount = rate FROM exchange WHERE rate = amount * 20",
+            "CREATE TEMP TABLE t AS SELECT id, amount * rate AS cents FROM price, exchange;
+             UPDATE price SET amount = (SELECT cents FROM t WHERE t.id = price.id)",
+            "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange;
+             UPDATE price SET amount = cents WHERE EXISTS (SELECT 1 FROM exchange)",
+            "ALTER TABLE price ADD cents INTEGER AS (amount * 100);
+             UPDATE price SET amount = cents WHERE EXISTS (SELECT 1 FROM exchange)",
+            "INSERT INTO price (id, earlier) SELECT id, amount * 100 FROM price WHERE true
+             ON CONFLICT DO UPDATE SET amount = excluded.earlier",
+        ] {
+            for late in [REPRICE, STOCK] {
+                if after_missing(late, &[ddl]).0 != Some(Loss::SchemaChanged) {
+                    applied.push((late, ddl));
+                }
             }
         }
-    }
-    assert!(applied.is_empty(), "{applied:#?}");
+        assert!(applied.is_empty(), "{applied:#?}");
+    });
 }
 
 #[test]
 fn an_upsert_of_one_column_makes_only_the_late_values_of_that_column_lose() {
-    let upsert = "INSERT INTO price (id, amount) SELECT id, amount * 100 FROM price WHERE true
-        ON CONFLICT (id) DO UPDATE SET amount = excluded.amount";
-    let lost = Some(Loss::SchemaChanged);
-    for (late, loss, amounts) in [
-        (SELL, None, "500"),
-        ("UPDATE price SET earlier = 1", None, "500"),
-        ("DELETE FROM price", None, ""),
-        (REPRICE, lost, "500"),
-        (STOCK, lost, "500"),
-    ] {
-        let expected = (loss, amounts.to_owned());
-        assert_eq!(after_missing(late, &[upsert]), expected, "{late}");
-    }
+    in_both_formats(|| {
+        let upsert = "INSERT INTO price (id, amount) SELECT id, amount * 100 FROM price WHERE true
+            ON CONFLICT (id) DO UPDATE SET amount = excluded.amount";
+        let lost = Some(Loss::SchemaChanged);
+        for (late, loss, amounts) in [
+            (SELL, None, "500"),
+            ("UPDATE price SET earlier = 1", None, "500"),
+            ("DELETE FROM price", None, ""),
+            (REPRICE, lost, "500"),
+            (STOCK, lost, "500"),
+        ] {
+            let expected = (loss, amounts.to_owned());
+            assert_eq!(after_missing(late, &[upsert]), expected, "{late}");
+        }
+    });
 }
 
 #[test]
@@ -408,12 +480,14 @@ fn a_table_made_from_a_query_does_not_take_a_missing_column_for_a_string() {
 
 #[test]
 fn a_late_value_loses_if_two_migrations_together_have_converted_its_column() {
-    let migrations = [
-        "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price",
-        "UPDATE price SET amount = (SELECT cents FROM copy WHERE copy.id = price.id)",
-    ];
-    let (loss, _) = after_missing(REPRICE, &migrations);
-    assert_eq!(loss, Some(Loss::SchemaChanged), "applied unconverted");
+    in_both_formats(|| {
+        let migrations = [
+            "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price",
+            "UPDATE price SET amount = (SELECT cents FROM copy WHERE copy.id = price.id)",
+        ];
+        let (loss, _) = after_missing(REPRICE, &migrations);
+        assert_eq!(loss, Some(Loss::SchemaChanged), "applied unconverted");
+    });
 }
 
 const COPY_OUT: [&str; 2] = [
@@ -428,9 +502,10 @@ const BRING_BACK: [&str; 2] = [
 /// Logs have such writes, and must replay to the rows that their readers have.
 #[test]
 fn a_late_value_still_applies_after_migrations_that_are_not_revised() {
+    FORMAT.set(StoreFormat::SIX);
     use circlestore_protocol::{Identity, Migration, MigrationTerms};
     for route in 0..2 {
-        let mut device = Member::new(PRICES).device;
+        let mut device = member_of(PRICES).device;
         device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
         let migrate = |device: &mut crate::device::Device, ddl| {
             device.migrate(ddl);
@@ -453,30 +528,33 @@ fn a_late_value_still_applies_after_migrations_that_are_not_revised() {
 
 #[test]
 fn a_value_that_misses_only_the_second_half_of_a_conversion_is_converted_or_loses() {
-    let both = "UPDATE price SET amount = 7, cents = 700";
-    for (route, late, loss, amount) in [
-        (0, REPRICE, Some(Loss::SchemaChanged), "500"),
-        (0, STOCK, Some(Loss::SchemaChanged), "500"),
-        (1, REPRICE, Some(Loss::SchemaChanged), "500"),
-        (1, both, None, "700"),
-    ] {
-        let mut member = Member::new(PRICES);
-        member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
-        member.migrate(COPY_OUT[route]);
-        let entry = member.device.make(late);
-        member.migrate(BRING_BACK[route]);
-        assert_eq!(member.fold(&entry), loss, "{late}");
-        assert_eq!(member.device.read("SELECT amount FROM price"), [amount]);
-        member.assert_a_newcomer_agrees();
-    }
+    in_both_formats(|| {
+        let both = "UPDATE price SET amount = 7, cents = 700";
+        for (route, late, loss, amount) in [
+            (0, REPRICE, Some(Loss::SchemaChanged), "500"),
+            (0, STOCK, Some(Loss::SchemaChanged), "500"),
+            (1, REPRICE, Some(Loss::SchemaChanged), "500"),
+            (1, both, None, "700"),
+        ] {
+            let mut member = member_of(PRICES);
+            member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+            member.migrate(COPY_OUT[route]);
+            let entry = member.device.make(late);
+            member.migrate(BRING_BACK[route]);
+            assert_eq!(member.fold(&entry), loss, "{late}");
+            assert_eq!(member.device.read("SELECT amount FROM price"), [amount]);
+            member.assert_a_newcomer_agrees();
+        }
+    });
 }
 
 #[test]
 fn a_late_value_still_passes_an_overwrite_that_is_no_conversion_or_is_under_the_earlier_rules() {
+    FORMAT.set(StoreFormat::SIX);
     let recount = "UPDATE price SET amount = (SELECT rate FROM exchange)";
     assert_eq!(after_missing(REPRICE, &[recount]), (None, "7".into()));
 
-    let mut device = crate::device::Device::new(PRICES, &[]);
+    let mut device = member_of(PRICES).device;
     device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
     let entry = device.make(REPRICE);
     device.migrate(COPY_OUT[0]);
@@ -486,144 +564,159 @@ fn a_late_value_still_passes_an_overwrite_that_is_no_conversion_or_is_under_the_
 
 #[test]
 fn a_late_value_loses_to_a_conversion_that_only_looks_like_filling_nulls() {
-    let cents = "(SELECT id, amount * 100 AS amount FROM price)";
-    let copy = "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price;";
-    let fill = "UPDATE price SET amount = (SELECT cents FROM copy WHERE copy.id = price.id) WHERE amount IS NULL";
-    let mut routes = vec![
-        vec![format!("UPDATE price SET amount = coalesce(x.amount, 0) FROM {cents} x WHERE x.id = price.id")],
-        vec![format!("UPDATE price AS p SET amount = ifnull(price.amount, p.amount) FROM {cents} price WHERE p.id = price.id")],
-        vec!["UPDATE price SET amount = price.amount * 100 FROM (SELECT NULL AS amount) x WHERE x.amount IS NULL".into()],
-        vec![format!("INSERT INTO price (id, amount) SELECT * FROM {cents} WHERE true
-            ON CONFLICT DO UPDATE SET amount = coalesce(excluded.amount, amount)")],
-        vec!["ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER;
-            UPDATE price SET amount = dollars * (SELECT rate FROM exchange)".into()],
-    ];
-    routes.push(vec![
-        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100;
-        UPDATE price SET amount = NULL WHERE EXISTS (SELECT 1 FROM exchange);
-        UPDATE price SET amount = coalesce(amount, cents)"
-            .into(),
-    ]);
-    for clear in [
-        "UPDATE price SET amount = NULL WHERE id IN (SELECT id FROM copy);",
-        "UPDATE price SET amount = NULL WHERE id > '';",
-    ] {
-        routes.push(vec![[copy, clear, fill].concat()]);
-        routes.push(vec![[copy, clear].concat(), fill.into()]);
-        routes.push(vec![copy.into(), [clear, fill].concat()]);
-        routes.push(vec![copy.into(), clear.into(), fill.into()]);
-    }
-    let mut applied = Vec::new();
-    for route in &routes {
-        let migrations = Vec::from_iter(route.iter().map(String::as_str));
-        for late in [REPRICE, STOCK] {
-            if after_missing(late, &migrations).0 != Some(Loss::SchemaChanged) {
-                applied.push((late, route));
+    in_both_formats(|| {
+        let cents = "(SELECT id, amount * 100 AS amount FROM price)";
+        let copy = "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price;";
+        let fill = "UPDATE price SET amount = (SELECT cents FROM copy WHERE copy.id = price.id) WHERE amount IS NULL";
+        let mut routes = vec![
+            vec![format!("UPDATE price SET amount = coalesce(x.amount, 0) FROM {cents} x WHERE x.id = price.id")],
+            vec![format!("UPDATE price AS p SET amount = ifnull(price.amount, p.amount) FROM {cents} price WHERE p.id = price.id")],
+            vec!["UPDATE price SET amount = price.amount * 100 FROM (SELECT NULL AS amount) x WHERE x.amount IS NULL".into()],
+            vec![format!("INSERT INTO price (id, amount) SELECT * FROM {cents} WHERE true
+                ON CONFLICT DO UPDATE SET amount = coalesce(excluded.amount, amount)")],
+            vec!["ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER;
+                UPDATE price SET amount = dollars * (SELECT rate FROM exchange)".into()],
+        ];
+        routes.push(vec![
+            "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100;
+            UPDATE price SET amount = NULL WHERE EXISTS (SELECT 1 FROM exchange);
+            UPDATE price SET amount = coalesce(amount, cents)"
+                .into(),
+        ]);
+        for clear in [
+            "UPDATE price SET amount = NULL WHERE id IN (SELECT id FROM copy);",
+            "UPDATE price SET amount = NULL WHERE id > '';",
+        ] {
+            routes.push(vec![[copy, clear, fill].concat()]);
+            routes.push(vec![[copy, clear].concat(), fill.into()]);
+            routes.push(vec![copy.into(), [clear, fill].concat()]);
+            routes.push(vec![copy.into(), clear.into(), fill.into()]);
+        }
+        let mut applied = Vec::new();
+        for route in &routes {
+            let migrations = Vec::from_iter(route.iter().map(String::as_str));
+            for late in [REPRICE, STOCK] {
+                if after_missing(late, &migrations).0 != Some(Loss::SchemaChanged) {
+                    applied.push((late, route));
+                }
             }
         }
-    }
-    assert!(applied.is_empty(), "{applied:#?}");
+        assert!(applied.is_empty(), "{applied:#?}");
 
-    // A log whose migrations have no mark keeps its verdicts.
-    let mut device = crate::device::Device::new(PRICES, &[]);
-    device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
-    let entry = device.make(REPRICE);
-    device.migrate(&routes[0][0]);
-    assert_eq!(device.loss(&entry), None);
+        // A log whose migrations have no mark keeps its verdicts.
+        let mut device = member_of(PRICES).device;
+        device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+        let entry = device.make(REPRICE);
+        device.migrate(&routes[0][0]);
+        assert_eq!(device.loss(&entry), lost_now());
+    });
 }
 
 #[test]
 fn a_late_value_passes_a_statement_that_is_shown_to_fill_only_nulls() {
-    let fills = [
-        "UPDATE price AS p SET amount = coalesce(p.amount, x.amount) FROM (SELECT max(amount) AS amount FROM price) x",
-        "UPDATE price SET amount = (SELECT max(amount) FROM price) WHERE price.amount IS NULL",
-        "INSERT INTO price (id, amount) SELECT id, amount FROM price WHERE true
-         ON CONFLICT DO UPDATE SET amount = coalesce(amount, excluded.amount)",
-    ];
-    assert_eq!(after_missing(REPRICE, &fills), (None, "7".into()));
-    let then_convert = format!("{}; UPDATE price SET amount = amount * 100", fills[1]);
-    assert_eq!(
-        after_missing(REPRICE, &[&then_convert]),
-        (None, "700".into())
-    );
+    in_both_formats(|| {
+        let fills = [
+            "UPDATE price AS p SET amount = coalesce(p.amount, x.amount) FROM (SELECT max(amount) AS amount FROM price) x",
+            "UPDATE price SET amount = (SELECT max(amount) FROM price) WHERE price.amount IS NULL",
+            "INSERT INTO price (id, amount) SELECT id, amount FROM price WHERE true
+             ON CONFLICT DO UPDATE SET amount = coalesce(amount, excluded.amount)",
+        ];
+        assert_eq!(after_missing(REPRICE, &fills), (None, "7".into()));
+        let then_convert = format!("{}; UPDATE price SET amount = amount * 100", fills[1]);
+        assert_eq!(
+            after_missing(REPRICE, &[&then_convert]),
+            (lost_now(), by_format("700", "500").into())
+        );
+    });
 }
 
 #[test]
 fn a_late_value_loses_if_its_conversion_mixes_in_a_copy_that_cannot_be_made_again() {
-    let routes: [&[&str]; 8] = [
-        &["ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange;
-           UPDATE price SET amount = cents WHERE id > ''"],
-        &["UPDATE price SET earlier = amount * rate FROM exchange;
-           UPDATE price SET amount = coalesce(earlier, amount)"],
-        &["ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange",
-          "UPDATE price SET amount = cents WHERE cents IS NOT NULL"],
-        &["ALTER TABLE price ADD cents AS (amount * 100); CREATE TABLE copy AS SELECT id, cents FROM price",
-          BRING_BACK[0]],
-        &[COPY_OUT[0], "DELETE FROM price", REFILL],
-        &["ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER",
-          "UPDATE price SET amount = dollars * rate FROM exchange"],
-        &["ALTER TABLE price RENAME TO old; CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER)",
-          "INSERT INTO price SELECT id, amount * 100 FROM old"],
-        &["ALTER TABLE price ADD cents AS (amount * 100); CREATE TABLE copy AS SELECT id, cents FROM price;
-           ALTER TABLE price DROP cents; ALTER TABLE price DROP amount; ALTER TABLE price ADD amount INTEGER",
-          BRING_BACK[0]],
-    ];
-    let mut applied = Vec::new();
-    for route in routes {
-        for late in [REPRICE, STOCK] {
-            if after_missing(late, route).0 != Some(Loss::SchemaChanged) {
-                applied.push((late, route));
+    in_both_formats(|| {
+        let routes: [&[&str]; 8] = [
+            &["ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange;
+               UPDATE price SET amount = cents WHERE id > ''"],
+            &["UPDATE price SET earlier = amount * rate FROM exchange;
+               UPDATE price SET amount = coalesce(earlier, amount)"],
+            &["ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange",
+              "UPDATE price SET amount = cents WHERE cents IS NOT NULL"],
+            &["ALTER TABLE price ADD cents AS (amount * 100); CREATE TABLE copy AS SELECT id, cents FROM price",
+              BRING_BACK[0]],
+            &[COPY_OUT[0], "DELETE FROM price", REFILL],
+            &["ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER",
+              "UPDATE price SET amount = dollars * rate FROM exchange"],
+            &["ALTER TABLE price RENAME TO old; CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER)",
+              "INSERT INTO price SELECT id, amount * 100 FROM old"],
+            &["ALTER TABLE price ADD cents AS (amount * 100); CREATE TABLE copy AS SELECT id, cents FROM price;
+               ALTER TABLE price DROP cents; ALTER TABLE price DROP amount; ALTER TABLE price ADD amount INTEGER",
+              BRING_BACK[0]],
+        ];
+        let mut applied = Vec::new();
+        for route in routes {
+            for late in [REPRICE, STOCK] {
+                if after_missing(late, route).0 != Some(Loss::SchemaChanged) {
+                    applied.push((late, route));
+                }
             }
         }
-    }
-    assert!(applied.is_empty(), "{applied:#?}");
+        assert!(applied.is_empty(), "{applied:#?}");
+    });
 }
 
 const REFILL: &str = "REPLACE INTO price (id, amount) SELECT id, cents FROM copy";
 
 #[test]
 fn a_late_update_loses_if_its_column_or_its_name_now_has_values_that_it_could_not_change() {
-    let renamed =
-        "ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER";
-    let routes = [
-        [
-            renamed,
-            "UPDATE price SET amount = dollars * 100 WHERE amount IS NULL",
-        ],
-        [
-            "UPDATE price SET earlier = amount * 100 WHERE id > ''",
-            "UPDATE price SET amount = earlier WHERE id > ''",
-        ],
-    ];
-    for route in routes {
-        let lost = (Some(Loss::SchemaChanged), "500".to_owned());
-        assert_eq!(after_missing(REPRICE, &route), lost, "{route:?}");
-        assert_eq!(after_missing(STOCK, &route), (None, "900 500".into()));
-    }
+    in_both_formats(|| {
+        let renamed =
+            "ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER";
+        let routes = [
+            [
+                renamed,
+                "UPDATE price SET amount = dollars * 100 WHERE amount IS NULL",
+            ],
+            [
+                "UPDATE price SET earlier = amount * 100 WHERE id > ''",
+                "UPDATE price SET amount = earlier WHERE id > ''",
+            ],
+        ];
+        for route in routes {
+            let lost = (Some(Loss::SchemaChanged), "500".to_owned());
+            assert_eq!(after_missing(REPRICE, &route), lost, "{route:?}");
+            assert_eq!(after_missing(STOCK, &route), (None, "900 500".into()));
+        }
+    });
 }
 
 #[test]
 fn a_late_value_loses_if_a_copy_that_its_author_had_seen_comes_back() {
-    let cleared = format!("UPDATE price SET amount = NULL; {}", BRING_BACK[0]);
-    for back in [REFILL, &cleared] {
-        let mut member = Member::new(PRICES);
-        member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
-        member.migrate(COPY_OUT[0]);
-        let entry = member.device.make(REPRICE);
-        member.migrate(back);
-        assert_eq!(member.fold(&entry), Some(Loss::SchemaChanged), "{back}");
-        member.write(REPRICE);
-        member.assert_a_newcomer_agrees();
-    }
+    in_both_formats(|| {
+        let cleared = format!("UPDATE price SET amount = NULL; {}", BRING_BACK[0]);
+        for back in [REFILL, &cleared] {
+            let mut member = member_of(PRICES);
+            member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+            member.migrate(COPY_OUT[0]);
+            let entry = member.device.make(REPRICE);
+            member.migrate(back);
+            assert_eq!(member.fold(&entry), Some(Loss::SchemaChanged), "{back}");
+            member.write(REPRICE);
+            member.assert_a_newcomer_agrees();
+        }
+    });
 }
 
 #[test]
-fn a_late_value_is_still_converted_after_a_backup_of_its_table() {
-    let backup = "CREATE TABLE backup AS SELECT * FROM price;";
-    let convert = "UPDATE price SET amount = amount * 100 WHERE earlier > 0";
-    for route in [&[backup, convert][..], &[&[backup, convert].concat()]] {
-        assert_eq!(after_missing(REPRICE, route), (None, "700".into()));
-    }
+fn a_late_value_cannot_be_both_converted_and_missing_from_a_copy_of_its_table() {
+    in_both_formats(|| {
+        let backup = "CREATE TABLE backup AS SELECT * FROM price;";
+        let convert = "UPDATE price SET amount = amount * 100 WHERE earlier > 0";
+        for route in [&[backup, convert][..], &[&[backup, convert].concat()]] {
+            assert_eq!(
+                after_missing(REPRICE, route),
+                (lost_now(), by_format("700", "500").into())
+            );
+        }
+    });
 }
 
 const UPPER_KEYS: &str = "INSERT INTO price SELECT upper(id), amount, earlier, takings FROM price";
@@ -631,105 +724,111 @@ const DROP_LOWER_KEYS: &str = "DELETE FROM price WHERE id <> upper(id)";
 
 #[test]
 fn a_late_change_loses_however_many_steps_have_replaced_its_rows_by_copies() {
-    let definition = "id TEXT PRIMARY KEY, amount INTEGER, earlier INTEGER, takings INTEGER";
-    let sifting = rebuilt("price", definition, "*")
-        .replace("FROM price;", "FROM price WHERE id = upper(id);");
-    let routes: [&[&str]; 5] = [
-        &[UPPER_KEYS, DROP_LOWER_KEYS],
-        &[
-            "CREATE TABLE copy AS SELECT upper(id) AS id, amount FROM price",
-            "DELETE FROM price",
-            "INSERT INTO price (id, amount) SELECT * FROM copy; DROP TABLE copy",
-        ],
-        &[&format!("{UPPER_KEYS}; {sifting}")],
-        &[&sifting.replace(
-            "DROP TABLE",
-            &format!(
-                "{}; DROP TABLE",
-                UPPER_KEYS.replace("INTO price", "INTO fresh")
-            ),
-        )],
-        &[
-            "CREATE TABLE copy AS SELECT * FROM price; ALTER TABLE price RENAME TO backup;
-           CREATE VIEW price AS SELECT * FROM copy",
-        ],
-    ];
-    for migrations in routes {
-        for late in [REPRICE, STOCK, "DELETE FROM price"] {
-            let mut member = Member::new(PRICES);
-            member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
-            let entry = member.device.make(late);
-            migrations.iter().for_each(|ddl| member.migrate(ddl));
-            let loss = member.fold(&entry);
-            assert_eq!(
-                loss,
-                Some(Loss::SchemaChanged),
-                "{late} after {migrations:?}"
-            );
-            member.assert_a_newcomer_agrees();
+    in_both_formats(|| {
+        let definition = "id TEXT PRIMARY KEY, amount INTEGER, earlier INTEGER, takings INTEGER";
+        let sifting = rebuilt("price", definition, "*")
+            .replace("FROM price;", "FROM price WHERE id = upper(id);");
+        let routes: [&[&str]; 5] = [
+            &[UPPER_KEYS, DROP_LOWER_KEYS],
+            &[
+                "CREATE TABLE copy AS SELECT upper(id) AS id, amount FROM price",
+                "DELETE FROM price",
+                "INSERT INTO price (id, amount) SELECT * FROM copy; DROP TABLE copy",
+            ],
+            &[&format!("{UPPER_KEYS}; {sifting}")],
+            &[&sifting.replace(
+                "DROP TABLE",
+                &format!(
+                    "{}; DROP TABLE",
+                    UPPER_KEYS.replace("INTO price", "INTO fresh")
+                ),
+            )],
+            &[
+                "CREATE TABLE copy AS SELECT * FROM price; ALTER TABLE price RENAME TO backup;
+               CREATE VIEW price AS SELECT * FROM copy",
+            ],
+        ];
+        for migrations in routes {
+            for late in [REPRICE, STOCK, "DELETE FROM price"] {
+                let mut member = member_of(PRICES);
+                member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+                let entry = member.device.make(late);
+                migrations.iter().for_each(|ddl| member.migrate(ddl));
+                let loss = member.fold(&entry);
+                assert_eq!(
+                    loss,
+                    Some(Loss::SchemaChanged),
+                    "{late} after {migrations:?}"
+                );
+                member.assert_a_newcomer_agrees();
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn a_late_change_loses_if_its_rows_were_copied_and_then_went_with_their_parents() {
-    let schema = "CREATE TABLE shop (id TEXT PRIMARY KEY);
-        CREATE TABLE shelf (id TEXT PRIMARY KEY, shop TEXT REFERENCES shop ON DELETE CASCADE);
-        CREATE TABLE bin (place TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL, PRIMARY KEY (place, id));
-        CREATE TABLE item (id TEXT PRIMARY KEY, shelf TEXT REFERENCES shelf ON DELETE CASCADE, place TEXT, bin TEXT,
-          FOREIGN KEY (place, bin) REFERENCES bin (place, id) ON DELETE CASCADE);
-        CREATE TABLE unrelated (id TEXT PRIMARY KEY)";
-    let copy = "INSERT INTO item (id) SELECT upper(id) FROM item";
-    let sifting =
-        rebuilt("shop", "id TEXT PRIMARY KEY", "*").replace("FROM shop;", "FROM shop WHERE 0;");
-    let lost = Some(Loss::SchemaChanged);
-    let routes: [(&[&str], _); 7] = [
-        (&[copy, "DELETE FROM shelf"], lost),
-        (&[copy, "DELETE FROM shop"], lost),
-        (&[copy, "DELETE FROM bin"], lost),
-        (&[copy, &sifting], lost),
-        (&[&format!("{copy}; DELETE FROM shop")], lost),
-        (&[copy, "DELETE FROM unrelated"], None),
-        (&["DELETE FROM shop WHERE 0", copy], None),
-    ];
-    for (migrations, expected) in routes {
-        for late in ["DELETE FROM item", "UPDATE item SET shelf = NULL"] {
-            let mut member = Member::new(schema);
-            member.write(
-                "INSERT INTO shop VALUES ('a'); INSERT INTO shelf VALUES ('b', 'a');
-                 INSERT INTO bin VALUES ('store', 'c'); INSERT INTO item VALUES ('tea', 'b', 'store', 'c')",
-            );
-            let entry = member.device.make(late);
-            migrations.iter().for_each(|ddl| member.migrate(ddl));
-            assert_eq!(member.fold(&entry), expected, "{late} after {migrations:?}");
-            member.assert_a_newcomer_agrees();
+    in_both_formats(|| {
+        let schema = "CREATE TABLE shop (id TEXT PRIMARY KEY);
+            CREATE TABLE shelf (id TEXT PRIMARY KEY, shop TEXT REFERENCES shop ON DELETE CASCADE);
+            CREATE TABLE bin (place TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL, PRIMARY KEY (place, id));
+            CREATE TABLE item (id TEXT PRIMARY KEY, shelf TEXT REFERENCES shelf ON DELETE CASCADE, place TEXT, bin TEXT,
+              FOREIGN KEY (place, bin) REFERENCES bin (place, id) ON DELETE CASCADE);
+            CREATE TABLE unrelated (id TEXT PRIMARY KEY)";
+        let copy = "INSERT INTO item (id) SELECT upper(id) FROM item";
+        let sifting =
+            rebuilt("shop", "id TEXT PRIMARY KEY", "*").replace("FROM shop;", "FROM shop WHERE 0;");
+        let lost = Some(Loss::SchemaChanged);
+        let routes: [(&[&str], _); 7] = [
+            (&[copy, "DELETE FROM shelf"], lost),
+            (&[copy, "DELETE FROM shop"], lost),
+            (&[copy, "DELETE FROM bin"], lost),
+            (&[copy, &sifting], lost),
+            (&[&format!("{copy}; DELETE FROM shop")], lost),
+            (&[copy, "DELETE FROM unrelated"], lost_now()),
+            (&["DELETE FROM shop WHERE 0", copy], lost_now()),
+        ];
+        for (migrations, expected) in routes {
+            for late in ["DELETE FROM item", "UPDATE item SET shelf = NULL"] {
+                let mut member = member_of(schema);
+                member.write(
+                    "INSERT INTO shop VALUES ('a'); INSERT INTO shelf VALUES ('b', 'a');
+                     INSERT INTO bin VALUES ('store', 'c'); INSERT INTO item VALUES ('tea', 'b', 'store', 'c')",
+                );
+                let entry = member.device.make(late);
+                migrations.iter().for_each(|ddl| member.migrate(ddl));
+                assert_eq!(member.fold(&entry), expected, "{late} after {migrations:?}");
+                member.assert_a_newcomer_agrees();
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn a_late_delete_loses_just_if_the_view_with_its_tables_name_has_come_to_show_a_copy() {
-    let copy = "CREATE TABLE copy AS SELECT * FROM price";
-    let layered = "ALTER TABLE price RENAME TO cost; CREATE VIEW live AS SELECT * FROM main.cost;
-        CREATE VIEW price AS SELECT * FROM live";
-    let turned = "CREATE TABLE copy AS SELECT * FROM cost; DROP VIEW live; CREATE VIEW live AS SELECT * FROM copy";
-    let aliased =
-        "ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT *, amount AS cost FROM copy";
-    for (migrations, expected) in [
-        ([layered, turned], Some(Loss::SchemaChanged)),
-        ([copy, aliased], Some(Loss::SchemaChanged)),
-        ([copy, layered], None),
-    ] {
-        assert_eq!(
-            loss_of_a_late_delete(&migrations),
-            expected,
-            "{migrations:?}"
-        );
-    }
+    in_both_formats(|| {
+        let copy = "CREATE TABLE copy AS SELECT * FROM price";
+        let layered =
+            "ALTER TABLE price RENAME TO cost; CREATE VIEW live AS SELECT * FROM main.cost;
+            CREATE VIEW price AS SELECT * FROM live";
+        let turned = "CREATE TABLE copy AS SELECT * FROM cost; DROP VIEW live; CREATE VIEW live AS SELECT * FROM copy";
+        let aliased = "ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT *, amount AS cost FROM copy";
+        for (migrations, expected) in [
+            ([layered, turned], Some(Loss::SchemaChanged)),
+            ([copy, aliased], Some(Loss::SchemaChanged)),
+            ([copy, layered], lost_now()),
+        ] {
+            assert_eq!(
+                loss_of_a_late_delete(&migrations),
+                expected,
+                "{migrations:?}"
+            );
+        }
+    });
 }
 
 fn loss_of_a_late_delete(migrations: &[&str]) -> Option<Loss> {
-    let mut member = Member::new(PRICES);
+    let mut member = member_of(PRICES);
     member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
     let entry = member.device.make("DELETE FROM price");
     migrations.iter().for_each(|ddl| member.migrate(ddl));
@@ -740,67 +839,72 @@ fn loss_of_a_late_delete(migrations: &[&str]) -> Option<Loss> {
 
 #[test]
 fn a_late_delete_loses_if_the_view_with_its_tables_name_shows_both_the_table_and_a_copy() {
-    let copy = "CREATE TABLE copy AS SELECT * FROM price";
-    for view in [
-        "SELECT id FROM cost UNION SELECT id FROM copy",
-        "SELECT copy.* FROM cost, copy",
-        "SELECT * FROM copy WHERE id NOT IN (SELECT id FROM cost WHERE 0)",
-        "WITH cost AS (SELECT * FROM copy) SELECT * FROM cost",
-    ] {
-        let rename = format!("ALTER TABLE price RENAME TO cost; CREATE VIEW price AS {view}");
-        let loss = loss_of_a_late_delete(&[copy, &rename]);
-        assert_eq!(loss, Some(Loss::SchemaChanged), "{view}");
-    }
+    in_both_formats(|| {
+        let copy = "CREATE TABLE copy AS SELECT * FROM price";
+        for view in [
+            "SELECT id FROM cost UNION SELECT id FROM copy",
+            "SELECT copy.* FROM cost, copy",
+            "SELECT * FROM copy WHERE id NOT IN (SELECT id FROM cost WHERE 0)",
+            "WITH cost AS (SELECT * FROM copy) SELECT * FROM cost",
+        ] {
+            let rename = format!("ALTER TABLE price RENAME TO cost; CREATE VIEW price AS {view}");
+            let loss = loss_of_a_late_delete(&[copy, &rename]);
+            assert_eq!(loss, Some(Loss::SchemaChanged), "{view}");
+        }
+    });
 }
 
 #[test]
 fn a_late_delete_loses_if_the_view_with_its_tables_name_is_older_than_the_copy_that_it_shows() {
-    let routes = [
-        [
-            "CREATE TABLE copy (id TEXT PRIMARY KEY); ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT * FROM copy",
-            "INSERT INTO copy SELECT id FROM cost",
-        ],
-        [
-            "ALTER TABLE price RENAME TO cost; CREATE VIEW live AS SELECT * FROM cost; CREATE VIEW price AS SELECT * FROM live",
-            "DROP VIEW live; CREATE TABLE live AS SELECT * FROM cost",
-        ],
-    ];
-    for migrations in routes {
-        let loss = loss_of_a_late_delete(&migrations);
-        assert_eq!(loss, Some(Loss::SchemaChanged), "{migrations:?}");
-    }
+    in_both_formats(|| {
+        let routes = [
+            [
+                "CREATE TABLE copy (id TEXT PRIMARY KEY); ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT * FROM copy",
+                "INSERT INTO copy SELECT id FROM cost",
+            ],
+            [
+                "ALTER TABLE price RENAME TO cost; CREATE VIEW live AS SELECT * FROM cost; CREATE VIEW price AS SELECT * FROM live",
+                "DROP VIEW live; CREATE TABLE live AS SELECT * FROM cost",
+            ],
+        ];
+        for migrations in routes {
+            let loss = loss_of_a_late_delete(&migrations);
+            assert_eq!(loss, Some(Loss::SchemaChanged), "{migrations:?}");
+        }
+    });
 }
 
 #[test]
 fn a_late_delete_loses_if_a_copy_of_its_row_has_got_its_key_by_an_update() {
-    let loss = loss_of_a_late_delete(&[
-        "CREATE TABLE copy AS SELECT * FROM price; DELETE FROM price",
-        "INSERT INTO price (id) VALUES (''); UPDATE price SET id = (SELECT upper(id) FROM copy)",
-    ]);
-    assert_eq!(loss, Some(Loss::SchemaChanged));
+    in_both_formats(|| {
+        let loss = loss_of_a_late_delete(&[
+            "CREATE TABLE copy AS SELECT * FROM price; DELETE FROM price",
+            "INSERT INTO price (id) VALUES (''); UPDATE price SET id = (SELECT upper(id) FROM copy)",
+        ]);
+        assert_eq!(loss, Some(Loss::SchemaChanged));
+    });
 }
 
 #[test]
 fn a_late_delete_applies_if_its_row_is_still_the_one_that_apps_see() {
-    let backup = "CREATE TABLE backup AS SELECT * FROM price";
-    let routes: [&[&str]; 3] = [
-        &[backup, "DELETE FROM price WHERE amount < 0"],
-        &[
-            "INSERT INTO price (id) SELECT rate FROM exchange WHERE 0",
-            "DELETE FROM price WHERE 0",
-            backup,
-        ],
-        &[
-            backup,
-            "ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT * FROM cost",
-        ],
-    ];
-    for migrations in routes {
-        assert_eq!(
-            after_missing("DELETE FROM price", migrations),
-            (None, String::new())
-        );
-    }
+    in_both_formats(|| {
+        let backup = "CREATE TABLE backup AS SELECT * FROM price";
+        let routes: [&[&str]; 3] = [
+            &[backup, "DELETE FROM price WHERE amount < 0"],
+            &[
+                "INSERT INTO price (id) SELECT rate FROM exchange WHERE 0",
+                "DELETE FROM price WHERE 0",
+                backup,
+            ],
+            &[
+                backup,
+                "ALTER TABLE price RENAME TO cost; CREATE VIEW price AS SELECT * FROM cost",
+            ],
+        ];
+        for (migrations, loss) in routes.into_iter().zip([None, lost_now(), lost_now()]) {
+            assert_eq!(loss_of_a_late_delete(migrations), loss);
+        }
+    });
 }
 
 #[test]
@@ -816,7 +920,7 @@ fn a_migrations_new_keys_follow_those_that_its_statement_gives() {
         ("('0.1e1', 'a'), (NULL, 'b')", "1 2"),
     ] {
         for verb in ["INSERT", "INSERT OR IGNORE", "REPLACE"] {
-            let mut member = Member::new(SUPPLIES);
+            let mut member = member_of(SUPPLIES);
             member.migrate(&format!("{verb} INTO supply VALUES {rows}"));
             let keys = member.device.read("SELECT id FROM supply ORDER BY name");
             assert_eq!(keys.join(" "), expected, "{verb} {rows}");
@@ -829,8 +933,9 @@ const SUPPLIES: &str = "CREATE TABLE supply (id INTEGER PRIMARY KEY AUTOINCREMEN
 /// Logs have such migrations, and must replay to the rows that their readers have.
 #[test]
 fn a_migration_that_is_revised_only_once_keeps_its_keys_and_its_verdicts() {
+    FORMAT.set(StoreFormat::SIX);
     use circlestore_protocol::{Identity, Migration, MigrationTerms};
-    let mut device = Member::new(&format!("{PRICES}; {SUPPLIES}")).device;
+    let mut device = member_of(&format!("{PRICES}; {SUPPLIES}")).device;
     device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
     let late = device.make("DELETE FROM price");
     let terms = MigrationTerms::Chained {
@@ -860,51 +965,56 @@ const DROP_NOTES: &str = "ALTER TABLE shift DROP note";
 
 #[test]
 fn a_late_value_is_kept_if_the_column_that_it_moved_to_has_been_dropped_too() {
-    let at_once = format!("{MOVE_REMARKS}; {DROP_NOTES}");
-    let columns = "day TEXT PRIMARY KEY, nurse TEXT NOT NULL, remark TEXT";
-    let after_a_rebuild = rebuilt("shift", columns, "*") + "ALTER TABLE shift DROP remark";
-    for migrations in [
-        &[MOVE_REMARKS, DROP_NOTES][..],
-        &[&at_once],
-        &[&after_a_rebuild],
-    ] {
-        for sql in [
-            "UPDATE shift SET remark = 'ill'",
-            "UPDATE shift SET remark = 'ill', nurse = 'bea'",
-            "INSERT INTO shift VALUES ('monday', 'bea', 'ill')",
+    in_both_formats(|| {
+        let at_once = format!("{MOVE_REMARKS}; {DROP_NOTES}");
+        let columns = "day TEXT PRIMARY KEY, nurse TEXT NOT NULL, remark TEXT";
+        let after_a_rebuild = rebuilt("shift", columns, "*") + "ALTER TABLE shift DROP remark";
+        for migrations in [
+            &[MOVE_REMARKS, DROP_NOTES][..],
+            &[&at_once],
+            &[&after_a_rebuild],
         ] {
-            let mut member = shifts();
-            let late = (member.device).make(&format!("{sql}; UPDATE tally SET shifts = 1"));
-            migrations.iter().for_each(|ddl| member.migrate(ddl));
-            assert_eq!(member.fold(&late), None);
-            assert_eq!(member.device.read("SELECT shifts FROM tally"), ["1"]);
-            let conflicts = member.device.conflicts();
-            assert!(
-                matches!(&conflicts[..], [it] if it.starts_with("ColumnDropped") && it.to_lowercase().contains("ill")),
-                "{sql} after {migrations:?}: {conflicts:?}"
-            );
-            member.assert_a_newcomer_agrees();
+            for sql in [
+                "UPDATE shift SET remark = 'ill'",
+                "UPDATE shift SET remark = 'ill', nurse = 'bea'",
+                "INSERT INTO shift VALUES ('monday', 'bea', 'ill')",
+            ] {
+                let mut member = shifts();
+                let late = (member.device).make(&format!("{sql}; UPDATE tally SET shifts = 1"));
+                migrations.iter().for_each(|ddl| member.migrate(ddl));
+                assert_eq!(member.fold(&late), None);
+                assert_eq!(member.device.read("SELECT shifts FROM tally"), ["1"]);
+                let conflicts = member.device.conflicts();
+                assert!(
+                    matches!(&conflicts[..], [it] if it.starts_with("ColumnDropped") && it.to_lowercase().contains("ill")),
+                    "{sql} after {migrations:?}: {conflicts:?}"
+                );
+                member.assert_a_newcomer_agrees();
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn a_late_value_that_has_only_passed_through_a_dropped_column_leaves_no_conflict() {
-    let back =
-        format!("ALTER TABLE shift ADD memo TEXT; UPDATE shift SET memo = note; {DROP_NOTES}");
-    let at_once = format!("{MOVE_REMARKS}; {back}");
-    for migrations in [&[MOVE_REMARKS, &*back][..], &[&*at_once][..]] {
-        let mut member = shifts();
-        let late = member.device.make("UPDATE shift SET remark = 'ill'");
-        migrations.iter().for_each(|ddl| member.migrate(ddl));
-        assert_eq!(member.fold(&late), None);
-        assert_eq!(member.device.read("SELECT memo FROM shift"), ["ILL"]);
-        assert_eq!(member.device.conflicts(), [""; 0]);
-    }
+    in_both_formats(|| {
+        let back =
+            format!("ALTER TABLE shift ADD memo TEXT; UPDATE shift SET memo = note; {DROP_NOTES}");
+        let at_once = format!("{MOVE_REMARKS}; {back}");
+        for migrations in [&[MOVE_REMARKS, &*back][..], &[&*at_once][..]] {
+            let mut member = shifts();
+            let late = member.device.make("UPDATE shift SET remark = 'ill'");
+            migrations.iter().for_each(|ddl| member.migrate(ddl));
+            assert_eq!(member.fold(&late), None);
+            assert_eq!(member.device.read("SELECT memo FROM shift"), ["ILL"]);
+            assert_eq!(member.device.conflicts(), [""; 0]);
+        }
+    });
 }
 
 #[test]
 fn a_late_value_keeps_its_verdict_after_a_drop_that_is_revised_only_twice() {
+    FORMAT.set(StoreFormat::SIX);
     use circlestore_protocol::{Identity, Migration, MigrationTerms};
     let mut device = shifts().device;
     let late = device.make("UPDATE shift SET remark = 'ill'");
@@ -922,4 +1032,82 @@ fn a_late_value_keeps_its_verdict_after_a_drop_that_is_revised_only_twice() {
         device.rows.originals().keep_original(&signed).unwrap();
     }
     assert_eq!(device.loss(&late), Some(Loss::Malformed));
+}
+
+/// What a write to one dose comes to, with a rival's before the migration and another after it. `is_exact` says whether
+/// its device has read the first, or has only loaded what there was afterwards.
+fn dose_after(
+    late: &str,
+    [before, ddl, after]: [&str; 3],
+    is_exact: bool,
+) -> (Option<Loss>, String) {
+    let mut member = member_of(
+        "CREATE TABLE dose (id TEXT PRIMARY KEY, amount INTEGER, unit TEXT, remark TEXT)",
+    );
+    member.write("INSERT INTO dose VALUES ('d', 5, 'mg', NULL)");
+    let set = |it| format!("UPDATE dose SET {it}");
+    let mut entry = member.device.make(&set(late));
+    if !before.is_empty() {
+        member.write(&set(before));
+    }
+    if is_exact {
+        entry = member.device.make(&set(late));
+    }
+    member.migrate(ddl);
+    let entry = (member.device).converted_at(&entry, is_exact.then_some(member.device.position));
+    if !after.is_empty() {
+        member.write(&set(after));
+    }
+    (
+        member.fold(&entry),
+        member.device.read("SELECT * FROM dose").concat(),
+    )
+}
+
+#[test]
+fn a_late_update_is_converted_with_the_rest_of_its_row_unless_that_has_changed() {
+    let ddl = "UPDATE dose SET amount = amount * 1000, unit = 'mg' WHERE unit = 'g'";
+    let lost = Some(Loss::SchemaChanged);
+    for (before, after, is_exact, loss, row) in [
+        ("", "", true, None, "d|5000|mg|null"),
+        ("amount = 6", "remark = 'x'", true, None, "d|6000|mg|x"),
+        ("", "amount = 7", true, lost, "d|7|mg|null"),
+        ("", "unit = 'ml'", true, lost, "d|5|ml|null"),
+        // The row afterwards does not show what the migration has met.
+        ("", "", false, lost, "d|5|mg|null"),
+    ] {
+        let outcome = dose_after("unit = 'g'", [before, ddl, after], is_exact);
+        assert_eq!(outcome, (loss, row.into()), "{before}, {after}");
+    }
+    let both = dose_after("amount = 2, unit = 'g'", ["", ddl, ""], false);
+    assert_eq!(both, (None, "d|2000|mg|null".into()));
+}
+
+#[test]
+fn a_late_update_does_not_take_back_a_newer_value_of_a_column_that_was_made_from_its_own() {
+    let ddl = "ALTER TABLE dose ADD is_large INTEGER; UPDATE dose SET is_large = amount > 9 AND unit = 'mg'";
+    let lost = Some(Loss::SchemaChanged);
+    for is_exact in [true, false] {
+        let outcome = |late, after| dose_after(late, ["", ddl, after], is_exact);
+        assert_eq!(outcome("amount = 10", ""), (None, "d|10|mg|null|1".into()));
+        assert_eq!(
+            outcome("amount = 6", "is_large = 1"),
+            (lost, "d|5|mg|null|1".into())
+        );
+        assert_eq!(
+            outcome("remark = 'x'", "is_large = 1"),
+            (None, "d|5|mg|x|1".into())
+        );
+    }
+}
+
+#[test]
+fn a_reader_converts_no_write() {
+    let mut member = member_of(PRICES);
+    member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+    let late = member.device.make(REPRICE);
+    member.migrate("UPDATE price SET amount = amount * 100");
+    assert_eq!(member.device.loss(&late), Some(Loss::SchemaChanged));
+    let kept = r#"SchemaChanged|price|{"id":"tea","amount":7}"#;
+    assert_eq!(member.device.conflicts(), [kept]);
 }

@@ -90,6 +90,7 @@ fn a_default_that_the_checker_accepts_reads_the_same_in_older_and_newer_rows() {
             .migrate_with(device.position, &ddl, true)
             .unwrap_or_else(|error| panic!("{ddl}: {error}"));
         if outcome.is_ok() {
+            let offline = device.converted(&offline);
             assert_eq!(device.loss(&offline), None, "{ddl}");
             device.write("INSERT INTO t (id) VALUES (3)");
             let rows = device.read("SELECT x FROM t");

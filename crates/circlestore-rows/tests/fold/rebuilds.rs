@@ -45,6 +45,7 @@ impl Witness {
     }
 
     fn fold(&mut self, entry: Entry) -> Option<Loss> {
+        let entry = self.device.converted(&entry);
         let loss = self.device.loss(&entry);
         self.log.push(Ok(entry));
         loss
@@ -150,7 +151,9 @@ fn each_tools_way_of_rebuilding_a_referenced_table_keeps_its_rows_and_its_childr
         let call = witness.device.make("UPDATE client SET calls = calls + 1 WHERE id = 'c1'");
         witness.fold(call);
         assert_eq!(witness.fold(late), None);
-        assert_eq!(witness.fold(nameless), Some(Loss::UniqueTaken));
+        // A table without a key numbers its rows, so a copy to one is not run on a single row.
+let loss = if ddl.contains("AS SELECT") { Loss::SchemaChanged } else { Loss::UniqueTaken };
+assert_eq!(witness.fold(nameless), Some(loss), "{ddl}");
         let device = &mut witness.device;
         let rows = ["c1|6|Ada|10", "c2|2|Anon|20", "c3|3|Cy|30"];
         assert_eq!(device.read("SELECT * FROM client ORDER BY id"), rows, "{ddl}");
@@ -300,7 +303,7 @@ fn a_late_write_is_converted_as_if_it_had_come_before_the_migration() {
 }
 
 #[test]
-fn a_spanning_write_that_a_new_rule_overtakes_applies_and_its_circles_part_is_set_aside() {
+fn a_spanning_write_that_a_new_rule_overtakes_loses_whole() {
     let mut witness = Witness::new();
     let note = "INSERT INTO note VALUES ($A, 'n3', NULL, 'Bad', -5)";
     let spanning = witness
@@ -312,14 +315,24 @@ fn a_spanning_write_that_a_new_rule_overtakes_applies_and_its_circles_part_is_se
         "title, score",
     ));
     // A writer that has seen the migration withdraws it instead.
+    let converted = witness.device.converted(&spanning);
     assert_eq!(
-        witness.device.show(&spanning).0.loss(),
+        witness.device.show(&converted).0.loss(),
         Some(Loss::CheckFailed)
     );
-    assert_eq!(witness.fold(spanning), None);
+    // A relay that takes it as it was does not split it either.
+    assert_eq!(witness.device.loss(&spanning), Some(Loss::SchemaChanged));
+    witness.log.push(Ok(spanning));
     assert_eq!(witness.fold(alone), Some(Loss::CheckFailed));
-    let kept = r#"CheckFailed|note|{"id":"n3","client":null,"title":"Bad","score":-5}"#;
-    assert_eq!(witness.device.conflicts(), [kept, kept]);
+    let kept = r#"|note|{"id":"n3","client":null,"title":"Bad","score":-5}"#;
+    let conflicts = witness.device.conflicts();
+    for error in ["SchemaChanged", "CheckFailed"] {
+        assert!(
+            conflicts.contains(&format!("{error}{kept}")),
+            "{conflicts:?}"
+        );
+    }
+    assert_eq!(witness.device.read("SELECT min(fee) FROM client"), ["10"]);
     witness.assert_every_route_agrees();
 }
 

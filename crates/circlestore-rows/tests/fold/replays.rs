@@ -29,9 +29,16 @@ impl Member {
         entry
     }
 
+    /// From format 7 its writer has converted it.
     pub fn fold(&mut self, entry: &Entry) -> Option<Loss> {
-        self.log.push(Ok(entry.clone()));
-        self.device.loss(entry)
+        let rules = self.device.rows.rules_at(self.device.position.next());
+        let entry = match rules.unwrap().writers_convert_late_writes {
+            true => self.device.converted(entry),
+            false => entry.clone(),
+        };
+        let loss = self.device.loss(&entry);
+        self.log.push(Ok(entry));
+        loss
     }
 
     pub fn migrate(&mut self, ddl: &str) {

@@ -289,6 +289,10 @@ fn a_rule_that_overtakes_a_spanning_write_sets_its_circles_part_aside() {
     let both = "INSERT INTO patient (id) VALUES ('q'); UPDATE note SET body = 'late'";
     let late = device.unchecked(BEN, both);
     device.migrate("ALTER TABLE note SET RULES /* write: append */");
+    assert_eq!(device.show(&late).0.loss(), Some(Loss::SchemaChanged));
+    // Only in format 6 could its store part apply.
+    let formats = [(Position::START, circlestore_protocol::StoreFormat::SIX)];
+    device.rows.set_formats(&formats).unwrap();
     assert_eq!(device.loss(&late), None);
     assert_eq!(device.read("SELECT body FROM note"), ["well"]);
     assert_eq!(

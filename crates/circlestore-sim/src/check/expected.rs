@@ -187,13 +187,12 @@ impl Expected {
             oracle.is_in_format_6 = self.format_6_from.is_some_and(|from| from <= position);
         }
         let overtaken = self.overtaken_parts(write);
-        let is_late = !overtaken.is_empty();
-        let (converted, mut unconvertible) = self.rewrites.convert(write, &self.numbering);
-        unconvertible.extend(self.unmergeable_parts(write)?);
-        if converted.parts != write.parts {
-            self.events.push("late write converted");
+        let mut unconvertible = self.rewrites.unconverted_parts(write);
+        if !unconvertible.is_empty() {
+            self.events.push("late write that is not converted");
         }
-        let mut spelled_out = self.spelled_out(&converted);
+        unconvertible.extend(self.unmergeable_parts(write)?);
+        let mut spelled_out = self.spelled_out(write);
         let own_undos = self.spell_out_undos(position, &mut spelled_out);
         let write = &spelled_out;
         let rewrite = write
@@ -286,10 +285,6 @@ impl Expected {
             self.owe_stranded(position, stranded, &verdicts);
             self.owe_casualties(position, &translated, &verdicts, effect);
         }
-        if is_late && verdicts.values().all(|applied| *applied) {
-            self.events
-                .push("spanning write from before a rewrite: applied");
-        }
         self.spared += spared.len();
         for circle in spared {
             self.events
@@ -300,9 +295,9 @@ impl Expected {
     }
 
     /// The audiences in which a late insert meets a row, and would have to be merged with a value that a
-    /// migration has converted. From format 6 on such a part loses, as one with such an update does.
+    /// migration has converted. Such a part loses.
     fn unmergeable_parts(&self, write: &Opened) -> Checked<Vec<Audience>> {
-        let inserts = self.rewrites.late_inserts_under_a_rule(write);
+        let inserts = super::rewrites::inserts_that_cannot_merge(write);
         let mut audiences = Vec::new();
         for (audience, part) in self.numbering.translate(&inserts).0.parts {
             if let Some(mut part) = part.filter(|_| self.insider.is_in_format_6)
@@ -481,7 +476,7 @@ impl Expected {
             if !part.as_ref().is_none_or(is_kept) {
                 continue;
             }
-            let changes = part.as_ref().map(|it| it.changes.clone());
+            let changes = part.as_ref().map(changes_meant);
             let changes = changes.unwrap_or_default();
             let mut texts: Vec<_> = changes.iter().map(texts_of).collect();
             if !is_spared {
@@ -578,6 +573,16 @@ fn texts_of(change: &RowChange) -> Vec<String> {
         .filter_map(Value::as_text)
         .map(str::to_owned)
         .collect()
+}
+
+/// What a part's conflicts are to keep. The story of late writes checks that a retry of them does what its author did.
+fn changes_meant(part: &OpenedPart) -> Vec<RowChange> {
+    let additions = &part.terms.additions;
+    let own = (0..)
+        .zip(&part.changes)
+        .filter(|it| !additions.implied.contains(&it.0));
+    let meant = additions.meant.iter().map(|it| &it.0);
+    own.map(|it| it.1).chain(meant).cloned().collect()
 }
 
 /// A circle row's texts, after its audience.

@@ -71,7 +71,6 @@ struct Applied {
 struct Converted {
     column: usize,
     place_in_inserts: usize,
-    has_a_merge_rule: bool,
 }
 
 impl ModelRewrites {
@@ -84,10 +83,9 @@ impl ModelRewrites {
             position,
             table,
             is_in_circles: numbered.table.in_circles,
-            converted: converted.map(|(column, it)| Converted {
+            converted: converted.map(|(column, _)| Converted {
                 column,
                 place_in_inserts: numbered.place_in_inserts(column),
-                has_a_merge_rule: it.name.starts_with("total") || it.name.starts_with("first_"),
             }),
         });
     }
@@ -98,49 +96,20 @@ impl ModelRewrites {
     }
 
     pub fn has_overtaken(&self, part: &OpenedPart) -> bool {
-        let restores = matches!(part.terms.purpose, WritePurpose::Restore(Some(_)));
-        (restores || !part.changes.is_empty())
-            && self.missed_by(part).iter().any(|it| it.is_in_circles)
+        changes_rows(part) && self.missed_by(part).iter().any(|it| it.is_in_circles)
     }
 
-    /// The write with the values that it would have had after the rewrites that it missed, and the
-    /// audiences whose parts cannot be converted.
-    pub fn convert(&self, write: &Opened, numbering: &Numbering) -> (Opened, BTreeSet<Audience>) {
-        let (mut converted, mut unconvertible) = (write.clone(), BTreeSet::new());
-        for (&audience, part) in &mut converted.parts {
-            let Some(part) = part else { continue };
-            for applied in self.missed_by(part) {
-                let has_updated = applied.convert(&mut part.changes);
-                let is_kept = |column: usize| {
-                    let table = numbering.numbered(applied.table);
-                    table.is_some_and(|it| it.kept_columns().any(|(number, _)| number == column))
-                };
-                let mut converted = applied.converted.iter();
-                if has_updated && converted.any(|it| it.has_a_merge_rule && is_kept(it.column)) {
-                    unconvertible.insert(audience);
-                }
-            }
-        }
-        (converted, unconvertible)
-    }
-
-    /// The write with only those of its inserts that have missed a conversion of a column with a merge
-    /// rule.
-    pub fn late_inserts_under_a_rule(&self, write: &Opened) -> Opened {
-        let mut only_those = write.clone();
-        for part in only_those.parts.values_mut().flatten() {
-            let missed = self.missed_by(part).iter();
-            let ruled = missed.filter(|it| it.converted.iter().any(|it| it.has_a_merge_rule));
-            let tables: Vec<_> = ruled.map(|it| it.table).collect();
-            let is_one = |it: &&RowChange| {
-                matches!(it, RowChange::Insert { .. }) && tables.contains(&it.table().0.into())
+    /// The audiences whose parts have missed a rewrite that counts for them. Only a writer converts, so those lose.
+    pub fn unconverted_parts(&self, write: &Opened) -> BTreeSet<Audience> {
+        let is_late = |audience: Audience, part: &OpenedPart| {
+            let counts = |it: &Applied| {
+                audience == Audience::Store || it.is_in_circles || it.converted.is_some()
             };
-            *part = OpenedPart {
-                changes: part.changes.iter().filter(is_one).cloned().collect(),
-                ..OpenedPart::default()
-            };
-        }
-        only_those
+            changes_rows(part) && self.missed_by(part).iter().any(counts)
+        };
+        let parts = write.parts.iter();
+        let late = parts.filter(|(of, part)| part.as_ref().is_some_and(|it| is_late(**of, it)));
+        late.map(|(audience, _)| *audience).collect()
     }
 
     /// Converts the inserts of rows that were written down at `position`.
@@ -152,10 +121,9 @@ impl ModelRewrites {
 }
 
 impl Applied {
-    /// Returns whether any of the changes updates the converted column.
-    fn convert(&self, changes: &mut [RowChange]) -> bool {
-        let (Some(converted), mut has_updated) = (&self.converted, false) else {
-            return false;
+    fn convert(&self, changes: &mut [RowChange]) {
+        let Some(converted) = &self.converted else {
+            return;
         };
         for change in changes
             .iter_mut()
@@ -165,7 +133,6 @@ impl Applied {
                 RowChange::Insert { values, .. } => values.get_mut(converted.place_in_inserts),
                 RowChange::Update { values, .. } => {
                     let written = values.iter_mut().find(|it| it.0 == converted.column);
-                    has_updated |= written.is_some();
                     written.map(|it| &mut it.1)
                 }
                 RowChange::Delete { .. } => None,
@@ -174,8 +141,27 @@ impl Applied {
                 *number += 1;
             }
         }
-        has_updated
     }
+}
+
+fn changes_rows(part: &OpenedPart) -> bool {
+    matches!(part.terms.purpose, WritePurpose::Restore(Some(_))) || !part.changes.is_empty()
+}
+
+/// The write with only those of its inserts that expect to meet no row, since a migration has converted a value that would
+/// be merged.
+pub fn inserts_that_cannot_merge(write: &Opened) -> Opened {
+    let mut only_those = write.clone();
+    for part in only_those.parts.values_mut().flatten() {
+        let changes = part.changes.iter().zip(&part.terms.additions.expected);
+        let those =
+            changes.filter(|it| matches!(it.0, RowChange::Insert { .. }) && !it.1.is_empty());
+        *part = OpenedPart {
+            changes: those.map(|it| it.0.clone()).collect(),
+            ..OpenedPart::default()
+        };
+    }
+    only_those
 }
 
 impl Oracle {

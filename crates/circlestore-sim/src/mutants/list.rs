@@ -19,6 +19,7 @@ const EPOCHS: &str = "circlestore-protocol/src/roster/epochs.rs";
 const FOOTPRINT: &str = "circlestore-rows/src/fold/footprint.rs";
 const LANES: &str = "circlestore/src/storage/lanes.rs";
 const LATE: &str = "circlestore-rows/src/fold/late.rs";
+const LATE_WRITES: &str = "circlestore-rows/src/capture/late_writes.rs";
 const REWRITING: &str = "circlestore-rows/src/fold/rewriting.rs";
 const OUTBOUND: &str = "circlestore/src/sync/send/outbound.rs";
 const PERMISSION: &str = "circlestore-rows/src/fold/permission.rs";
@@ -81,7 +82,26 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/local/search.rs", "if indexed == hash(", "if true || indexed == hash("),
     ]},
     Mutant { name: "late-writes-are-not-converted", breaks: Agreement, edits: &[
-        edit(LATE, "translated.to_mut().changes[index] = change;", "let _ = (index, change);"),
+        edit(LATE_WRITES, "(*change, expected) = self.note(converted);", "(_, expected) = self.note(converted);"),
+    ]},
+    Mutant { name: "readers-take-unconverted-writes", breaks: Agreement, edits: &[
+        edit(LATE, "match is_late {", "match is_late && false {"),
+    ]},
+    Mutant { name: "relays-take-unconverted-writes", breaks: Outcome, edits: &[
+        edit(ADMISSION, "folded.is_some_and(|it| it < migration)", "folded.is_some_and(|_| false)"),
+    ]},
+    Mutant { name: "converted-writes-expect-nothing", breaks: Agreement, edits: &[
+        edit(LATE_WRITES, "(converted.change, converted.expected)", "(converted.change, Read::new())"),
+    ]},
+    Mutant { name: "a-late-write-has-two-places", breaks: Agreement, edits: &[
+        edit(LATE_WRITES, "converting.is_altered && converting.is_passed_over", "false"),
+    ]},
+    Mutant { name: "late-writes-pass-joins", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/state/converting/mod.rs", "self.others.spoiled.contains(id)", "false"),
+    ]},
+    Mutant { name: "retries-write-whole-rows", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/capture/draft.rs", "let Some(rekeyed) = strict else { return Self::new(tables, edits, minted, false); };",
+            "let Some(rekeyed) = strict.filter(|_| false) else { return Self::new(tables, edits, minted, strict.is_some()); };"),
     ]},
     Mutant { name: "spanning-writes-pass-migrations", breaks: Order, edits: &[
         edit("circlestore/src/sync/send/plan/parts.rs", "(draft, &mut guards, |it|", "(draft, &mut guards.clone(), |it|"),

@@ -19,6 +19,7 @@ pub(crate) mod held_over;
 pub(crate) mod identity;
 pub(crate) mod in_use;
 mod item;
+pub(crate) mod late_writes;
 
 mod keys;
 mod lanes;

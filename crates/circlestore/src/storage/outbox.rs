@@ -96,6 +96,11 @@ impl Outbox {
         self.changed = true;
     }
 
+    /// Has the next commit find again which rows the shown writes insert.
+    pub(super) fn forget_dependencies(&mut self) {
+        self.dependencies = None;
+    }
+
     pub(super) fn committed(&mut self) {
         self.changed = false;
     }

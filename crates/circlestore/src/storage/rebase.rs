@@ -15,7 +15,7 @@ use circlestore_rows::{
     Access, Draft, FoldInput, LaterWrites, Loss, Rows, Tentative, Undo, Verdicts,
 };
 
-use super::{Database, Item, Task, directory::ShownRosters, outbox, stored_undo};
+use super::{Database, Item, Task, directory::ShownRosters, late_writes, outbox, stored_undo};
 use crate::{AudienceState, Result};
 
 /// A place before every item of the outbox.
@@ -142,6 +142,7 @@ pub(crate) fn put_writes_back(database: &mut Database, device: DeviceId) -> Resu
             count += 1;
         }
     }
+    database.overlay.last_shown_before = None;
     if count > 0 {
         let queued = database.outbox.items().len();
         tracing::trace!(count, queued, "applied undecided writes again");
@@ -209,11 +210,12 @@ fn apply_again(
     device: DeviceId,
     item: &Item,
 ) -> Result<Option<Tentative>> {
+    // Even one that is out of view is converted now, since the outcome of this replaces the rows that it was last shown on.
+    let draft = late_writes::converted_draft_of(database, item)?;
     let in_view = audiences_in_view(database, item.task.written())?;
     if matches!(&item.task, Task::Write(write) if write.is_doomed()) || in_view.is_empty() {
         return Ok(None);
     }
-    let draft = outbox::draft_of(database, item)?;
     let mut write = tentative(database, device, item.id, &draft)?;
     (write.parts).retain(|(audience, _)| in_view.contains(audience));
     let later = database.overlay.writes_after(&database.outbox, item.seq);

@@ -11,7 +11,7 @@ use circlestore_rows::{Loss, Verdicts};
 use super::{batch::ReceiveBatch, circles, inbound::Verified, rosters, sequences, verdicts};
 use crate::{
     Event, ItemState, Result, Tampering,
-    storage::{Database, Sql, outbox, rebase},
+    storage::{Database, Sql, late_writes, outbox, rebase},
     sync::{
         body::PartBody,
         connection::phase::EndReason,
@@ -327,6 +327,7 @@ fn migrate(
     write: &Write,
     migration: &Migration,
 ) -> Result<()> {
+    late_writes::prepare_for_migration(batch.database, batch.identity.id(), position)?;
     batch.take_writes_off()?;
     let (terms, rows) = (migration.terms, batch.database.rows_mut());
     let head = || {

@@ -1,4 +1,4 @@
-//! Converting a change that was made before a migration, as if it had come just before that.
+//! How readers of formats 5 and 6 convert a change that was made before a migration.
 //!
 //! Only the statements that work on each row by itself are repeated. A row is never deleted here,
 //! even if the migration would have deleted it: a write must not apply and leave nothing. Where the
@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, MigrationTerms, Position, StoreFormat};
 
-use super::{catalog::Catalog, originals::Originals, tables::Tables};
 use crate::{
     Error, Loss, Read, Result, RowChange, Value,
     merge_rule::ColumnUpdate,
     part::{brief, value_read},
     schema::{Assignment, ColumnId, Conversion, OnDelete, Output, SideEffectKind, Table, TableId},
+    state::{catalog::Catalog, originals::Originals, tables::Tables},
     value::Row,
 };
 

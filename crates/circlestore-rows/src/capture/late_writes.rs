@@ -1,0 +1,233 @@
+//! Converting this device's undecided writes, once it has read a migration that they were not made for.
+//!
+//! A write gets one of two places. Either it counts as made just before the migrations, and its values are taken
+//! through them. Or they leave its values as they are, and it counts as made just after. A write that would need both
+//! places, or has a change that [cannot be converted](crate::state::converting), stays as it is. Readers then make it lose
+//! as `SchemaChanged`.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use circlestore_protocol::{Audience, Position, limits};
+
+use super::{Draft, dependencies::Fingerprint, restore::row_of};
+use crate::{
+    Error, Loss, OpenedPart, Read, Result, RowChange, Undo, WritePurpose,
+    key::Key,
+    part::brief,
+    schema::{LATEST, TableId},
+    state::{
+        converting::{ConvertedChange, Missed, SeenRow, Since},
+        edit::RowEdit,
+        kept::Redoing,
+        tables::Tables,
+    },
+};
+
+const NOTHING: &Read = &Vec::new();
+
+/// Brings undecided writes to the present schema.
+pub struct LateWrites<'a> {
+    tables: Tables<'a>,
+}
+
+impl<'a> LateWrites<'a> {
+    pub(crate) fn new(tables: Tables<'a>) -> Self {
+        Self { tables }
+    }
+
+    /// Whether a migration has rewritten a table since the draft was made or converted.
+    pub fn is_late(&self, draft: &Draft) -> bool {
+        let schema = self.tables.catalog().schema();
+        draft.parts.iter().any(|(audience, part)| {
+            part.changes_rows() && part.terms.rewrites_seen < schema.rewrites_seen_in(*audience)
+        })
+    }
+
+    /// Whether the migration at `position` has made writes late.
+    pub fn are_made_by(&self, position: Position) -> bool {
+        let schema = self.tables.catalog().schema();
+        schema.rewrites_at(position).next().is_some()
+    }
+
+    /// The write as it is to be sent now, or `None` if it must lose. `shown` is what it did when it was last applied. If that
+    /// was on the very rows which a migration then met, `met_by` is the migration's position.
+    pub fn convert(
+        &self,
+        draft: &Draft,
+        shown: &Undo,
+        met_by: Option<Position>,
+    ) -> Result<Option<Draft>> {
+        let schema = self.tables.catalog().schema();
+        let seen = shown.edits().filter_map(|edit| {
+            let table = schema.table(edit.table)?;
+            Some((Key::primary(table, edit.old.as_ref()?), edit))
+        });
+        let mut converting = Converting {
+            tables: self.tables,
+            seen: seen.collect(),
+            met_by,
+            inserted: Vec::new(),
+            is_altered: draft.is_altered,
+            is_passed_over: false,
+        };
+        let mut draft = draft.clone();
+        for (&audience, part) in draft.parts.iter_mut().filter(|it| it.1.changes_rows()) {
+            match converting.part(audience, part) {
+                Err(Error::Rule(_)) => return Ok(None),
+                converted => converted?,
+            }
+        }
+        draft.inserted.0.extend(converting.inserted);
+        draft.is_altered = converting.is_altered;
+        let bytes: usize = draft.parts.values().map(|it| it.encode().len()).sum();
+        let has_a_place = !(converting.is_altered && converting.is_passed_over);
+        Ok((has_a_place && bytes <= limits::WRITE_BYTES).then_some(draft))
+    }
+}
+
+/// One write on its way.
+struct Converting<'a> {
+    tables: Tables<'a>,
+    /// What it did to each row that was there before it.
+    seen: BTreeMap<Key, &'a RowEdit>,
+    met_by: Option<Position>,
+    /// The rows that it now inserts into other tables.
+    inserted: Vec<Fingerprint>,
+    is_altered: bool,
+    is_passed_over: bool,
+}
+
+/// What one part has missed, table by table.
+struct MissedTables<'a> {
+    since: Since<'a>,
+    known: BTreeMap<TableId, Missed<'a>>,
+}
+
+impl<'a> MissedTables<'a> {
+    /// `None` if the table's changes stay as they are.
+    fn of(&mut self, table: TableId) -> Result<Option<&Missed<'a>>> {
+        let schema = self.since.tables.catalog().schema();
+        let unknown = || Loss::SchemaChanged.because("it was made under another schema");
+        let missed = match self.known.entry(table) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                new.insert((self.since).missed(schema.table(table).ok_or_else(unknown)?)?)
+            }
+        };
+        Ok(Some(&*missed).filter(|it| !it.is_nothing()))
+    }
+}
+
+impl Converting<'_> {
+    fn part(&mut self, audience: Audience, part: &mut OpenedPart) -> Result<()> {
+        let (tables, terms) = (self.tables, &mut part.terms);
+        let since = Since {
+            tables,
+            audience,
+            seen: terms.rewrites_seen,
+            now: LATEST,
+            is_a_verdict: false,
+        };
+        let mut all_missed = MissedTables {
+            since,
+            known: BTreeMap::new(),
+        };
+        for (index, change) in part.changes.iter_mut().enumerate() {
+            let Some(missed) = all_missed.of(change.table())? else {
+                continue;
+            };
+            let (table, row) = row_of(tables, audience, change);
+            let edit = self.seen.get(&Key::primary(table, &row)).copied();
+            let seen = edit.and_then(|it| it.old.as_ref().zip(it.new.as_ref()));
+            let seen = seen.map(|(without, with)| SeenRow {
+                without,
+                with,
+                met_by: self.met_by,
+            });
+            let read = terms.reads.get(index).unwrap_or(NOTHING);
+            let expected = terms.additions.expected.get(index).unwrap_or(NOTHING);
+            let converted = missed.convert(change, (read, expected), seen)?;
+            let is_copied = converted.change.table() != table.id;
+            if terms.strict && !matches!(change, RowChange::Insert { .. }) {
+                let read = self.strict_read(missed, read, edit)?;
+                put(&mut terms.reads, index, read);
+            }
+            let expected;
+            (*change, expected) = self.note(converted);
+            put(&mut terms.additions.expected, index, expected);
+            if is_copied {
+                let (table, row) = row_of(tables, audience, change);
+                self.inserted.push(Fingerprint::of(table, &row));
+            }
+        }
+        for (change, read) in &mut terms.additions.meant {
+            if let Some(missed) = all_missed.of(change.table())? {
+                (*change, _) = self.note(missed.convert(change, (read, NOTHING), None)?);
+            }
+        }
+        self.check_named(audience, &terms.purpose)?;
+        terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
+        Ok(())
+    }
+
+    fn note(&mut self, converted: ConvertedChange) -> (RowChange, Read) {
+        self.is_altered |= converted.is_altered;
+        self.is_passed_over |= converted.is_passed_over;
+        (converted.change, converted.expected)
+    }
+
+    /// What a strict write would have read after the migrations. It was shown, so it had read the row that it was shown on.
+    fn strict_read(
+        &self,
+        missed: &Missed<'_>,
+        read: &Read,
+        shown: Option<&RowEdit>,
+    ) -> Result<Read> {
+        let (computed, mut read) = (missed.computed_columns(), read.clone());
+        if computed.is_empty() {
+            return Ok(read);
+        }
+        let unknown =
+            || Loss::SchemaChanged.because("the row that it insists on has been converted");
+        let (table, old) =
+            (shown.and_then(|it| Some((it.table, it.old.as_ref()?)))).ok_or_else(unknown)?;
+        let (table, row) = (
+            &self.tables.catalog().schema()[table],
+            missed.convert_row(old)?,
+        );
+        for id in table
+            .changeable_columns(LATEST)
+            .filter(|id| computed.contains(id))
+        {
+            read.retain(|(column, _)| *column != id);
+            read.push((id, brief(&row[id]).into_owned()));
+        }
+        Ok(read)
+    }
+
+    /// Readers convert the conflicts that a restore names. This refuses one of which they would make something else than
+    /// a restore that was drafted now.
+    fn check_named(&self, audience: Audience, purpose: &WritePurpose) -> Result<()> {
+        let WritePurpose::Restore(Some(restored)) = purpose else {
+            return Ok(());
+        };
+        let by_readers = Redoing::Folding(LATEST, self.tables.format_at(LATEST)?);
+        for ordinals in &restored.named {
+            for conflict in self.tables.kept(audience, restored.position, ordinals)? {
+                let drafted = conflict.redo(self.tables, Redoing::Drafting)?.ok();
+                if drafted.is_none() || drafted != conflict.redo(self.tables, by_readers)?.ok() {
+                    return Err(Loss::SchemaChanged.because("it restores what cannot be converted"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Sets one of a part's reads. The list ends early where none follows.
+fn put(reads: &mut Vec<Read>, index: usize, read: Read) {
+    if index < reads.len() || !read.is_empty() {
+        reads.resize(reads.len().max(index + 1), Read::new());
+        reads[index] = read;
+    }
+}

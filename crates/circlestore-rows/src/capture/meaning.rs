@@ -1,0 +1,147 @@
+//! What the author of a strict write did, as opposed to what readers are sent.
+//!
+//! They are sent each row that a cascade deletes, each child that follows a new key, and a whole row for an update of
+//! its key. A retry of those changes would undo what others have written since. So the part also says what its
+//! conflicts are to keep if it loses: her own deletes and assignments.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{departures::Departure, key_updates::KeyUpdate};
+use crate::{
+    key::Key,
+    schema::ReferenceId,
+    state::{catalog::Catalog, edit::RowEdit},
+    value::Row,
+};
+
+/// For each row whose key a write has updated, its first key and its last.
+#[derive(Default)]
+pub(super) struct Rekeyed(Vec<(Key, Key)>);
+
+impl Rekeyed {
+    /// Follows the departures of a write, in order.
+    pub(super) fn of(catalog: &Catalog, departures: &[(Key, Departure)]) -> Self {
+        let (mut first_keys, mut left) = (BTreeMap::new(), BTreeSet::new());
+        for (key, departure) in departures {
+            let update = match departure {
+                Departure::Rekeyed(update) => Some(update),
+                Departure::Deleted => None,
+                Departure::Reached(_) | Departure::Assigned(_) => continue,
+            };
+            // A row that has a key which another has left was inserted by this write, unless it came from elsewhere.
+            let is_the_first = left.insert(key);
+            let first = first_keys
+                .remove(key)
+                .unwrap_or(is_the_first.then_some(key));
+            if let Some(update) = update {
+                let table = &catalog.schema()[update.table];
+                first_keys.insert(Key::primary(table, &update.new), first);
+            }
+        }
+        let pairs = first_keys.into_iter();
+        let pairs = pairs.filter_map(|(last, first)| Some((first?.clone(), last)));
+        Self(pairs.filter(|(first, last)| first != last).collect())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Meaning {
+    /// The rows whose changes are not hers as they stand.
+    pub(super) implied: BTreeSet<Key>,
+    /// What she did to those. A row's old and new keys may differ.
+    pub(super) meant: Vec<RowEdit>,
+}
+
+impl Meaning {
+    /// `deleted` has the rows that were deleted before cascades were spelled out.
+    pub(super) fn of(
+        catalog: &Catalog,
+        edits: &[RowEdit],
+        deleted: &BTreeSet<Key>,
+        Rekeyed(rekeyed): &Rekeyed,
+    ) -> Self {
+        let key_of =
+            |edit: &RowEdit| Some(Key::primary(&catalog.schema()[edit.table], edit.row()?));
+        let by_key: BTreeMap<_, _> =
+            (edits.iter().filter_map(|it| Some((key_of(it)?, it)))).collect();
+        let (mut meaning, mut updates) = (Self::default(), Vec::new());
+        let (mut firsts, mut lasts) = (BTreeSet::new(), BTreeSet::new());
+        for (first, last) in rekeyed {
+            if let (Some(from), Some(to)) = (by_key.get(first), by_key.get(last))
+                && let (Some(old), Some(new)) = (from.old.clone(), to.new.clone())
+            {
+                let table = from.table;
+                updates.push(KeyUpdate { table, old, new });
+                firsts.insert(first);
+                lasts.insert(last);
+            }
+        }
+        let actions = Actions::of(catalog, &updates);
+        for update in &updates {
+            let new = actions.take_back(&update.old, &update.new, update.table);
+            meaning.meant.push(RowEdit {
+                table: update.table,
+                old: Some(update.old.clone()),
+                new: Some(new),
+            });
+        }
+        for (key, &edit) in &by_key {
+            let (has_left, has_come) = (firsts.contains(key), lasts.contains(key));
+            let (old, new) = match (&edit.old, &edit.new) {
+                (old, new) if has_left || has_come => (
+                    old.clone().filter(|_| !has_left),
+                    new.clone().filter(|_| !has_come),
+                ),
+                (Some(_), None) if !deleted.contains(key) => (None, None),
+                (Some(old), Some(new)) => match actions.take_back(old, new, edit.table) {
+                    own if own == *new => continue,
+                    own => (Some(old.clone()), Some(own)),
+                },
+                _ => continue,
+            };
+            let table = edit.table;
+            meaning.implied.insert(key.clone());
+            meaning.meant.push(RowEdit { table, old, new });
+        }
+        meaning.meant.retain(|it| it.old != it.new);
+        meaning
+    }
+}
+
+/// The updates of keys, by each reference and value that children may have followed.
+struct Actions<'a> {
+    catalog: &'a Catalog,
+    updates: BTreeMap<(ReferenceId, Key), &'a KeyUpdate>,
+}
+
+impl<'a> Actions<'a> {
+    fn of(catalog: &'a Catalog, updates: &'a [KeyUpdate]) -> Self {
+        let links = updates.iter().flat_map(|update| {
+            update.references(catalog).map(move |(id, reference)| {
+                let value = Key::of(update.table, &reference.parent_columns, &update.old);
+                ((id, value), update)
+            })
+        });
+        Self {
+            catalog,
+            updates: links.collect(),
+        }
+    }
+
+    /// A row as it would be if no ON UPDATE action had run on it.
+    fn take_back(&self, old: &Row, new: &Row, table: crate::schema::TableId) -> Row {
+        let mut own = new.clone();
+        for (id, reference) in self.catalog.schema()[table].references_with_ids() {
+            let link = reference
+                .values(old)
+                .map(|it| (id, Key::referenced(reference, &it)));
+            let update = link.and_then(|it| self.updates.get(&it));
+            if let Some(values) = update.and_then(|it| it.values_for_children(reference))
+                && reference.columns.iter().map(|&id| &new[id]).eq(&values)
+            {
+                (reference.columns.iter()).for_each(|&id| own[id] = old[id].clone());
+            }
+        }
+        own
+    }
+}

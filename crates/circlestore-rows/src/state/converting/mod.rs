@@ -1,0 +1,325 @@
+//! Taking a change through the migrations that have come since it was made.
+//!
+//! The statements that work on each row by itself are run again on the change's row. Any other statement cannot be, so
+//! a change is refused if such a statement may have given its columns another meaning or another place.
+//!
+//! A device does this to its own [late writes](crate::capture::late_writes), and to the conflicts that it restores.
+//! Readers do it only to the rows that a restore names. So that much is part of a verdict, and the rest can be mended
+//! without a new format.
+
+mod updates;
+mod whole_rows;
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, Position};
+
+use super::{catalog::Catalog, tables::Tables};
+use crate::{
+    Error, Loss, Read, Result, RowChange, Value,
+    schema::{Assignment, ColumnId, Conversion, OnDelete, Output, SideEffectKind, Table, TableId},
+    value::Row,
+};
+
+pub(crate) use updates::SeenRow;
+
+/// The migrations to take a change through.
+#[derive(Clone, Copy)]
+pub(crate) struct Since<'a> {
+    pub(crate) tables: Tables<'a>,
+    pub(crate) audience: Audience,
+    /// How many rewrites its author had seen.
+    pub(crate) seen: u32,
+    /// Where it is to be folded.
+    pub(crate) now: Position,
+    /// Whether every reader must come to the same result. Devices may differ in what they have recorded of the side
+    /// effects of a migration from before format 7, so those are then left out.
+    pub(crate) is_a_verdict: bool,
+}
+
+/// What those migrations have done to one table.
+pub(crate) struct Missed<'a> {
+    since: Since<'a>,
+    catalog: &'a Catalog,
+    table: &'a Table,
+    /// `now`, or the last position before the table's rows were copied to one with another key.
+    until: Position,
+    steps: Vec<Step<'a>>,
+    copy: Option<(TableId, Step<'a>)>,
+    others: OtherStatements,
+}
+
+/// One migration's statements that work on each row by itself.
+struct Step<'a> {
+    /// What the catalog knows its converter by.
+    index: usize,
+    position: Position,
+    conversion: &'a Conversion,
+}
+
+/// What the statements that cannot be run on one row have done.
+#[derive(Default)]
+struct OtherStatements {
+    /// `None` if they have not looked at the table at all.
+    read: Option<BTreeSet<ColumnId>>,
+    /// The columns whose values may now mean something else, or be kept somewhere else.
+    spoiled: BTreeSet<ColumnId>,
+    /// The columns whose NULLs they have filled.
+    filled: BTreeSet<ColumnId>,
+    has_deleted: bool,
+    /// Whether a key may now find another row, or only the original of a copy that apps use in its place.
+    has_replaced_rows: bool,
+}
+
+/// A change under the present schema.
+pub(crate) struct ConvertedChange {
+    pub(crate) change: RowChange,
+    /// The values that its row must still have.
+    pub(crate) expected: Read,
+    /// Whether it has other values than it had. Its place is then before the migrations.
+    pub(crate) is_altered: bool,
+    /// Whether a statement would have had another outcome with it, and has not been run again. Its place is then
+    /// after the migrations.
+    pub(crate) is_passed_over: bool,
+}
+
+impl<'a> Since<'a> {
+    pub(crate) fn missed(self, table: &'a Table) -> Result<Missed<'a>> {
+        let catalog = self.tables.catalog();
+        let schema = catalog.schema();
+        let (mut effects, mut copy) = (Vec::new(), None);
+        for (index, effect) in schema.side_effects_missed(table.id, (self.seen, self.now)) {
+            let position = effect.position;
+            if self.is_a_verdict && !self.tables.rules_at(position)?.writers_convert_late_writes {
+                continue;
+            }
+            match &effect.kind {
+                SideEffectKind::Copied { into, conversion } => {
+                    let step = Step {
+                        index: schema.rewrites().len() + index,
+                        position,
+                        conversion,
+                    };
+                    copy = Some((*into, step));
+                }
+                kind => effects.push(kind),
+            }
+        }
+        let rewrites = schema.rewrites_missed(self.seen, self.now);
+        let steps = (rewrites.filter(|(_, it)| it.table == table.id)).filter_map(|(index, it)| {
+            Some(Step {
+                index,
+                position: it.position,
+                conversion: it.conversion.as_ref()?,
+            })
+        });
+        let mut missed = Missed {
+            since: self,
+            catalog,
+            table,
+            until: (copy.as_ref()).map_or(self.now, |(_, it)| Position(it.position.0 - 1)),
+            steps: steps.collect(),
+            copy,
+            others: OtherStatements::default(),
+        };
+        missed.others = missed.judge(&effects);
+        Ok(missed)
+    }
+}
+
+impl Missed<'_> {
+    /// Whether every change to the table stays as it is, and has a place both before and after the migrations.
+    pub(crate) fn is_nothing(&self) -> bool {
+        let others = &self.others;
+        self.steps.is_empty()
+            && self.copy.is_none()
+            && others.read.is_none()
+            && others.spoiled.is_empty()
+            && others.filled.is_empty()
+            && !others.has_deleted
+            && !others.has_replaced_rows
+    }
+
+    /// Whether a migration has made other values out of this column's.
+    pub(crate) fn has_drawn_on(&self, id: ColumnId) -> bool {
+        let mut copy = self.copy.iter().map(|(_, step)| step.conversion);
+        (self.outputs()).any(|it| it.other_inputs().any(|it| it == id))
+            || copy.any(|it| it.inputs.contains(&id))
+            || self.is_read(id)
+    }
+
+    /// Fails as `SchemaChanged` if the outcome would be a guess. `read` is what its author read, and `expected` what an
+    /// earlier conversion has made it expect.
+    pub(crate) fn convert(
+        &self,
+        change: &RowChange,
+        (read, expected): (&Read, &Read),
+        seen: Option<SeenRow<'_>>,
+    ) -> Result<ConvertedChange> {
+        let is_copied = self.copy.is_some() && !matches!(change, RowChange::Insert { .. });
+        if self.others.has_replaced_rows || is_copied {
+            return Err(Loss::SchemaChanged.because(format!(
+                "a migration has taken the rows of {} elsewhere",
+                self.table.name_at(self.until)
+            )));
+        }
+        let as_it_is = |is_passed_over| ConvertedChange {
+            change: change.clone(),
+            expected: Read::new(),
+            is_altered: false,
+            is_passed_over,
+        };
+        match change {
+            // No statement has read it, so it was meant to go. Readers keep the change as a conflict.
+            _ if self.table.past.is_dropped_at(self.until) => Ok(as_it_is(false)),
+            RowChange::Insert { values, .. } => self.convert_insert(values, expected),
+            RowChange::Update { key, values, .. } => {
+                self.convert_update((key, values), (read, expected), seen)
+            }
+            RowChange::Delete { .. } => Ok(as_it_is(self.others.read.is_some())),
+        }
+    }
+
+    fn judge(&self, effects: &[&SideEffectKind]) -> OtherStatements {
+        let mut others = OtherStatements::default();
+        let (mut has_gained_rows, mut is_displaced) = (false, false);
+        for effect in effects {
+            match effect {
+                SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => {
+                    others.read.get_or_insert_default().extend(columns)
+                }
+                SideEffectKind::Assigned(Assignment::Fill, columns) => {
+                    others.filled.extend(columns)
+                }
+                SideEffectKind::Assigned(_, columns)
+                | SideEffectKind::Converted(columns)
+                | SideEffectKind::Overwritten(columns) => others.spoiled.extend(columns),
+                SideEffectKind::KeyAssigned | SideEffectKind::Refilled => {
+                    others.has_replaced_rows = true
+                }
+                SideEffectKind::Emptied | SideEffectKind::Sifted => others.has_deleted = true,
+                SideEffectKind::Filled => has_gained_rows = true,
+                SideEffectKind::Displaced | SideEffectKind::Accompanied => is_displaced = true,
+                SideEffectKind::Copied { .. } => {}
+            }
+        }
+        // A statement that has only read a value does no harm, unless the original has since given way to what it made.
+        let (table, now) = (self.table, self.until);
+        let then = self.catalog.schema().seen_through(self.since.seen);
+        if let Some(read) = &others.read {
+            let cascades = (table.references.iter()).any(|it| it.on_delete == OnDelete::Cascade);
+            others.has_replaced_rows |= is_displaced
+                || table.past.is_dropped_at(now)
+                || table.name_at(then) != table.name_at(now)
+                || has_gained_rows && (others.has_deleted || cascades);
+            let has_given_way = |&&id: &&ColumnId| {
+                let column = &table.columns[id];
+                !table.keeps(id, now)
+                    || column.name_at(then) != column.name_at(now)
+                    || (self.outputs()).any(|it| it.column == id && !it.inputs.iter().eq([&id]))
+            };
+            others.spoiled.extend(read.iter().filter(has_given_way));
+        }
+        // A conversion may have made the NULLs that were then filled.
+        let converted = self.outputs().filter(|it| !it.only_fills);
+        (others.spoiled)
+            .extend((converted.map(|it| it.column)).filter(|it| others.filled.contains(it)));
+        others
+    }
+
+    fn outputs(&self) -> impl Iterator<Item = &Output> {
+        self.steps.iter().flat_map(|it| &it.conversion.outputs)
+    }
+
+    fn is_read(&self, id: ColumnId) -> bool {
+        (self.others.read.as_ref()).is_some_and(|it| it.contains(&id))
+    }
+
+    fn keeps(&self, id: ColumnId) -> bool {
+        self.table.keeps(id, self.until)
+    }
+
+    fn has_a_rule(&self, id: ColumnId) -> bool {
+        self.table.columns[id].merge.name().is_some()
+    }
+
+    fn refuse_spoiled(&self, mut written: impl Iterator<Item = ColumnId>) -> Result<()> {
+        match written.find(|id| self.others.spoiled.contains(id)) {
+            Some(id) => Err(self.refusal(id)),
+            None => Ok(()),
+        }
+    }
+
+    fn refusal(&self, id: ColumnId) -> Error {
+        Loss::SchemaChanged.because(format!(
+            "a migration has converted {}.{} since",
+            self.table.name_at(self.until),
+            self.table.columns[id].name_at(self.until)
+        ))
+    }
+
+    /// A row after one step, and whether that keeps it.
+    fn run(&self, step: &Step<'_>, row: &Row) -> Result<(Row, bool)> {
+        let converted = self.catalog.convert(step.index, step.conversion, row)?;
+        let mut row = row.clone();
+        for (output, value) in step.conversion.outputs.iter().zip(converted.values) {
+            row[output.column] = value;
+        }
+        Ok((row, converted.is_kept))
+    }
+
+    /// A row that was there all along, as the migrations have left it.
+    pub(crate) fn convert_row(&self, row: &Row) -> Result<Row> {
+        (self.steps.iter()).try_fold(self.widened(row), |row, step| Ok(self.run(step, &row)?.0))
+    }
+
+    /// The columns that some step computes.
+    pub(crate) fn computed_columns(&self) -> BTreeSet<ColumnId> {
+        self.outputs().map(|it| it.column).collect()
+    }
+
+    /// A row of an earlier schema, with the columns that have been added since.
+    fn widened(&self, row: &[Value]) -> Row {
+        let added = self.catalog.defaults(self.table.id).iter().skip(row.len());
+        row.iter().chain(added).cloned().collect()
+    }
+}
+
+/// Follows a change's values into other columns, to tell which of those in dropped columns live on nowhere else.
+/// Readers keep such a value as a conflict.
+struct Trail {
+    /// The columns that it wrote, and those that have taken over from a dropped one of these.
+    own: BTreeSet<ColumnId>,
+    /// The columns whose values have gone into others.
+    used: BTreeSet<ColumnId>,
+}
+
+impl Trail {
+    fn of(written: impl Iterator<Item = ColumnId>) -> Self {
+        Self {
+            own: written.collect(),
+            used: BTreeSet::new(),
+        }
+    }
+
+    /// Returns whether the output takes over from a dropped column.
+    fn follow(&mut self, missed: &Missed<'_>, output: &Output) -> bool {
+        let mut inputs = output.other_inputs();
+        let takes_over = inputs.any(|id| self.own.contains(&id) && !missed.keeps(id));
+        self.own.extend(takes_over.then_some(output.column));
+        self.used.extend(output.other_inputs());
+        takes_over
+    }
+
+    /// Whether a column's value is to be sent.
+    fn needs(&self, missed: &Missed<'_>, id: ColumnId) -> bool {
+        missed.keeps(id) || self.own.contains(&id) && !self.used.contains(&id)
+    }
+}
+
+impl Step<'_> {
+    /// A column that goes with the migration that fills it takes nothing over.
+    fn lasting_outputs(&self, table: &Table) -> impl Iterator<Item = &Output> {
+        (self.conversion.outputs.iter()).filter(|it| table.keeps(it.column, self.position))
+    }
+}

@@ -1,0 +1,202 @@
+//! Converting an update, which has only some of its row.
+//!
+//! Each migration is run on the row with and without it. The new update sets its author's columns, and those that then
+//! differ. Where a migration computes one column from another, that outcome rests on values which she did not set. So
+//! the update expects all the columns concerned to be as they would be without it.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::Position;
+
+use super::{ConvertedChange, Missed, Step, Trail};
+use crate::{
+    Read, Result, RowChange, Value,
+    part::{brief, value_read},
+    schema::{ColumnId, Output},
+    value::Row,
+};
+
+/// The row on which an update was last shown, under the schema that it was made for.
+#[derive(Clone, Copy)]
+pub(crate) struct SeenRow<'a> {
+    pub(crate) without: &'a Row,
+    pub(crate) with: &'a Row,
+    /// The migration that met just this row, if the device has read the log up to one.
+    pub(crate) met_by: Option<Position>,
+}
+
+/// An update on its way through the steps.
+struct Update<'a> {
+    missed: &'a Missed<'a>,
+    read: &'a Read,
+    met_by: Option<Position>,
+    /// Without a row that was seen, only the key and the columns that it sets mean anything here.
+    with: Row,
+    without: Option<Row>,
+    set: BTreeSet<ColumnId>,
+    expected: BTreeSet<ColumnId>,
+    /// The columns that may have had other values when a migration read them. Only if they have come through
+    /// untouched does the present row show whether they had.
+    assumed: BTreeSet<ColumnId>,
+    trail: Trail,
+    is_passed_over: bool,
+}
+
+impl Missed<'_> {
+    pub(super) fn convert_update(
+        &self,
+        (key, values): (&[Value], &[(ColumnId, Value)]),
+        (read, expected): (&Read, &Read),
+        seen: Option<SeenRow<'_>>,
+    ) -> Result<ConvertedChange> {
+        let (table, others) = (self.table, &self.others);
+        let written = || values.iter().map(|it| it.0);
+        self.refuse_spoiled(written())?;
+        let mut with = match seen {
+            Some(seen) => self.widened(seen.with),
+            None => {
+                let mut row = self.catalog.blank_row(table, self.since.audience);
+                (table.sent_key().zip(key)).for_each(|(id, value)| row[id] = value.clone());
+                (values.iter()).for_each(|(id, value)| row[*id] = value.clone());
+                row
+            }
+        };
+        let mut update = Update {
+            missed: self,
+            read,
+            met_by: seen.and_then(|it| it.met_by),
+            with: with.clone(),
+            without: seen.map(|it| self.widened(it.without)),
+            set: written().collect(),
+            expected: expected.iter().map(|it| it.0).collect(),
+            assumed: BTreeSet::new(),
+            trail: Trail::of(written()),
+            is_passed_over: others.has_deleted
+                || written().any(|id| self.is_read(id) || others.filled.contains(&id)),
+        };
+        self.steps.iter().try_for_each(|it| update.take(it))?;
+        if let Some(&id) = update.assumed.iter().find(|&&id| !self.keeps(id)) {
+            return Err(self.refusal(id));
+        }
+        // Such a column may have come by its value in a way that the steps do not show.
+        self.refuse_spoiled(update.set.union(&update.expected).copied())?;
+
+        let is_altered = (update.set.iter().filter(|&&id| self.keeps(id)))
+            .any(|&id| update.with[id] != with[id] || !written().any(|it| it == id));
+        // A value with a rule is sent as it was written, and not as it was merged.
+        with = update.with;
+        let ruled = values.iter().filter(|it| self.has_a_rule(it.0));
+        ruled.for_each(|(id, value)| with[*id] = value.clone());
+        let sent = (update.set.into_iter()).filter(|&id| update.trail.needs(self, id));
+        let expected = match &update.without {
+            Some(without) => (update.expected.into_iter())
+                .filter(|&id| self.keeps(id))
+                .map(|id| (id, brief(&without[id]).into_owned()))
+                .collect(),
+            None => expected.clone(),
+        };
+        Ok(ConvertedChange {
+            change: RowChange::Update {
+                table: table.id,
+                key: key.to_vec(),
+                values: sent.map(|id| (id, std::mem::take(&mut with[id]))).collect(),
+            },
+            expected,
+            is_altered,
+            is_passed_over: update.is_passed_over,
+        })
+    }
+}
+
+impl Update<'_> {
+    fn take(&mut self, step: &Step<'_>) -> Result<()> {
+        let missed = self.missed;
+        let (with, is_kept) = missed.run(step, &self.with)?;
+        let without = self.without.as_ref().map(|it| missed.run(step, it));
+        let (without, was_kept) = without.transpose()?.unzip();
+        let may_delete = step.conversion.stages.iter().any(|it| it.filter.is_some());
+        self.is_passed_over |= may_delete && !(is_kept && was_kept == Some(true));
+
+        let mut derived = Vec::new();
+        for output in step.lasting_outputs(missed.table) {
+            let id = output.column;
+            if self.set.contains(&id) || !output.inputs.is_disjoint(&self.set) {
+                let differs = without.as_ref().is_none_or(|it| it[id] != with[id]);
+                self.check(step, output, &with[id], differs)?;
+                self.expect_inputs(step, output)?;
+                let takes_over = self.trail.follow(missed, output);
+                derived.extend((differs || takes_over).then_some(id));
+            }
+        }
+        let mut computed = step.conversion.outputs.iter().map(|it| it.column);
+        let is_unknown = |id: &ColumnId| {
+            self.assumed.contains(id) || without.is_none() && self.expected.contains(id)
+        };
+        if let Some(id) = computed.find(is_unknown) {
+            return Err(missed.refusal(id));
+        }
+        self.set.extend(derived);
+        (self.with, self.without) = (with, without);
+        Ok(())
+    }
+
+    /// Refuses an output that the update cannot carry, where it would get this `value`.
+    fn check(&self, step: &Step<'_>, output: &Output, value: &Value, differs: bool) -> Result<()> {
+        let (missed, id) = (self.missed, output.column);
+        let is_sound = if !self.set.contains(&id) {
+            let takes_over = output
+                .other_inputs()
+                .any(|it| self.set.contains(&it) && !missed.keeps(it));
+            !(differs || takes_over)
+                || !missed.has_a_rule(id) && !missed.table.columns[id].immutable
+        } else if missed.has_a_rule(id) {
+            // An amount that was added, or a version that was read, cannot be converted.
+            output.only_fills && *value == self.with[id] && !self.adds_to_a_filling(step, id)?
+        } else {
+            // Otherwise the write would apply, and leave nothing of this value.
+            let mut outputs = step.lasting_outputs(missed.table);
+            *value == self.with[id]
+                || !output.inputs.is_disjoint(&self.set)
+                || outputs.any(|it| it.inputs.contains(&id))
+        };
+        is_sound.then_some(()).ok_or_else(|| missed.refusal(id))
+    }
+
+    /// Notes what an output rests on, beyond the values that the update sets.
+    fn expect_inputs(&mut self, step: &Step<'_>, output: &Output) -> Result<()> {
+        let missed = self.missed;
+        let changeable = output.inputs.iter().copied();
+        let inputs = Vec::from_iter(changeable.filter(|&id| !missed.table.is_key(id)));
+        // What a rule makes of a value depends on what the column holds.
+        let is_given = |id: &ColumnId| {
+            self.set.contains(id) && (*id == output.column || !missed.has_a_rule(*id))
+        };
+        let taken = Vec::from_iter(inputs.iter().copied().filter(|id| !is_given(id)));
+        if taken.is_empty() && self.set.contains(&output.column) {
+            return Ok(());
+        }
+        let is_a_lost_amount =
+            |&id: &ColumnId| missed.has_a_rule(id) && !missed.keeps(id) && self.set.contains(&id);
+        if self.without.is_none() || taken.iter().any(is_a_lost_amount) {
+            return Err(missed.refusal(output.column));
+        }
+        self.expected
+            .extend(inputs.into_iter().chain([output.column]));
+        if self.met_by != Some(step.position) {
+            self.assumed.extend(taken);
+        }
+        Ok(())
+    }
+
+    /// Whether it adds to a column in which its author read NULL, and the step puts something other than zero there.
+    fn adds_to_a_filling(&self, step: &Step<'_>, id: ColumnId) -> Result<bool> {
+        let is_an_amount = self.missed.table.columns[id].merge.is_kept_as_amount();
+        if !is_an_amount || value_read(self.read, id).is_some_and(|it| !it.is_null()) {
+            return Ok(false);
+        }
+        let mut row = self.with.clone();
+        row[id] = Value::Null;
+        let (filled, _) = self.missed.run(step, &row)?;
+        Ok(![Value::Null, Value::Integer(0), Value::Real(0.0)].contains(&filled[id]))
+    }
+}

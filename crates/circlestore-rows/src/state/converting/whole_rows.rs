@@ -1,0 +1,108 @@
+//! Converting an insert, which has all of its row.
+
+use super::{ConvertedChange, Missed, Since, Step, Trail};
+use crate::{Read, Result, RowChange, Value, schema::TableId, value::Row};
+
+impl Missed<'_> {
+    /// The row is inserted even if a statement would have deleted it: a write must not apply and leave nothing.
+    pub(super) fn convert_insert(
+        &self,
+        values: &[Value],
+        expected: &Read,
+    ) -> Result<ConvertedChange> {
+        let (table, others) = (self.table, &self.others);
+        let sent = Vec::from_iter(table.sent_columns(self.until));
+        let mut given = self.catalog.blank_row(table, self.since.audience);
+        (sent.iter().zip(values)).for_each(|(&id, value)| given[id] = value.clone());
+        let written = sent.iter().zip(values).filter(|it| !it.1.is_null());
+        let mut trail = Trail::of(written.map(|it| *it.0));
+        self.refuse_spoiled(trail.own.iter().copied())?;
+
+        let mut is_passed_over = others.read.is_some()
+            || others.has_deleted
+            || !others.spoiled.is_empty()
+            || !others.filled.is_empty();
+        let mut row = given.clone();
+        for step in &self.steps {
+            let is_kept;
+            (row, is_kept) = self.run(step, &row)?;
+            is_passed_over |= !is_kept;
+            for output in step.lasting_outputs(table) {
+                trail.follow(self, output);
+            }
+        }
+        let altered = sent.iter().copied();
+        let altered = Vec::from_iter(altered.filter(|&id| row[id] != given[id] && self.keeps(id)));
+        for &id in sent.iter().filter(|&&id| !trail.needs(self, id)) {
+            row[id] = Value::Null;
+        }
+        if let Some((into, step)) = &self.copy {
+            let mut copied = self.follow_copy(&row, *into, step)?;
+            copied.is_passed_over |= is_passed_over;
+            return Ok(copied);
+        }
+
+        // What it says nothing of stays as it is in a row that it is merged into.
+        let is_needed =
+            |&id: &usize| altered.contains(&id) || !self.keeps(id) && !row[id].is_null();
+        let count = (sent.iter().rposition(is_needed)).map_or(0, |last| last + 1);
+        // A merge would overwrite columns that its author did not set, or apply a rule to converted values.
+        let can_be_merged = |&id: &usize| {
+            !self.has_a_rule(id)
+                && sent.iter().take(values.len()).any(|it| *it == id)
+                && (self.outputs()).all(|it| it.column != id || it.other_inputs().next().is_none())
+        };
+        let expected = match table.merges_inserts && !altered.iter().all(can_be_merged) {
+            // No row has a NULL in its key, so it expects that there is none.
+            true => vec![(table.version_column(), Value::Null)],
+            false => expected.clone(),
+        };
+        let sent = sent.iter().take(count.max(values.len()));
+        Ok(ConvertedChange {
+            change: RowChange::Insert {
+                table: table.id,
+                values: sent.map(|&id| std::mem::take(&mut row[id])).collect(),
+            },
+            expected,
+            is_altered: !altered.is_empty(),
+            is_passed_over,
+        })
+    }
+
+    /// Takes a row through the copy that gave its table another key, and on from there.
+    fn follow_copy(&self, row: &Row, into: TableId, step: &Step<'_>) -> Result<ConvertedChange> {
+        let (schema, audience) = (self.catalog.schema(), self.since.audience);
+        // No conflict would keep a value that the copy leaves out. Only a key may be replaced.
+        let is_left_out = |&id: &usize| !row[id].is_null() && !step.conversion.inputs.contains(&id);
+        let sent = self.table.sent_columns(self.until);
+        if let Some(id) = sent.filter(is_left_out).find(|&id| !self.table.is_key(id)) {
+            return Err(self.refusal(id));
+        }
+        let copied = self.catalog.convert(step.index, step.conversion, row)?;
+        let into = &schema[into];
+        let mut row = self.catalog.blank_row(into, audience);
+        for (output, value) in step.conversion.outputs.iter().zip(copied.values) {
+            row[output.column] = value;
+        }
+        let lacks_a_key = into.primary_key.iter().any(|it| row[it.column].is_null());
+        if lacks_a_key || into.audience_of(&row) != Some(audience) {
+            return Err(self.refusal(self.table.version_column()));
+        }
+        let values = into.sent_columns(step.position);
+        let insert = RowChange::Insert {
+            table: into.id,
+            values: values.map(|id| std::mem::take(&mut row[id])).collect(),
+        };
+        let since = Since {
+            seen: schema.rewrites_through(step.position),
+            ..self.since
+        };
+        let no_row = (into.merges_inserts).then(|| (into.version_column(), Value::Null));
+        let expected = Read::from_iter(no_row);
+        let converted = (since.missed(into)?).convert(&insert, (&Read::new(), &expected), None)?;
+        Ok(ConvertedChange {
+            is_altered: true,
+            ..converted
+        })
+    }
+}

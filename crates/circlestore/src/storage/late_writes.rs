@@ -1,0 +1,59 @@
+//! Keeping the outbox's writes converted to the schema in use. `circlestore_rows::LateWrites` has the rule.
+//!
+//! A relay takes no write from a device that has yet to read a migration. So once the device has read one, no write of
+//! its outbox can still enter the log in its earlier form, and each is converted as it is put back. Its stored undo has
+//! the rows that this needs.
+
+use circlestore_protocol::{DeviceId, Position, codec::encode};
+use circlestore_rows::Draft;
+
+use super::{Database, Item, Sql, outbox, rebase, stored_undo};
+use crate::Result;
+
+/// Shows the writes on the very rows that the migration at `position` is about to meet, so that they can be converted
+/// exactly. They must then be taken off.
+pub(crate) fn prepare_for_migration(
+    database: &mut Database,
+    device: DeviceId,
+    position: Position,
+) -> Result<()> {
+    // After an earlier migration of the same transaction they stay off, so that all are judged together.
+    let earlier = database.overlay.last_shown_before;
+    let are_late = earlier.is_some_and(|it| database.rows.late_writes().are_made_by(it));
+    if !are_late && database.outbox.items().iter().any(|it| it.task.is_write()) {
+        rebase::put_writes_back(database, device)?;
+        database.outbox.note_change();
+        database.overlay.last_shown_before = Some(position);
+    }
+    Ok(())
+}
+
+/// Reads a write that is off, and converts it if it is late.
+pub(super) fn converted_draft_of(database: &mut Database, item: &Item) -> Result<Draft> {
+    let (draft, late_writes) = (
+        outbox::draft_of(database, item)?,
+        database.rows.late_writes(),
+    );
+    if !late_writes.is_late(&draft) {
+        return Ok(draft);
+    }
+    let shown = stored_undo::load(database.connection(), item.seq)?;
+    let met_by = database.overlay.last_shown_before;
+    let Some(converted) = late_writes.convert(&draft, &shown, met_by)? else {
+        tracing::debug!(id = %item.id, "a write cannot be converted to the new schema");
+        return Ok(draft);
+    };
+    database.run(
+        "UPDATE circlestore__queue SET draft = ?, inserted = ?, content = ? WHERE seq = ?",
+        (
+            converted.encode(),
+            encode(&converted.inserted),
+            database.rows.describe(&converted),
+            item.seq,
+        ),
+    )?;
+    if converted.inserted != draft.inserted {
+        database.outbox.forget_dependencies();
+    }
+    Ok(converted)
+}
