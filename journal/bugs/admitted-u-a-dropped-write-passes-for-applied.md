@@ -1,6 +1,6 @@
 # admitted-u: a relay could pass a dropped write off as `applied`
 
-Status: partly fixed.
+Status: fixed for copies and for format 5. A copy that cannot compare ends the write as `unknown` ([format 7](../format-7.md)), and format 5 is no longer written. Left: nothing is compared for a write that was pending in format 5 beside more than six that lost, nor for the first one after a recovery. The rest of this page is from before that.
 
 **How it showed.** A device has been copied, as by a restored backup. A relay gives one copy a receipt for its write, and logs a write of the other copy's in its place. It hides that from the first, which then loads a checkpoint past the position.
 Its write was `applied`, and was in nobody's rows. It needed no copy either: the relay could log the device's next write, and give no receipt for that.

@@ -1,6 +1,6 @@
 # check-10: a restored backup's write never gets its verdict
 
-Status: fixed.
+Status: undone on purpose. Such a write now ends as `unknown` ([format 7](../format-7.md)). The rest of this page is from before that.
 
 **How it shows.** Every party is honest.
 

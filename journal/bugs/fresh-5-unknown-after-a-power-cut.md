@@ -1,6 +1,6 @@
 # fresh-5: after a power cut, a device with no copy gives up a change that it never sent
 
-Status: open.
+Status: fixed. A device syncs its disk when it reads an entry of its own that came from no outbox, and after every 256 of any kind (`transact_with` in `sync/mod.rs`). The rest of this page is from before that.
 
 **How it showed.** Seeds 14747 and 17204 at 59967bdf. In both, the relay keeps two receipts of each device for the trimmed log. A power cut took a keeper's device back to before several of its own pins and manifests.
 It then queued a change to a roster, and connected. The change ended as `unknown`, with `DeviceCopied`, and was never sent. The device had no copy. No row was lost, and the app can make the change again.

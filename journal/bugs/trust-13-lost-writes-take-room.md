@@ -1,6 +1,6 @@
 # trust-13: a malformed write took 30 times its size on every reader
 
-Status: partly fixed.
+Status: partly fixed. What is left costs only space, and is a limit ([format 7](../format-7.md)).
 
 **How it showed.** A write of 2 MB, made of changes of three bytes, left 63 MB of conflicts.
 

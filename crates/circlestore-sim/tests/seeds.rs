@@ -68,17 +68,3 @@ fn seeds_that_once_failed_hold() {
         assert!(summary.failures.is_empty(), "{summary}");
     }
 }
-
-// Known issue: fresh-6. A change to what a seed draws can take it off that path.
-#[test]
-#[should_panic(expected = "ends with its disk yet to be scrubbed")]
-fn a_disk_that_fails_just_before_a_run_ends_has_been_scrubbed() {
-    let summary = Sweep {
-        program: env!("CARGO_BIN_EXE_circlestore-sim").into(),
-        seeds: 17_797..17_798,
-        jobs: 1,
-    }
-    .run(|_| Continue(()))
-    .unwrap();
-    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
-}

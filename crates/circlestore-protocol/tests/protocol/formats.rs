@@ -186,7 +186,7 @@ fn only_adds(then: &str, now: &str) -> bool {
 /// Messages are left out, since programs of the previous version are not served.
 #[test]
 fn each_stored_type_of_the_previous_version_can_still_be_read() {
-    let altered = altered_types();
+    let (altered, mut unread) = (altered_types(), Vec::new());
     for (format, now) in FORMATS.iter().zip(definitions()) {
         if ["wire", "peer"].contains(&format.name) {
             continue;
@@ -197,11 +197,15 @@ fn each_stored_type_of_the_previous_version_can_still_be_read() {
         // A table is changed by a conversion, which the fixtures test.
         for then in listed.lines().filter(|it| !it.starts_with("CREATE ")) {
             let mut words = words(then).skip_while(|word| !["struct", "enum"].contains(word));
-            assert!(
-                altered.contains(words.nth(1).unwrap()) || now.iter().any(|it| only_adds(then, it)),
-                "{name} has\n{then}\nand no type in the source reads those bytes. An encoding has \
-                 no optional fields. See 'Changing a format' in CONTRIBUTING.md.",
-            );
+            if !altered.contains(words.nth(1).unwrap()) && !now.iter().any(|it| only_adds(then, it))
+            {
+                unread.push(format!("{name}: {then}"));
+            }
         }
     }
+    assert!(
+        unread.is_empty(),
+        "No type in the source reads the bytes of {unread:#?}\nAn encoding has no optional fields. \
+         See 'Changing a format' in CONTRIBUTING.md.",
+    );
 }

@@ -54,7 +54,14 @@ impl LocalRules {
         };
         let mut old = self.rows.difference(after).filter(is_written);
         let mut new = after.difference(&self.rows).filter(is_written);
-        old.any(is_protected) || new.any(|row| !self.is_own(row))
+        old.any(is_protected)
+            || new.any(|row| !self.is_own(row))
+            || self.forbid_new_parents(&self.rows, after)
+    }
+
+    fn forbid_new_parents(&self, before: &BTreeSet<ModelRow>, after: &BTreeSet<ModelRow>) -> bool {
+        let rows = self.catalog.rows_with_new_parents(before, after);
+        rows.iter().any(|row| !self.may_delete(row))
     }
 
     /// For a delete of a row, with all that it reaches in its audience, or for a move. That inserts
@@ -110,9 +117,10 @@ impl LocalRules {
         }
     }
 
-    /// For a restore whose delete reaches a child that the same restore inserts, or points at that row.
+    /// For a restore whose delete reaches a child that the same restore inserts, or points at that row, and for
+    /// one that gives a row a new parent.
     pub fn forbid_deleting_the_restored(mut self, conflicts: &[&[String; 5]]) -> bool {
-        let mut deleted = Vec::new();
+        let (before, mut deleted) = (self.rows.clone(), Vec::new());
         for [audience, table, change, content, _] in conflicts {
             let content: Value = serde_json::from_str(content).unwrap_or_default();
             let (Ok(audience), Some(table)) = (audience.parse(), self.table_once_named(table))
@@ -141,6 +149,7 @@ impl LocalRules {
             }
         }
         deleted.iter().any(|it| self.forbid_taking(it.key(), None))
+            || self.forbid_new_parents(&before, &self.rows)
     }
 
     /// The store's readers cannot see a circle's record of a deleted parent, so that comes back as an

@@ -17,6 +17,7 @@ pub mod log;
 mod losses;
 pub mod members;
 mod new_keys;
+mod new_parents;
 mod numbering;
 mod oracle;
 mod outbox;

@@ -210,6 +210,12 @@ impl Oracle {
             let part = self.settle_reads(audience, part, orphan_rule)?;
             let mut part = part.ok_or(LossCause::Lost)?;
             merged_inserts += self.merge_inserts(audience, &mut part)?;
+            if let Some(authors) = &authors {
+                self.require(
+                    self.permits_new_parents(audience, &part, authors)?,
+                    "rule: a new parent is refused",
+                )?;
+            }
             settled.push((audience, part));
         }
         let changes = settled

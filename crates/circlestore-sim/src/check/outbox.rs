@@ -612,6 +612,10 @@ impl Checker {
                 self.note_rejected(phone, id);
                 return Ok(());
             }
+            // A copy that has loaded past its write cannot tell that from its other copy's.
+            ("unknown", Some(at))
+                if (self.watched[phone].ids.len() > 1 || self.is_on_another_phone(phone, id))
+                    && self.offered_to(phone).any(|it| it.manifest.through.0 >= at) => {}
             ("lost", _) if self.positions_of(phone, id).any(has_applied) => {
                 return Err(violation!(
                     Outcome,

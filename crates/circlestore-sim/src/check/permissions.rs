@@ -200,6 +200,26 @@ impl Oracle {
         Ok(true)
     }
 
+    /// Whether the writer may delete each row whose parent a part chooses.
+    pub(super) fn permits_new_parents(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+        authors: &Authors,
+    ) -> rusqlite::Result<bool> {
+        let before = self.rows()?;
+        let after = self.catalog.with_changes(&before, audience, part);
+        Ok(self
+            .catalog
+            .rows_with_new_parents(&before, &after)
+            .iter()
+            .all(|row| {
+                let author = authors.get(&key_of(row)).and_then(Option::as_deref);
+                let mut tables = self.catalog.tables.iter().filter(|it| it.name == row.table);
+                tables.all(|table| self.may_delete(table, audience, author))
+            }))
+    }
+
     /// Whether the writer may have done all that her deletes have just done in their own audience.
     pub(super) fn permits_delete_actions(
         &self,

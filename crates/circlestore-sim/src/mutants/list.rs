@@ -253,6 +253,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "append-only-rows-can-be-updated", breaks: Agreement, edits: &[
         edit(PERMISSION, "if self.rules(table).append {", "if false {"),
     ]},
+    Mutant { name: "anyone-chooses-a-guarded-rows-parent", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/fold/mod.rs", "merge.permit_new_parents()?;", ""),
+    ]},
     Mutant { name: "an-upsert-is-no-update", breaks: Agreement, edits: &[
         edit(PERMISSION, "if stored == merged {", "if true {"),
     ]},

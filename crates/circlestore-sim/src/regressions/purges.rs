@@ -276,3 +276,39 @@ fn a_scrub_does_not_wait_for_ever_for_a_write_that_is_stuck_in_the_outbox() {
         world.check_scrubbed(NURSE)
     });
 }
+
+#[test]
+fn a_scrub_that_a_full_disk_has_cut_short_is_finished_soon_after_there_is_room() {
+    let mut cut_short = 0;
+    for steps in (0..60).step_by(2) {
+        stage(3, |world, circle| {
+            let nurse = world.user(NURSE);
+            world.leave_a_secret(circle)?;
+            world.change(FOUNDER, |it| it.remove_members(circle, &[nurse]))?;
+            world.settle()?;
+            world.phones[NURSE].offline_until = 0;
+            // The first failure falls in the purge or in its scrub, and the later ones in the next tries.
+            world.phones[NURSE]
+                .disk
+                .set_fuse(Some((DiskFailure::Full, steps)));
+            for _ in 0..300 {
+                world.let_pass(1)?;
+                if !world.phones[NURSE].disk.has_fuse() {
+                    world.phones[NURSE]
+                        .disk
+                        .set_fuse(Some((DiskFailure::Full, 0)));
+                }
+            }
+            world.phones[NURSE].disk.set_fuse(None);
+            let (now, syncer) = (world.now(), &mut world.phones[NURSE].app.syncer);
+            let Some(due) = syncer.purges_due_at() else {
+                return Ok(());
+            };
+            cut_short += 1;
+            assert!(due <= now + 1_000, "the next try is in {} ms", due - now);
+            syncer.finish_purges(due.max(now))?;
+            world.check_scrubbed(NURSE)
+        });
+    }
+    assert!(cut_short > 0);
+}

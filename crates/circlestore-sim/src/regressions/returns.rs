@@ -208,9 +208,7 @@ fn a_revoked_backup_rejects_a_write_that_was_made_after_the_restore_although_rec
     });
 }
 
-// Known issue fresh-5.
 #[test]
-#[should_panic(expected = "unknown, but it is not in the log")]
 fn a_device_with_no_copy_sends_a_code_although_a_power_cut_has_left_a_gap_in_its_receipts() {
     // How much a power cut takes is a matter of chance.
     for cut in 0..8 {

@@ -423,6 +423,11 @@ impl Disk {
         self.0.lock().fuse = fuse;
     }
 
+    #[cfg(test)]
+    pub fn has_fuse(&self) -> bool {
+        self.0.lock().fuse.is_some()
+    }
+
     /// The failure that has struck, if any. A full disk has room again afterwards.
     pub fn take_failure(&self) -> Option<DiskFailure> {
         let mut platter = self.0.lock();

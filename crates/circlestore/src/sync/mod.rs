@@ -73,8 +73,11 @@ pub use self::audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject};
 pub use self::connection::{chunk_cache::ChunkFetch, rotation::Rotation};
 pub use crate::storage::CheckpointRules;
 
-/// The least time between two polls that try to finish a purge.
-const WIPE_AGAIN_AFTER_MS: u64 = 5_000;
+/// The pause between two polls that try to finish a purge doubles from the first of these to the second. A disk that
+/// has failed for a moment must not keep what was purged for long.
+const WIPE_PAUSES_MS: (u64, u64) = (50, 5_000);
+/// The most entries of its own that a device reads between two durable commits. Relays keep many more receipts.
+const ENTRIES_BETWEEN_SYNCS: u64 = 256;
 /// The longest that a scrub waits for the queued writes that will owe another. They may never get their turn.
 const LONGEST_WAIT_TO_SCRUB_MS: u64 = 5_000;
 
@@ -141,6 +144,8 @@ pub struct Syncer {
     has_traces: bool,
     /// When a poll may next try to wipe them.
     wipe_again_at: u64,
+    /// The pause after the latest try, or 0 if that succeeded.
+    wipe_pause_ms: u64,
     /// Until when a scrub that is owed waits for the outbox.
     scrub_waits_until: Option<u64>,
     loader: Loader,
@@ -176,6 +181,7 @@ impl Syncer {
             left_unanswered: false,
             has_traces,
             wipe_again_at: 0,
+            wipe_pause_ms: 0,
             scrub_waits_until: None,
             loader: Loader::default(),
             merger: Merger::default(),
@@ -379,7 +385,8 @@ impl Syncer {
             })?;
         }
         if self.purges_due_at().is_some_and(|at| at <= now_ms) {
-            self.wipe_again_at = now_ms + WIPE_AGAIN_AFTER_MS;
+            self.wipe_pause_ms = (2 * self.wipe_pause_ms).clamp(WIPE_PAUSES_MS.0, WIPE_PAUSES_MS.1);
+            self.wipe_again_at = now_ms + self.wipe_pause_ms;
             self.wipe_traces();
         }
         Ok(())
@@ -621,7 +628,12 @@ impl Syncer {
         self.ahead_of_disk = true;
         let device = self.device.clone();
         let (mut locked, size_rule) = (device.lock(), self.size_rule());
+        let mut has_entries_to_sync = false;
         let events = locked.write(durability, |database| {
+            let (before, was_idle) = (
+                database.progress().last.number,
+                database.outbox().items().is_empty(),
+            );
             let mut batch = ReceiveBatch::new(
                 &self.device,
                 database,
@@ -630,12 +642,24 @@ impl Syncer {
                 size_rule,
             );
             work(&mut batch)?;
-            batch.finish(&mut self.has_traces)
+            let events = batch.finish(&mut self.has_traces)?;
+            // A device that a power cut takes back past more of its entries than the relay has receipts for looks like
+            // a restored backup, and gives up what it has queued. Entries from no outbox, such as a keeper's pins,
+            // come with no durable commit of their own.
+            let after = database.progress().last.number;
+            has_entries_to_sync = was_idle && after != before
+                || after / ENTRIES_BETWEEN_SYNCS != before / ENTRIES_BETWEEN_SYNCS;
+            Ok(events)
         })?;
-        self.follow_commit(locked, events)
+        self.follow_commit(locked, events, has_entries_to_sync)
     }
 
-    fn follow_commit(&mut self, mut locked: LockedDatabase, events: Vec<Event>) -> Result<()> {
+    fn follow_commit(
+        &mut self,
+        mut locked: LockedDatabase,
+        events: Vec<Event>,
+        must_sync: bool,
+    ) -> Result<()> {
         if events
             .iter()
             .any(|event| matches!(event, Event::Copied { .. }))
@@ -649,7 +673,7 @@ impl Syncer {
             Event::Outbox { state, .. } => *state == crate::ItemState::Rejected,
             _ => matches!(event, Event::Circle { .. } | Event::Copied { .. }),
         };
-        let synced = events.iter().any(must_last).then(|| {
+        let synced = (must_sync || events.iter().any(must_last)).then(|| {
             locked.write(Durability::Durable, |database| {
                 database.put("circles shown at", &self.device.random().bytes::<8>())
             })
@@ -668,6 +692,9 @@ impl Syncer {
                 self.merger = Merger::default();
             }
             self.has_traces = !self.device.wipe_traces();
+            if !self.has_traces {
+                (self.wipe_again_at, self.wipe_pause_ms) = (0, 0);
+            }
             self.merger.look_again();
             self.shrinker.note_work();
             // A search index that is built again lists its rows in another order.

@@ -229,8 +229,8 @@ fn a_backup_that_loads_past_its_originals_last_write_gets_its_verdict() {
 }
 
 #[test]
-fn a_backup_gets_its_writes_verdict_although_its_original_has_written_on() {
-    assert_eq!(outcome_of_a_shared_write(true), "applied");
+fn a_backup_cannot_tell_whether_a_checkpoint_has_its_write_if_its_original_has_written_on() {
+    assert_eq!(outcome_of_a_shared_write(true), "unknown DeviceCopied");
 }
 
 #[test]

@@ -303,9 +303,7 @@ fn nor_does_it_on_a_device_that_has_been_shown_its_other_copy() {
     drop_a_write_and_show_the_copys(1);
 }
 
-// Known issue admitted-u.
 #[test]
-#[should_panic(expected = "a dropped write is applied")]
 fn nor_does_it_if_more_of_that_copys_writes_are_logged_than_are_dropped() {
     drop_a_write_and_show_the_copys(2);
 }

@@ -349,7 +349,7 @@ impl Loader {
         tracing::info!("the staging copy has been switched in");
         syncer.session.note_loaded();
         syncer.has_traces = false;
-        let followed = syncer.follow_commit(locked, events);
+        let followed = syncer.follow_commit(locked, events, false);
         // The old file goes only now, with no lock held, since closing and deleting it take time.
         drop(database);
         syncer.has_traces = true;

@@ -6,7 +6,7 @@
 //!
 //! A difference proves nothing against the relay. It only means that a write with no record of a loss may
 //! never have been logged. A device that knows of another copy expects more writes than it has counted. If it finds
-//! more, it takes the relay's word, until it has an id of its own and has settled the writes that it made before.
+//! more, it cannot check, until it has an id of its own and has settled the writes that it made before.
 
 use circlestore_protocol::{Audience, Position, StoreFormat, WriteId, WritesHash};
 use serde::{Deserialize, Serialize};
@@ -190,8 +190,18 @@ pub(in crate::sync) fn count_without_receipt(
     count(batch, id, may_be_rejected)
 }
 
-/// Whether the audience's state leaves it open which of the counted writes are in it.
-pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
+/// What an audience's state shows of the counted writes, from the most to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Presence {
+    /// It has them all.
+    Shown,
+    /// It also has writes of another copy of this device, so nothing can be compared.
+    HiddenByACopy,
+    /// It has other writes than those.
+    InDoubt,
+}
+
+pub(super) fn presence(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<Presence> {
     let expected = Expected::load(batch, audience)?;
     let restarts = batch.sync_state.rosters.restarts().all().len();
     let found = (batch.database.rows().sequences()).sequence_numbers(audience, expected.author)?;
@@ -203,11 +213,19 @@ pub(super) fn are_in_doubt(batch: &mut ReceiveBatch<'_>, audience: Audience) -> 
         || batch.session.own_signatures.has_shown_another_copy();
     // A copy's writes come on top of the counted ones, so they cannot explain another hash with the same count.
     let least = others.iter().map(|it| it.0).fold(expected.count, u64::min);
-    if knows_of_a_copy && found.write_count != least {
-        return Ok(false);
-    }
     let lacks_only_rejected = others.contains(&(found.write_count, found.writes_hash));
-    Ok(differs && !lacks_only_rejected && expected.restarts == Some(restarts))
+    let is_comparable = expected.restarts == Some(restarts);
+    Ok(if !differs || lacks_only_rejected {
+        Presence::Shown
+    } else if knows_of_a_copy && found.write_count != least
+        || !is_comparable && has_changed_id(batch)
+    {
+        Presence::HiddenByACopy
+    } else if is_comparable {
+        Presence::InDoubt
+    } else {
+        Presence::Shown
+    })
 }
 
 /// In format 5 a write is left out of the hash if it went out as withdrawn. It has then lost. Returns whether

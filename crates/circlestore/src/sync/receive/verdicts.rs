@@ -5,7 +5,9 @@
 use circlestore_protocol::{Audience, CircleId, Identity, Position, WriteId};
 use circlestore_rows::Loss;
 
-use super::{batch::ReceiveBatch, circles, expected_writes, own_writes, reopened};
+use super::{
+    batch::ReceiveBatch, circles, expected_writes, expected_writes::Presence, own_writes, reopened,
+};
 use crate::{
     ItemState, Result,
     storage::{Awaited, outbox},
@@ -172,14 +174,15 @@ pub(in crate::sync) fn read_verdict(
     reached: Position,
     audiences: &[(Audience, u64)],
 ) -> Result<()> {
-    let (mut is_forgotten, mut may_be_dropped) = (false, !audiences.is_empty());
+    let (mut is_forgotten, mut presences) = (false, Vec::new());
     for &(audience, losses_seen) in audiences {
         let losses = batch.database.rows().losses();
         is_forgotten |= !losses.has_losses_since(audience, losses_seen)?;
-        may_be_dropped &= expected_writes::are_in_doubt(batch, audience)?;
+        presences.push(expected_writes::presence(batch, audience)?);
     }
+    let presence = presences.into_iter().min().unwrap_or(Presence::Shown);
     match recorded_loss(batch, id, reached, audiences.iter().map(|it| it.0))? {
-        None if is_forgotten || may_be_dropped => {
+        None if is_forgotten || presence == Presence::InDoubt => {
             batch.finish_item(id, ItemState::Saved, None)?;
             batch
                 .events
@@ -189,6 +192,11 @@ pub(in crate::sync) fn read_verdict(
                 true => Ok(()),
                 false => outbox::free_dependents(batch.database, id),
             }
+        }
+        // This ends it as `unknown`. What builds on it goes on, as above.
+        None if presence == Presence::HiddenByACopy => {
+            batch.finish_item(id, ItemState::Saved, Some(Loss::DeviceCopied.name()))?;
+            outbox::free_dependents(batch.database, id)
         }
         None => batch.finish_item(id, ItemState::Applied, None),
         Some(loss) => batch.finish_item(id, ItemState::Lost, Some(loss.name())),
