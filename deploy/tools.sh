@@ -93,6 +93,17 @@ need_trial_programs() {
   ln -sf "$(cd "$target" && pwd)"/release/circlestore{,-lab} "$tools/bin/"
 }
 
+# An S3 server for the mirror's tests, named in $MINIO. Debian has none, so without micromamba it stays unset.
+need_s3() {
+  [[ -z ${MINIO:-} ]] || return 0
+  if [[ ! -x $tools/minio/bin/minio ]]; then
+    command -v micromamba >/dev/null || return 0
+    echo "Installing MinIO" >&2
+    micromamba create -q -y -p "$tools/minio" -c conda-forge minio-server >&2
+  fi
+  export MINIO=$tools/minio/bin/minio
+}
+
 # Patroni comes from PyPI: Debian's is a major version behind the one that the fault tests run.
 need_postgres() {
   local wanted=$root/deploy/patroni-requirements.txt staging

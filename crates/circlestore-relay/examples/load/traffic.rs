@@ -16,30 +16,37 @@ use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 
 use crate::fleet::{Fleet, Member};
 
-pub const RUN: Duration = Duration::from_secs(10);
-const SETTLE: Duration = Duration::from_secs(3);
 /// One device in so many decodes its blocks, since that costs more than sending them does.
 const SAMPLE: usize = 16;
 
-/// Has the devices share so many writes a second, and prints their waits.
+/// How many writes a second there are, for how long, and how long the devices listen afterwards.
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub rate: usize,
+    pub run: Duration,
+    pub settle: Duration,
+}
+
+/// Has the devices share a load, and prints their waits.
 pub async fn write(
     sockets: Vec<(WebSocketStream<TcpStream>, Member)>,
     fleet: Arc<Fleet>,
-    rate: usize,
+    load: Load,
 ) {
     let (start, connected) = (Instant::now() + Duration::from_millis(200), sockets.len());
-    let gap = Duration::from_secs(1).div_f64(rate as f64);
+    let gap = Duration::from_secs(1).div_f64(load.rate as f64);
     let run = |(index, (socket, member))| {
         let schedule = (index as u32..)
             .step_by(connected)
             .map(move |number| gap * number)
-            .take_while(|at| *at < RUN);
+            .take_while(|at| *at < load.run);
         tokio::spawn(run(
             socket,
             fleet.clone(),
             member,
             start,
             schedule.collect(),
+            load.run + load.settle,
             index % SAMPLE == 0,
         ))
     };
@@ -101,6 +108,7 @@ async fn run(
     mut member: Member,
     start: Instant,
     schedule: Vec<Duration>,
+    end: Duration,
     is_sampled: bool,
 ) -> Waits {
     let (mut flow, mut waits) = (FlowReceiver::default(), Waits::default());
@@ -109,7 +117,7 @@ async fn run(
     let mut schedule = schedule.into_iter().peekable();
     let mut timer = std::pin::pin!(sleep_until(start));
     loop {
-        let next = start + schedule.peek().copied().unwrap_or(RUN + SETTLE);
+        let next = start + schedule.peek().copied().unwrap_or(end);
         if timer.deadline() != next {
             timer.set(sleep_until(next));
         }

@@ -54,7 +54,7 @@ fn start_server(site: &Site, address: SocketAddr) -> Process {
     eventually("the S3 server is ready", || {
         assert!(!server.has_ended(), "{}", server.stderr());
         let mut answer = String::new();
-        let request = "GET /minio/health/cluster HTTP/1.0\r\n\r\n";
+        let request = format!("GET /minio/health/cluster HTTP/1.0\r\nHost: {address}\r\n\r\n");
         let _ = TcpStream::connect(address).and_then(|mut socket| {
             socket.write_all(request.as_bytes())?;
             socket.read_to_string(&mut answer)
@@ -253,13 +253,8 @@ fn a_put_that_is_lost_or_unanswered_gives_no_receipt_and_saves_its_write_once() 
 
 #[test]
 fn a_server_that_is_absent_or_ignores_the_condition_is_refused() {
-    let site = Site::new();
-    assert_refused(
-        &site,
-        &at(&site, listen().1),
-        "MirrorUnavailable",
-        "refused",
-    );
+    let (site, absent) = (Site::new(), listen().1);
+    assert_refused(&site, &at(&site, absent), "MirrorUnavailable", "refused");
 
     let (listener, address) = listen();
     thread::spawn(move || {

@@ -217,17 +217,14 @@ async fn head_off(
     mirror: u64,
     tries: u32,
 ) -> Result<(), MirrorError> {
+    // Earlier tries have left claims far ahead, so the listing's last batch is not the relay's.
+    let last = survey.reach_from(survey.covered());
     let batches = survey
         .batches
         .iter()
-        .map(|batch| (batch.numbers[1], batch.numbers[0]));
-    if let Some((tenure, last)) = batches.max() {
-        let claim = claim_at(
-            mirror,
-            last.max(survey.covered()) + (8 << tries.min(10)),
-            tenure,
-            0,
-        );
+        .filter(|batch| batch.numbers[0] <= last);
+    if let Some(tenure) = batches.map(|batch| batch.numbers[1]).max() {
+        let claim = claim_at(mirror, last + (8 << tries.min(5)), tenure, 0);
         place
             .occupy(&claim.name(), &layout::pack_up(&claim).0)
             .await?;
@@ -244,13 +241,7 @@ async fn growth(
     end: Link,
 ) -> Result<Option<u64>, MirrorError> {
     let spans = survey.spans_from(copy.link.number + 1);
-    let reach = spans.iter().fold(copy.link.number, |reach, span| {
-        match span.first <= reach + 1 {
-            true => reach.max(span.last),
-            false => reach,
-        }
-    });
-    if reach < end.number || !copy.is_complete(place).await? {
+    if survey.reach_from(copy.link.number) < end.number || !copy.is_complete(place).await? {
         tracing::warn!("the mirror has lost objects, so it gets a new full copy");
         return Ok(None);
     }

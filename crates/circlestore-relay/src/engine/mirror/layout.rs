@@ -135,6 +135,15 @@ impl Survey {
         packs.chain(self.latest_copy()).max().unwrap_or_default()
     }
 
+    /// How far the numbers after this one go without a gap.
+    pub fn reach_from(&self, number: u64) -> u64 {
+        let extend = |reach: u64, span: &Span| match span.first <= reach + 1 {
+            true => reach.max(span.last),
+            false => reach,
+        };
+        self.spans_from(number + 1).iter().fold(number, extend)
+    }
+
     /// What holds the batches from a number on, in order.
     pub fn spans_from(&self, number: u64) -> Vec<Span> {
         let span = |listed: &Listed<2>, is_a_pack: bool| Span {
