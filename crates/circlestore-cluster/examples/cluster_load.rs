@@ -62,6 +62,7 @@ async fn main() {
     let sockets = join_all(members.into_iter().zip(relays.iter().cycle()).map(connect)).await;
     // The relays agree on a sequencer once each has opened the store.
     tokio::time::sleep(Duration::from_secs(1)).await;
-    println!("{} writes due", rate as u64 * traffic::RUN.as_secs());
-    traffic::write(sockets, fleet, rate).await;
+    let load = traffic::Load::at(rate);
+    println!("{} writes due", load.writes());
+    traffic::write(sockets, fleet, load).await;
 }

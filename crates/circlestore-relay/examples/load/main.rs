@@ -15,7 +15,6 @@ use std::{
     io::{BufRead, BufReader},
     process::{Command, Stdio},
     sync::Arc,
-    time::Duration,
 };
 
 use circlestore_relay::{Config, Relay, engine::Embedded, testing::Memory, transfer};
@@ -23,9 +22,6 @@ use fleet::Fleet;
 use futures_util::future::join_all;
 use tokio::{runtime::Builder, time::Instant};
 use traffic::{Load, connect};
-
-const RUN: Duration = Duration::from_secs(10);
-const SETTLE: Duration = Duration::from_secs(3);
 
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
@@ -108,20 +104,12 @@ async fn measure(devices: usize, connected: usize, rate: usize) {
     );
 
     let cpu = cpu_seconds(relay.id());
-    traffic::write(
-        sockets,
-        fleet,
-        Load {
-            rate,
-            run: RUN,
-            settle: SETTLE,
-        },
-    )
-    .await;
-    let cores = (cpu_seconds(relay.id()) - cpu) / RUN.as_secs_f64();
+    let load = Load::at(rate);
+    traffic::write(sockets, fleet, load).await;
+    let cores = (cpu_seconds(relay.id()) - cpu) / load.run.as_secs_f64();
     println!(
         "{} writes due; relay used {cores:.2} cores, {} kB",
-        rate as u64 * RUN.as_secs(),
+        load.writes(),
         resident_kb(relay.id())
     );
     relay.wait().unwrap();

@@ -27,6 +27,21 @@ pub struct Load {
     pub settle: Duration,
 }
 
+impl Load {
+    /// So many writes a second, for ten seconds.
+    pub fn at(rate: usize) -> Self {
+        Self {
+            rate,
+            run: Duration::from_secs(10),
+            settle: Duration::from_secs(3),
+        }
+    }
+
+    pub fn writes(&self) -> u64 {
+        self.rate as u64 * self.run.as_secs()
+    }
+}
+
 /// Has the devices share a load, and prints their waits.
 pub async fn write(
     sockets: Vec<(WebSocketStream<TcpStream>, Member)>,

@@ -32,6 +32,12 @@ pub async fn measure(run: Duration) {
     let fleet = Arc::new(fleet);
     let mirrors = [Duration::ZERO, LAG].map(|lag| PUT_MS.map(|put_ms| Some((put_ms, lag))));
     for rate in RATES {
+        let load = Load {
+            run,
+            settle: SETTLE,
+            ..Load::at(rate)
+        };
+        println!("{rate} writes a second, {} in all", load.writes());
         for mirror in [None].iter().chain(mirrors.as_flattened()) {
             let folder = tempfile::tempdir().unwrap();
             let (data, place) = (folder.path().join("relay"), folder.path().join("mirror"));
@@ -58,20 +64,11 @@ pub async fn measure(run: Duration) {
                 |member| traffic::connect(address.clone(), fleet.clone(), member, tip.mark());
             let sockets = join_all(members.iter().cloned().map(connect)).await;
             match mirror {
-                None => println!("{rate} a second, no mirror"),
-                Some((put_ms, Duration::ZERO)) => println!("{rate} a second, waiting, {put_ms} ms"),
-                Some((put_ms, _)) => println!("{rate} a second, lagging, {put_ms} ms"),
+                None => println!("no mirror"),
+                Some((put_ms, Duration::ZERO)) => println!("waiting, {put_ms} ms"),
+                Some((put_ms, _)) => println!("lagging, {put_ms} ms"),
             }
-            traffic::write(
-                sockets,
-                fleet.clone(),
-                Load {
-                    rate,
-                    run,
-                    settle: SETTLE,
-                },
-            )
-            .await;
+            traffic::write(sockets, fleet.clone(), load).await;
             print_puts(&relay.hub().metrics());
             relay.shutdown().await;
         }

@@ -65,6 +65,12 @@ pub trait Trimming: Send + Sync + 'static {
     /// `follow` then pass over. None is the log's last record. Some may be gone already.
     async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError>;
 
+    /// How many bytes of records are best deleted by one call. By default few, since an engine may hold
+    /// up appends meanwhile.
+    fn bytes_in_a_trim(&self) -> usize {
+        128 << 10
+    }
+
     /// Deletes these recipients' wraps from one record, a thousand at most. Some may be gone
     /// already.
     async fn drop_wraps(

@@ -51,7 +51,7 @@ fn can_go(trim_points: &TrimPoints, record: &Record) -> bool {
         .is_some_and(|write| write.parts().all(|part| is_covered(part.audience)))
 }
 
-/// Records that are deleted together. There are few, since an engine may hold up appends meanwhile.
+/// Records that are deleted together.
 pub(super) struct Doomed<'a> {
     log: &'a StoreLog,
     records: Vec<Record>,
@@ -59,8 +59,6 @@ pub(super) struct Doomed<'a> {
 }
 
 impl<'a> Doomed<'a> {
-    const BYTES: usize = 128 << 10;
-
     pub fn new(log: &'a StoreLog) -> Self {
         Self {
             log,
@@ -72,7 +70,7 @@ impl<'a> Doomed<'a> {
     pub async fn add(&mut self, record: Record) -> Result<(), Unserved> {
         self.bytes += record.bytes();
         self.records.push(record);
-        if self.bytes >= Self::BYTES {
+        if self.bytes >= self.log.context().engine().bytes_in_a_trim() {
             self.delete().await
         } else {
             Ok(())

@@ -61,7 +61,7 @@ pub fn an_empty_or_old_disk_heals(site: &Site, mirror: &Mirror) {
 
     lose_the_disk(&mut relay);
     let tablet = site.device("tablet");
-    tablet.ok(&["join", &code]);
+    tablet.ok(&["join", &code, "--expect", "link"]);
     assert_eq!(tablet.rows("SELECT id FROM note"), ["private"]);
     tablet.write(&item("later"));
     assert_agree(&[&ada, &ben, &tablet]);

@@ -198,6 +198,11 @@ impl Trimming for Mirrored {
             .await
     }
 
+    /// Each call waits for a put, so with small ones a busy store would grow faster than it is trimmed.
+    fn bytes_in_a_trim(&self) -> usize {
+        1 << 20
+    }
+
     async fn drop_wraps(
         &self,
         store: StoreId,
