@@ -20,6 +20,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The relay cannot save writes. Check its disk, or etcd."
+      - alert: MirrorFailing
+        expr: rate(circlestore_mirror_failures_total[1m]) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The relay cannot use its mirror, so writes stay pending. Its log says why."
+      - alert: MirrorGrowing
+        expr: increase(circlestore_mirror_failed_compactions_total[1h]) > 2
+        labels: { severity: warn }
+        annotations:
+          summary: "The mirror's old batches cannot be replaced, so it grows. The relay's log says why."
       - alert: ChunksDamaged
         expr: increase(circlestore_bad_chunks_total[15m]) > 0
         labels: { severity: page }

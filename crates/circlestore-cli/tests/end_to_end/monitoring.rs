@@ -6,6 +6,7 @@ const FILES: [&str; 2] = [
 ];
 /// A family of metrics with labels is served only once it has a series, so the sources are read.
 const RELAY: &str = include_str!("../../../circlestore-relay/src/metrics.rs");
+const MIRROR: &str = include_str!("../../../circlestore-relay/src/server/mirroring.rs");
 const CLUSTER: &str = include_str!("../../../circlestore-cluster/src/metrics.rs");
 
 #[test]
@@ -21,9 +22,14 @@ fn the_dashboard_and_the_alerts_use_metrics_that_relays_have() {
         let metric = series
             .trim_end_matches("_total")
             .trim_end_matches("_bucket");
+        let relay = if metric.starts_with("mirror_") {
+            MIRROR
+        } else {
+            RELAY
+        };
         let (source, name) = metric
             .strip_prefix("cluster_")
-            .map_or((RELAY, metric), |it| (CLUSTER, it));
+            .map_or((relay, metric), |it| (CLUSTER, it));
         assert!(
             source.contains(&format!("\"{name}\"")),
             "no relay has {series}"

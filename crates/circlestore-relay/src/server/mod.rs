@@ -4,6 +4,7 @@ mod config;
 mod http;
 mod intake;
 mod listener;
+mod mirroring;
 mod names;
 mod pieces;
 mod places;
@@ -99,7 +100,7 @@ impl Relay {
         if let Some(place) = place {
             // Opening a mirror stops any other relay that has it, so mistakes are looked for first.
             config.tls().and(config.creation())?;
-            let mirrored = Mirrored::over(embedded, place, config.mirror.settings()).await?;
+            let mirrored = mirroring::open(embedded, place, config.mirror.settings()).await?;
             return Self::start_mirrored(config, mirrored).await;
         }
         embedded.require_no_mirror()?;
@@ -113,7 +114,7 @@ impl Relay {
     pub async fn start_mirrored(config: Config, mirrored: Mirrored) -> Result<Self, StartError> {
         match Self::start_with(config, Arc::new(mirrored.clone()), Arc::new(Alone)).await {
             Ok(mut relay) => {
-                mirrored.register_metrics(&relay.hub);
+                mirroring::register_metrics(&mirrored, &relay.hub);
                 relay.mirrored = Some(mirrored);
                 Ok(relay)
             }

@@ -28,9 +28,9 @@ mod s3;
 mod sender;
 mod status;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::BoxFuture;
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinSet,
@@ -50,11 +50,9 @@ pub use self::{
     error::MirrorError,
     place::{Objects, Place},
 };
-use super::{Embedded, Engine, EngineError};
-use crate::{Hub, TransferError, mark_as_restored};
+use super::{Embedded, EngineError};
 
 const QUEUED_REQUESTS: usize = 64;
-const STORES_STOPPED_AT_ONCE: usize = 8;
 /// How long closing waits for the mirror to take the last batches.
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -98,20 +96,15 @@ pub struct Mirrored {
 }
 
 impl Mirrored {
-    /// Brings a folder level with its mirror, and takes the mirror from any other relay. An empty
-    /// place becomes the mirror of a folder that has none.
-    pub async fn open(
-        folder: &Path,
-        place: Place,
-        settings: Settings,
-    ) -> Result<Self, MirrorError> {
-        Self::over(Embedded::open_any(folder)?, place, settings).await
-    }
-
+    /// Brings a folder level with its mirror, and takes the mirror from any other relay.
+    ///
+    /// If writes may have been acknowledged that neither has, `stop_stores` is run first. A start that
+    /// is cut short leaves the next one to run it again.
     pub(crate) async fn over(
         mut local: Embedded,
         place: Place,
         settings: Settings,
+        stop_stores: fn(Self) -> BoxFuture<'static, Result<(), EngineError>>,
     ) -> Result<Self, MirrorError> {
         let claimed = match claim(&mut local, &place).await {
             Ok(claimed) => claimed,
@@ -125,7 +118,15 @@ impl Mirrored {
         let wait = settings.lease * u32::from(claimed.may_have_a_rival);
         let serve_at = tokio::time::Instant::now() + wait;
         let mirrored = Self::start(local, place, settings, claimed);
-        if let Err(error) = mirrored.settle(may_lack_its_end, serve_at).await {
+        let settled = async {
+            if may_lack_its_end {
+                stop_stores(mirrored.clone()).await?;
+            }
+            mirrored.shared.ask(Task::Settle).await?;
+            sleep_until(serve_at).await;
+            mirrored.shared.status.leased(settings.patience).await
+        };
+        if let Err(error) = settled.await {
             let failure = mirrored.shared.status.failure();
             mirrored.stop().await;
             return Err(failure.unwrap_or_else(|| mirrored.shared.place.unavailable(error)));
@@ -159,50 +160,13 @@ impl Mirrored {
         }
     }
 
-    /// Until this has ended, the mirror and the folder go on showing that the stores must be stopped.
-    async fn settle(
-        &self,
-        may_lack_its_end: bool,
-        serve_at: tokio::time::Instant,
-    ) -> Result<(), EngineError> {
-        if may_lack_its_end {
-            tracing::warn!(
-                "the mirror lagged and may lack the last writes, so every store is stopped"
-            );
-            stream::iter(self.stores().await?)
-                .map(|store| async move {
-                    match mark_as_restored(store, self).await {
-                        Err(TransferError::Source(error) | TransferError::Destination(error))
-                            if !matches!(error, EngineError::Corrupt(_)) =>
-                        {
-                            return Err(error);
-                        }
-                        // The relay finds the same when it opens the store, and does not serve it.
-                        Err(error) => tracing::error!(%store, %error, "the store is damaged"),
-                        Ok(()) => {}
-                    }
-                    Ok(())
-                })
-                .buffer_unordered(STORES_STOPPED_AT_ONCE)
-                .try_collect::<()>()
-                .await?;
-        }
-        self.shared.ask(Task::Settle).await?;
-        sleep_until(serve_at).await;
-        self.shared
-            .status
-            .leased(self.shared.settings.patience)
-            .await
-    }
-
     /// Ends once it can serve no more, because another relay has taken the mirror.
     pub async fn failure(&self) -> MirrorError {
         self.shared.status.failed().await
     }
 
-    /// Adds the mirror's metrics to a relay's.
-    pub fn register_metrics(&self, hub: &Hub) {
-        self.shared.metrics.register(hub);
+    pub(crate) fn metrics(&self) -> &MirrorMetrics {
+        &self.shared.metrics
     }
 
     /// Sends the mirror what it lacks, tells the next relay that this one has stopped, and releases

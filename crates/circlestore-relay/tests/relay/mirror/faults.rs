@@ -6,7 +6,7 @@ use std::{
 };
 
 use circlestore_relay::testing::{Call, Fate};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio_util::sync::CancellationToken;
 
@@ -66,14 +66,15 @@ pub async fn reopen(folder: &Path, storage: &Faulty, settings: Settings) -> Mirr
 }
 
 /// Returns whether the relay got as far as that put.
-async fn crash_at(history: &History, nth: usize, takes_effect: bool, keeps_its_disk: bool) -> bool {
+async fn crash_at(history: History, nth: usize, takes_effect: bool, keeps_its_disk: bool) -> bool {
+    let history = &history;
     let (folder, storage, saved) = (tempdir().unwrap(), Faulty::in_memory(), AtomicUsize::new(0));
     let (stalled, mut running) = (stall_at(&storage, nth, takes_effect), None);
     let life = async {
         let mirrored = running.insert(open(folder.path(), &storage, BRISK).await);
         work(history, mirrored, &saved).await;
         // So that every run makes a copy, and deletes what that replaces.
-        eventually("the first copy is replaced", async || {
+        eventually("the first copy is replaced", || async {
             is_compacted(&storage, 0).await
         })
         .await;
@@ -105,8 +106,10 @@ async fn a_crash_before_or_after_any_put_loses_nothing_whichever_disk_comes_back
     loop {
         nth += 1;
         let ways = [(false, false), (false, true), (true, false), (true, true)];
-        let crashes = ways.map(|(after, same_disk)| crash_at(&history, nth, after, same_disk));
-        if !join_all(crashes).await.contains(&true) {
+        let crashes = ways.map(|(after, same_disk)| {
+            tokio::spawn(crash_at(history.clone(), nth, after, same_disk))
+        });
+        if !try_join_all(crashes).await.unwrap().contains(&true) {
             break;
         }
     }
@@ -199,7 +202,7 @@ async fn a_folder_that_is_whole_mends_a_mirror_that_has_lost_objects() {
             objects(&storage, &["copies"]).await,
             open(folder.path(), &storage, UNCOMPACTED).await,
         );
-        eventually("a new copy", async || {
+        eventually("a new copy", || async {
             objects(&storage, &["copies"]).await != before
         })
         .await;
@@ -228,7 +231,7 @@ async fn damage_to_the_folder_does_not_reach_the_mirror() {
     let relay = circlestore_relay::Relay::start_mirrored(config, mirrored)
         .await
         .unwrap();
-    eventually("a copy is refused", async || {
+    eventually("a copy is refused", || async {
         !relay
             .hub()
             .metrics()

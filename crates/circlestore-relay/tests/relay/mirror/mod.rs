@@ -92,7 +92,7 @@ async fn is_compacted(storage: &Faulty, through: u64) -> bool {
         .all(|(name, bytes)| !is_early(name) || is_a_claim(name, *bytes))
 }
 
-async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+async fn eventually<F: Future<Output = bool>>(what: &str, holds: impl Fn() -> F) {
     let waiting = async {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(5)).await;
@@ -279,7 +279,7 @@ async fn the_mirror_stays_small_while_the_log_is_trimmed_and_chunks_are_dropped(
         mirrored.drop_chunks(store, &[upload]).await.unwrap();
     }
     // 20 MB have gone through it.
-    eventually("the mirror is small", async || {
+    eventually("the mirror is small", || async {
         let all = objects(&storage, &["batches", "packs", "pieces", "copies"]).await;
         all.len() < 20 && all.iter().map(|(_, bytes)| bytes).sum::<u64>() < 700_000
     })

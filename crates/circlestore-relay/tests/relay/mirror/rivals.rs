@@ -164,7 +164,7 @@ async fn a_relay_that_stalls_before_its_claim_reads_what_it_has_missed() {
     let (second, ()) = tokio::join!(open(other.path(), &way, packing), async {
         stalled.cancelled().await;
         history.extend(&first, history.records.len()).await;
-        let is_freed = async || {
+        let is_freed = || async {
             !objects(&storage, &["batches"])
                 .await
                 .iter()

@@ -1,0 +1,87 @@
+//! What a mirror needs from the rest of a relay: stopping stores, and a place for its metrics.
+
+use std::path::Path;
+
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Hub, TransferError,
+    engine::{
+        Embedded, Engine, EngineError,
+        mirror::{MirrorError, Mirrored, Place, Settings},
+    },
+    mark_as_restored,
+};
+
+const STORES_STOPPED_AT_ONCE: usize = 8;
+
+impl Mirrored {
+    /// Brings a folder level with its mirror, and takes the mirror from any other relay. An empty
+    /// place becomes the mirror of a folder that has none.
+    ///
+    /// If the folder has healed from a mirror that lagged, every store is stopped as after a restore.
+    pub async fn open(
+        folder: &Path,
+        place: Place,
+        settings: Settings,
+    ) -> Result<Self, MirrorError> {
+        open(Embedded::open_any(folder)?, place, settings).await
+    }
+}
+
+pub(super) async fn open(
+    local: Embedded,
+    place: Place,
+    settings: Settings,
+) -> Result<Mirrored, MirrorError> {
+    Mirrored::over(local, place, settings, |mirrored| {
+        stop_stores(mirrored).boxed()
+    })
+    .await
+}
+
+async fn stop_stores(mirrored: Mirrored) -> Result<(), EngineError> {
+    tracing::warn!("the mirror lagged and may lack the last writes, so every store is stopped");
+    let stop = |store| {
+        let mirrored = mirrored.clone();
+        async move {
+            match mark_as_restored(store, &mirrored).await {
+                Err(TransferError::Source(error) | TransferError::Destination(error))
+                    if !matches!(error, EngineError::Corrupt(_)) =>
+                {
+                    return Err(error);
+                }
+                // The relay finds the same when it opens the store, and does not serve it.
+                Err(error) => tracing::error!(%store, %error, "the store is damaged"),
+                Ok(()) => {}
+            }
+            Ok(())
+        }
+    };
+    let stops = stream::iter(mirrored.stores().await?).map(stop);
+    stops
+        .buffer_unordered(STORES_STOPPED_AT_ONCE)
+        .try_collect()
+        .await
+}
+
+pub(super) fn register_metrics(mirrored: &Mirrored, hub: &Hub) {
+    let metrics = mirrored.metrics();
+    let help = "Time to store a batch in the mirror";
+    hub.register_metric("mirror_put_seconds", help, metrics.put_seconds.clone());
+    let help =
+        "Failed tries to store or apply a batch, or to check that the mirror is this relay's";
+    hub.register_metric("mirror_failures", help, metrics.failures.clone());
+    let help = "Full copies that were stored in the mirror";
+    hub.register_metric("mirror_copies", help, metrics.copies.clone());
+    let help = "Failed tries to replace old batches with a pack or a full copy";
+    hub.register_metric(
+        "mirror_failed_compactions",
+        help,
+        metrics.failed_compactions.clone(),
+    );
+    let help = "The size of the mirror's full copy";
+    hub.register_metric("mirror_copy_bytes", help, metrics.copy_bytes.clone());
+    let help = "The batches since that copy, and the chunks that they delete";
+    hub.register_metric("mirror_growth_bytes", help, metrics.growth_bytes.clone());
+}
