@@ -142,8 +142,13 @@ class RecordedSessions(unittest.TestCase):
             if holds == "Changes":
                 audiences[audience].fold(position, body["changes"])
             elif holds == "Migration":
-                destroy = {"Unchained": False, "UnchainedAndDestroys": True}[body["terms"][0]]
-                signed = digest("migration", "StoreId, text, bool", log.store, body["ddl"], destroy)
+                form, terms = body["terms"]
+                if form == "Chained":
+                    content = digest("content of a migration", "text, MigrationTerms", body["ddl"], body["terms"])
+                    head = digest("head of a schema", "Hash, Hash", terms["follows"], content)
+                    signed = digest("chained migration", "StoreId, Hash", log.store, head)
+                else:
+                    signed = digest("migration", "StoreId, text, bool", log.store, body["ddl"], form == "UnchainedAndDestroys")
                 verify(log.principals[body["author"]], signed, body["signature"])
             elif audience == STORE and manifest["from"] is None and manifest["runs"][0][0]["hash"] in chunks:
                 self.assertEqual(body["chain"]["hash"], log.writes[STORE].hashes[manifest["length"]])
