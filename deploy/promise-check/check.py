@@ -17,6 +17,7 @@ parser.add_argument("--storm", action="store_true", help="far more migrations, c
 parser.add_argument("--restore", action="store_true", help="in the end, restore an embedded relay from an old backup, and restart the store")
 parser.add_argument("--behind", action="store_true", help="as --restore, but devices are behind, hold unsent writes or are lost with the relay")
 parser.add_argument("--trimmed", action="store_true", help="as --behind, but the log has been trimmed before the backup")
+parser.add_argument("--mirror", action="store_true", help="an embedded relay has a mirror, and often loses its disk or gets an old one back; nothing may be lost")
 parser.add_argument("--reset", action="store_true", help="in the end, a manager gives up a key that the other members have, and they write its rows back")
 parser.add_argument("--keys", action="store_true", help="make only the migrations that change keys and referenced values")
 parser.add_argument("--sdk", action="store_true", help="five of the users have an app that uses the Python SDK; needs sdk/python/build")
@@ -30,12 +31,14 @@ options.behind |= options.trimmed
 options.restore |= options.behind
 if options.reset and options.restore:
     parser.error("a run can end with only one of --reset and --restore")
+if options.mirror and (options.restore or options.control):
+    parser.error("with a mirror nothing is lost, so there is nothing to restore or to notice")
 root = options.judge
 
 if not root:
     binary = Path(os.environ.get("CIRCLESTORE", "target/release/circlestore")).resolve()
     node = Path(os.environ.get("CIRCLESTORE_NODE", ".tools/bin/circlestore-node")).resolve()
-    embedded = options.embedded or options.control or options.restore
+    embedded = options.embedded or options.control or options.restore or options.mirror
     if not binary.exists():
         sys.exit("no release binary: run `cargo build --release`, or set CIRCLESTORE")
     if not embedded and (os.geteuid() or not node.exists()):

@@ -920,6 +920,10 @@ class Judge:
             self.check(81, not it["error"], lambda: f"after the restart had ended, a manager went back to a backup from before it: {it}")
         for it in later["rolled-back"]:
             self.check(84, it["error"] == "RelayRolledBack", lambda: f"{it['phone']} had read further than the restored log, and its sync said {it['error']}")
+        for it in later["reported"]:
+            self.check(101, it["error"] in ("RelayRolledBack", "RelayRestored"), lambda: f"{it['phone']} synced with a store that had yet to resume, and was told {it['error']}")
+        for it in later["still-waiting"]:
+            self.check(83, not it["rows"], lambda: f"each removal was known to a device that reported, but {it['phone']} still waits for {it['rows']}")
         for it in later["settled"]:
             self.check(81, it["done"], lambda: f"{it['phone']} cannot sync after the restart: {short([(e['error'], e['message']) for e in later['error'] if e['phone'] == it['phone']][-1:])}")
         self.loss = loss = Loss(self, before) if later["loss"] else None

@@ -1,6 +1,6 @@
 """What must be left after a restore at which devices were behind. It is about the *last writes*: those made after the last moment at which all were current.
 
-No one order of those is right, since unsent writes mix with the ones that are given back. So this judges each write by its ticks, and the rows by the writes that applied.
+No one order of those is right, since unsent writes mix with the ones that are sent again. So this judges each write by its ticks, and the rows by the writes that applied.
 """
 import json
 import re
@@ -44,6 +44,9 @@ class Loss:
         self.orders = [it for it in later["order"] if it["ids"] and it["shape"] != "revoke"]
         self.revoked = {judge.user_id[it["words"][1]] for it in later["order"] if it["ids"] and it["shape"] == "revoke"}
         self.restarter = loss["restarter"]
+        # The store's source has read at least this far.
+        self.cut = view(self.looks[self.restarter]).position
+        self.late = {phone for it in later["late"] for phone in it["phones"]}
         # When each device that returned only after the restart had last been connected before it.
         restarted = min((it["t"] for it in later["restarted"]), default=float("inf"))
         returned_late = {it["phone"] for it in later["returning"] if it["t"] > restarted} - {it["phone"] for it in later["rolled-back"]}
@@ -66,6 +69,10 @@ class Loss:
 
     def position(self, token):
         return self.lost_log.get(self.writes[token]["id"], {}).get("position", float("inf"))
+
+    def is_within_the_cut(self, aud, token):
+        """Whether the write must keep its place: the restarting admin had read that far, and so had a member who returned in time."""
+        return self.position(token) <= self.cut and any(self.is_member(it, aud) for it in self.readers[aud, token] - self.late)
 
     def state(self, item):
         """What its author's outbox says in the end, unless that device is lost."""
@@ -102,7 +109,9 @@ class Loss:
         for it in self.orders:
             _, word, circle, name = it["words"]
             state = self.state({"phone": it["phone"], "id": it["ids"][0]})
-            if judge.check(43, state[0] == "applied" or state == ("rejected", "KeysChanged"), lambda: f"{it['words']} ends as {state}") and state[0] == "applied":
+            # An add that the lost log lacked was decided before the store resumed.
+            is_superseded = word == "add" and state == ("rejected", "Superseded")
+            if judge.check(43, state[0] == "applied" or state == ("rejected", "KeysChanged") or is_superseded, lambda: f"{it['words']} ends as {state}") and state[0] == "applied":
                 members = {member for member in members if member[:2] != (circle, judge.user_id[name])}
                 members |= {(circle, judge.user_id[name], "member")} if word == "add" else set()
         # An admin also knows the members of the circles that she is not in.
@@ -120,7 +129,9 @@ class Loss:
         is_copy = judge.has_copies(item["phone"])
         for aud, fate in fates.items():
             readers, losers = self.readers[aud, token], self.losers[aud, token]
-            if losers:
+            if self.is_within_the_cut(aud, token):
+                judge.check(81, fate is True, lambda: f"{what()}. It had applied within the cut")
+            elif losers:
                 judge.check(82, fate is not True, lambda: f"{what()}. It had lost")
             elif state and state[0] == "rejected":
                 judge.check((24, 45), fate is None and not is_whole, what)
@@ -134,15 +145,18 @@ class Loss:
                 else:
                     judge.excused[81].append(f"{what()}. " + ("It is listed as voided" if is_held else "Only those who have been removed had it"))
             elif readers and fate is not True:
-                # Only a write that is new to the restored log can beat it. None is ahead of the restarting admin's, and none can beat an update of these shapes.
-                judge.check(81, item["shape"] not in ("stock", "scan") and not (set(item["parts"]) == {"store"} and self.restarter in readers), lambda: f"{what()}. It had applied")
+                # Beyond the cut another write can come first, but none can beat an update of these shapes.
+                judge.check(81, item["shape"] not in ("stock", "scan"), lambda: f"{what()}. It had applied")
                 judge.counts["views in which a last write that had applied has lost"] += 1
             else:
                 judge.check(81, True)
             if state and is_whole and state[0] in ("applied", "lost") and fate:
                 judge.check(23, (state[0] == "applied") == (fate is True) or is_copy and fate == "DeviceCopied", what)
         if None not in fates.values() and len(fates) > 1:
-            judge.check(26, len({it is True for it in fates.values()}) == 1, what)
+            # A circle's part that is sent again can lose, although the store has kept its own.
+            is_excused = item["id"] in self.lost_log and fates.get("store", True) is True and any(it is not True for it in fates.values()) and True in fates.values()
+            judge.check(26, len({it is True for it in fates.values()}) == 1 or is_excused, what)
+            judge.excused[26] += [what()] if is_excused else []
         if state:
             is_open = state[0] == "unknown" and (is_copy or not is_whole and self.may_have_been_sent(item)) or state[1] == "NoVerdict"
             judge.check(45, state[0] in ("applied", "lost", "rejected") or is_open, what)
@@ -163,10 +177,10 @@ class Loss:
             return (place, table, key) in doomed or any(is_doomed(*parent) for row in rows if (parent := parent_of(place, table, row)))
 
         def follows(later, item):
-            """Whether the two are of one device, or a device that is left had read both in this order."""
+            """Whether the two are of one device, or the cut has kept them in this order."""
             if later["phone"] == item["phone"]:
                 return later["t"] > item["t"]
-            return self.position(later["token"]) > self.position(item["token"]) and any(self.is_member(it, aud) for it in self.readers[aud, later["token"]])
+            return self.position(later["token"]) > self.position(item["token"]) and self.is_within_the_cut(aud, later["token"])
 
         faults, known = [], {*self.base.rows[aud], *view.rows[aud], *(table for table, _ in changes)}
         for table in known:

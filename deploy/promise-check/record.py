@@ -460,7 +460,7 @@ class Run:
     def __init__(self, root, binary, node_program, embedded, options):
         seed, seconds, control, pace, storm, restore = options.seed, options.seconds, options.control, options.pace, options.storm, options.restore
         self.resets, self.has_apps, self.only_keys = options.reset, options.sdk, options.keys
-        self.falls_behind, self.is_trimmed = options.behind, options.trimmed
+        self.falls_behind, self.is_trimmed, self.has_mirror = options.behind, options.trimmed, options.mirror
         self.root, self.binary, self.node_program, self.seed, self.seconds = root, binary, node_program, seed, seconds
         self.storm = {"migrations": 3, "churn": 5, "resolving": 3, "new lives": 2, "heavy": 4, "extra": 2, "delete patient": 2} if storm else {}
         self.is_embedded, self.control, self.pace, self.dice = embedded, control, pace, random.Random(seed)
@@ -1089,7 +1089,7 @@ class Run:
         return left, restarter
 
     def restore(self):
-        """The relay is lost, when all devices are current unless they are to fall behind. An admin restarts the store, and they come back in any order, with a new write each."""
+        """The relay is lost, when all devices are current unless they are to fall behind. Some report, an admin restarts the store, and they come back in any order, with a new write each."""
         phones = [it for it in self.phones.values() if not it.is_revoked]
         everyone = lambda work: [it.join() for it in [self.thread(f"{it.name} after the restore", work, it) for it in phones]]
         old_boss = self.copy_of(self.boss, self.boss.wire)
@@ -1106,6 +1106,11 @@ class Run:
         for phone in [self.boss, admin]:
             phone.note("rolled-back", error=phone.sync(30).get("error"))
             phone.look()
+        # Some devices return only after the restart has ended. Of the others, about half report in time.
+        late = self.dice.sample([it for it in phones if it.user.startswith("u")], self.dice.choice([0, 3])) if self.falls_behind else []
+        self.note("late", phones=[it.name for it in late])
+        phones = [it for it in phones if it not in late]
+        everyone(lambda dice, phone: (phone.user in ("admin", "deputy") or dice.random() < 0.5) and phone.note("reported", error=phone.sync(30).get("error")))
         assert "error" not in admin.call("restart")
 
         def come_back(dice, phone):
@@ -1121,16 +1126,13 @@ class Run:
             phone.settle(60)
             if phone is admin:
                 phone.note("restarted")
-        # Some devices return only after the restart has ended.
-        late = self.dice.sample([it for it in phones if it.user.startswith("u")], self.dice.choice([0, 3])) if self.falls_behind else []
-        self.note("late", phones=[it.name for it in late])
-        phones = [it for it in phones if it not in late]
         everyone(come_back)
         self.sleeper.settle(60)
         for _ in range(2):
             everyone(lambda _, phone: phone.settle(30))
         admin.call("restart", "--end")
         admin.settle(30)
+        everyone(lambda _, phone: phone.settle(30))
         for thread in [self.thread(f"{it.name} after the restart", come_back, it) for it in late]:
             thread.join()
         phones += late
@@ -1141,6 +1143,7 @@ class Run:
             phone.look(final=True)
             phone.search()
             phone.note("voided", rows=phone.call("voided").get("voided"))
+            phone.note("still-waiting", rows=phone.rows("SELECT audience, reason FROM circlestore_restart"))
         everyone(last_look)
         # A manager goes back to a backup from before the restart. That must hold up no write.
         old_boss.settle(30)

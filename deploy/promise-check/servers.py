@@ -1,4 +1,5 @@
 """The servers, each a process of its own, and what is done to them."""
+import itertools
 import json
 import os
 import shutil
@@ -168,6 +169,7 @@ class Embedded(Servers):
             self.relays = [probe.getsockname()]
         data = run.root / "data" / "relay"
         self.can_fill = run.disks.mount(data.parent)
+        flags = flags + ["--mirror", run.root / "mirror"] * run.has_mirror
         self.relay = self.nodes["relay"] = Node(run, "relay", [run.binary, "relay", "--data", data, "--listen", "%s:%d" % self.relays[0], *flags], data)
         self.relay.environment = run.disks.environment(data, run.root / "relay")
         self.relay.start()
@@ -185,8 +187,13 @@ class Embedded(Servers):
         return [self.old_disk_control if self.run.control else self.torment]
 
     def torment(self, dice):
+        disks = itertools.cycle(["copy", "empty", "old", "copy", "old"])
         while self.run.rest(dice.uniform(4, 16)):
-            how = dice.choice(["kill", "kill", "kill", "pause", "stop", "kill, and lose its snapshots", "move by a backup", "failing syncs", "failing syncs"] + ["full disk"] * 2 * self.can_fill)
+            if self.run.has_mirror:
+                self.harm([self.relay], "kill", 0.1, is_outage=True, disks=[(self.relay, next(disks))])
+                if not self.run.rest(dice.uniform(1, 6)):
+                    return
+            how = dice.choice(["kill", "kill", "kill", "pause", "stop", "kill, and lose its snapshots", "kill" if self.run.has_mirror else "move by a backup", "failing syncs", "failing syncs"] + ["full disk"] * 2 * self.can_fill)
             if how == "full disk":
                 self.run.note("fault", on="server", what=how, nodes=["relay"], disks=[])
                 with self.run.disks.full(self.relay.data.parent, dice.choice([0, 64])):
