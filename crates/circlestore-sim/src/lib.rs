@@ -42,6 +42,7 @@ mod mutants;
 mod regressions;
 mod remedies;
 
+mod restoring;
 mod stage;
 mod story;
 mod sweep;
@@ -51,6 +52,6 @@ mod violation;
 mod world;
 
 pub use mutants::{MUTANTS, Mutant};
-pub use story::{Report, replay, run};
+pub use story::{Report, replay, run, run_restores};
 pub use sweep::{Summary, Sweep, work};
 pub use violation::{Promise, Violation};

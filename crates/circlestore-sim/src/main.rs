@@ -24,6 +24,14 @@ enum Command {
         /// The seed
         seed: u64,
     },
+    /// Runs only the story of a relay that loses its log, in this process; one seed alone is printed whole
+    Restores {
+        /// The first seed
+        from: u64,
+        /// How many
+        #[arg(default_value_t = 1)]
+        seeds: u64,
+    },
     /// Drops one rule at a time from a copy of the source, and finds a seed that shows what breaks
     Mutants {
         /// Which of them [default: all]
@@ -71,6 +79,7 @@ fn main() -> io::Result<ExitCode> {
             spread,
         } => run(&spread.sweep(seeds)?, most_failures)?,
         Command::Replay { seed } => replay(seed),
+        Command::Restores { from, seeds } => restores(from, seeds),
         Command::Mutants {
             names,
             seeds,
@@ -119,6 +128,20 @@ fn replay(seed: u64) -> bool {
         ),
     }
     report.violation.is_none()
+}
+
+fn restores(from: u64, seeds: u64) -> bool {
+    let mut failed = 0;
+    for seed in from..from.saturating_add(seeds) {
+        let (report, trace) = circlestore_sim::run_restores(seed, seeds == 1);
+        trace.iter().for_each(|line| println!("{line}"));
+        if let Some(violation) = report.violation {
+            failed += 1;
+            println!("seed {seed}: {violation}");
+        }
+    }
+    println!("{} of {seeds} hold", seeds - failed);
+    failed == 0
 }
 
 fn hunt(names: &[String], sweep: &Sweep) -> io::Result<bool> {

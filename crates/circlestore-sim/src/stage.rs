@@ -1,16 +1,16 @@
 //! The stage of the smaller stories: one relay, which can be put back to a backup, and the devices around it.
 
-#![expect(dead_code, reason = "no story restores the relay yet")]
-
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use circlestore::{
-    CheckpointRules, CircleId, Device, Entropy, Error, Storage, StoreId, SyncStatus, Syncer,
+    CheckpointRules, CircleId, Device, Entropy, Error, Position, Storage, StoreId, SyncStatus,
+    Syncer,
 };
 use circlestore_protocol::codec::{decode, encode};
 use circlestore_relay::{
     Limits,
     engine::Batch,
+    record::FullRecord,
     testing::{ConnectionId, Memory, Stepped},
 };
 use fastrand::Rng;
@@ -35,14 +35,20 @@ pub struct Player {
     pub is_online: bool,
     /// It never connects again.
     pub is_gone: bool,
-    /// Its latest connection ended in `RelayRolledBack`.
-    pub is_turned_away: bool,
+    /// It has followed the log that the relay has now.
+    pub is_welcome: bool,
     disk: Disk,
     dice: Arc<Dice>,
     rules: CheckpointRules,
     syncer: Syncer,
     connection: Option<ConnectionId>,
     dial_at: u64,
+}
+
+impl Player {
+    pub fn is_current(&self) -> bool {
+        self.connection.is_some() && self.syncer.standing() == SyncStatus::Current
+    }
 }
 
 pub struct Stage {
@@ -54,11 +60,14 @@ pub struct Stage {
     /// One in so many steps of a device ends in an accident. None do with 0.
     pub accident_odds: u32,
     pub publishes: bool,
+    /// Whether the retention is so short that the relay trims its log and its rosters.
+    pub trims: bool,
+    /// If they are kept: the log's last position, and the records that have not been taken.
+    appended: Option<(Position, Vec<Arc<FullRecord>>)>,
     engine: Memory,
     relay: Stepped,
     now: u64,
-    /// What devices' clocks are ahead by.
-    skipped_ms: u64,
+
     clock: Clock,
 }
 
@@ -66,7 +75,9 @@ impl Stage {
     pub fn new(mut rng: Rng, diary: Diary) -> Self {
         let engine = Memory::default();
         Self {
-            relay: relay_on(&engine, &mut rng, 0),
+            relay: relay_on(&engine, &mut rng, 0, false),
+            trims: false,
+            appended: None,
             publishes: rng.bool(),
             rng,
             diary,
@@ -75,7 +86,7 @@ impl Stage {
             accident_odds: 0,
             engine,
             now: 0,
-            skipped_ms: 0,
+
             clock: Clock::default(),
         }
     }
@@ -107,7 +118,7 @@ impl Stage {
             device,
             is_online: true,
             is_gone: false,
-            is_turned_away: false,
+            is_welcome: false,
             disk,
             dice,
             rules,
@@ -157,15 +168,40 @@ impl Stage {
     }
 
     fn serve(&mut self, engine: Memory) {
-        (0..self.players.len()).for_each(|player| self.hang_up(player));
         self.engine = engine;
-        self.relay = relay_on(&self.engine, &mut self.rng, self.now);
+        self.restart_relay();
         self.is_restored = true;
+        self.players.iter_mut().for_each(|it| it.is_welcome = false);
+        let end = self.log().last().map(|it| it.record.position());
+        self.appended = end.map(|it| (it, Vec::new()));
     }
 
-    /// Moves the devices' clocks on by more than the retention.
-    pub fn skip_a_fortnight(&mut self) {
-        self.skipped_ms += 14 * 24 * 60 * 60 * 1000;
+    pub fn restart_relay(&mut self) {
+        (0..self.players.len()).for_each(|player| self.hang_up(player));
+        self.relay = relay_on(&self.engine, &mut self.rng, self.now, self.trims);
+    }
+
+    pub fn trim_soon(&mut self) {
+        (self.trims, self.publishes) = (true, true);
+        self.restart_relay();
+    }
+
+    /// Keeps each record that is appended from now on, even if it is trimmed.
+    pub fn keep_appended(&mut self) {
+        self.appended = Some(Default::default());
+    }
+
+    pub fn take_appended(&mut self) -> Vec<Arc<FullRecord>> {
+        (self.appended.as_mut()).map_or_else(Vec::new, |it| std::mem::take(&mut it.1))
+    }
+
+    fn note_appended(&mut self) {
+        let store = self.store();
+        if let Some((end, appended)) = &mut self.appended {
+            let log = self.engine.full_records(store).into_iter();
+            appended.extend(log.filter(|it| it.record.position() > *end));
+            *end = appended.last().map_or(*end, |it| it.record.position());
+        }
     }
 
     pub fn set_online(&mut self, player: usize, is_online: bool) {
@@ -183,8 +219,9 @@ impl Stage {
     /// something after another had looked.
     pub fn settle(&mut self) -> Checked {
         let odds = std::mem::take(&mut self.accident_odds);
-        let mut length = usize::MAX;
-        while std::mem::replace(&mut length, self.log().len()) != length {
+        let end_of = |it: &Self| it.log().last().map(|it| it.record.position());
+        let mut end = Some(Position(u64::MAX));
+        while std::mem::replace(&mut end, end_of(self)) != end {
             self.players.iter_mut().for_each(|it| it.syncer.confirm());
             self.wait_until_current()?;
         }
@@ -193,10 +230,7 @@ impl Stage {
     }
 
     fn wait_until_current(&mut self) -> Checked {
-        let is_behind = |it: &Player| {
-            let is_current = it.connection.is_some() && it.syncer.standing() == SyncStatus::Current;
-            it.is_online && !it.is_gone && !is_current
-        };
+        let is_behind = |it: &Player| it.is_online && !it.is_gone && !it.is_current();
         for _ in 0..PATIENCE {
             self.step()?;
             if !self.players.iter().any(is_behind) {
@@ -209,7 +243,13 @@ impl Stage {
             .enumerate()
             .filter(|(_, it)| is_behind(it));
         let behind: Vec<_> = behind
-            .map(|(index, it)| (index, it.syncer.standing(), it.is_turned_away))
+            .map(|(index, it)| {
+                (
+                    index,
+                    it.syncer.standing(),
+                    it.syncer.obstacle().map(|it| it.name()),
+                )
+            })
             .collect();
         Err(violation!(
             Liveness,
@@ -219,7 +259,7 @@ impl Stage {
 
     fn step(&mut self) -> Checked {
         self.now += STEP_MS;
-        self.clock.set(self.now + self.skipped_ms);
+        self.clock.set(self.now);
         self.diary.set_time(self.now);
         self.relay.advance(Duration::from_millis(STEP_MS));
         for index in 0..self.players.len() {
@@ -233,6 +273,7 @@ impl Stage {
                 self.drive(index)?;
             }
         }
+        self.note_appended();
         Ok(())
     }
 
@@ -247,10 +288,10 @@ impl Stage {
                 self.players[index].is_gone = true;
             }
             Ok(SyncStatus::Greeting) => {}
-            Ok(_) => self.players[index].is_turned_away = false,
-            Err(Error::RelayRolledBack) if self.is_restored => {
+            Ok(_) => self.players[index].is_welcome = true,
+            Err(Error::RelayRolledBack | Error::RelayRestored) if self.is_restored => {
                 self.hang_up(index);
-                self.players[index].is_turned_away = true;
+
                 self.players[index].dial_at = self.now + 10 * STEP_MS;
             }
             Err(error) => {
@@ -339,12 +380,20 @@ pub fn circles_of(device: &Device) -> Checked<BTreeSet<CircleId>> {
         .collect())
 }
 
-fn relay_on(engine: &Memory, rng: &mut Rng, now: u64) -> Stepped {
+fn relay_on(engine: &Memory, rng: &mut Rng, now: u64, trims: bool) -> Stepped {
     // Any checkpoint is worth loading, so that devices come to lack some of the writes that they hold.
     let limits = Limits {
         write_cost_bytes: 1 << 20,
         least_saving_bytes: 0,
         ..Limits::default()
+    };
+    let limits = match trims {
+        true => Limits {
+            retention: Duration::from_millis(1_500),
+            roster_snapshot_changes: 4,
+            ..limits
+        },
+        false => limits,
     };
     let mut relay = Stepped::new(engine.clone(), limits, rng.u64(..));
     relay.set_unix_ms(DAWN_UNIX_MS + now);

@@ -53,6 +53,18 @@ fn describe_manifest(
 
 pub fn describe_request(message: &ToRelay) -> String {
     match message {
+        ToRelay::Report(it) => {
+            let copies = (it.audiences.iter())
+                .filter_map(|it| Some(format!("{} to {}", it.audience, it.copy.as_ref()?.last)));
+            let returned = Vec::from_iter(it.changes.iter().map(|it| it.position.0));
+            format!(
+                "Report at {}: {:?}, returns {returned:?}, {} doubts, {:?}",
+                it.roster.position,
+                Vec::from_iter(copies),
+                it.doubts.len(),
+                it.choice
+            )
+        }
         ToRelay::Hello(hello) => {
             format!(
                 "Hello as {}, rosters {}, data {}",
@@ -133,6 +145,10 @@ pub fn describe_reply(message: &ToDevice) -> String {
                 bytes.as_ref().map(|it| it.len())
             )
         }
+        ToDevice::Standing(it) => format!(
+            "Standing {:?}, shared {}, intact {}, cut {}, {:?}, waiting {:?}",
+            it.store, it.shared, it.intact, it.cut, it.unmet, it.waiting
+        ),
         ToDevice::Saved(receipt) => format!("Saved {} at {}", receipt.stamp.id, receipt.position),
         _ => format!("{message:?}"),
     }
