@@ -20,7 +20,7 @@ struct Format {
 
 const VERSIONS: &str = "circlestore-protocol/src/versions.rs";
 
-/// The version whose definitions may still change. It is held to a list only once it has one.
+/// The version whose definitions may still change. It has no list until this is raised, at its release.
 const UNRELEASED: u32 = 7;
 
 /// A definition belongs to the format that names its place most exactly.
@@ -147,11 +147,11 @@ fn each_format_is_as_it_was_when_it_got_its_version() {
         let (file, version) = (format.version.0, format.newest());
         let name = format!("compatibility/formats/{}-{version}.txt", format.name);
         let path = crates().join("..").join(&name);
+        if version == UNRELEASED {
+            continue;
+        }
         if !path.exists() && std::env::var_os("UPDATE_GOLDEN").is_some() {
             fs::write(&path, Vec::from_iter(now.clone()).join("\n") + "\n").unwrap();
-        }
-        if version == UNRELEASED && !path.exists() {
-            continue;
         }
         let listed = fs::read_to_string(&path).expect("UPDATE_GOLDEN=1 lists a new version");
         let listed: BTreeSet<_> = listed.lines().map(String::from).collect();
