@@ -348,13 +348,21 @@ impl Stage {
     fn have_an_accident(&mut self, index: usize) -> Checked {
         self.hang_up(index);
         if self.rng.bool() {
-            self.diary.note(|| format!("r{index} crashes"));
-            let player = &mut self.players[index];
-            player.disk = Disk::holding(player.disk.halt());
-            player.device = Device::open_in(player.disk.storage(), player.dice.clone())?;
-            player.syncer = Syncer::new(&player.device)?;
+            self.crash(index, None)?;
         }
         Ok(())
+    }
+
+    /// Ends a device's process, and starts it on its disk or on an `older` image of that. Returns what the disk held.
+    pub fn crash(&mut self, index: usize, older: Option<Image>) -> Checked<Image> {
+        self.hang_up(index);
+        self.diary.note(|| format!("r{index} crashes"));
+        let player = &mut self.players[index];
+        let image = player.disk.halt();
+        player.disk = Disk::holding(older.unwrap_or_else(|| image.clone()));
+        player.device = Device::open_in(player.disk.storage(), player.dice.clone())?;
+        player.syncer = Syncer::new(&player.device)?;
+        Ok(image)
     }
 
     fn hang_up(&mut self, index: usize) {

@@ -15,6 +15,8 @@ mod chronicle;
 mod ledger;
 mod people;
 
+#[cfg(test)]
+mod scenes;
 mod verdict;
 
 use circlestore::{Audience, CircleId};
