@@ -247,6 +247,16 @@ impl Story {
         match how {
             Restore::Declared => {
                 history.is_stopped = true;
+                history.may_end_its_stop = true;
+                for player in self
+                    .stage
+                    .players
+                    .iter()
+                    .filter(|it| backup.history.reads(it.device.id(), Audience::Store))
+                {
+                    history.may_end_its_stop &=
+                        !player.is_gone && Some(player.device.status()?.position) <= end;
+                }
                 self.stage.restore(&backup.engine)?
             }
             Restore::CopiedBack => {
