@@ -1,6 +1,6 @@
 # Restoring a relay from a backup ended the store, and undid removals
 
-Status: partly fixed.
+Status: fixed by the mirror, or else by [resuming](../resume.md) within its four limits. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** After a restore, every device that had read further than the backup failed with `RelayRolledBack` for good. The others went on under the old keys, so a removed member read new notes.
 

@@ -1,6 +1,6 @@
 # eleven-2: a member can pass a new claim off as a restating
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** An admin's claim of a row that only admins may write was lost in a restore. After the restart, an admin made a new claim of that row. A member then gave the lost one back, and named the new one as a restating write.
 The lost claim applied and replaced the new one, which the member could not have done with a write of her own. It takes a modified program and an open restart.

@@ -1,6 +1,6 @@
 # final-2: a lost write does not come back if only someone who may not write has it
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). Any member can be the source. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** In the lost part of a log, a circle's only member writes to it and then leaves. The custodian has read both.
 After the restart the row was not in the circle. It was not erased: the custodian's device listed it in `circlestore_voided_rows`. That breaks P81, by which it comes back as a row or a conflict.

@@ -1,6 +1,6 @@
 # forgot-10: someone whom an old add had made a manager could let another in
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit C. A device that had read the removal is in doubt until a person has seen the newcomers. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was staged in an attack on [forgot-5](forgot-5-a-lost-removal-of-someone-who-was-not-in.md). A restore loses the removal of someone who was not in, and the add that it was to stop makes her a manager.
 She adds a stranger before the remover returns. She was put out, but the stranger read his next write.

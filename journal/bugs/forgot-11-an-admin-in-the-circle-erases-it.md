@@ -1,6 +1,6 @@
 # forgot-11: the device of an admin who is in a circle can erase it by putting out a newcomer
 
-Status: open.
+Status: fixed by [resuming](../resume.md). No device puts anyone out by itself. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was staged in an attack on [forgot-6](forgot-6-putting-out-a-newcomer-erases-a-circle.md). An admin who is in the circle sends the removal of a newcomer.
 While that is under way, the last other member removes the admin and leaves. All three changes applied, and the circle was erased.

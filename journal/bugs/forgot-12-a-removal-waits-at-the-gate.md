@@ -1,6 +1,6 @@
 # forgot-12: while a removal waits at the gate, a stranger can read a new write and an old one can be lost
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit C. A device that had read the removal is in doubt until a person has seen the newcomers. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** It was staged in an attack on [forgot-11](forgot-11-an-admin-in-the-circle-erases-it.md). A restore loses a manager's removal, and he adds a stranger.
 The remover returns while the gate waits for another manager, who had not read the removal. The remover's device gives it back, but its removal of the stranger waits. Its sync ends with `RelayRestored`.

@@ -1,6 +1,6 @@
 # forgot-13: a returning manager puts out an honest newcomer, whose adder had been removed twice
 
-Status: open.
+Status: fixed by [resuming](../resume.md). No device puts anyone out by itself. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** A restore loses two removals of the same person, and both come back. She is then added on purpose as a manager, adds a newcomer, and leaves.
 Another manager's device, which had read the lost removals, returns only now. It puts the newcomer out.

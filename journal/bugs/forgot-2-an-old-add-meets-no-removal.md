@@ -1,6 +1,6 @@
 # forgot-2: a lost removal that did not come back left the way open for an old add
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). A resume supersedes every add that was decided before it. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was staged in an attack on [late-2](late-2-a-resent-add-undoes-a-forgotten-removal.md), and needs no old backup. A manager sends an add and hears no answer. Another removes the member.
 A restore loses both, and the remover returns after the restart has ended, so he gives neither back. He writes, the add is sent again, and she reads that. It breaks P83.

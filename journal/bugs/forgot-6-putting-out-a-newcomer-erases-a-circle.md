@@ -1,6 +1,6 @@
 # forgot-6: an admin's device can erase a circle by putting out a newcomer
 
-Status: open.
+Status: fixed by [resuming](../resume.md). No device puts anyone out by itself. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was staged in an attack on [forgot-4](forgot-4-a-snapshot-hides-that-a-manager-was-back.md). A manager whose removal was lost adds a newcomer. The device of an admin outside the circle returns, and sends her removal.
 The only other member leaves while that is under way. Both changes applied, and the circle was erased, although nobody had asked for that.

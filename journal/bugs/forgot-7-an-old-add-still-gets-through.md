@@ -1,6 +1,6 @@
 # forgot-7: in two cases an old add still lets a removed member read new writes
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). A resume supersedes every add that was decided before it. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** These were limits of [forgot-2](forgot-2-an-old-add-meets-no-removal.md), and are now staged. In both, the remover cannot give the removal back, and the member reads his next write. That breaks P83.
 

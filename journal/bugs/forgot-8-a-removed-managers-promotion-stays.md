@@ -1,6 +1,6 @@
 # forgot-8: a member whom a removed manager has promoted stays a manager
 
-Status: open.
+Status: fixed by [resuming](../resume.md), within limit C. A device that had read the removal is in doubt until a person has seen the newcomers. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** It was a limit of [siege-4](siege-4-a-snapshot-hides-a-removed-managers-add.md), and is now staged. A restore loses a manager's removal, and he makes a plain member a manager before it is back.
 She adds him again afterwards, and he reads the remover's next write. The add shows in the circle's members like any other. She could read the circle, and hand him its key, anyway.

@@ -1,6 +1,6 @@
 # forgot-9: a snapshot hides a removed manager's add if both logs have forgotten him
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit C. A device that had read the removal is in doubt until a person has seen the newcomers. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was a limit of [forgot-4](forgot-4-a-snapshot-hides-that-a-manager-was-back.md). The backup is older than the rosters remember, and has a manager who was removed later. He adds a stranger and leaves.
 The remover stays away until the restored roster has forgotten him too. The stranger read the remover's next write, which breaks P83.

@@ -1,6 +1,6 @@
 # A lost write does not come back if an admin has given its giver a false migration
 
-Status: open.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** In a staged attack on [fresh-2](fresh-2-a-returned-write-has-no-schema-mark.md). An admin with a modified library published a checkpoint with a twin of a migration that was not settled, and did not anchor the twin.
 A member's second device loaded it. It then read his write to a circle table of the first schema, which applied everywhere. The relay was restored, and that device gave the write back.

@@ -1,6 +1,6 @@
 # heirs-1: removals on both sides of a restore took a circle's last member
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit C. A restored relay takes no removal, and no device erases a write that the log lacks. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** In three ways, with no `--destroy` by anyone who had the right.
 

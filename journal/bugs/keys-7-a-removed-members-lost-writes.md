@@ -1,6 +1,6 @@
 # keys-7: a lost write is erased if only a member who has since been removed has it
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit A. The write is listed on her device. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** The lost part of a log has Cleo's write to a circle, and then her removal or her leave. No other member had read the write. Her device had not read the removal, and so still has the write.
 After the restart it erases the circle, and the write is nowhere. That breaks P81. Random commands around a restore found it.

@@ -1,6 +1,6 @@
 # last-3: the restarting admin's unanswered write comes back ahead of earlier ones
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit A. Nothing up to the cut changes its order. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** In the promise check's seed 7815, a member set a store row's label at position 458, and an admin set it at 466. Neither got a receipt, and neither had read the other's write. Several other devices had read both, and showed the admin's value.
 That admin had read up to 450, and restarted the store. Both writes came back as `applied`, but every device ended with the member's value. No conflict lists the admin's.

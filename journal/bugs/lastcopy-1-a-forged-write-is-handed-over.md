@@ -1,6 +1,6 @@
 # lastcopy-1: a user who is out of a circle gets a new write into its members' voided list
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** An attack on the [handover](keys-7-a-removed-members-lost-writes.md). The store has been restarted once. Mallory, who was never in the circle, signs a write to the store and to the circle, under a key of her own.
 She gives its store part back herself, which an author may do after any restart. A later restore loses that, and the admin gives it back. Mallory then has the write handed over, with her key wrapped for a member.

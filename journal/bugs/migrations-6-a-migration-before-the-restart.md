@@ -1,6 +1,6 @@
 # migrations-6: a migration between a restore and its restart displaces the lost ones
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit A. Such a write is listed, and not sent. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** A restore lost a migration that added `currency` and turned dollars into cents. Before the restart, an admin's device that had not read it logged one that added `shelf`.
 The writes that were given back then put `EUR` in `shelf`, and cents in a column of dollars.

@@ -1,6 +1,6 @@
 # retry-3: a revoked manager erased a circle behind the gate, by leaving it another revoked member
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit C. A restored relay takes no removal, and no device erases a write that the log lacks. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** A circle had Ann, Bea and Cy. The lost part had revoked Ann and Cy. Behind the gate Ann removed Bea, whose device erased the circle. The restart then brought both revocations back.
 

@@ -1,6 +1,6 @@
 # returns-1: the store's writes that the admin had not read come back in another order
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md), within limit A. Nothing up to the cut changes its order. A scene in `circlestore-sim/src/restoring/scenes.rs` stages it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** Ben renames a row. Dan, who shares no circle with him, reads that and renames it again. The admin has read neither, and after her restart Dan returns first. The row ends with Ben's name.
 An insert that came back ahead of the delete before it lost as `DuplicateKey`.

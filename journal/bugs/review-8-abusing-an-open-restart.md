@@ -1,6 +1,6 @@
 # While a restart is open, a dishonest member can pass new entries off as lost ones
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** [The list](../../docs/internals/security/relays.md#restarts) has six ways. A member can write to a closed circle, or give back what a revoked device has only just signed. An admin could claim to have restated
 writes that a device had yet to make, which silenced that device for good. Each needs a modified program.

@@ -1,6 +1,6 @@
 # A large write that is kept for a restore makes a folder more than 1.3 times plain SQLite's file
 
-Status: open.
+Status: fixed. A device no longer keeps the signed form of a write, and `a_large_write_leaves_the_folder_within_its_size` holds. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** After three writes of 1,000 long rows, the author's folder has 8,196,103 bytes, and plain SQLite's file 6,287,360. That is 1.304 times as much. The test's limit had been raised from 1.3 to 1.31.
 

@@ -1,6 +1,6 @@
 # undone-6: restated rows hid the first undo from the second
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** An undo was lost with a relay, and the restart restated its row. The row was then deleted, and a second undo of the first delete brought it back. That breaks P10. It is a case of [tools-1](tools-1-a-repeated-undo-brings-a-row-back-again.md).
 

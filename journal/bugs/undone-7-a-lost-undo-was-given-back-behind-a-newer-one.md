@@ -1,6 +1,6 @@
 # undone-7: a lost undo was given back behind a newer one
 
-Status: partly fixed.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** An undo was lost with a relay. Another member undid the same delete on the restored one, and moved the row. The lost undo was then given back, and the row was in both audiences. That breaks P10 and P33. It is a case of [tools-1](tools-1-a-repeated-undo-brings-a-row-back-again.md).
 
