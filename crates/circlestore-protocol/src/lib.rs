@@ -49,6 +49,7 @@ mod id;
 mod identity;
 mod key;
 mod keyring;
+mod legacy;
 pub mod limits;
 pub mod message;
 mod migration;
@@ -58,15 +59,14 @@ mod padding;
 mod pass;
 mod recovery;
 mod replay;
-#[deny(clippy::wildcard_enum_match_arm)]
-mod restart;
+
 #[deny(clippy::wildcard_enum_match_arm)]
 mod roster;
 mod rules;
 mod short_forms;
 mod signature;
 mod snapshot;
-mod spare_wraps;
+
 mod versions;
 
 pub use chain::{Chain, Head};
@@ -88,13 +88,13 @@ pub use id::*;
 pub use identity::{Identity, PublicKeys};
 pub use key::{AudienceKey, SealPurpose, Sealed, Wrap};
 pub use keyring::Keyring;
+pub use legacy::restart::{CoveredWrites, FirstSigned, RestartStep, ReturnedWrite};
 pub use migration::{Anchor, Migration, MigrationTerms};
 pub use other_copies::OtherCopies;
 pub use pass::{Pass, PassRecord};
 pub use rand_core::{self, CryptoRng};
 pub use recovery::*;
 pub use replay::{AuthorSequences, GivenBack, SequenceNumbers, SequenceProof, WritesHash};
-pub use restart::{CoveredWrites, FirstSigned, RestartStep, ReturnedWrite};
 
 pub use roster::*;
 pub use rules::Rules;

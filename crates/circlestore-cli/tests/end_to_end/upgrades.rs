@@ -108,14 +108,18 @@ fn old_devices_carry_on_with_an_old_backup() {
 
 /// `compatibility/README.md` says what it compares.
 #[test]
-fn the_stores_of_version_6_open_whole_and_replay_to_the_same_rows() { run_check("check.py"); }
+fn the_stores_of_version_6_open_whole_and_replay_to_the_same_rows() {
+    run_check("check.py");
+}
 
 #[test]
-fn a_store_of_version_6_recovers_from_any_stage_of_a_restart() { run_check("check_restarts.py"); }
+fn a_store_of_version_6_recovers_from_any_stage_of_a_restart() {
+    run_check("check_restarts.py");
+}
 
 fn run_check(name: &str) {
-let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/version-6");
-let check = fixtures.join(name);
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/version-6");
+    let check = fixtures.join(name);
     let mut python = Command::new("python3");
     python
         .arg("-B")

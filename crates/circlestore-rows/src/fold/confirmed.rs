@@ -228,7 +228,7 @@ impl Confirmed<'_> {
                     .transpose()?;
                 let part = trimmed.as_deref();
                 let arrivals = (part.filter(|_| !has_lost_whole))
-                    .and_then(super::restarts::arrivals_of_a_move);
+                    .and_then(super::legacy::restarts::arrivals_of_a_move);
                 let part = arrivals.as_ref().or(part);
                 let lost = Conflict::lost(
                     self.fold.tables.catalog().schema(),

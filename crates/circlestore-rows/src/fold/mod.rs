@@ -31,7 +31,7 @@ mod reach;
 mod reads;
 mod references;
 mod reparenting;
-mod restarts;
+
 mod restored;
 mod rewriting;
 mod row_size;

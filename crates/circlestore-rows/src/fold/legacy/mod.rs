@@ -2,3 +2,4 @@
 //! its readers have.
 
 mod late;
+pub(super) mod restarts;

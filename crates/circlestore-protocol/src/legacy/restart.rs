@@ -1,4 +1,4 @@
-//! What the log holds after a relay has been restored from a backup that lacks its end.
+//! What a log of format 5 or 6 holds after its relay was restored from a backup that lacked its end.
 //!
 //! The restored log goes on. An admin's [restart](RestartStep) tells the devices that had read
 //! further to follow it, and they give back what it lacks:

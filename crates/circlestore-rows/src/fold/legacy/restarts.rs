@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use circlestore_protocol::{Audience, UserId};
 
-use super::{
+use crate::fold::{
     Fold,
     confirmed::Confirmed,
     merge::{Merged, RowMerge},
@@ -28,7 +28,7 @@ use crate::{
 impl Fold<'_> {
     /// Applies an admitted part, and returns it as it has applied. One that is undisputed may do less than
     /// it did at first, and the correction then brings the rest.
-    pub(super) fn apply_as_far_as_it_can<'p>(
+    pub(in crate::fold) fn apply_as_far_as_it_can<'p>(
         &self,
         audience: Audience,
         part: &'p OpenedPart,
@@ -150,7 +150,7 @@ impl Fold<'_> {
 
 /// What a lost move that has come back, and has lost in this circle alone, leaves as conflicts. The circle that its
 /// rows have left no longer has them.
-pub(super) fn arrivals_of_a_move(part: &OpenedPart) -> Option<OpenedPart> {
+pub(in crate::fold) fn arrivals_of_a_move(part: &OpenedPart) -> Option<OpenedPart> {
     let arrives = matches!(part.changes.first(), Some(RowChange::Insert { .. }));
     let is_one = part.terms.undisputed.is_some() && part.terms.purpose == WritePurpose::Move;
     (is_one && arrives).then(|| {
@@ -162,7 +162,7 @@ pub(super) fn arrivals_of_a_move(part: &OpenedPart) -> Option<OpenedPart> {
 
 impl Confirmed<'_> {
     /// Files the conflicts that a correction carries, if the part is one, under the write that they name.
-    pub(super) fn refile(&mut self, audience: Audience, part: &OpenedPart) -> Result<()> {
+    pub(in crate::fold) fn refile(&mut self, audience: Audience, part: &OpenedPart) -> Result<()> {
         let correction = part.terms.correction.as_ref();
         let Some(refiled) = correction.and_then(|it| it.refiled.as_ref()) else {
             return Ok(());
