@@ -66,7 +66,7 @@ mod rules;
 mod short_forms;
 mod signature;
 mod snapshot;
-
+mod upload;
 mod versions;
 
 pub use chain::{Chain, Head};
@@ -102,4 +102,5 @@ pub use signature::Signature;
 pub use snapshot::{
     CircleClaim, KeyLink, MemberTag, SignerLink, Snapshot, SnapshotCopy, SnapshotTerms,
 };
+pub use upload::{UploadId, UploadedWrite};
 pub use versions::{StoreFormat, Versions};

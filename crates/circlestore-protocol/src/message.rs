@@ -206,6 +206,27 @@ pub enum ToRelay {
     },
     /// Says what the device has of a log that may have lost its end. Answered by `Standing`.
     Report(Box<crate::Report>),
+    /// Some of a large write's sealed parts. The first piece on a connection starts at 0, and a later one no further on
+    /// than the relay has the upload. Answered by `Received`.
+    Piece {
+        /// What it is a piece of.
+        upload: crate::UploadId,
+        /// Where in that it starts.
+        offset: u32,
+        /// The piece.
+        bytes: Bytes,
+    },
+    /// As `Submit`, for the write whose upload the pieces just before it have completed.
+    SubmitUploaded {
+        /// As in `Submit`.
+        attempt: u32,
+        /// As in `Submit`.
+        queued: bool,
+        /// As in `Submit`.
+        folded: Option<Position>,
+        /// The write.
+        write: crate::UploadedWrite,
+    },
 }
 
 /// Some of an audience's history.
@@ -496,4 +517,11 @@ pub enum ToDevice {
     Parted,
     /// Answers `Report`.
     Standing(Box<crate::Standing>),
+    /// Answers `Piece`.
+    Received {
+        /// From the `Piece`.
+        upload: crate::UploadId,
+        /// How much of it the relay has, from its start. That may include what an earlier connection has sent.
+        bytes: u32,
+    },
 }

@@ -468,6 +468,31 @@ fn vectors_of_recovery() -> String {
     .concat()
 }
 
+fn vectors_of_uploads() -> String {
+    let bytes = bytes::Bytes::from_static(b"sealed");
+    let upload = circlestore_protocol::UploadId::of(&bytes);
+    let write = circlestore_protocol::UploadedWrite {
+        upload,
+        lengths: vec![2, 4],
+        submission: Log::new().entries[0].clone(),
+    };
+    [
+        line(ToRelay::Piece {
+            upload,
+            offset: 0,
+            bytes,
+        }),
+        line(ToDevice::Received { upload, bytes: 6 }),
+        line(ToRelay::SubmitUploaded {
+            attempt: 3,
+            queued: false,
+            folded: None,
+            write,
+        }),
+    ]
+    .concat()
+}
+
 #[test]
 fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
@@ -475,7 +500,8 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
         + &checkpoint_vectors()
         + &remaining_vectors()
         + &vectors_of_version_6()
-        + &vectors_of_recovery();
+        + &vectors_of_recovery()
+        + &vectors_of_uploads();
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

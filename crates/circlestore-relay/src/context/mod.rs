@@ -23,6 +23,7 @@ use crate::{
 };
 
 mod chunk_cache;
+pub(crate) mod kept_uploads;
 pub(crate) mod page_cache;
 
 /// How many sessions on each thread may send a page of catch-up before live sessions run again.
@@ -43,6 +44,7 @@ pub(crate) struct RelayContext {
     metrics: Metrics,
     chunks: ChunkCache,
     pages: PageCache,
+    uploads: kept_uploads::KeptUploads,
     subscribers: Gauge,
     chunk_cache_url: OnceLock<String>,
     reads: ReadQueue,
@@ -70,6 +72,7 @@ impl RelayContext {
         Self {
             catch_up_rate: CatchUpRate::new(limits.catch_up_bytes_per_second),
             term: crate::record::prefix(&digest("term", &(host.nonce(), host.unix_ms())).0),
+            uploads: Default::default(),
             engine,
             router,
             host,
@@ -102,6 +105,10 @@ impl RelayContext {
 
     pub fn host(&self) -> &Arc<dyn Host> {
         &self.host
+    }
+
+    pub fn uploads(&self) -> &kept_uploads::KeptUploads {
+        &self.uploads
     }
 
     pub fn limits(&self) -> &Limits {

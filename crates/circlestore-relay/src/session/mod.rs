@@ -19,6 +19,7 @@ mod history;
 mod offers;
 mod outlet;
 mod parted;
+mod pieces;
 mod replies;
 mod requests;
 mod resting;

@@ -17,6 +17,7 @@ use super::{
     End,
     chunks::ChunkDesk,
     parted,
+    pieces::IncomingUpload,
     replies::{AwaitedAnswer, ChunkReply, Lane, Question, Replies},
     resting::RestingDevice,
 };
@@ -39,6 +40,7 @@ pub(super) struct Requests {
     keys: PublicKeys,
     rate: Arc<UserRate>,
     desk: ChunkDesk,
+    upload: IncomingUpload,
     downlink: Arc<Downlink>,
     questions: mpsc::Sender<Question>,
     answers: mpsc::Sender<AwaitedAnswer<Box<ToDevice>>>,
@@ -81,6 +83,7 @@ impl Requests {
             keys,
             rate,
             desk,
+            upload: IncomingUpload::default(),
             downlink,
             questions,
             answers,
@@ -149,121 +152,150 @@ impl Requests {
             self.queue_for_data(&self.questions, question).await;
             Ok(Handled::Done)
         };
-        Ok(Handled::Reply(
-            match decode(&message).or(Err(CloseReason::BadMessage))? {
-                ToRelay::Hello(hello) => return Ok(Handled::End(Sequel::Hello(hello, message))),
-                ToRelay::Rest(position) => {
-                    let resting = RestingDevice::new(self.store.clone(), self.device, position);
-                    return Ok(Handled::End(Sequel::Rest(resting.into())));
-                }
-                ToRelay::Submit {
-                    attempt,
-                    queued,
-                    folded,
-                    submission,
-                } => {
-                    let is_paced =
-                        queued && submission.entry.write().is_some_and(|write| write.in_store);
-                    let work = Work::of_entry(
-                        &submission.entry,
-                        message.len(),
-                        log.view().state.rosters(),
-                        log.context().limits(),
-                    );
-                    let may_pass = self.rate.lets_revocation_pass(
-                        self.device,
-                        &submission,
-                        log.view().state.rosters(),
-                        log.context().host().now(),
-                    );
-                    if !may_pass {
-                        log.rates()
-                            .pace_work(&self.rate, work, log.context(), log.id())
-                            .await;
-                    }
-                    if let Some(busy) = self.put_off(&submission.entry, work, message.len()) {
-                        let reply = reply_to(busy, attempt, submission.entry.stamp.id);
-                        return Ok(Handled::Reply(async { Ok(reply.into()) }.boxed()));
-                    }
-                    self.submit(
-                        attempt,
-                        submission,
-                        folded,
-                        self.load(if is_paced { message.len() } else { 0 }),
-                    )
-                    .await
-                }
-                ToRelay::AskReservation => {
+        let (request, bytes) = self.read(&message)?;
+        Ok(Handled::Reply(match request {
+            ToRelay::Piece {
+                upload,
+                offset,
+                bytes,
+            } => {
+                let reply = (self.upload).add((log, self.device), upload, offset, &bytes)?;
+                async { Ok(reply.into()) }.boxed()
+            }
+            ToRelay::Hello(hello) => return Ok(Handled::End(Sequel::Hello(hello, message))),
+            ToRelay::Rest(position) => {
+                let resting = RestingDevice::new(self.store.clone(), self.device, position);
+                return Ok(Handled::End(Sequel::Rest(resting.into())));
+            }
+            ToRelay::Submit {
+                attempt,
+                queued,
+                folded,
+                submission,
+            } => {
+                let is_paced =
+                    queued && submission.entry.write().is_some_and(|write| write.in_store);
+                let work = Work::of_entry(
+                    &submission.entry,
+                    bytes,
+                    log.view().state.rosters(),
+                    log.context().limits(),
+                );
+                let may_pass = self.rate.lets_revocation_pass(
+                    self.device,
+                    &submission,
+                    log.view().state.rosters(),
+                    log.context().host().now(),
+                );
+                if !may_pass {
                     log.rates()
-                        .pace_work(
-                            &self.rate,
-                            Work::of_bytes(message.len(), log.context().limits()),
-                            log.context(),
-                            log.id(),
-                        )
+                        .pace_work(&self.rate, work, log.context(), log.id())
                         .await;
-                    await_answer(
-                        self.store
-                            .sequencer
-                            .ask(Request::AskReservation(self.device))
-                            .await,
-                        0,
-                        WriteId::default(),
+                }
+                if let Some(busy) = self.put_off(&submission.entry, work, bytes) {
+                    let reply = reply_to(busy, attempt, submission.entry.stamp.id);
+                    return Ok(Handled::Reply(async { Ok(reply.into()) }.boxed()));
+                }
+                self.submit(
+                    attempt,
+                    submission,
+                    folded,
+                    self.load(if is_paced { bytes } else { 0 }),
+                )
+                .await
+            }
+            ToRelay::AskReservation => {
+                log.rates()
+                    .pace_work(
+                        &self.rate,
+                        Work::of_bytes(message.len(), log.context().limits()),
+                        log.context(),
+                        log.id(),
                     )
-                }
-                ToRelay::Fetch { circle, after } => {
-                    return later(Question::Fetch {
-                        circle,
-                        after,
-                        through: None,
-                    })
                     .await;
-                }
-                ToRelay::FetchBetween {
+                await_answer(
+                    self.store
+                        .sequencer
+                        .ask(Request::AskReservation(self.device))
+                        .await,
+                    0,
+                    WriteId::default(),
+                )
+            }
+            ToRelay::Fetch { circle, after } => {
+                return later(Question::Fetch {
                     circle,
                     after,
-                    through,
-                } => {
-                    return later(Question::Fetch {
-                        circle,
-                        after,
-                        through: Some(through),
-                    })
-                    .await;
-                }
-                ToRelay::Survey { audience, terms } if terms.refused.len() <= limits::REFUSED => {
-                    return later(Question::Survey(audience, terms.into())).await;
-                }
-                ToRelay::Audit {
+                    through: None,
+                })
+                .await;
+            }
+            ToRelay::FetchBetween {
+                circle,
+                after,
+                through,
+            } => {
+                return later(Question::Fetch {
+                    circle,
+                    after,
+                    through: Some(through),
+                })
+                .await;
+            }
+            ToRelay::Survey { audience, terms } if terms.refused.len() <= limits::REFUSED => {
+                return later(Question::Survey(audience, terms.into())).await;
+            }
+            ToRelay::Audit {
+                trail,
+                after,
+                through,
+            } => {
+                return later(Question::Audit {
                     trail,
                     after,
                     through,
-                } => {
-                    return later(Question::Audit {
-                        trail,
-                        after,
-                        through,
-                    })
-                    .await;
+                })
+                .await;
+            }
+            // Its probe was forgotten, or never sent.
+            ToRelay::Acknowledge { .. } => return Ok(Handled::Done),
+            ToRelay::Report(report) => parted::report(&self.store, self.keys, report)
+                .await
+                .or(Err(CloseReason::Unavailable))?,
+            ToRelay::Ping(token) => {
+                let log = self.store.log.clone();
+                async move {
+                    let head = log.true_head().await?.position;
+                    Ok(ToDevice::Pong { token, head }.into())
                 }
-                // Its probe was forgotten, or never sent.
-                ToRelay::Acknowledge { .. } => return Ok(Handled::Done),
-                ToRelay::Report(report) => parted::report(&self.store, self.keys, report)
-                    .await
-                    .or(Err(CloseReason::Unavailable))?,
-                ToRelay::Ping(token) => {
-                    let log = self.store.log.clone();
-                    async move {
-                        let head = log.true_head().await?.position;
-                        Ok(ToDevice::Pong { token, head }.into())
-                    }
-                    .boxed()
-                }
-                other => {
-                    return self.handle_chunk(other).await.map(|()| Handled::Done);
-                }
-            },
-        ))
+                .boxed()
+            }
+            other => {
+                return self.handle_chunk(other).await.map(|()| Handled::Done);
+            }
+        }))
+    }
+
+    /// The request in a message, and its size. A write that has come in pieces counts as if it had come whole.
+    fn read(&self, message: &Bytes) -> Result<(ToRelay, usize), CloseReason> {
+        match decode(message).or(Err(CloseReason::BadMessage))? {
+            ToRelay::SubmitUploaded {
+                attempt,
+                queued,
+                folded,
+                write,
+            } => {
+                let bytes = message.len() + write.upload.length as usize;
+                let whole = ToRelay::Submit {
+                    attempt,
+                    queued,
+                    folded,
+                    submission: self.upload.finish(write)?,
+                };
+                Ok((whole, bytes))
+            }
+            request => Ok((request, message.len())),
+        }
     }
 
     async fn handle_chunk(&self, request: ToRelay) -> Result<(), CloseReason> {

@@ -105,13 +105,16 @@ impl Rotation {
         let heartbeat = Duration::from_millis(heartbeat_ms.into());
         let patience = match syncer.standing() {
             SyncStatus::Resting => Self::patience_at_rest(heartbeat),
-            _ => Self::patience_in_session(heartbeat, syncer.flow.is_loaded()),
+            _ => {
+                let is_loaded = syncer.flow.is_loaded() || syncer.session.sender.is_uploading();
+                Self::patience_in_session(heartbeat, is_loaded)
+            }
         };
         patience + self.extra_patience()
     }
 
     /// How long a device in a session bears silence on a fast link. A link `is_loaded` while it
-    /// carries a backlog. Its queues are then full and lose packets, and TCP can take seconds to
+    /// carries a backlog or a large write. Its queues are then full and lose packets, and TCP can take seconds to
     /// replace one. To start again elsewhere would only add to the load.
     pub fn patience_in_session(heartbeat: Duration, is_loaded: bool) -> Duration {
         heartbeat

@@ -371,6 +371,10 @@ impl Session {
                     _ => Ok(None),
                 }
             }
+            (ToDevice::Received { upload, bytes }, true) => {
+                self.sender.note_received(now_ms, upload, bytes);
+                Ok(None)
+            }
             (ToDevice::Reservation { retry_ms }, true) => {
                 self.sender.note_reservation(now_ms, retry_ms);
                 Ok(None)

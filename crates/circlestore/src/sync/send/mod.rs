@@ -8,6 +8,7 @@
 //! | `raising` | raises a store of an earlier format, before anything else is sent |
 //! | `sealing` | turns a plan into an entry |
 //! | `pipeline` | tracks entries until the relay answers, with the `receipts` and the `pauses` that follow |
+//! | `uploads` | hands entries to the connection, a large write in pieces |
 //! | `cutting_in` | connects again when a removal waits behind many writes in flight |
 //! | `resumes` | sends the roster changes of a recovery |
 //! | `rejections` | ends the items that can never be sent |
@@ -29,6 +30,7 @@ mod resumes;
 mod sealing;
 mod sender;
 mod unasked;
+mod uploads;
 
 pub(super) use self::{
     outbound::send_entries,

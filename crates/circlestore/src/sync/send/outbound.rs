@@ -43,6 +43,8 @@ pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<
     cut_in_if_due(syncer, now_ms)?;
 
     let session = &mut syncer.session;
+    let attempt = session.sender.pipeline.attempt();
+    (session.sender.uploads).release(now_ms, attempt, &mut session.outgoing);
     let current = session.delivered() >= session.head();
     let deadline = session.sender.pipeline.deadline(now_ms, current);
     if deadline.is_some_and(|deadline| deadline <= now_ms) {

@@ -76,7 +76,7 @@ pub(super) struct Pipeline {
     unread_migration: Position,
     /// How many fewer entries may be in flight since then. Each one that is saved gives one back.
     withheld_flights: usize,
-    /// Whether this connection has saved an entry.
+    /// Whether this connection has saved an entry, or got further with one.
     has_saved: bool,
     /// How often the epochs have held it up since an outbox item was last saved.
     delays: u32,
@@ -122,6 +122,10 @@ impl Pipeline {
 
     pub fn note_write_sent(&mut self, seq: i64, is_withdrawn: bool) {
         self.sent_writes.note(seq, is_withdrawn);
+    }
+
+    pub fn note_upload_progress(&mut self) {
+        (self.waiting_since, self.has_saved) = (None, true);
     }
 
     pub fn note_item_saved(&mut self) {

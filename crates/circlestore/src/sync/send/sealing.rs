@@ -3,13 +3,13 @@
 use circlestore_protocol::{
     Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position, Rejection,
     Right, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
-    message::ToRelay,
 };
 
 use super::{
     pauses::ServedItem,
     pipeline::{Flight, FlightKind},
     sender::Sender,
+    uploads::Submit,
 };
 use crate::{
     Device,
@@ -240,12 +240,13 @@ impl Sender {
         };
         pipeline.sent(flight, basis.cursor);
 
-        context.outgoing.push(ToRelay::Submit {
+        self.uploads.push(Submit {
             attempt: pipeline.attempt(),
             queued: basis.queued,
             folded: Some(basis.folded),
             submission,
         });
+        (self.uploads).release(basis.now_ms, pipeline.attempt(), context.outgoing);
     }
 }
 

@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use circlestore_protocol::{
-    Audience, Position, SnapshotTerms, Stamp, WriteId,
+    Audience, Position, SnapshotTerms, Stamp, UploadId, WriteId,
     message::{EntryReceipt, Refusal},
 };
 
 use super::{
     anchoring::AppliedMigrations, backlog::Backlog, cutting_in::CuttingIn, key_upkeep::KeyUpkeep,
-    pipeline::Pipeline, receipts::Receipts, sealing::Exposure,
+    pipeline::Pipeline, receipts::Receipts, sealing::Exposure, uploads::Uploads,
 };
 use crate::Error;
 
 #[derive(Default)]
 pub(in crate::sync) struct Sender {
     pub(super) pipeline: Pipeline,
+    pub(super) uploads: Uploads,
     pub(super) key_upkeep: KeyUpkeep,
     pub(super) migrations: AppliedMigrations,
     pub(super) backlog: Backlog,
@@ -68,7 +69,7 @@ impl Sender {
         self.pipeline.is_busy(counts_checkpoint_steps)
     }
 
-    /// Whether this connection has saved an entry.
+    /// Whether this connection has saved an entry, or got further with one.
     pub fn has_saved(&self) -> bool {
         self.pipeline.has_saved()
     }
@@ -115,6 +116,17 @@ impl Sender {
     /// Notes that an entry of this device's is in the log, and moves `last` on as far as that allows.
     pub fn note_saved(&mut self, receipt: EntryReceipt, last: &mut Stamp) {
         self.pipeline.saved(receipt, last);
+    }
+
+    /// The relay has so many bytes of an upload. One that takes in new bytes is working, however slow the link.
+    pub fn note_received(&mut self, now_ms: u64, upload: UploadId, bytes: u32) {
+        if self.uploads.note_received(now_ms, upload, bytes) {
+            self.pipeline.note_upload_progress();
+        }
+    }
+
+    pub fn is_uploading(&self) -> bool {
+        self.uploads.is_under_way()
     }
 
     /// That entry was for an item of the outbox.

@@ -1,0 +1,76 @@
+//! Sending a large write in pieces, so that a relay can say how far it has got, and a broken upload can go on.
+//!
+//! What is uploaded is the write's sealed parts, one after another. Sealing is deterministic, so those bytes are the
+//! same when the write is built again, on another connection or by another process. The rest of its entry is not.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Body, Hash, PartSlot, Submission, codec::digest};
+
+/// Names the bytes of an upload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadId {
+    /// Their hash.
+    pub hash: Hash,
+    /// How many they are.
+    pub length: u32,
+}
+
+impl UploadId {
+    /// That of these bytes.
+    pub fn of(bytes: &Bytes) -> Self {
+        Self {
+            hash: digest("upload", bytes),
+            length: bytes.len().try_into().unwrap_or(u32::MAX),
+        }
+    }
+}
+
+/// A write whose sealed parts travel as an upload.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadedWrite {
+    /// The upload.
+    pub upload: UploadId,
+    /// How many of its bytes belong to each part.
+    pub lengths: Vec<u32>,
+    /// The write, with each part's `sealed` empty.
+    pub submission: Submission,
+}
+
+impl UploadedWrite {
+    /// Returns it with the bytes to upload.
+    pub fn split(mut submission: Submission) -> (Self, Bytes) {
+        let sealed = Vec::from_iter(sealed_parts(&mut submission).map(std::mem::take));
+        let bytes = Bytes::from(sealed.concat());
+        let write = Self {
+            upload: UploadId::of(&bytes),
+            lengths: sealed.iter().map(|it| it.len() as u32).collect(),
+            submission,
+        };
+        (write, bytes)
+    }
+
+    /// The write as it was signed, unless these are not its bytes.
+    pub fn join(mut self, mut bytes: Bytes) -> Option<Submission> {
+        if UploadId::of(&bytes) != self.upload {
+            return None;
+        }
+        let mut lengths = self.lengths.iter().map(|it| *it as usize);
+        for sealed in sealed_parts(&mut self.submission) {
+            *sealed = bytes.split_to(lengths.next().filter(|it| *it <= bytes.len())?);
+        }
+        (lengths.next().is_none() && bytes.is_empty()).then_some(self.submission)
+    }
+}
+
+fn sealed_parts(submission: &mut Submission) -> impl Iterator<Item = &mut Bytes> {
+    let slots = match &mut submission.entry.body {
+        Body::Write(write) => &mut write.slots[..],
+        Body::Roster(_) => &mut [],
+    };
+    slots.iter_mut().filter_map(|slot| match slot {
+        PartSlot::Shown(part) => Some(&mut part.sealed),
+        PartSlot::Hidden(_) => None,
+    })
+}

@@ -1,0 +1,127 @@
+//! A large write gets through any link that carries something.
+
+use circlestore::{Device, Value, WriteId};
+use circlestore_protocol::{
+    UploadId,
+    message::{Refusal, ToDevice, ToRelay},
+};
+
+use crate::{
+    backups::outcome,
+    stage::{Stage, column},
+};
+
+const BYTES: usize = 600_000;
+
+/// It has a part for the store and one for a circle.
+fn large_write(stage: &mut Stage) -> WriteId {
+    let ada = stage.ada.clone();
+    let circle = stage.circle(&ada, &[]);
+    let sql =
+        "INSERT INTO note (audience, body) VALUES ('store', randomblob(?1)), (?2, randomblob(?1))";
+    let values = [(BYTES as i64 / 2).into(), circle.to_string().into()];
+    ada.execute(sql, &values).unwrap().write.unwrap()
+}
+
+fn bytes_of_pieces(messages: &[ToRelay]) -> usize {
+    let bytes = |it: &ToRelay| match it {
+        ToRelay::Piece { bytes, .. } => bytes.len(),
+        _ => 0,
+    };
+    messages.iter().map(bytes).sum()
+}
+
+fn is_pending(device: &Device, write: WriteId) -> bool {
+    outcome(device, write) == "pending"
+}
+
+#[test]
+fn an_upload_goes_on_where_it_was_although_no_process_lives_to_send_it_whole() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let write = large_write(&mut stage);
+    let note = (ada.execute("INSERT INTO notice VALUES ('later', '')", &[])).unwrap();
+    let mut connections = 0;
+    while is_pending(&ada, write) {
+        connections += 1;
+        assert!(connections < 20);
+        // The link carries 150 kB, and then nothing.
+        let mut carried = 0;
+        stage.crash_after(&ada, 30, |_, messages| {
+            messages.retain(|it| {
+                carried += bytes_of_pieces(std::slice::from_ref(it));
+                carried < 150_000
+            })
+        });
+    }
+    assert!(connections > 4, "{connections}");
+    stage.sync(&[&ada, &ben]);
+    let outcomes = [write, note.write.unwrap()].map(|it| outcome(&ada, it));
+    assert_eq!(outcomes, ["applied"; 2]);
+    let length = column(&ben, "SELECT length(body) FROM note");
+    assert_eq!(length, [Value::from(BYTES as i64 / 2)]);
+}
+
+#[test]
+fn a_write_that_the_relay_has_refused_is_not_uploaded_again() {
+    let mut stage = Stage::new();
+    let (ada, write) = (stage.ada.clone(), large_write(&mut stage));
+    let (mut sent, mut is_first) = (0, true);
+    // The first try names the wrong entry before it.
+    let spoil_once = |_: &mut Stage, messages: &mut Vec<ToRelay>| {
+        sent += bytes_of_pieces(messages);
+        for message in messages {
+            if let ToRelay::SubmitUploaded { write, .. } = message
+                && std::mem::take(&mut is_first)
+            {
+                write.submission.entry.stamp.previous = WriteId([7; 8]);
+            }
+        }
+    };
+    let refusals = std::rc::Rc::new(std::cell::RefCell::new(Vec::<Refusal>::new()));
+    let heard = refusals.clone();
+    stage.lie = Box::new(move |message| {
+        if let ToDevice::Refused { refusal, .. } = message {
+            heard.borrow_mut().push(*refusal);
+        }
+    });
+    stage.sync_with(&ada, spoil_once).unwrap();
+    assert_eq!(refusals.borrow().len(), 1);
+    assert_eq!(outcome(&ada, write), "applied");
+    assert!(sent < BYTES * 3 / 2, "{sent}");
+}
+
+#[test]
+fn a_relay_hangs_up_on_a_bad_upload_and_takes_the_good_one_afterwards() {
+    let spoilers: [fn(&mut ToRelay); 4] = [
+        |it| {
+            if let ToRelay::Piece { bytes, .. } = it {
+                *bytes = vec![0; bytes.len()].into();
+            }
+        },
+        |it| {
+            if let ToRelay::Piece { offset, .. } = it {
+                *offset += 1;
+            }
+        },
+        |it| {
+            if let ToRelay::Piece { upload, .. } = it {
+                let length = u32::MAX;
+                *upload = UploadId { length, ..*upload };
+            }
+        },
+        |it| {
+            if let ToRelay::SubmitUploaded { write, .. } = it {
+                write.lengths[0] = u32::MAX;
+            }
+        },
+    ];
+    for spoil in spoilers {
+        let mut stage = Stage::new();
+        let (ada, write) = (stage.ada.clone(), large_write(&mut stage));
+        let ended = stage.sync_with(&ada, |_, messages| messages.iter_mut().for_each(spoil));
+        assert!(ended.is_err() && is_pending(&ada, write));
+        stage.sync(&[&ada]);
+        assert_eq!(outcome(&ada, write), "applied");
+    }
+}
