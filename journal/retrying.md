@@ -14,4 +14,4 @@ Once she was back, nothing could send them.
 | A move, a restore or an undo? | Refused. | Their content keeps only the deletes, so the retry would only delete. |
 
 **Limits.** A migration that changes the shape of a row fails a strict write's retry as `ChangedSinceRead`. A write that a folder of format 6 had already rejected has no record. It is retried only if the store
-has had no migration, and it sets no `first` column, and then not as a strict write. The hash outlasts the purge until the item is dismissed, and would confirm a guess at all that a strict write had read.
+has had no migration, and it sets no `first` column and may update no key, and then not as a strict write. The hash outlasts the purge until the item is dismissed, and would confirm a guess at all that a strict write had read.

@@ -393,12 +393,7 @@ impl<'a> Restoration<'a> {
         }
     }
 
-    /// Returns whether any of them gives a row another key.
-    pub(super) fn redo_all(&mut self, kept: Vec<Kept>, _: Position) -> Result<bool> {
-        kept.iter().try_for_each(|it| self.redo(it)).map(|()| false)
-    }
-
-    fn redo(&mut self, conflict: &Kept) -> Result<()> {
+    pub(super) fn redo(&mut self, conflict: &Kept) -> Result<()> {
         let tables = self.tables;
         let redo = conflict.redo(tables, Redoing::Drafting)??;
         // After a migration, readers may make something else of a conflict that is only named.

@@ -140,10 +140,10 @@ impl Retrier<'_> {
 
     fn redo(&self, changes: Vec<Kept>, terms: &RetryTerms) -> Result<Draft> {
         let mut restoration = Restoration::new(self.0);
-        let updates_keys = restoration.redo_all(changes, terms.position)?;
+        // An update of a key is listed as a delete and an insert. It is strict, so the row is still as that has it.
+        changes.iter().try_for_each(|it| restoration.redo(it))?;
         let (edits, assumptions) = restoration.finish()?;
-        let is_strict = terms.is_strict || updates_keys;
-        let mut draft = Draft::new(self.0, edits, &Default::default(), is_strict)?;
+        let mut draft = Draft::new(self.0, edits, &Default::default(), terms.is_strict)?;
         draft.assumptions = assumptions;
         Ok(draft)
     }

@@ -61,7 +61,8 @@ fn require_a_rejected_write(item: &OutboxItem) -> Result<()> {
     Err(CannotRetry(why).into())
 }
 
-/// A folder of format 6 kept only the content. That of a move is its deletes alone.
+/// A folder of format 6 kept only the content. That of a move is its deletes alone, and that of an update of a key is
+/// a delete and an insert of the row as it was then.
 fn record_for_an_older_rejection(database: &Database, item: &OutboxItem) -> Result<RejectedWrite> {
     let schema = database.rows().schema().ok_or(Error::NotJoined)?;
     if schema.migrations().any(|(at, _)| at > Position::START) {
@@ -69,6 +70,18 @@ fn record_for_an_older_rejection(database: &Database, item: &OutboxItem) -> Resu
         return Err(CannotRetry(why).into());
     }
     let changes: Vec<serde_json::Value> = serde_json::from_str(&item.content).unwrap_or_default();
+    let tables = |kind| {
+        changes
+            .iter()
+            .filter(move |it| it["change"] == kind)
+            .map(|it| it["table"].as_str())
+    };
+    let inserted_into = std::collections::BTreeSet::from_iter(tables("insert"));
+    if tables("delete").any(|it| inserted_into.contains(&it)) {
+        let why =
+            "an earlier version of the library has rejected it, and it may update a row's key";
+        return Err(CannotRetry(why).into());
+    }
     let is_plain = changes.iter().any(|it| it["change"] != "delete");
     Ok(RejectedWrite {
         terms: is_plain.then(RetryTerms::unknown),
