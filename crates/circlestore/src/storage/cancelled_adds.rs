@@ -65,9 +65,12 @@ pub(crate) fn cancel(
 ) -> Result<()> {
     let place = (position, Some(id));
     overtaken::note(database, place, |task| shut_out.is_undone_by_code(task))?;
-    // A backup that lacks the removal cannot tell which was meant to come last. It counts as another device's.
+    // One that is in no outbox here counts as another device's: a backup cannot tell which was meant to come last.
+    // The rosters refuse an add of someone who has been revoked by themselves.
     if database.outbox().item(id).is_none() {
-        return overtaken::note(database, place, |task| !shut_out.added_by(task).is_empty());
+        return overtaken::note(database, place, |task| {
+            shut_out.audience != Audience::Store && !shut_out.added_by(task).is_empty()
+        });
     }
     let cancelled = |item: &Item| (item.seq, shut_out.added_by(&item.task));
     let adds = overtaken::unaware(database, place).map(cancelled);
