@@ -9,7 +9,7 @@ use serde_json::json;
 use super::{
     cascades,
     dependencies::{Assumptions, Fingerprint, InsertedRows},
-    meaning::{Meaning, Rekeyed},
+    meaning::{self, Meaning, Rekeyed},
     restore::row_of,
 };
 use crate::{
@@ -61,7 +61,8 @@ impl Draft {
     /// Its bytes in a device's folder.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = pack(Vec::new(), self);
-        if !self.is_altered && !self.parts.values().any(OpenedPart::has_additions) {
+        let has_more = |part: &OpenedPart| part.terms.strict || part.has_additions();
+        if !self.is_altered && !self.parts.values().any(has_more) {
             return bytes;
         }
         let additions = self.parts.values().map(|part| &part.terms.additions);
@@ -72,10 +73,13 @@ impl Draft {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let damaged = |_| Error::Damaged("outbox");
         let (mut draft, mut rest): (Self, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+        // Only a library of format 6 has stored a strict write with nothing after it.
+        if rest.is_empty() {
+            draft.parts.values_mut().for_each(meaning::mark_as_unknown);
+            return Ok(draft);
+        }
         for part in draft.parts.values_mut() {
-            if !rest.is_empty() {
-                (part.terms.additions, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
-            }
+            (part.terms.additions, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         }
         draft.is_altered = rest == [1];
         Ok(draft)
@@ -92,7 +96,9 @@ impl Draft {
         if strict {
             edits = cascades::spell_out(tables, edits)?;
         }
-        Self::of_edits(tables, edits, minted, strict)
+        let mut draft = Self::of_edits(tables, edits, minted, strict)?;
+        draft.parts.values_mut().for_each(meaning::mark_as_unknown);
+        Ok(draft)
     }
 
     /// The same for an app's statements, whose changes are kept as conflicts if they lose. A strict write comes with the

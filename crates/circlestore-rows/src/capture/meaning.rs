@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{departures::Departure, key_updates::KeyUpdate};
 use crate::{
+    OpenedPart, Read, RowChange, Value,
     key::Key,
-    schema::ReferenceId,
+    schema::{ReferenceId, TableId},
     state::{catalog::Catalog, edit::RowEdit},
     value::Row,
 };
@@ -108,6 +109,24 @@ impl Meaning {
     }
 }
 
+/// For a part whose meaning is not known. If it may update a key, this keeps its conflicts from being restored, by having it
+/// [expect](crate::Additions::expected) a value in a column that no table has.
+pub(super) fn mark_as_unknown(part: &mut OpenedPart) {
+    const NO_COLUMN: usize = u32::MAX as usize;
+    if !part.terms.strict {
+        return;
+    }
+    let deletes = (part.changes.iter()).filter(|it| matches!(it, RowChange::Delete { .. }));
+    let tables = BTreeSet::from_iter(deletes.map(RowChange::table));
+    let may_arrive =
+        |it: &RowChange| matches!(it, RowChange::Insert { table, .. } if tables.contains(table));
+    if let Some(index) = part.changes.iter().position(may_arrive) {
+        let expected = &mut part.terms.additions.expected;
+        expected.resize(index, Read::new());
+        expected.push(vec![(NO_COLUMN, Value::Null)]);
+    }
+}
+
 /// The updates of keys, by each reference and value that children may have followed.
 struct Actions<'a> {
     catalog: &'a Catalog,
@@ -129,7 +148,7 @@ impl<'a> Actions<'a> {
     }
 
     /// A row as it would be if no ON UPDATE action had run on it.
-    fn take_back(&self, old: &Row, new: &Row, table: crate::schema::TableId) -> Row {
+    fn take_back(&self, old: &Row, new: &Row, table: TableId) -> Row {
         let mut own = new.clone();
         for (id, reference) in self.catalog.schema()[table].references_with_ids() {
             let link = reference

@@ -99,11 +99,13 @@ impl Retrier<'_> {
         let seen = draft.parts.values().map(|it| it.terms.rewrites_seen).max();
         let converted_to = schema.rewrites().iter().take(seen.unwrap_or(0) as usize);
         let is_strict = draft.parts.values().any(|it| it.terms.strict);
+        // A conversion has worked some of its values out from others. No retry has this hash, so none writes them back.
+        let is_derived = !is_strict && draft.parts.values().any(|it| it.expects_values());
         RetryTerms {
             position: converted_to.map(|it| it.position).fold(made_at, Ord::max),
             is_strict,
             claims,
-            read: is_strict.then(|| hash(&read)),
+            read: (is_strict || is_derived).then(|| hash(&read)),
         }
     }
 

@@ -141,6 +141,20 @@ fn a_retried_update_of_a_key_fails_for_a_new_child_that_cannot_follow() {
 }
 
 #[test]
+fn a_key_update_that_was_queued_in_format_6_applies_or_is_kept_and_not_retried() {
+    for (rival, loss) in [(None, None), (Some(RESTOCK), Some(Loss::ChangedSinceRead))] {
+        let mut member = Member::new(SUPPLIES);
+        member.write(STOCK);
+        let stored = circlestore_protocol::codec::encode(&member.device.draft(RESPELL).unwrap());
+        let queued = Entry::new(circlestore_rows::Draft::decode(&stored).unwrap().parts);
+        rival.map(|sql| member.write(sql));
+        assert_eq!(member.fold(&queued), loss);
+        let refusal = loss.map_or("NoSuchConflict", |_| "CannotRestore");
+        assert_eq!(member.restore(queued.id), Err(refusal));
+    }
+}
+
+#[test]
 fn a_key_update_that_lost_in_format_6_is_retried_only_if_its_row_is_as_it_was() {
     let taken = "INSERT INTO supply VALUES ('gauze', 1)";
     for (since, outcome) in [(None, Ok(())), (Some(RESTOCK), Err("CannotRestore"))] {
