@@ -144,11 +144,14 @@ impl Judge {
     }
 
     fn lose(&mut self, position: u64, item: &Item, changes: &[Change], error: &str) -> Checked {
-        let mut missed = self
+        let missed = self
             .migrations
             .iter()
             .filter(|it| it.to.number > item.shape.number);
-        let is_stopped = missed.any(|migration| {
+        let is_moved = missed.clone().any(|migration| {
+            (changes.iter()).any(|it| migration.moves_amounts == Some(it.key.table()))
+        });
+        let is_stopped = missed.clone().any(|migration| {
             changes
                 .iter()
                 .any(|it| migration.may_stop.contains(&it.key.table()))
@@ -162,7 +165,7 @@ impl Judge {
         let follows_a_loss =
             (self.losses.iter()).any(|(at, player)| *at > item.read && *player == item.player);
         let has_cause = match error {
-            "SchemaChanged" => is_stopped,
+            "SchemaChanged" => is_stopped || is_moved && (is_beaten || follows_a_loss),
             _ => is_beaten || follows_a_loss,
         };
         ensure!(

@@ -173,6 +173,8 @@ pub struct Migration {
     pub to: Shape,
     /// The tables to which a write that has missed it may lose, since it cannot be converted.
     pub may_stop: Vec<Table>,
+    /// The table whose amounts it moves to a new column, if any. A late write then loses if its row has changed.
+    pub moves_amounts: Option<Table>,
 }
 
 impl Shape {
@@ -241,6 +243,7 @@ impl Shape {
         let table = pick(rng, &[Table::Client, Table::Visit]);
         let (old, both) = (self.amount(table), vec![Table::Client, Table::Visit]);
         let if_merged = |rule| Vec::from_iter((rule != Rule::Last).then_some(table));
+        let mut moves_amounts = None;
         let (kind, sql, may_stop) = match rng.u8(..9) {
             0 => {
                 to.id = pick(rng, &Form::OF_KEYS);
@@ -277,6 +280,7 @@ impl Shape {
             5 | 6 => {
                 let new = Amount::draw(rng, number);
                 to.amounts[table as usize] = new;
+                moves_amounts = Some(table);
                 let (name, from) = (table.name(), old.name());
                 // A rebuild that only copies a column renames it, and so cannot give it another rule.
                 let sql = match rng.bool() && old.form.convert(&from, new.form) != from {
@@ -333,6 +337,7 @@ impl Shape {
             sql,
             to,
             may_stop,
+            moves_amounts,
         }
     }
 

@@ -100,8 +100,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/state/converting/mod.rs", "self.others.spoiled.contains(id)", "false"),
     ]},
     Mutant { name: "retries-write-whole-rows", breaks: Agreement, edits: &[
-        edit("circlestore-rows/src/capture/draft.rs", "let Some(rekeyed) = strict else { return Self::new(tables, edits, minted, false); };",
-            "let Some(rekeyed) = strict.filter(|_| false) else { return Self::new(tables, edits, minted, strict.is_some()); };"),
+        edit("circlestore-rows/src/capture/draft.rs", "&edits, &deleted, rekeyed)", "&edits, &deleted, &Rekeyed::default())"),
     ]},
     Mutant { name: "spanning-writes-pass-migrations", breaks: Order, edits: &[
         edit("circlestore/src/sync/send/plan/parts.rs", "(draft, &mut guards, |it|", "(draft, &mut guards.clone(), |it|"),

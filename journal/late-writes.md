@@ -1,0 +1,50 @@
+# Late writes are converted by their writer
+
+## The problem
+
+A write names only the columns that it sets. In formats 5 and 6 each reader took a late write through the migrations that it had missed. It had
+the stored row, which the migration had already changed, and never the row that the author saw. Two results were silently wrong:
+
+- A dose of 5 mg was corrected offline to 5 g. A migration ran `SET amount = amount * 1000, unit = 'mg' WHERE unit = 'g'`. The write ended `applied`, and the dose read 5 mg.
+- A migration filled `done` from `status`. Someone then set `done`. A late write to `status` computed `done` again, and took her write back.
+
+The readers' code had 880 lines and four revisions, each a new special case. It was part of the verdict, so no mistake in it could be mended without a new mark in the log.
+
+## The rule
+
+A reader follows renames, added columns and drops, and makes any part lose that has missed a rewrite. The writer's device converts.
+It runs the migration's row-by-row statements on the row with and without her change. The new write sets her columns and those that differ.
+Where columns are combined, it also carries the values that it expects them to have. A relay refuses a write from a device that has not read the latest migration, so the writer always gets her turn.
+
+## Options
+
+**How a relay knows.** The plan was a flag on migrations that change data, and a field in every write. Both would have changed the signed entry and the relay's snapshots, and a false flag needed a verdict of its own.
+A migration is already an admin's store write with no summary. So the relay uses that, and the device's cursor travels unsigned in `Submit`: a device that lies about it harms only its own write.
+The price is that every migration, even a rename, makes an offline device catch up before it sends. So does an admin's restore in the store, which looks the same.
+The chain's existing barrier would have needed no state at all, but any member can move it, and could then starve every writer.
+
+**Where the rows come from.** The plan was a table of the rows that each commit touched. It would have cost every commit a page, and needed its own erasing and a conversion of old folders.
+Each queued write already stores its undo, which has the row before and after it. So nothing new is stored. A write that is not shown when the schema changes has no undo, and is then converted only if its own values suffice.
+
+**Which row.** The row that the author saw is not enough. Take `flag = a AND b`, with `a` and `b` then dropped. She sets `a`, and a rival clears `b` before the migration. `flag` is 0 with or without the rival, so her expectation holds, and she
+writes 1, which no serial order gives. So a device that folds a migration first shows its writes on the very rows that the migration will meet. After a load it cannot. Then each input that she did not set must have come
+through the migration untouched, so that the present row can vouch for it. An input that was changed and changed back around the migration still passes.
+
+**Statements that use other rows.** Losing every late write to a table that a join has read is the simplest rule. It would lose each offline insert across an ordinary backfill. So a write passes such a statement if the statement has not
+changed or moved its columns, and it then counts as made after the migration. A write cannot count as both before and after. That loses it beside a backup table and a conversion, where format 6 converted it.
+
+**A moved column.** `new = f(old)` with `old` dropped looks like a rename, for which the later write should simply win. But `done = (status = 'given')` has that form too. So it expects the new column to be unchanged.
+
+## Retries
+
+A key update travels as a delete, an insert and its children's updates. Retrying those put back old values and cascaded into new children: a stock of 110 became 10.
+Refusing every lost write that deletes and inserts in one table would also refuse the common "replace these lines". So the writer says which changes only follow from hers, and what she did in their place. The fold files that, and a retry runs the actions again.
+Conflicts from before format 7 lack this. Such a pair is retried only if the row and its children are as they were.
+
+## What the generated test found
+
+The story `converting` compares each outcome with plain SQLite, over every allowed order of the writes that applied.
+It found that a write which one transaction had converted could pass a later migration's `DELETE` in the next, and so be both before and after. A draft now remembers that it has been converted.
+Its first oracle was wrong in one respect: it let the later of two writes to a column win only where a migration had rescaled that column.
+
+Of seven mutants, six were caught twice within eight seeds of that story. Dropping the expectations took 66 seeds to be caught twice.
