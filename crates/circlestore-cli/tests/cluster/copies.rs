@@ -36,14 +36,15 @@ impl Agency {
     }
 
     fn goes_on_at(&self, site: &Site, urls: &str, items: usize) {
-        let cy = site.device("cy");
-        cy.ok(&["join", &self.code, "--relay", urls]);
-        cy.write("INSERT INTO item VALUES ('late', 1)");
         for device in [&self.ada, &self.bo] {
             device.ok(&["relays", urls]);
         }
-        // A restored relay takes no write until it has heard from the admin and the manager.
-        self.ada.sync();
+        // A restored relay takes nothing until every device has shown that it had read no further.
+        self.ada.run(&["sync"]);
+        self.bo.sync();
+        let cy = site.device("cy");
+        cy.ok(&["join", &self.code, "--relay", urls]);
+        cy.write("INSERT INTO item VALUES ('late', 1)");
         assert_agree(&[&self.ada, &self.bo, &cy]);
         assert_eq!(
             (cy.count("item"), self.bo.count("note"), cy.count("note")),

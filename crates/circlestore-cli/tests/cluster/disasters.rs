@@ -136,7 +136,7 @@ fn a_store_goes_on_when_one_machine_is_gone_and_the_others_have_restarted() {
 }
 
 #[test]
-fn devices_give_back_what_was_lost_with_two_disks() {
+fn a_device_brings_back_what_was_lost_with_two_disks() {
     let mut agency = Agency::new();
     agency.tell("kill", &["etcd-1", "postgres-1"]);
     agency.ada.write("INSERT INTO item VALUES ('lost', 1)");
@@ -156,7 +156,7 @@ fn devices_give_back_what_was_lost_with_two_disks() {
 }
 
 #[test]
-fn devices_give_back_what_was_lost_with_all_of_etcds_disks() {
+fn a_device_brings_back_what_was_lost_with_all_of_etcds_disks() {
     let mut agency = Agency::new();
     agency.tell("kill", &agency.names("postgres"));
     agency.ada.write("INSERT INTO item VALUES ('lost', 1)");

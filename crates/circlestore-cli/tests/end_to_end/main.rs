@@ -32,6 +32,7 @@ mod mirror;
 mod monitoring;
 mod outbox;
 mod restoring;
+mod resuming;
 mod rust_guides;
 mod searches;
 mod sharing;

@@ -268,17 +268,8 @@ async fn follows_this_log(
 ) -> Result<bool, End> {
     let (roster, data) = (hello.roster, hello.data);
     let is_revoked = known.is_some_and(|it| it.is_revoked);
-    // A new device must hear that it is unknown, before it tries its code.
-    let is_new = known.is_none() && roster == Mark::default();
-    let may_join = || {
-        is_new
-            || log
-                .view()
-                .state
-                .rosters()
-                .is_admins_paper_key(hello.keys.id())
-    };
-    if (log.is_stopped() && !may_join()) || roster.position.max(data.position) > log.head().position
+    if (log.is_stopped() && !may_be_an_admin_who_joins(log, hello))
+        || roster.position.max(data.position) > log.head().position
     {
         return Ok(false);
     }
@@ -324,6 +315,20 @@ async fn mark_or_position(
         }),
         found => found,
     }
+}
+
+/// A stopped store still serves each step of joining with an admin's paper key: a new device hears that it is
+/// unknown, greets as the key, and then reads its own join.
+fn may_be_an_admin_who_joins(log: &StoreLog, hello: &Hello) -> bool {
+    let (view, id) = (log.view(), hello.keys.id());
+    let rosters = view.state.rosters();
+    if rosters.store().principal(id).is_none() {
+        return hello.roster == Mark::default();
+    }
+    let has_yet_to_read_its_join =
+        !hello.rosters_only && hello.roster.position < rosters.enrolment(id);
+    rosters.is_admins_paper_key(id)
+        || (has_yet_to_read_its_join && rosters.may_countersign(id, Audience::Store, Rosters::NOW))
 }
 
 /// The latest restart from before format 7 for which a device may have to leave its log, if its mark has
