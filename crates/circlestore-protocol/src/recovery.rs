@@ -233,7 +233,7 @@ pub struct Standing {
     pub cut: Position,
     /// The rosters whose changes after these positions it should return.
     pub wanted: Vec<(Audience, Position)>,
-    /// The resumes that it may sign as they are.
+    /// The resumes that it may sign as they are, once it has returned what it can of those.
     pub to_sign: Vec<RosterChange>,
     /// Why its choice gave nothing to sign.
     pub unmet: Option<Unmet>,

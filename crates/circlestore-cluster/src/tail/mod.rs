@@ -125,23 +125,13 @@ impl EtcdTail {
         page_bytes: usize,
     ) -> Result<Sequel, Fault> {
         let start = keys::boundary(store, after);
-        let near = keys::boundary(store, Position(after.0.saturating_add(PAGE_POSITIONS)));
-        let names = GetOptions::new()
-            .with_range(near)
-            .with_keys_only()
-            .with_limit(PAGE_BATCHES);
-        let txn = Txn::new().and_then([
-            TxnOp::get(keys::head(store), None),
-            TxnOp::get(start.clone(), Some(names)),
-        ]);
-        let measure = |found: TransactionOutcome| {
-            Ok((
-                tip_in(found.read(0))?,
-                found.revision,
-                page_end(found.read(1), page_bytes)?,
-            ))
-        };
-        let (head, revision, page) = self.etcd.run(txn, 0, measure).await?;
+        let near = Position(after.0.saturating_add(PAGE_POSITIONS));
+        let names = |through, most| self.page_names(store, (after, through), most, page_bytes);
+        let (mut head, mut revision, mut page) = names(near, PAGE_BATCHES).await?;
+        // Positions skip where records have been lost, so the next batch may end much further on.
+        if page.is_none() && head.position > near {
+            (head, revision, page) = names(head.position, 1).await?;
+        }
         if head.position <= after {
             return Ok(Sequel::End { head, revision });
         }
@@ -158,6 +148,32 @@ impl EtcdTail {
             }
         }
         Ok(Sequel::Trimmed(self.start(store).await?))
+    }
+
+    /// The head, the revision, and the [end of a page](page_end) of the batches that end between two positions.
+    async fn page_names(
+        &self,
+        store: StoreId,
+        (after, through): (Position, Position),
+        most: i64,
+        page_bytes: usize,
+    ) -> Result<(Tip, i64, Option<(Vec<u8>, usize)>), Fault> {
+        let names = GetOptions::new()
+            .with_range(keys::boundary(store, through))
+            .with_keys_only()
+            .with_limit(most);
+        let txn = Txn::new().and_then([
+            TxnOp::get(keys::head(store), None),
+            TxnOp::get(keys::boundary(store, after), Some(names)),
+        ]);
+        let measure = |found: TransactionOutcome| {
+            Ok((
+                tip_in(found.read(0))?,
+                found.revision,
+                page_end(found.read(1), page_bytes)?,
+            ))
+        };
+        self.etcd.run(txn, 0, measure).await
     }
 
     /// The position after which the tail holds every record.

@@ -617,6 +617,10 @@ impl Rosters {
             Denial::Stale,
         )?;
         record.chain.check_seen(roster.seen)?;
+        require(
+            roster.change.resume().is_none() || roster.seen == record.chain.head(),
+            Denial::Stale,
+        )?;
         self.check_expected_change(roster.audience, entry, position)
     }
 

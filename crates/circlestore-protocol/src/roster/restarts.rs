@@ -149,7 +149,8 @@ impl Rosters {
     ///
     /// A restart and the openings and anchors that follow it have none. They come before their author's lost
     /// changes, and would otherwise take those changes' numbers. A restart has a unique id, an opening
-    /// a unique epoch, and an anchor changes nothing the second time.
+    /// a unique epoch, and an anchor changes nothing the second time. Nor has a resume, which fits only one place
+    /// in its roster. Its author may have signed one with the same number that was logged, lost and returned.
     pub(super) fn numbered_as(
         &self,
         entry: &VerifiedEntry,
@@ -161,6 +162,7 @@ impl Rosters {
             Change::Key(KeyChange::Open(_)) | Change::Store(StoreChange::Anchor(_))
         );
         let is_spared = roster.change.begins_a_restart()
+            || roster.change.resume().is_some()
             || (is_upkeep && self.restarts().open_at(Self::NOW).is_some());
         let must_be_seen = self.store.format_at(position) >= crate::StoreFormat::SIX;
         (!is_spared).then(|| (entry.actor(), entry.first_stamp().number, must_be_seen))

@@ -88,7 +88,7 @@ impl StoreLog {
         }
     }
 
-    /// The record at a position of the view, unless it has been trimmed.
+    /// The record at a position of the view, unless it has been trimmed or lost.
     pub async fn record_at(&self, position: Position) -> Result<Option<Record>, Unserved> {
         if let Some(record) = self.view().tail.record_at(position) {
             return Ok(Some(record.clone()));
@@ -109,7 +109,8 @@ impl StoreLog {
             let recent = self.view().tail.record_at(position).cloned();
             recent.or_else(|| {
                 let page = context.pages().get(self.id, position)?;
-                page.between(Position::START, position).last().cloned()
+                let last = page.between(Position::START, position).last();
+                last.filter(|it| it.position() == position).cloned()
             })
         };
         if let Some(record) = in_memory() {
@@ -143,7 +144,10 @@ impl StoreLog {
             through: position,
         };
         let found = self.read_remains(turn, log_range).await?.items.pop();
-        if found.is_none() && self.refresh_trim_points().await?.trimmed(Audience::Store) < position
+        let is_lost = self.view().state.history().is_lost(position);
+        if found.is_none()
+            && !is_lost
+            && self.refresh_trim_points().await?.trimmed(Audience::Store) < position
         {
             return Err(self.note(Alarm::Damaged(position).into()));
         }

@@ -7,6 +7,8 @@ use circlestore_protocol::{
 
 use crate::state::LogState;
 
+/// After a resume, a device begins a new run of so many numbers.
+const RUN: u64 = 1 << 32;
 /// Numbers are stored as signed integers, and a device must have some left after it has skipped.
 const HIGHEST_SKIP: u64 = 1 << 62;
 
@@ -23,20 +25,24 @@ pub(super) fn check_order(state: &LogState, entry: &Entry) -> Result<(), Refusal
     let (rosters, receipt) = (state.rosters(), state.last(entry.author));
     let mut last = receipt.map(|it| it.stamp).unwrap_or_default();
     let resume = rosters.latest_resume(Audience::Store).map(|it| it.position);
-    // The log may have lost the entries between, or a restart of format 6 have logged them as another's.
-    let skips_to = match entry.roster() {
-        _ if receipt.is_some_and(|it| Some(it.position) <= resume) => HIGHEST_SKIP,
-        Some(roster) => rosters
-            .last_number(roster.audience, entry.author)
-            .saturating_add(1),
-        None => 0,
-    };
-    if (last.number.saturating_add(2)..=skips_to).contains(&entry.stamp.number) {
+    let number = entry.stamp.number;
+    // The log may have lost the entries between. Only the first of a run can skip, since the entries that were
+    // sent behind a refused one must be refused too.
+    let skips = receipt.is_some_and(|it| Some(it.position) <= resume)
+        && number % RUN == 1
+        && (last.number.saturating_add(2)..=HIGHEST_SKIP).contains(&number);
+    if skips {
         last = Stamp {
             id: entry.stamp.previous,
-            number: entry.stamp.number - 1,
+            number: number - 1,
             ..last
         };
+    } else if let Some(roster) = entry
+        .roster()
+        .filter(|_| number > last.number.saturating_add(1))
+    {
+        // A restart of format 6 can have logged its changes as another device's entries.
+        last.number = (last.number).max(rosters.last_number(roster.audience, entry.author));
     }
     // Each audience resumes by itself, so one may lack a write although another has a later one.
     let is_sent_again =

@@ -63,7 +63,7 @@ impl Device {
 
     /// Its next entry skips past all that a relay may have lost.
     fn skip_numbers(&mut self) {
-        self.stamp.number += 1000;
+        self.stamp.number = (self.stamp.number + 1).next_multiple_of(1 << 32);
     }
 }
 

@@ -703,3 +703,39 @@ fn a_device_that_has_followed_one_resume_is_served_after_the_next() {
         [.., ToDevice::Welcome { .. }]
     ));
 }
+
+#[test]
+fn only_the_first_entry_of_a_new_run_may_skip_numbers() {
+    let (mut world, bob, _, _, backup) = backed_up(Limits::default());
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[bob]);
+    let [first, second] = [(); 2].map(|()| world[bob].write(&[STORE]));
+    assert_eq!(world.submit(bob, &second), denied(Denial::OutOfOrder));
+    world.submit(bob, &first).unwrap();
+    world.submit(bob, &second).unwrap();
+}
+
+#[test]
+fn an_admin_can_resume_again_although_she_never_heard_of_her_first_resume() {
+    let (mut world, bob, _, _, backup) = backed_up(Limits::default());
+    let before = world[ADA].clone();
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[bob]);
+    world[bob].changes.pop();
+    world[ADA] = before;
+    world.restore(&backup);
+    world.part(bob);
+    resume_from_ada(&mut world, &[]);
+    assert_eq!(world[ADA].rosters.resumes(STORE).len(), 2);
+}
+
+#[test]
+fn an_admin_resumes_a_circle_that_has_no_member_left() {
+    let (mut world, bob, cy, circle, backup) = backed_up(Limits::default());
+    world.revoke(bob);
+    world.revoke(cy);
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[]);
+    assert_eq!(world.resume(ADA, None).source, None);
+    assert!(!world[ADA].rosters.awaits_resume(circle));
+}

@@ -225,7 +225,7 @@ impl RecoveryDesk {
         let (mut source, mut furthest) = (None, None);
         if !marks.contains_key(&device) {
             standing.unmet = from.map(|_| Unmet::NotPermitted);
-        } else if (from.is_some() || report.wants_all) && standing.wanted.is_empty() {
+        } else if from.is_some() || report.wants_all {
             let proposal = self.continuation(state, from.flatten()).and_then(|it| {
                 let candidates = it.candidates(self, state);
                 let keeper = candidates.best_keeper(device);
@@ -273,12 +273,7 @@ impl RecoveryDesk {
             true => rosters.circles().map(|(circle, _)| circle).collect(),
             false => rosters.circles_of(user, NOW).collect(),
         };
-        let has_members = |it: &_| {
-            rosters
-                .circle(*it)
-                .is_some_and(|it| !it.is_deserted(rosters.store()))
-        };
-        let circles = circles.into_iter().filter(has_members).map(Audience::from);
+        let circles = circles.into_iter().map(Audience::from);
         let mut unmet = report.choice.map(|_| Unmet::NothingWaits);
         for audience in [Audience::Store].into_iter().chain(circles) {
             let doubts = self.halts.doubts_about(audience, rosters);
@@ -340,11 +335,12 @@ pub(super) fn progress(
     match candidates.outlook(now) {
         Outlook::Waits(wait) => (wait, None),
         Outlook::NothingLost => {
-            let is_member = rosters.access(device, audience, NOW).is_some();
-            (
-                Wait::Source(None),
-                is_member.then(|| candidates.resume(None)),
-            )
+            // No member will ever come to a circle that has lost its last.
+            let circle = audience.circle().and_then(|it| rosters.circle(it));
+            let may = rosters.access(device, audience, NOW).is_some()
+                || (circle.is_some_and(|it| it.is_deserted(rosters.store()))
+                    && rosters.may_countersign(device, audience, NOW));
+            (Wait::Source(None), may.then(|| candidates.resume(None)))
         }
         Outlook::Sources(sources) if sources.contains(&device) => (
             Wait::Source(Some(device)),
