@@ -157,7 +157,7 @@ async fn run(
                     let stamps = entries.iter().map(|positioned| positioned.entry.stamp);
                     waits.visible.extend(stamps.map(wait));
                 }
-                Some(ToDevice::Wait) | None => {}
+                Some(ToDevice::Wait | ToDevice::Rosters { .. }) | None => {}
                 Some(other) => panic!("{other:?}"),
             },
         }
