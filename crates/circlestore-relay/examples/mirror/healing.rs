@@ -25,7 +25,8 @@ use circlestore_relay::{
 
 use crate::{config, distant, fleet::Fleet};
 
-const WRITES_IN_AN_APPEND: u64 = 500;
+/// About a pack's worth. A commit rewrites a page of the index for each device, so small ones would take long.
+const WRITES_IN_AN_APPEND: u64 = 20_000;
 const CHUNK_BYTES: usize = 4 << 20;
 /// With 7 million writes, the checkpoints take 600 MB.
 const WRITES_FOR_EACH_CHUNK: u64 = 49_000;
@@ -86,7 +87,12 @@ impl Writer {
 
 pub async fn fill(data: &Path, place: &str, devices: usize, writes: u64) {
     let (memory, embedded) = (Memory::default(), Embedded::open(data).unwrap());
+    let began = Instant::now();
     let (fleet, mut members) = Fleet::build(memory.clone(), devices);
+    println!(
+        "{devices} devices have joined after {:.0?}",
+        began.elapsed()
+    );
     let store = fleet.rosters.id();
     transfer(store, &memory, &embedded).await.unwrap();
     let (tip, priors, mut samples) = <(Tip, HashMap<_, _>, Vec<_>)>::default();
@@ -134,6 +140,7 @@ pub async fn fill(data: &Path, place: &str, devices: usize, writes: u64) {
     tokio::time::sleep(Duration::from_secs(1)).await;
     relay.shutdown().await;
     embedded.close().await;
+    println!("the folder is filled after {:.0?}", began.elapsed());
 
     let (place, began) = (distant(place, data, 0), Instant::now());
     let mirrored = Mirrored::open(data, place.clone(), without_new_copies())

@@ -17,6 +17,8 @@ use super::{
 use crate::engine::{Batch, Embedded, Engine};
 
 const TRIES: usize = 100;
+/// After so many surveys that led to no claim, a relay that is using the mirror is stopped first.
+const POLITE_ROUNDS: u32 = 3;
 /// What looks like damage may be a running relay's deleting, unless it is seen this often with no progress.
 const SIGHTINGS: usize = 5;
 const PAUSE: Duration = Duration::from_millis(50);
@@ -42,17 +44,21 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
         .delete_image()
         .await
         .map_err(|error| local.unusable(error))?;
-    let (mut sightings, mut seen_at, mut overtaken) = (0, None, 0);
+    let (mut sightings, mut seen_at, mut rounds_lost) = (0, None, 0_u32);
     for _ in 0..TRIES {
         let survey = Survey::take(place).await?;
-        if overtaken > 1
+        if let Some(tries) = rounds_lost.checked_sub(POLITE_ROUNDS)
             && let Some((mirror, _)) = Floor::read(place).await?
         {
-            head_off(place, &survey, mirror, overtaken).await?;
+            head_off(place, &survey, mirror, tries).await?;
         }
         let (cursor, copy, floor) = match catch_up(local, place, &survey).await {
             Ok(Some(level)) => level,
-            Ok(None) => continue,
+            // A busy relay may replace its copy faster than this one fetches it.
+            Ok(None) => {
+                rounds_lost += 1;
+                continue;
+            }
             Err(error @ (MirrorError::Damaged(..) | MirrorError::NotItsMirror { .. })) => {
                 // A folder that does not belong here must not stop the relay that does.
                 let is_damaged = matches!(error, MirrorError::Damaged(..));
@@ -62,7 +68,7 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
                 if sightings == SIGHTINGS {
                     return Err(error);
                 }
-                overtaken += u32::from(is_damaged && sightings == 1);
+                rounds_lost += u32::from(is_damaged && sightings == 1);
                 seen_at = at;
                 sleep(PAUSE).await;
                 continue;
@@ -79,13 +85,13 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
         let (bytes, hash) = layout::pack_up(&claim);
         let is_own = place.occupy(&claim.name(), &bytes).await? == Some(true);
         let Some(link) = previous.then(&claim, hash).filter(|_| is_own) else {
-            overtaken += 1;
+            rounds_lost += 1;
             continue;
         };
         // If this process stalled since it read the mirror, the name may have been used and freed again.
         let survey = Survey::take(place).await?;
         if survey.covered() >= link.number {
-            overtaken += 1;
+            rounds_lost += 1;
             continue;
         }
         let may_have_a_rival = cursor.link.promise != Promise::Released;
@@ -224,7 +230,7 @@ async fn head_off(
         .iter()
         .filter(|batch| batch.numbers[0] <= last);
     if let Some(tenure) = batches.map(|batch| batch.numbers[1]).max() {
-        let claim = claim_at(mirror, last + (8 << tries.min(5)), tenure, 0);
+        let claim = claim_at(mirror, last + (16 << (tries % 5)), tenure, 0);
         place
             .occupy(&claim.name(), &layout::pack_up(&claim).0)
             .await?;
