@@ -5,12 +5,13 @@ import re
 import sqlite3
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from datetime import datetime
 from itertools import accumulate
 from math import inf
 from pathlib import Path
 
 from loss import Loss
-from model import CODES, STORE_PARENTS, Model, filled, footprint, name_of, plain, reference, tidy
+from model import CODES, STORE_PARENTS, Model, filled, footprint, plain, reference, tidy
 
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
 CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull", "CommitInDoubt"}
@@ -22,7 +23,7 @@ MUST_LOSE = {"recode half": "RowStillReferenced", "update key": "UnsupportedSche
 
 
 def parse(changes):
-    return [(it["change"], plain(it["table"]), tidy(it["content"])) for it in changes if it["table"]]
+    return [(it["change"], plain(it["table"]), tidy(it["content"])) for it in changes if it["table"] not in (None, "circlestore_deletions")]
 
 
 def nullable(table):
@@ -47,6 +48,7 @@ class View:
         self.members = set(ask("SELECT audience, user, role FROM circlestore_members"))
         self.outbox = ask("SELECT id, kind, state, error, content FROM circlestore_outbox ORDER BY seq")
         self.conflicts = ask("SELECT * FROM circlestore_conflicts ORDER BY audience, position, ordinal")
+        self.deletions = ask("SELECT audience, position, change, table_name, content FROM circlestore_deletions")
         has_journal = ask("SELECT 1 FROM sqlite_master WHERE name = 'local__journal'")
         self.journal = {it for it, in ask("SELECT token FROM local__journal")} if has_journal else set()
         self.rows, self.conversions, self.recodings = defaultdict(lambda: defaultdict(dict)), Counter(), Counter()
@@ -121,8 +123,16 @@ class Judge:
                 self.items[it["id"]] = dict(it, kind="write")
         for it in self.of["order"]:
             self.items.update({id: dict(it, kind=it["shape"], id=id) for id in it["ids"]})
+        retries = [it for it in self.of["retry"] if it["id"]]
+        for it in retries:
+            original = self.items.get(it["original"], {"kind": None})
+            if self.check(123, original["kind"] == "write", lambda: f"{it} retried {short(original)}, which is no plain write"):
+                self.items[it["id"]] = {**original, **it, "kind": "write"}
+        for original, times in Counter(it["original"] for it in retries).items():
+            self.check(123, times == 1, lambda: f"{original} was retried {times} times")
+        self.counts["retries"] = len(retries)
         self.migrations = {it["id"]: it for it in self.of["migration"]}
-        self.dismissed = {id for it in self.of["dismissed"] for id in it["ids"]}
+        self.dismissed = {id for it in self.of["dismissed"] for id in it["ids"]} | {it["original"] for it in retries}
         self.all_circles = {it["reply"].get("id") for it in self.of["order"] if it["shape"] == "create"}
         self.made, self.progress = defaultdict(list), defaultdict(list)
         for it in sorted(self.items.values(), key=lambda it: it["t"]):
@@ -332,6 +342,8 @@ class Judge:
         for earlier in self.made[item["phone"]]:
             if earlier["id"] == item["id"]:
                 return False
+            if earlier.get("token", "none") == item.get("token"):
+                continue
             entries = [self.log[it] for it in self.positions.get(earlier["id"], [])]
             if entries and all("applied" in it["verdicts"].values() for it in entries) or earlier["kind"] not in ("write", "restore", "undo", "move"):
                 continue
@@ -372,6 +384,25 @@ class Judge:
                     must.add("DependsOnLostWrite")
         return must
 
+    def counts_named(self, item: dict, id: str) -> dict[str, int | None]:
+        """The audiences in which one write of an undo or a restore names deleted rows, and how many. An outbox no longer says that once the write has applied."""
+        if content := item.get("contents", {}).get(id):
+            return {it["audience"]: it["content"]["rows"] for it in content if it["table"] == "circlestore_deletions"}
+        parts = [it for position in self.positions.get(id, []) for it in self.log[position]["parts"].items()]
+        return {aud: None for aud, changes in parts if not changes and "taken" in item}
+
+    def named_by(self, item: dict) -> dict[str, list[tuple]]:
+        """Shares the rows that a call took off its device's list among the call's writes. Rows come back before the references to them."""
+        named = {}
+        for aud, count in self.counts_named(item, item.get("id")).items():
+            taken = [(at, kind, plain(table), key) for place, at, kind, table, key in item["taken"] if place == aud and table]
+            ids = [id for id in item["ids"] if aud in self.counts_named(item, id)]
+            groups = [it for it in ([it for it in taken if (it[1] == "update") == is_update] for is_update in (False, True)) if it]
+            names = groups[ids.index(item["id"])] if len(groups) == len(ids) else taken
+            # Another device's undo may have taken some of them off the list while the call ran.
+            named[aud] = names if len(names) == count else [it for it in names if it in self.model.deletions[aud]]
+        return named
+
     def fold(self, position, entry):
         model, item, parts, verdicts = self.model, self.items.get(entry["id"]), entry["parts"], entry["verdicts"]
         where = lambda: f"{entry['id']} at {position} ({item and item.get('token', item['phone'])}, {item and item['shape']}) is {verdicts}"
@@ -404,7 +435,7 @@ class Judge:
         if "saw" in item:
             self.check_changes(item, parts, where)
         read = self.read_rules(item)
-        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", item.get("deleted", ()))
+        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.named_by(item))
         if item.get("strict") and any(it[0] in parts for it in model.cascaded if it[0] == next(iter(parts))) and len(parts) == 1:
             read.add("ChangedSinceRead")
         reasons, errors = read.union(*must.values()), set(verdicts.values()) - {"applied", "AnotherPartLost"}
@@ -446,10 +477,18 @@ class Judge:
         for aud, changes in parts.items() if kind == "write" else ():
             # The conflicts of a part that cannot be converted have that name, whatever its verdict.
             error = "SchemaChanged" if aud == "store" and "SchemaChanged" in read else verdicts[aud]
-            for change, table, row in changes:
+            for change, table, row in self.meant(item, changes):
                 model.keep(aud, position, error, change, table, row)
         model.touched = set()
         model.commit(position)
+
+    def meant(self, item: dict, changes: list[tuple]) -> list[tuple]:
+        """The conflicts of a strict write have its author's own deletes and updates of keys, and not the rows that follow from them."""
+        if item["shape"] == "new key" and any(change == "delete" for change, _, _ in changes):
+            _, table, _, row = item["changes"][0]
+            return [it for it in changes if it[1] == "tick"] + [("update", table, {"id": {"from": row["id"], "to": row["to"]}, "label": row["label"]})]
+        parents = {table for change, table, _ in changes if change == "delete" and item.get("strict")}
+        return [it for it in changes if it[0] != "delete" or reference(it[1])[0] not in parents]
 
     def check_changes(self, item, parts, where):
         """The log has exactly what the app's statements did: no delete or anything else besides, and no less."""
@@ -460,15 +499,29 @@ class Judge:
             # A strict delete also names the children that its author saw go.
             parents = {table for change, table, _ in wanted.get(aud, []) if change == "delete" and item["strict"]}
             ours, theirs = canonical(wanted.get(aud, [])), canonical(it for it in parts.get(aud, []) if it[0] != "delete" or reference(it[1])[0] not in parents)
+            if "original" in item:
+                self.check_retry(item, wanted.get(aud, []), parts.get(aud, []), aud, where)
+                continue
             self.check((7, 26, 40) + (90,) * (item["shape"] == "new key"), ours == theirs, lambda: f"{where()}; in {aud} the log lacks {short(set(ours) - set(theirs))} and adds {short(set(theirs) - set(ours))}")
+
+    def check_retry(self, item: dict, wanted: list[tuple], logged: list[tuple], aud: str, where) -> None:
+        """A retry has its original's changes and no others. It may leave out a delete or a value only if the rows had that already."""
+        self.check(123, item["original"] not in self.positions, lambda: f"{where()}, and the write that it retries is in the log too")
+        by_row = lambda changes: {(change, table, table not in ("tick", "note") and row["id"]): {name: it for name, it in filled(row).items() if name != "id"} for change, table, row in changes}
+        ours, theirs = by_row(wanted), by_row(logged)
+        follows = lambda change, table: item["strict"] and any(it[:2] == ("delete", reference(table)[0]) for it in ours) and change != "insert"
+        added = [(name, row) for name, row in theirs.items() if not follows(*name[:2]) and not (name in ours and all(ours[name].get(column) == it for column, it in row.items()))]
+        lacking = [(name, row) for name, row in ours.items() if name[0] != "delete" and not follows(*name[:2]) and theirs.get(name, {}).get("label") != row.get("label")
+                   or name[0] == "insert" and theirs.get(name, {}).keys() != row.keys()]
+        if item["shape"] != "new key":
+            self.check(123, not added and not lacking, lambda: f"{where()}; in {aud} the retry lacks {short(lacking)} and adds {short(added)}")
 
     def check_effect(self, item, parts, where):
         model, kind = self.model, item["kind"]
         changes = [(aud, *it) for aud in parts for it in parts[aud] if it[1] != "circlestore_conflicts"]
-        for place, at, before in model.journal if kind in ("restore", "undo") and self.of["settings"][0]["flags"][1] == "7d" else ():
-            for aud in [aud for aud in parts if place is model.conflicts[aud]]:
-                for it in [it for it in before or [] if it["aside"] and at < model.missed.get(name_of(aud, it["content"]), 0) <= self.floor(item)]:
-                    self.check((9, 10), it in model.left_out, lambda: f"{where()}: it brings back {it}, which another write had deleted")
+        for aud, count in self.counts_named(item, item.get("id")).items():
+            found = len(model.named.get(aud, []))
+            self.check(10, count in (None, found), lambda: f"{where()}: it names {count} rows in {aud}, and its device took {item['taken']} off its list")
         if kind == "move" and len(parts) > 1:
             source = item["words"][-3]
             same = lambda table, row: str((table, sorted((k, v) for k, v in filled(row).items() if k not in model.dropped and k != nullable(table))))
@@ -489,8 +542,13 @@ class Judge:
                     there = model.rows[aud][it["table"]].get(it["content"]["id"])
                     is_aside = any(aside["content"] and aside["content"]["id"] == it["content"]["id"] for aside in model.conflicts[aud].get(self.positions[item["id"]][-1], []))
                     self.check(9, is_aside or bool(there) and there.get("label") == it["content"].get("label"), lambda: f"{where()}: the restore took away the conflict {it}, and the row is {there}")
+            renamed = {(aud, it["table"], it["content"]["id"]["from"]): it["content"] for aud, it in resolved if it["content"] and isinstance(it["content"]["id"], dict)}
+            for aud, table, old in model.removed:
+                if content := renamed.get((aud, table, old["id"])):
+                    new = model.rows[aud][table].get(key := content["id"]["to"])
+                    self.check(90, new == {**old, **content, "id": key} and not model.cascaded, lambda: f"{where()}: the retry of {content} turned {old} into {new}, and took {model.cascaded}")
             for aud, change, table, row in changes:
-                self.check((7, 8), change != "delete" or any(it["change"] == "delete" and it["content"]["id"] == row["id"] for _, it in resolved), lambda: f"{where()}: it deletes {table} {row}")
+                self.check((7, 8), change != "delete" or (aud, table, row["id"]) in renamed or any(it["change"] == "delete" and it["content"]["id"] == row["id"] for _, it in resolved), lambda: f"{where()}: it deletes {table} {row}")
 
     def check_view(self, look):
         view, model, phone = self.record.view(look), self.model, look["phone"]
@@ -537,6 +595,7 @@ class Judge:
         self.checked[34] += bool(model.version or model.dropped)
         for aud in set(ready) & self.audited if not undecided else ():
             self.check_conflicts(view, aud, where)
+            self.check_deletions(look, view, aud, where)
 
     def put_on_top(self, look, view, undecided, ready, where):
         """Folds the device's undecided writes into the model, for the moment. Its ticks say which of them it shows."""
@@ -563,7 +622,7 @@ class Judge:
             length = len(model.journal)
             self.intended(item) if "saw" in item and "reads" not in item else None
             read = self.read_rules(item) - {"DependsOnLostWrite"}
-            must, may = model.attempt(inf, parts, item["kind"], True, item.get("deleted", ()))
+            must, may = model.attempt(inf, parts, item["kind"], True, self.named_by(item))
             reasons = read.union(*must.values())
             may |= {"NotPermitted"} if any(it[1] == "price" for it in parts.get("store", [])) else set()
             is_shown = all(ticks) if item["kind"] == "write" else not reasons and not may
@@ -602,6 +661,22 @@ class Judge:
         theirs = Counter(line(it[1], it[5], plain(it[6] or "none"), tidy(json.loads(it[8] or "{}"))) for it in rows)
         ours = Counter(line(position, it["error"], it["table"], it["content"]) for position, its in self.model.conflicts[aud].items() for it in its)
         self.check(5, ours == theirs, lambda: f"{where()}: the conflicts of {aud} lack {short(list(ours - theirs)[:3])} and add {short(list(theirs - ours)[:3])}")
+
+    def check_deletions(self, look: dict, view: View, aud: str, where) -> None:
+        """Every reader lists the same deleted rows: all that no undo has brought back, for the retention at least, and no others."""
+        model, settings = self.model, self.of["settings"][0]
+        rows = [it[1:] for it in view.deletions if it[0] == aud]
+        first, known = self.conflicts_seen.setdefault((aud, view.position), (where(), Counter(rows)))
+        if first != where():
+            self.check((20, 122), known == Counter(rows), lambda: f"{where()} and {first} list different deleted rows in {aud}")
+        kept = lambda row: {name: it for name, it in filled(row).items() if name not in model.dropped}
+        theirs = {(position, kind, plain(table), row.get("id")): kept(row) for position, kind, table, content in rows for row in [tidy(json.loads(content or "{}"))] if table and plain(table) not in model.dropped}
+        ours = {name: kept(row) for name, row in model.deletions[aud].items() if name[2] not in model.dropped}
+        retention = int(settings["flags"][1][:-1]) * {"s": 1, "d": 86400}[settings["flags"][1][-1]]
+        is_recent = lambda position: datetime.fromisoformat(self.log[position]["saved_at"]).timestamp() + retention > settings["wall"] + look["t"]
+        lacking = [name for name in ours if name not in theirs and is_recent(name[0])]
+        wrong = [(name, row, ours.get(name)) for name, row in theirs.items() if ours.get(name) != row]
+        self.check((10, 122), not lacking and not wrong, lambda: f"{where()}: the deleted rows of {aud} lack {short(lacking)} and have {short(wrong)}")
 
     def check_state(self, phone, id, state, error, where):
         """What an outbox says of an item, against the log."""
@@ -760,6 +835,8 @@ class Judge:
             self.counts["backups that failed " + "".join(re.findall(r'"error":"(\w+)"', it["reply"]))] += bool(it["code"])
         for it in self.of["from-backup"]:
             self.check(17, sorted(it["circles"] or []) == sorted(id for id, in it["wanted"]), lambda: f"a device that joined on a restored backup: {it}")
+        for it in self.of["join-while-stopped"]:
+            self.check(101, it["reply"].get("error") == "RelayRestored", lambda: f"a device that tried to join a stopped store: {it}")
         for it in self.of["reuse"]:
             self.check(53, "error" in it["reply"], lambda: f"a code worked twice: {it}")
         for it in self.of["join"]:
@@ -796,6 +873,15 @@ class Judge:
             had = self.roles_since(words[2], self.user_id[words[3]], self.head_at(item["began"]))
             self.check(43, wanted in had or wanted == "member" and "manager" in had or not self.role(words[2], self.user_id.get("boss"), inf), lambda: f"{phone}'s {words} at {item['t']:.0f} s is applied and not in the roster; that user's roles since were {had}")
 
+    def check_digests(self, promises: int | tuple[int, ...], stages: list[dict]) -> None:
+        for it in stages:
+            digests = {}
+            for phone, status in it["statuses"].items():
+                self.check(promises, "audiences" in status, lambda: f"{phone} has no digests ({it['stage']}): {status}")
+                for aud, state in status.get("audiences", {}).items():
+                    first, position, digest = digests.setdefault(aud, (phone, status["position"], state["digest"]))
+                    self.check(promises, digest == state["digest"], lambda: f"{phone} at {status['position']} and {first} at {position} have different digests of {aud} ({it['stage']})")
+
     def check_end(self):
         for it in self.of["whole"]:
             self.check(68 if self.of["settings"][0]["embedded"] else 66, not it["obstacle"], lambda: f"at {it['t']:.0f} s, {it['waited']:.0f} s after the last fault: {it['obstacle']}")
@@ -803,7 +889,8 @@ class Judge:
             self.check(68, it["done"], lambda: f"{it['phone']} cannot sync after the faults: {short([(e['error'], e['message']) for e in self.of['error'] if e['phone'] == it['phone']][-1:])}")
         for it in self.of["doctor"]:
             self.check(19, it["reply"].get("intact", False), lambda: short(it))
-        digests, statuses = {}, {it["phone"]: it["status"] for it in self.of["search"]}
+        self.check_digests(20, self.of["digests"])
+        statuses = {it["phone"]: it["status"] for it in self.of["search"]}
         for look in [it for it in self.of["look"] if it["final"]]:
             phone, user, is_revoked = look["phone"], self.user_of(look["phone"]), look["device"] in self.revoked
             self.check(52, statuses[phone].get("revoked") == is_revoked, lambda: f"{phone} says {statuses[phone]}; by the roster its revocation is at {self.revoked.get(look['device'])}")
@@ -827,9 +914,6 @@ class Judge:
             self.check(2, look["position"] >= self.last_write("store", inf), lambda: f"{phone} ends at {look['position']}")
             ours, theirs = ({it if self.role(it[0], self.user_id.get("boss"), inf) else it[:2] for it in members if it[0] in shown | {"store"}} for members in (self.members, look["members"]))
             self.check(43, ours == theirs, lambda: f"{phone}'s members lack {ours - theirs} and add {theirs - ours}")
-            for aud, it in statuses[phone].get("audiences", {}).items():
-                first, digest = digests.setdefault(aud, (phone, it["digest"]))
-                self.check(20, digest == it["digest"], lambda: f"{phone} and {first} end with different digests of {aud}")
             if any(it["phone"] == phone for it in self.of["watching"]):
                 last = self.record.watches[phone][-1:]
                 self.check(37, bool(last) and last[0].get("rows") == [[600, look["ticks"]]], lambda: f"{phone}'s live query ends at {last}, and its table has {look['ticks']} ticks")
@@ -858,7 +942,8 @@ class Judge:
 
     def check_reset(self):
         """A reset takes from a circle what a key had sealed. No device loses a row by that, no other audience changes, and one device can put all back."""
-        later, before, digests = self.record.ending, {}, {}
+        later, before = self.record.ending, {}
+        self.check_digests((19, 20), later["digests"])
         late_ticks = {it["label"] for it in later["tick"]}
         rows = lambda view, aud: {(table, key): row for table, its in view.rows[aud].items() for key, row in its.items() if row.get("label") not in late_ticks}
         kept = lambda stock, table, row: any(not it["error"] and plain(it["table_name"]) == table and filled(tidy(it["content"])) == row for it in stock["voided"] if it["content"].get("id") == row["id"])
@@ -876,9 +961,6 @@ class Judge:
             look = [it for it in later["look"] if it["phone"] == phone and it["t"] < stock["t"]][-1]
             view, where = self.record.view(look), lambda: f"{phone} ({look['file']}, {stage})"
             self.check_constraints(view, where)
-            for aud, state in stock["status"].get("audiences", {}).items():
-                first, digest = digests.setdefault((stage, aud), (phone, state["digest"]))
-                self.check((19, 20), digest == state["digest"], lambda: f"{where()} and {first} have different digests of {aud}")
             if stage == "before":
                 before[phone] = view
                 continue

@@ -34,10 +34,6 @@ def filled(row):
     return {name: value for name, value in row.items() if value is not None}
 
 
-def name_of(aud, row):
-    return aud, row["id"], row.get("label")
-
-
 def needs(child, parent):
     """Whether one conflict's row cannot be there without another's."""
     column, action = reference(child["table"])
@@ -60,8 +56,8 @@ class Model:
         self.conflicts = defaultdict(dict)
         self.unique, self.dropped, self.version, self.journal = {"patient", "med"}, set(), 0, []
         self.stirred, self.ever, self.recodings, self.rekeyings = {}, defaultdict(list), 0, 0
-        # Where each row was last deleted, by its audience, key and label; and the same for deletes that found their row set aside.
-        self.deleted, self.missed = {}, {}
+        # What can be undone, by audience and then by (position, kind, table, key). An undo takes its rows off.
+        self.deletions, self.files_deletions = defaultdict(dict), False
 
     def put(self, place, key, value):
         self.journal.append((place, key, place.get(key)))
@@ -70,13 +66,20 @@ class Model:
     def set_row(self, aud, table, key, row):
         for it in filter(None, [self.rows[aud][table].get(key), row]):
             self.touched.update(footprint({aud: [(None, table, it)]}))
-        if not row and self.rows[aud][table].get(key):
-            self.put(self.deleted, name_of(aud, self.rows[aud][table][key]), self.position)
         self.put(self.rows[aud][table], key, row)
 
     def keep(self, aud, position, error, change, table, content, aside=False):
         conflict = {"error": error, "change": change, "table": table, "content": content, "aside": aside}
         self.put(self.conflicts[aud], position, self.conflicts[aud].get(position, []) + [conflict])
+
+    def file(self, aud: str, kind: str, table: str, row: dict) -> None:
+        if self.files_deletions:
+            self.put(self.deletions[aud], (self.position, kind, table, row["id"]), row)
+
+    def null(self, aud: str, table: str, row: dict, column: str, former: str | None) -> None:
+        self.set_row(aud, table, row["id"], filled({**row, column: None}))
+        if former:
+            self.file(aud, "update", table, {"id": row["id"], column: former})
 
     def roll_back(self, length=0):
         while len(self.journal) > length:
@@ -86,7 +89,7 @@ class Model:
     def commit(self, position):
         self.stirred.update(dict.fromkeys(self.touched, position))
         for place, key, before in self.journal:
-            if isinstance(before, dict) and key not in place:
+            if isinstance(before, dict) and isinstance(key, str) and key not in place:
                 self.ever[key].append(before)
         self.journal.clear()
 
@@ -103,37 +106,49 @@ class Model:
             if action == "restrict":
                 reasons.add("RowStillReferenced")
             elif action == "null":
-                self.set_row(place, child, row["id"], filled({**row, table: None}))
+                self.null(place, child, row, table, key)
             else:
                 self.set_row(place, child, row["id"], None)
                 self.cascaded.append((place, child, row))
                 if aside or place != origin:
                     self.keep(place, position, "ParentDeleted", None, child, row, True)
+                else:
+                    self.file(place, "delete", child, row)
                 self.delete_actions(origin, place, child, row["id"], position, reasons, aside)
 
-    def miss_delete(self, aud, table, key, position):
-        """A row that was set aside counts as deleted by a write that comes too late to find it, and so do its descendants."""
-        conflicts = [[it for it in its if it["aside"]] for _, its in sorted(self.conflicts[aud].items(), reverse=True)]
-        for its in conflicts:
-            if due := [it for it in its if (it["table"], it["content"]["id"]) == (table, key)]:
-                for gone in due:
-                    self.put(self.missed, name_of(aud, gone["content"]), position)
-                    due += [it for it in its if needs(it, gone)]
-                return
+    def leave_out(self, aud: str, at: int, conflicts: list[dict]) -> list[dict]:
+        """The set-aside rows that a later delete came too late to find, and their descendants. They now count as deleted by that write."""
+        left_out = []
+        for name in sorted(self.deletions[aud]) if all(it["error"] == "ParentDeleted" for it in conflicts) else ():
+            position, kind, table, key = name
+            due = [it for it in conflicts if kind == "missed" and position > at and (it["table"], it["content"]["id"]) == (table, key) and it not in left_out]
+            for gone in due:
+                self.put(self.deletions[aud], name, None)
+                self.put(self.deletions[aud], (position, "delete", gone["table"], gone["content"]["id"]), gone["content"])
+                due += [it for it in conflicts if needs(it, gone) and it not in left_out]
+            left_out += due
+        return left_out
 
-    def leave_out(self, aud, at, conflicts, known):
-        """The set-aside rows that a restore must not bring back: those that its author knew to have been deleted since, unless another needs them."""
-        is_deleted = lambda name: known.get(name, 0) > at and max(self.deleted.get(name, 0), self.missed.get(name, 0)) > at
-        aside = [it for it in conflicts if it["aside"]]
-        staying = [it for it in aside if not is_deleted(name_of(aud, it["content"]))]
-        for child in staying:
-            staying += [it for it in aside if it not in staying and needs(child, it)]
-        return [it for it in aside if it not in staying]
+    def bring_back(self, aud: str, names: list[tuple], must: set[str]) -> list[tuple]:
+        """The changes that an undo's deleted rows stand for. A reference is set again only if it is still as the delete left it."""
+        changes = []
+        for name in names:
+            _, kind, table, key = name
+            if not (row := self.deletions[aud].get(name)):
+                must.add("AlreadyResolved")
+                continue
+            self.put(self.deletions[aud], name, None)
+            now = self.rows[aud][table].get(key)
+            if kind == "delete" and table not in self.dropped:
+                changes.append(("insert", table, {column: it for column, it in row.items() if column not in self.dropped}))
+            elif kind == "update" and now and reference(table)[0] not in now:
+                changes.append(("update", table, row))
+        return changes
 
-    def attempt(self, position, parts, kind, is_admin, known_deleted=()):
+    def attempt(self, position, parts, kind, is_admin, named=None):
         """Applies a write, whatever it breaks. Returns the rules that it must lose by in each audience, and those that it may lose by."""
         self.touched, self.cascaded, self.removed, self.left_out = set(), [], [], []
-        self.known_deleted = {tuple(it[:3]): it[3] for it in sorted(known_deleted, key=lambda it: it[3])}
+        self.named, self.files_deletions = named or {}, kind != "move"
         must, may, self.position = {}, set(), position
         for aud in sorted(parts, key=lambda it: it != "store"):
             must[aud] = set()
@@ -142,6 +157,7 @@ class Model:
 
     def fold(self, position, aud, changes, kind, is_admin, spans, must, may):
         rows, written, deleted = self.rows[aud], [], []
+        changes = changes + self.bring_back(aud, self.named.get(aud, []), must)
         carried = {(table, row.get("id")) for _, table, row in changes}
         for change, table, row in list(changes):
             if table == "circlestore_conflicts":
@@ -150,7 +166,7 @@ class Model:
                     must.add("AlreadyResolved")
                 self.put(self.conflicts[aud], row["position"], None)
                 if kind != "dismiss":
-                    self.left_out += self.leave_out(aud, row["position"], named or [], self.known_deleted)
+                    self.left_out += self.leave_out(aud, row["position"], named or [])
                     changes = changes + [("insert", it["table"], it["content"]) for it in named or []
                                          if it["aside"] and it not in self.left_out and (it["table"], it["content"]["id"]) not in carried and it["table"] not in self.dropped
                                          and rows[it["table"]].get(it["content"]["id"]) != it["content"]]
@@ -172,8 +188,9 @@ class Model:
                     self.set_row(aud, table, key, None)
                     self.removed.append((aud, table, old))
                     deleted.append((table, key))
-                elif aud != "store" and kind != "move":
-                    self.miss_delete(aud, table, key, position)
+                    self.file(aud, "delete", table, old)
+                elif aud != "store" and any(it["error"] == "ParentDeleted" for its in self.conflicts[aud].values() for it in its):
+                    self.file(aud, "missed", table, {"id": key})
                 continue
             if any(name in self.dropped and value is not None for name, value in whole.items()):
                 self.keep(aud, position, "ColumnDropped", change, table, None)
@@ -191,11 +208,11 @@ class Model:
                 continue
             new = {**(old or {}), **{name: old[name] + value["add"] if isinstance(value, dict) else value for name, value in row.items()}}
             self.set_row(aud, table, key, filled(new))
-            written.append((table, key))
+            written.append((table, key, old or {}))
         cascaded_before = len(self.cascaded)
         for table, key in deleted:
             self.delete_actions(aud, aud, table, key, position, must)
-        for table, key in written:
+        for table, key, former in written:
             if not (row := rows[table].get(key)):
                 if any(it[:2] == (aud, table) and it[2]["id"] == key for it in self.cascaded[cascaded_before:]):
                     must.add("ParentMissing")
@@ -207,7 +224,7 @@ class Model:
             parent, action = reference(table)
             if parent in row and row[parent] not in self.rows["store" if parent in STORE_PARENTS else aud][parent]:
                 if action == "null":
-                    self.set_row(aud, table, key, filled({**row, parent: None}))
+                    self.null(aud, table, row, parent, former.get(parent))
                 elif spans and aud != "store" and (parent in STORE_PARENTS or self.is_set_aside(aud, parent, row[parent])):
                     may.update(["ParentMissing", "orphan"])
                     self.set_row(aud, table, key, None)
@@ -220,7 +237,7 @@ class Model:
         return any(it["aside"] and (it["table"], it["content"]["id"]) == (table, key) for its in self.conflicts[aud].values() for it in its)
 
     def migrate(self, position, migration):
-        self.position = position
+        self.position, self.files_deletions = position, False
         self.touched, what, table = set(), migration["what"], plain(migration["table"] or "none")
         self.version += what == "convert"
         self.recodings += what == "recode"

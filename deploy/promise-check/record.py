@@ -154,6 +154,15 @@ class Phone:
             self.note("dismissed", ids=ids)
             self.call("dismiss", *ids)
 
+    def retry(self, dice: random.Random) -> None:
+        """Makes the oldest rejected writes again, and one of them twice."""
+        ids = [it for it, in self.rows("SELECT id FROM circlestore_outbox WHERE kind = 'write' AND state = 'rejected' ORDER BY seq")]
+        first = dice.choice([0, dice.randrange(len(ids) + 1)])
+        for id in ids[first:first + 3] + ids[first:first + 1]:
+            began = self.run.now()
+            reply = self.call("retry", id)
+            self.note("retry", began=began, original=id, id=reply.get("write"), error=reply.get("error"))
+
     def stop(self, both=True):
         if self.second and both:
             self.second.kill()
@@ -201,7 +210,7 @@ class Phone:
         view["keys"]["ward", "store"] = [it for it in view["keys"].get(("ward", "store"), []) if it != FIXED_WARD]
         view["circles"] = [it for it, in ask("SELECT id FROM circlestore_circles")]
         view["conflicts"] = ask("SELECT DISTINCT write, audience, error = 'ParentDeleted' FROM circlestore_conflicts ORDER BY position DESC LIMIT 60")
-        view["deletions"] = ask("SELECT DISTINCT write FROM circlestore_deletions WHERE change NOT IN ('returned', 'relinked') ORDER BY position DESC LIMIT 12")
+        view["deletions"] = ask("SELECT DISTINCT write FROM circlestore_deletions ORDER BY position DESC LIMIT 12")
         # A name is NULL while the device lacks the key that sealed it. This list only chooses whom to add or remove, by name.
         view["members"] = ask("SELECT audience, name, role FROM circlestore_members WHERE name NOT NULL")
         view["waiting"] = [it for it, in ask("SELECT DISTINCT name FROM circlestore_waiting WHERE reason = 'keys-changed'")]
@@ -308,15 +317,17 @@ class Phone:
 
     def order(self, shape, *words):
         """A command that queues items: a restore, a dismissal, an undo, a move, a migration or a change of members."""
-        began, deleted = self.run.now(), []
-        if shape in ("restore", "undo"):
-            # The log does not show which rows a restore leaves out. Those are the ones that its device knows to have been deleted since.
-            row, write = "audience, content ->> 'id', content ->> 'label'", words[2 if shape == "restore" else 1]
-            deleted = self.rows(f"SELECT {row}, position FROM circlestore_deletions WHERE change NOT IN ('returned', 'relinked') "
-                                f"AND ({row}) IN (SELECT {row} FROM circlestore_conflicts WHERE write = '{write}')")
+        began, named = self.run.now(), {}
+        # The log does not show which deleted rows a write names. They are those that the call takes off its device's list.
+        listed = lambda: self.rows(f"SELECT audience, position, change, table_name, content ->> 'id' FROM circlestore_deletions WHERE write = '{words[2 if shape == 'restore' else 1]}'")
+        before = listed() if shape in ("restore", "undo") else []
         reply = self.call(*words)
         ids = reply.get("writes") or [it["id"] for it in reply.get("circles", [])] or [reply.get("id")] if "error" not in reply else []
-        self.note("order", began=began, shape=shape, words=list(map(str, words)), ids=[] if shape == "create" else [it for it in ids if it], error=reply.get("error"), reply=reply, deleted=deleted)
+        if ids and shape in ("restore", "undo"):
+            after = listed()
+            contents = self.rows(f"SELECT id, content FROM circlestore_outbox WHERE id IN ({', '.join(map(quote, ids))}) ORDER BY seq")
+            named = {"taken": [it for it in before if it not in after], "still_listed": after, "contents": {id: json.loads(it) for id, it in contents}}
+        self.note("order", began=began, shape=shape, words=list(map(str, words)), ids=[] if shape == "create" else [it for it in ids if it], error=reply.get("error"), reply=reply, **named)
         return reply
 
 
@@ -887,6 +898,8 @@ class Run:
                 resolve_something(phone, dice)
             elif dice.random() < 0.03 * self.liking("churn"):
                 change_members(phone, dice)
+            elif dice.random() < 0.04:
+                phone.retry(dice)
             elif dice.random() < 0.2 * self.dismisses:
                 phone.tidy_outbox()
             elif dice.random() < 0.004 and next(self.circles_made) <= 3:
@@ -914,7 +927,11 @@ class Run:
         self.servers.restart_relays()
         self.servers.await_whole()
         code = self.witness.insist("link").get("code", "none")
-        if not self.control and (address := self.servers.relay_from_backup()):
+        if not self.control and (address := self.servers.relay_from_backup("stopped")):
+            visitor = self.phone("witness", False, Wire([address]))
+            visitor.note("join-while-stopped", reply=visitor.insist("join", code, "--expect", "link", "--relay", *visitor.wire.urls, seconds=30))
+            self.retire(visitor, "its store is stopped")
+        if not self.control and (address := self.servers.relay_from_backup("spare", "--nothing-lost")):
             visitor = self.phone("witness", False, Wire([address]))
             visitor.join(code, "link")
             visitor.note("from-backup", circles=visitor.view and visitor.view["circles"], wanted=self.witness.rows("SELECT id FROM circlestore_circles"))
@@ -941,8 +958,21 @@ class Run:
             phone.search()
             phone.note("doctor", reply=phone.call("doctor"))
         everyone(last_look)
+        self.note_digests("last", list(self.phones.values()))
         clear = subprocess.run(["grep", "-rlaE", "-D", "skip", r"zt(store|[0-9a-f]{24})-[a-z0-9]+~|CREATE TABLE trolley", self.root / "data", self.root / "logs"], capture_output=True, text=True)
         self.note("servers-searched", files=clear.stdout.split())
+
+    def note_digests(self, stage: str, phones: list[Phone]) -> None:
+        """Devices log by themselves that deleted rows are forgotten, which changes digests. So all sync until they are at one position."""
+        statuses, deadline = {}, self.now() + (0 if self.control else 90)
+
+        def read(_: random.Random, phone: Phone) -> None:
+            phone.call("sync", "--timeout", 20)
+            statuses[phone.name] = phone.call("status")
+        while not statuses or len({it.get("position") for it in statuses.values()}) > 1 and self.now() < deadline:
+            for thread in [self.thread(it.name, read, it) for it in phones if not it.is_revoked]:
+                thread.join()
+        self.note("digests", stage=stage, statuses=statuses)
 
     def back_up_early(self, dice):
         self.rest(self.seconds - dice.choice([2, 8, 25]))
@@ -985,6 +1015,7 @@ class Run:
                 phone.note("stock", stage=stage, circle=circle, voided=phone.call("voided").get("voided"), status=phone.call("status"))
             everyone(lambda _, phone: phone.settle(60))
             everyone(work)
+            self.note_digests(stage, phones)
 
         def come_back(dice, phone):
             label = f"after {phone.name}"

@@ -135,14 +135,14 @@ class Servers:
         folder = self.run.root / "data" / "backup"
         return self.transfer("backup", folder, *self.logs()) or shutil.rmtree(folder, ignore_errors=True) or self.transfer("backup", folder, *self.logs())
 
-    def relay_from_backup(self):
+    def relay_from_backup(self, name, *flags):
         """Starts another relay, on a restore of a backup. Returns its address."""
-        data = self.run.root / "data" / "restored"
-        if self.back_up() and self.transfer("restore", self.run.root / "data" / "backup", "--data", data):
+        data = self.run.root / "data" / name
+        if self.back_up() and self.transfer("restore", self.run.root / "data" / "backup", "--data", data, *flags):
             with socket.create_server(("127.0.0.1", 0)) as probe:
                 address = probe.getsockname()
-            self.nodes["spare"] = Node(self.run, "spare", [self.run.binary, "relay", "--data", data, "--listen", "%s:%d" % address], data)
-            self.nodes["spare"].start()
+            self.nodes[name] = Node(self.run, name, [self.run.binary, "relay", "--data", data, "--listen", "%s:%d" % address], data)
+            self.nodes[name].start()
             return address
 
     def outage(self, seconds):
