@@ -192,6 +192,37 @@ def both_admins_migrations_apply(record, judge):
         entry["verdict"] = "applied"
 
 
+@breaks(122)
+def a_deleted_row_is_forgotten_early(record, judge):
+    assert record.of["settings"][0]["flags"][1] == "7d"
+    in_last_view(record, lambda view: view.deletions.pop())
+
+
+@breaks(10)
+def an_undo_applies_after_its_rival(record, judge):
+    position = [position for position, it in judge.log.items() if it["verdicts"] == {"store": "AlreadyResolved"} and judge.items[it["id"]]["kind"] == "undo" and judge.items[it["id"]]["taken"]][-1]
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["verdict"] = "applied"
+
+
+@breaks(123)
+def a_write_is_retried_twice(record, _):
+    record.of["retry"].append(dict(next(it for it in record.of["retry"] if it["id"]), id="0" * 16))
+
+
+@breaks(123)
+def a_retry_sets_a_column_that_its_write_had_not(record, judge):
+    entry = entries(record, lambda it: "original" in judge.items[it["id"]] and judge.items[it["id"]]["shape"] != "new key")[-1]
+    entry["changes"].append({"change": "update", "table": "scan", "content": {"id": "k0", "label": "older"}})
+
+
+@breaks(124)
+def a_retried_key_update_takes_back_a_later_edit(record, judge):
+    is_rename = lambda it: [change["change"] for change in it["changes"] if change["table"] == "med"] in (["delete", "insert"], ["insert", "delete"])
+    entry = entries(record, lambda it: judge.items[it["id"]]["kind"] == "restore" and it["verdict"] == "applied" and is_rename(it))[-1]
+    next(it for it in entry["changes"] if (it["change"], it["table"]) == ("insert", "med"))["content"]["carer"] = "older"
+
+
 def last_write(judge, shape, wanted):
     """One of the last writes of `--behind` that applied in the end."""
     assert judge.loss

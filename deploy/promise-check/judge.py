@@ -445,7 +445,7 @@ class Judge:
             self.check(26, not applied or not errors, lambda: f"half of a write applied: {where()}")
         if applied:
             if kind == "undo":
-                self.check(10, "DuplicateKey" not in reasons, lambda: f"{where()}: it was added to a row that was back already: {short(parts)}")
+                self.check(10, not {"DuplicateKey", "AlreadyResolved"} & reasons, lambda: f"{where()}: it was added to a row that was back already: {short(parts)}")
             if item["shape"] == "new key":
                 self.check(90, not reasons, lambda: f"{where()}, but must lose as {reasons}: {short(parts)}")
             if kind == "move":
@@ -546,9 +546,9 @@ class Judge:
             for aud, table, old in model.removed:
                 if content := renamed.get((aud, table, old["id"])):
                     new = model.rows[aud][table].get(key := content["id"]["to"])
-                    self.check(90, new == {**old, **content, "id": key} and not model.cascaded, lambda: f"{where()}: the retry of {content} turned {old} into {new}, and took {model.cascaded}")
+                    self.check((90, 124), new == {**old, **content, "id": key} and not model.cascaded, lambda: f"{where()}: the retry of {content} turned {old} into {new}, and took {model.cascaded}")
             for aud, change, table, row in changes:
-                self.check((7, 8), change != "delete" or (aud, table, row["id"]) in renamed or any(it["change"] == "delete" and it["content"]["id"] == row["id"] for _, it in resolved), lambda: f"{where()}: it deletes {table} {row}")
+                self.check((7, 8, 124), change != "delete" or (aud, table, row["id"]) in renamed or any(it["change"] == "delete" and it["content"]["id"] == row["id"] for _, it in resolved), lambda: f"{where()}: it deletes {table} {row}")
 
     def check_view(self, look):
         view, model, phone = self.record.view(look), self.model, look["phone"]
@@ -921,6 +921,7 @@ class Judge:
         right = (1, 2, 4, 19, 22, 23, 25, 26, 36, 41)
         self.exercised(64, len(faults), right)
         self.exercised(65, sum(state != "copy" for it in faults for name, state in it["disks"] if not name.startswith("relay-")), right)
+        self.exercised(128, sum(name == "relay" and state != "copy" for it in faults for name, state in it["disks"]), right + (68,))
         self.exercised(17, len(self.of["from-backup"]), (1, 2, 19))
         self.exercised(18, len(self.of["imported"]), (19,))
         self.exercised(11, self.counts["trimmed writes"], (2, 5, 19))
