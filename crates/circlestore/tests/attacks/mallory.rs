@@ -322,5 +322,5 @@ impl Mallory {
 pub const FIRST_MIGRATION: MigrationTerms = MigrationTerms::Chained {
     destroy: false,
     follows: circlestore_protocol::Hash([0; 32]),
-    salt: [0; 16],
+    salt: *b"rev1+r4, and all",
 };
