@@ -223,6 +223,14 @@ def a_retried_key_update_takes_back_a_later_edit(record, judge):
     next(it for it in entry["changes"] if (it["change"], it["table"]) == ("insert", "med"))["content"]["carer"] = "older"
 
 
+@breaks(126)
+def an_add_lets_in_whom_its_device_has_removed_since(record, judge):
+    add, removal = next((add, it) for add in judge.items.values() if add["kind"] == "add" and add["id"] in judge.roster_ids and len(add["words"]) == 4
+                        for it in judge.later_removals(add["phone"], add, add["words"][3]) if it["id"] in judge.roster_ids)
+    for entry in [entry for it in record.of["roster"] for entry in it["entries"] if entry["id"] == add["id"]]:
+        entry["position"] = judge.roster_ids[removal["id"]] + 1
+
+
 def last_write(judge, shape, wanted):
     """One of the last writes of `--behind` that applied in the end."""
     assert judge.loss

@@ -711,7 +711,7 @@ class Judge:
                 seen[id] = state, error
                 self.check_state(phone, id, state, error, where)
                 if id in self.items and look["device"] not in self.revoked:
-                    self.check_cause(phone, self.items[id], state, error)
+                    self.check_cause(phone, self.items[id], state, error, content)
             item = self.items.get(id)
             if state == "rejected" and item and item["kind"] == "write" and look["final"]:
                 self.check(6, f"-{item['token']};" in content, lambda: f"{where()}: the rejected {item['token']} has the content {content}")
@@ -742,6 +742,10 @@ class Judge:
                         self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, while a clone of the device was writing")
                     elif any(it["phone"] == self.phones[phone]["parent"] and it["t"] < item["began"] for it in self.of["retired"]):
                         self.check(14, bool(places) or item["id"] not in self.positions, lambda: f"{phone}'s {item['shape']} {item['id']}, made at {item['t']:.0f} s after its backup was restored, lost as DeviceCopied")
+        for entry in [entry for it in self.of["roster"] for entry in it["entries"] if entry["changes"][0]["change"] == "add" and entry["id"] in self.items]:
+            add, let_in = self.items[entry["id"]], {it["id"] for it in entry["changes"][0]["content"]["users"]}
+            for removal in [it for name in add["words"][3:] if self.user_id.get(name) in let_in for it in self.later_removals(add["phone"], add, name)]:
+                self.check(126, entry["position"] < self.roster_ids.get(removal["id"], inf), lambda: f"{add['phone']}'s {add['words']} is at {entry['position']}, behind its later {removal['words']}")
         for phone in self.phones:
             positions = [(it["position"], it["t"]) for it in self.progress[phone] if not it.get("revoked")]
             for before, after in zip(positions, positions[1:]):
@@ -861,13 +865,20 @@ class Judge:
         for it in self.of["servers-searched"]:
             self.check(50, not it["files"], lambda: f"rows are in clear in {it['files']}")
 
-    def check_cause(self, phone, item, state, error):
+    def later_removals(self, phone: str, add: dict, name: str) -> list[dict]:
+        """What a device has queued after an add, to put its target out again."""
+        return [it for it in self.made[phone] if it["t"] > add["t"] and it.get("words") in (["circle", "remove", add["words"][2], name], ["revoke", name])]
+
+    def check_cause(self, phone, item, state, error, content):
         """A rejection has a cause in the roster, and a change of members that applied without entering the log changed nothing."""
         user, words, floor = self.user_of(phone), item.get("words", []), self.floor(item)
         places = {it[2] for it in item.get("changes", [])} - {"store"}
         if state == "rejected" and item["kind"] == "write" and places <= self.audited and user:
             who, cause = {"AccessLost": (user, None), "NotPermitted": (user, "read-only"), "CircleClosed": ("closed", True)}.get(error, (None, "none"))
             self.check((45, 70), any(cause in self.roles_since(it, who, floor) for it in places), lambda: f"{item['token']}, made after position {floor}, is rejected as {error} with no cause in the rosters of {places}")
+        elif state == "applied" and words[:2] == ["circle", "add"] and (cancelled := json.loads(content).get("cancelled")):
+            names = [name for name in words[3:] if self.user_id.get(name) in cancelled]
+            self.check((43, 126), all(self.later_removals(phone, item, name) for name in names), lambda: f"{phone}'s {words} has cancelled {names}, and the device has queued no removal since")
         elif state == "applied" and words[:2] in (["circle", "add"], ["circle", "remove"]) and item["id"] not in self.roster_ids and words[2] in self.audited and words[3] in self.user_id:
             wanted = None if words[1] == "remove" else {"--manager": "manager", "--read-only": "read-only"}.get(words[-1], "member")
             had = self.roles_since(words[2], self.user_id[words[3]], self.head_at(item["began"]))
