@@ -141,7 +141,7 @@ class Model:
             now = self.rows[aud][table].get(key)
             if kind == "delete" and table not in self.dropped:
                 changes.append(("insert", table, {column: it for column, it in row.items() if column not in self.dropped}))
-            elif kind == "update" and now and reference(table)[0] not in now:
+            elif kind == "update" and table not in self.dropped and reference(table)[0] not in (now or {}):
                 changes.append(("update", table, row))
         return changes
 

@@ -155,8 +155,9 @@ class Phone:
             self.call("dismiss", *ids)
 
     def retry(self, dice: random.Random) -> None:
-        """Makes the oldest rejected writes again, and one of them twice."""
-        ids = [it for it, in self.rows("SELECT id FROM circlestore_outbox WHERE kind = 'write' AND state = 'rejected' ORDER BY seq")]
+        """Makes the oldest rejected writes again, mostly to circles that it has again, and one of them twice."""
+        is_back = "content LIKE '%tick%' AND EXISTS (SELECT 1 FROM circlestore_circles c WHERE instr(content, c.id))" if dice.random() < 0.8 else "1"
+        ids = [it for it, in self.rows(f"SELECT id FROM circlestore_outbox WHERE kind = 'write' AND state = 'rejected' AND {is_back} ORDER BY seq")]
         first = dice.choice([0, dice.randrange(len(ids) + 1)])
         for id in ids[first:first + 3] + ids[first:first + 1]:
             began = self.run.now()
@@ -898,7 +899,7 @@ class Run:
                 resolve_something(phone, dice)
             elif dice.random() < 0.03 * self.liking("churn"):
                 change_members(phone, dice)
-            elif dice.random() < 0.04:
+            elif dice.random() < 0.15:
                 phone.retry(dice)
             elif dice.random() < 0.2 * self.dismisses:
                 phone.tidy_outbox()
