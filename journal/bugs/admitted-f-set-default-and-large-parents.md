@@ -1,6 +1,6 @@
 # admitted-f: `ON DELETE SET DEFAULT` could not be undone, and a very large parent is not kept
 
-Status: partly fixed.
+Status: fixed in format 7. A large parent is part of the circle's state, so every device believes it ([undoing](../undoing.md)). The rest of this page is from before that.
 
 **How it showed.** An undo brought the parent back, left its children at their default, and said that nothing was left.
 

@@ -1,6 +1,6 @@
 # again-2: an undo passed over a row that had never come back, and still repeated others
 
-Status: partly fixed.
+Status: fixed in format 7. No record of what has come back is kept or compared any more ([undoing](../undoing.md)). The rest of this page is from before that.
 
 **How it showed.** In three attacks on the fix of [tools-1](tools-1-a-repeated-undo-brings-a-row-back-again.md). Each breaks P10.
 

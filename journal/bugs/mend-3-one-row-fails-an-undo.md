@@ -1,6 +1,6 @@
 # mend-3: one row that is too large made a whole undo fail
 
-Status: partly fixed.
+Status: fixed in format 7. An undo names a row and does not carry it, so a value of any length comes back ([undoing](../undoing.md)). A row of over 56 MiB is not kept, and after the retention a restore cannot bring back a parent with a value of over 2 MiB. The rest of this page is from before that.
 
 **How it showed.** A migration had doubled a value to 3 MB. After a delete of that row and others, `undo` failed as `WriteTooLarge`, and brought nothing back. With a row of over 48 MiB as JSON it failed as `CheckFailed`.
 

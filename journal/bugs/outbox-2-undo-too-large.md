@@ -1,6 +1,6 @@
 # A queued delete with a large cascade stopped its device for good
 
-Status: partly fixed.
+Status: fixed. The rows of a large delete wait on disk ([large deletes](../large-deletes.md)). The rest of this page is from before that.
 
 **How it showed.** A delete that reached hundreds of megabytes in the device's circles failed as `StorageFailed`. If the rows came after the delete was queued, every sync failed so.
 

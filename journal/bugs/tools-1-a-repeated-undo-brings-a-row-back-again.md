@@ -1,6 +1,6 @@
 # tools-1: a repeated undo brought back a row that had since been moved or deleted
 
-Status: partly fixed.
+Status: fixed in format 7. Deleted rows are state, and an undo names and uses up its records ([undoing](../undoing.md)). Only a delete from before the raise can still be undone twice, by undos that cross. The rest of this page is from before that.
 
 **How it showed.** One member undid a delete. A row that came back was then moved to a circle. Another member made the same call for her circle's share, as the guide asks, and the row was in both audiences.
 A row that had been deleted on purpose came back in the same way, without its later edits. So did a reference that had been nulled. That breaks P10, "only those that are still missing", and P33. The guide had come to warn of it.

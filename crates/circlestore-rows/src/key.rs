@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Value,
-    schema::{Collation, KeyColumn, Reference, Table, TableId},
+    schema::{Collation, KeyColumn, Reference, Schema, Table, TableId},
     value::{Row, pack},
 };
 
@@ -39,6 +39,28 @@ impl Key {
     /// The parent's key that a reference with these values names.
     pub(crate) fn referenced(reference: &Reference, values: &[Value]) -> Self {
         Self::new(reference.parent, &reference.parent_columns, values.iter())
+    }
+
+    /// The table of a primary key.
+    pub(crate) fn table<'s>(&self, schema: &'s Schema) -> &'s Table {
+        &schema[postcard::from_bytes::<TableId>(&self.0).expect("a key begins with its table")]
+    }
+
+    /// A row that has this primary key, though it may spell it differently, and NULL in its other columns.
+    pub(crate) fn like(&self, table: &Table) -> Row {
+        let mut row = vec![Value::Null; table.columns.len()];
+        let mut rest = postcard::take_from_bytes::<TableId>(&self.0).map_or(&[][..], |it| it.1);
+        while let Ok(((key, value), after)) = postcard::take_from_bytes::<(KeyColumn, Value)>(rest)
+        {
+            row[key.column] = value;
+            rest = after;
+        }
+        row
+    }
+
+    /// It in no more memory than it needs, for a set that may have very many.
+    pub(crate) fn compact(&self) -> Self {
+        self.clone()
     }
 
     pub(crate) fn as_bytes(&self) -> &[u8] {

@@ -205,6 +205,11 @@ pub(crate) fn bytes_in<'v>(values: impl IntoIterator<Item = &'v Value>) -> u64 {
     long.map(|it| it.size() as u64).sum()
 }
 
+/// Roughly the memory that a row takes.
+pub(crate) fn memory_of(row: &Row) -> usize {
+    row.iter().map(|it| size_of::<Value>() + it.size()).sum()
+}
+
 /// Appends postcard's encoding, which cannot fail for this crate's types.
 pub(crate) fn pack(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, bytes).expect("every sequence knows its length, and a Vec has room")

@@ -107,8 +107,8 @@ fn a_delete_of_more_than_a_write_can_carry_is_undone_by_someone_else() {
     let site = Site::new();
     let relay = site.relay();
     let ada = site.store(&relay.url, SCHEMA);
-    let ben = ada.invite("ben");
-    let team = ada.circle("team", &["ben"]);
+    let (ben, cleo) = (ada.invite("ben"), ada.invite("cleo"));
+    let team = ada.circle("team", &["ben", "cleo"]);
     ben.sync();
     ben.write("INSERT INTO patient (id) VALUES ('p')");
     for _ in 0..4 {
@@ -122,17 +122,17 @@ fn a_delete_of_more_than_a_write_can_carry_is_undone_by_someone_else() {
     ));
     ben.sync();
     ada.sync();
-    let delete = ben.write("DELETE FROM patient");
-    ben.sync();
+    let delete = ada.write("DELETE FROM patient");
     ada.sync();
+    cleo.sync();
 
     // The note's reference is for its author or the deleter to set again.
-    let undone = ada.ok(&["undo", &delete]);
+    let undone = cleo.ok(&["undo", &delete]);
     assert!(undone["writes"].as_array().unwrap().len() > 2 && undone["left"] == 1);
-    ada.sync();
+    cleo.sync();
     ben.sync();
     assert_eq!(ben.ok(&["undo", &delete])["left"], 0);
-    assert_agree(&[&ben, &ada]);
+    assert_agree(&[&ben, &cleo, &ada]);
     assert_eq!(
         (
             ada.count("visit"),

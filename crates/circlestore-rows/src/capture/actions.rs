@@ -171,6 +171,19 @@ impl DeleteActions {
         self.history(key).changed_by_action
     }
 
+    /// Whether an action has changed the row, and the app has not deleted it.
+    pub(super) fn has_only_cascaded_to(&self, key: &Key) -> bool {
+        let history = self.history(key);
+        history.changed_by_action && !history.deleted_by_app
+    }
+
+    /// The row is gone. If the app has deleted it and no row can reference it, its history explains nothing.
+    pub(super) fn forget_if_plain(&mut self, catalog: &Catalog, table: TableId, key: &Key) {
+        if catalog.referenced_keys(table).is_empty() && self.history(key).deleted_by_app {
+            self.histories.remove(key);
+        }
+    }
+
     /// The row with this key is being inserted, or is being updated and had the key `was`. `rows` reads an
     /// updated row's references, before and after.
     pub(super) fn note_write(
@@ -342,71 +355,111 @@ impl DeleteActions {
 
     /// Takes out of a write's edits what the fold will derive from the others. They include the rows
     /// that were touched and are as they were. `gone` has the values that go without an edit.
+    ///
+    /// The rows that cascades have taken may be very many. So each is only a key until its turn comes, and `read`
+    /// then gives its edit. That is added to the others if the fold would not derive it.
     pub(super) fn leave_out(
         &self,
         catalog: &Catalog,
-        edits: &mut [RowEdit],
+        edits: &mut Vec<RowEdit>,
+        (mut cascaded, read): (Vec<Key>, impl Fn(&Key) -> Result<RowEdit>),
         mut gone: BTreeSet<Key>,
     ) -> Result<()> {
-        if edits.iter().all(|edit| edit.new.is_some()) {
+        if cascaded.is_empty() && edits.iter().all(|edit| edit.new.is_some()) {
             return Ok(());
         }
-        let history = |edit: &RowEdit| {
-            let key = edit
-                .row()
-                .map(|row| Key::primary(&catalog.schema()[edit.table], row));
-            key.map(|key| self.history(&key)).unwrap_or_default()
+        let key = |edit: &RowEdit| {
+            edit.row()
+                .map(|row| Key::primary(&catalog.schema()[edit.table], row))
         };
+        let history = |edit: &RowEdit| key(edit).map(|key| self.history(&key)).unwrap_or_default();
         let standing = edits
             .iter()
             .filter_map(|it| Some((it.table, it.new.as_ref()?)));
         let standing: BTreeSet<Key> = standing
             .flat_map(|(table, row)| catalog.referenced_values(table, row))
             .collect();
+        gone.retain(|value| !standing.contains(value));
+        let mut follow = |history, edit: &mut RowEdit| {
+            leave_out_one(catalog, (history, edit), &standing, &mut gone)
+        };
 
         // Deletes come first, and a parent's before its children's. So in a cycle of references, the
         // row at which the cascade entered is not explained by the others, and is sent.
-        let mut ordered: Vec<_> = edits.iter_mut().map(|it| (history(it), it)).collect();
-        ordered.sort_by_key(|(history, edit)| (edit.new.is_some(), history.last_changed_at));
-        gone.retain(|value| !standing.contains(value));
-        for (history, RowEdit { table, old, new }) in ordered {
-            if let Some(new) = new {
-                let loss = match old.as_ref() == Some(new) {
-                    true => Loss::RowStillReferenced,
-                    false => Loss::ParentMissing,
-                };
-                refuse_child_left(catalog, &catalog.schema()[*table], new, &gone, loss)?;
+        let turn = |history: RowHistory, stays: bool| (stays, history.last_changed_at);
+        let matters = |(history, edit): &(RowHistory, &mut RowEdit)| {
+            let is_referenced = !catalog.referenced_keys(edit.table).is_empty();
+            edit.new.is_some() || history.changed_by_action || is_referenced
+        };
+        let ordered = edits.iter_mut().map(|it| (history(it), it));
+        let mut ordered: Vec<_> = ordered.filter(matters).collect();
+        ordered.sort_by_key(|(history, edit)| turn(*history, edit.new.is_some()));
+        cascaded.sort_by_cached_key(|key| self.history(key).last_changed_at);
+        let (mut ordered, mut sent) = (ordered.into_iter().peekable(), Vec::new());
+        for key in cascaded {
+            let history = self.history(&key);
+            while let Some((earlier, edit)) =
+                ordered.next_if(|(it, edit)| turn(*it, edit.new.is_some()) < turn(history, false))
+            {
+                follow(earlier, edit)?;
             }
-            let Some(old) = old else { continue };
-            let lost_parent = |reference: &&Reference| {
-                let values = reference.values(old).filter(|_| has_action(reference));
-                history.changed_by_action
-                    && values.is_some_and(|it| gone.contains(&Key::referenced(reference, &it)))
-            };
-            let mut broken = catalog.schema()[*table]
-                .references
-                .iter()
-                .filter(lost_parent);
-            if let Some(new) = new {
-                let is_nulled = |it: &&Reference| {
-                    it.on_delete == OnDelete::SetNull
-                        && it.columns.iter().all(|&id| new[id].is_null())
-                        && !shares_a_column(&catalog.schema()[*table], it)
-                };
-                let nulled: Vec<_> = broken.filter(is_nulled).collect();
-                for &id in nulled.iter().flat_map(|it| &it.columns) {
-                    new[id] = old[id].clone();
-                }
-                continue;
-            }
-            if !history.deleted_by_app && broken.any(|it| it.on_delete == OnDelete::Cascade) {
-                *new = Some(old.clone());
-            }
-            let values = catalog.referenced_values(*table, old);
-            gone.extend(values.filter(|value| !standing.contains(value)));
+            let mut edit = read(&key)?;
+            follow(history, &mut edit)?;
+            sent.extend((edit.old != edit.new).then_some(edit));
+        }
+        ordered.try_for_each(|(history, edit)| follow(history, edit))?;
+        if !sent.is_empty() {
+            edits.extend(sent);
+            edits.sort_by_cached_key(key);
         }
         Ok(())
     }
+}
+
+/// Takes out of one edit what the fold will derive from the values that are `gone`, and adds its own to those.
+fn leave_out_one(
+    catalog: &Catalog,
+    (history, RowEdit { table, old, new }): (RowHistory, &mut RowEdit),
+    standing: &BTreeSet<Key>,
+    gone: &mut BTreeSet<Key>,
+) -> Result<()> {
+    let table = &catalog.schema()[*table];
+    if let Some(new) = new {
+        let loss = match old.as_ref() == Some(new) {
+            true => Loss::RowStillReferenced,
+            false => Loss::ParentMissing,
+        };
+        refuse_child_left(catalog, table, new, gone, loss)?;
+    }
+    let Some(old) = old else { return Ok(()) };
+    let lost_parent = |reference: &&Reference| {
+        let values = reference.values(old).filter(|_| has_action(reference));
+        history.changed_by_action
+            && values.is_some_and(|it| gone.contains(&Key::referenced(reference, &it)))
+    };
+    let mut broken = table.references.iter().filter(lost_parent);
+    if let Some(new) = new {
+        let is_nulled = |it: &&Reference| {
+            it.on_delete == OnDelete::SetNull
+                && it.columns.iter().all(|&id| new[id].is_null())
+                && !shares_a_column(table, it)
+        };
+        let nulled: Vec<_> = broken.filter(is_nulled).collect();
+        for &id in nulled.iter().flat_map(|it| &it.columns) {
+            new[id] = old[id].clone();
+        }
+        return Ok(());
+    }
+    if !history.deleted_by_app && broken.any(|it| it.on_delete == OnDelete::Cascade) {
+        *new = Some(old.clone());
+    }
+    let values = catalog.referenced_values(table.id, old);
+    gone.extend(
+        values
+            .filter(|it| !standing.contains(it))
+            .map(|it| it.compact()),
+    );
+    Ok(())
 }
 
 /// Nulling such a reference cuts another. The fold runs all cascades first, and would not see that.
@@ -546,14 +599,22 @@ impl ActionRunner<'_> {
             audiences.extend(circles.into_iter().map(Audience::Circle));
         }
         for audience in audiences {
-            for child in tables.children(id, &values, audience)? {
-                let key = Key::primary(table, &child);
+            let is_from_the_store = deletion.cause.is_from_the_store || audience != home;
+            // They may be very many, and only those that a delete in the store reaches are needed whole.
+            let keep = |row| {
+                (
+                    Key::primary(table, &row).compact(),
+                    is_from_the_store.then_some(row),
+                )
+            };
+            for (key, row) in tables.first_children(id, &values, (audience, usize::MAX), keep)? {
+                let child = row.unwrap_or_else(|| key.like(table));
                 // A row that came after the delete was never that parent's child.
                 if self.with_actions(|it| it.linked_at(&key, id))? > at {
                     continue;
                 }
                 let cause = Cause {
-                    is_from_the_store: deletion.cause.is_from_the_store || audience != home,
+                    is_from_the_store,
                     ..deletion.cause
                 };
                 let action = RunningAction {
@@ -564,7 +625,7 @@ impl ActionRunner<'_> {
                 self.act(action, sql, primary_key(table, &child))?;
                 self.with_recording(|recording| {
                     // The hook hears of no row that a trigger keeps with RAISE(IGNORE).
-                    recording.touch(table, &key, &child);
+                    recording.touch(&key);
                     if cause.is_from_the_store {
                         recording.note_reached(
                             key,

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use super::{
     cascades,
@@ -465,17 +464,8 @@ pub(crate) fn describe(catalog: &Catalog, draft: &Draft, position: Position) -> 
                 conflicts::content(table, position, change, read),
             );
         }
-        if let crate::WritePurpose::Undo(undone) = &part.terms.purpose {
-            let rows = part.terms.purpose.undone_rows();
-            let content = json!({ "position": undone.position.0, "rows": rows });
-            list(Some("circlestore_deletions"), "delete", content.to_string());
-        }
-        for position in part.terms.purpose.resolved() {
-            list(
-                Some("circlestore_conflicts"),
-                "delete",
-                json!({ "position": position.0 }).to_string(),
-            );
+        for (table, content) in super::history::named_records(&part.terms.purpose) {
+            list(Some(table), "delete", content);
         }
     }
     listed + "]"

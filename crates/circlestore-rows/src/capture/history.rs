@@ -3,7 +3,7 @@
 use circlestore_protocol::Position;
 
 use crate::{
-    Error, OpenedPart, Result, RowChange, Value,
+    Error, OpenedPart, Result, RowChange, Value, WritePurpose,
     key::canonical,
     schema::{Collation, LATEST, Table, TableId},
     state::{catalog::Catalog, conflicts},
@@ -57,12 +57,14 @@ impl<'a> LogDescriber<'a> {
         })
     }
 
-    /// The changes of the part at `position` that pass the filter.
+    /// The changes of the part at `position` that pass the filter. An undo does if `has_deleted` says that
+    /// the write which it names had such a change.
     pub fn logged_changes(
         &self,
         position: Position,
         part: &OpenedPart,
         filter: &RowFilter,
+        has_deleted: impl FnOnce(Position) -> bool,
     ) -> Vec<LoggedChange> {
         let logged = part.changes_and_reads().filter_map(|(change, read)| {
             let table = self
@@ -81,20 +83,34 @@ impl<'a> LogDescriber<'a> {
                 content,
             })
         });
-        // As in the outbox. It stands for the changes that a restore only names, too.
-        let resolved = part
-            .terms
-            .purpose
-            .resolved()
-            .into_iter()
-            .filter(|_| filter.passes_all())
-            .map(|position| LoggedChange {
-                table: "circlestore_conflicts".into(),
-                change: "delete",
-                content: format!(r#"{{"position":{position}}}"#),
-            });
-        logged.chain(resolved).collect()
+        // As in the outbox. These stand for the changes that a restore or an undo only names, too.
+        let purpose = &part.terms.purpose;
+        let undoes = matches!(purpose, WritePurpose::Undo(it) if has_deleted(it.position));
+        let named = named_records(purpose).filter(|_| undoes || filter.passes_all());
+        let named = named.map(|(table, content)| LoggedChange {
+            table: table.into(),
+            change: "delete",
+            content,
+        });
+        logged.chain(named).collect()
     }
+}
+
+/// What a write uses up of deleted rows and conflicts, each as the name of its system table and a JSON object.
+pub(super) fn named_records(
+    purpose: &WritePurpose,
+) -> impl Iterator<Item = (&'static str, String)> + use<> {
+    let undone = match purpose {
+        WritePurpose::Undo(undone) => {
+            let (position, rows) = (undone.position, purpose.undone_rows());
+            Some(format!(r#"{{"position":{position},"rows":{rows}}}"#))
+        }
+        _ => None,
+    };
+    let resolved = purpose.resolved().into_iter();
+    let resolved = resolved.map(|at| ("circlestore_conflicts", format!(r#"{{"position":{at}}}"#)));
+    let undone = undone.map(|it| ("circlestore_deletions", it));
+    undone.into_iter().chain(resolved)
 }
 
 impl RowFilter {

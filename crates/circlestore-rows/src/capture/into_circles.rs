@@ -115,6 +115,10 @@ impl<'a> ReachedRows<'a> {
         Ok(Self(rows))
     }
 
+    pub(super) fn has(&self, key: &Key) -> bool {
+        self.0.contains_key(key)
+    }
+
     /// Takes back the cascade that has removed this row, if one has. Returns false if there is to be no
     /// edit: the row is as it was, or readers will set it aside, and then its values go into `gone`.
     pub(super) fn undo_cascade(

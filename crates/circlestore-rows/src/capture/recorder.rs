@@ -27,15 +27,20 @@ use crate::{
     Error, Result, Value,
     key::Key,
     local::{LocalTables, Touches, WantedRowids, sides},
-    schema::{Column, ColumnId, OnDelete, Rowid, Table, TableId},
+    schema::{ColumnId, OnDelete, Rowid, Table, TableId},
     state::{self, catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
 
+/// Up to this many rows, a rollback that leaves their pages in the cache is the cheaper one.
+const FEW_ROWS: usize = 32;
+
 /// What the callbacks have seen since the capture began.
 pub(super) struct Recording {
     catalog: Arc<Catalog>,
-    touched: BTreeMap<Key, Touched>,
+    /// Whether its transaction had changed nothing when it began.
+    is_first: bool,
+    touched: BTreeSet<Key>,
     departures: Departures,
     pub(super) assignments: Assignments,
     pub(super) actions: DeleteActions,
@@ -67,12 +72,6 @@ pub(super) struct Captured {
     made_keys: BTreeSet<(TableId, i64)>,
     strict: bool,
     rekeyed: Rekeyed,
-}
-
-struct Touched {
-    table: TableId,
-    /// A row with at least its primary key filled in.
-    key: Row,
 }
 
 impl Recording {
@@ -143,7 +142,7 @@ impl Recording {
                 }
             }
             (Some((key, _)), None) => {
-                if self.touched.contains_key(key) && !self.actions.is_reaching_into_a_circle() {
+                if self.touched.contains(key) && !self.actions.is_reaching_into_a_circle() {
                     self.departures.push(key.clone(), Departure::Deleted);
                 }
                 let row = || old_row().unwrap_or_default();
@@ -157,22 +156,19 @@ impl Recording {
             let rows = || (old_row().unwrap_or_default(), new_row().unwrap_or_default());
             self.actions.note_write(table, keys, is_in_a_trigger, rows);
         }
-        for (name, key) in was.into_iter().chain(is) {
-            self.touched.entry(name).or_insert(Touched {
-                table: table.id,
-                key,
-            });
-        }
+        (was.iter().chain(&is)).for_each(|(key, _)| self.touch(key));
     }
 
-    /// Has the commit look at this row.
-    pub(super) fn touch(&mut self, table: &Table, key: &Key, row: &Row) {
-        if !self.touched.contains_key(key) {
-            let touched = Touched {
-                table: table.id,
-                key: row.clone(),
-            };
-            self.touched.insert(key.clone(), touched);
+    /// Whether it is taken back by rolling back to the start of the transaction, which only discards pages. To
+    /// roll back to a later savepoint, SQLite reads into memory every page that has changed since.
+    fn restarts(&self) -> bool {
+        self.is_first && self.touched.len() > FEW_ROWS
+    }
+
+    /// Has the commit look at the row with this primary key.
+    pub(super) fn touch(&mut self, key: &Key) {
+        if !self.touched.contains(key) {
+            self.touched.insert(key.compact());
         }
     }
 
@@ -216,18 +212,26 @@ fn keys_and_references<'v>(
     rowid: i64,
     read: impl Fn(i32) -> rusqlite::Result<ValueRef<'v>>,
 ) -> Row {
-    let is_in_a_reference = |id| {
-        let mut references = table.references.iter();
-        references.any(|it| it.dropped.is_none() && it.columns.contains(&id))
-    };
-    let value = |(id, column): (ColumnId, &Column)| match table.place_of(id) {
-        _ if !column.immutable && !is_in_a_reference(id) => Value::Null,
+    let value = |id: ColumnId| match table.place_of(id) {
+        _ if !is_a_key_or_a_reference(table, id) => Value::Null,
         Some(place) => (read(place as i32).ok())
             .and_then(Value::from_sql)
             .unwrap_or_default(),
         None => Value::Integer(rowid),
     };
-    table.columns.iter().enumerate().map(value).collect()
+    (0..table.columns.len()).map(value).collect()
+}
+
+fn keep_keys_and_references(table: &Table, row: &mut Row) {
+    let others = (0..row.len()).filter(|&id| !is_a_key_or_a_reference(table, id));
+    others.for_each(|id| row[id] = Value::Null);
+}
+
+fn is_a_key_or_a_reference(table: &Table, id: ColumnId) -> bool {
+    let mut references = table.references.iter();
+    table.columns[id].immutable
+        || table.is_key(id)
+        || references.any(|it| it.dropped.is_none() && it.columns.contains(&id))
 }
 
 /// Begins one write, inside a transaction. Its statements go through
@@ -237,6 +241,7 @@ pub(crate) fn start_capture(
     catalog: &Arc<Catalog>,
     sandbox: &Sandbox,
     local_tables: &LocalTables,
+    is_first: bool,
 ) -> Result<()> {
     if !state::in_transaction(connection) {
         return Err(Error::RolledBack);
@@ -248,7 +253,8 @@ pub(crate) fn start_capture(
     state::run(connection, "SAVEPOINT circlestore_capture")?;
     sandbox.state().recording = Some(Recording {
         catalog: catalog.clone(),
-        touched: BTreeMap::new(),
+        is_first,
+        touched: BTreeSet::new(),
         departures: Departures::default(),
         assignments: Assignments::default(),
         actions: DeleteActions::default(),
@@ -268,10 +274,11 @@ pub(crate) fn captured_circles(catalog: &Catalog, sandbox: &Sandbox) -> BTreeSet
     let state = sandbox.state();
     let touched = state.recording.iter().flat_map(|recording| {
         let touched = recording.touched.iter();
-        touched.filter(|(key, _)| !recording.actions.has_changed(key))
+        touched.filter(|key| !recording.actions.has_changed(key))
     });
     touched
-        .filter_map(|(_, it)| catalog.schema()[it.table].audience_of(&it.key)?.circle())
+        .map(|key| (key.table(catalog.schema()), key))
+        .filter_map(|(table, key)| table.audience_of(&key.like(table))?.circle())
         .collect()
 }
 
@@ -304,12 +311,12 @@ pub(super) fn take_edits(
     local_tables: &LocalTables,
 ) -> Result<Captured> {
     let recording = sandbox.state().recording.take();
-    let recording = recording
+    let mut recording = recording
         .filter(|_| state::in_transaction(tables.connection()))
         .ok_or(Error::RolledBack)?;
-    let schema = &tables.catalog().schema();
-    let read = |touched: &Touched| tables.row(&schema[touched.table], &touched.key);
-    let after: Result<Vec<_>> = recording.touched.values().map(read).collect();
+    let (schema, restarts) = (&tables.catalog().schema(), recording.restarts());
+    let read = |key: &Key| Ok(tables.row_with(key)?.1);
+    let after: Result<Vec<_>> = recording.touched.iter().map(read).collect();
     let (departures, departures_read) = match recording.departures.standing(tables.connection()) {
         Ok(departures) => (departures, Ok(())),
         Err(error) => (Vec::new(), Err(error)),
@@ -328,9 +335,11 @@ pub(super) fn take_edits(
     let reached = ReachedRows::new(tables, &departures);
     let local = local_tables.read(tables.connection(), recording.local);
     let mut rowids = WantedRowids::default();
-    let mut touched = recording.touched.values();
-    let rowids_read = touched.try_for_each(|it| rowids.read(tables, &schema[it.table], &it.key));
-    let taken_back = take_back_capture(tables.connection()).and(rowids_read);
+    let mut standing = recording.touched.iter().zip(after.iter().flatten());
+    let rowids_read = standing.try_for_each(|(key, row)| {
+        (row.iter()).try_for_each(|row| rowids.read(tables, key.table(schema), row))
+    });
+    let taken_back = take_back_capture(tables.connection(), restarts).and(rowids_read);
     let (after, (), reached, ()) = (after?, departures_read?, reached?, taken_back?);
     local?.put_back(tables.connection())?;
     sandbox.state().rowids.add(rowids);
@@ -339,24 +348,45 @@ pub(super) fn take_edits(
     if recording.unreadable_key {
         return Err(Error::InvalidText);
     }
-    let (mut edits, mut strict) = (Vec::with_capacity(after.len()), recording.strict);
-    let (catalog, mut gone) = (tables.catalog(), BTreeSet::new());
-    for ((key, touched), new) in recording.touched.iter().zip(after) {
-        let mut edit = RowEdit {
-            table: touched.table,
-            old: read(touched)?,
-            new,
-        };
+    let (mut edits, mut strict) = (Vec::new(), recording.strict);
+    let (catalog, mut gone, mut cascaded) = (tables.catalog(), BTreeSet::new(), Vec::new());
+    let is_rekeyed = |it: &&Departure| matches!(it, Departure::Rekeyed(_));
+    let may_be_strict = strict || last_departures.values().any(is_rekeyed);
+    // A delete may reach more rows than fit in memory, and only a strict write needs all that they held.
+    let edit_of = |key: &Key, new: Option<Row>| -> Result<RowEdit> {
+        let (table, mut old) = tables.row_with(key)?;
+        if new.is_none() && !may_be_strict && !reached.has(key) {
+            old.iter_mut()
+                .for_each(|row| keep_keys_and_references(table, row));
+        }
+        let table = table.id;
+        Ok(RowEdit { table, old, new })
+    };
+    for (owned, new) in recording.touched.into_iter().zip(after) {
+        let key = &owned;
+        if new.is_none()
+            && recording.actions.has_only_cascaded_to(key)
+            && !reached.has(key)
+            && !last_departures.contains_key(key)
+        {
+            cascaded.push(owned);
+            continue;
+        }
+        let mut edit = edit_of(key, new)?;
         if !reached.undo_cascade(catalog, key, &mut edit, &mut gone) || edit.row().is_none() {
             continue;
         }
         if edit.old != edit.new {
             strict |= key_updates::check_edit(catalog, &edit, last_departures.get(key).copied())?;
         }
+        if edit.new.is_none() {
+            recording.actions.forget_if_plain(catalog, edit.table, key);
+        }
         edits.push(edit);
     }
     children_left?;
-    recording.actions.leave_out(catalog, &mut edits, gone)?;
+    let cascaded = (cascaded, |key: &Key| edit_of(key, None));
+    (recording.actions).leave_out(catalog, &mut edits, cascaded, gone)?;
     edits
         .iter_mut()
         .for_each(|edit| reached.undo_nulling(catalog, edit));
@@ -374,9 +404,10 @@ pub(super) fn take_edits(
 /// on.
 pub(crate) fn abandon_capture(connection: &Connection, sandbox: &Sandbox) -> Result<()> {
     let capturing = is_capturing(connection, sandbox);
+    let restarts = (sandbox.state().recording.as_ref()).is_some_and(Recording::restarts);
     sandbox.stop_recording();
     if capturing {
-        take_back_capture(connection)
+        take_back_capture(connection, restarts)
     } else {
         Ok(())
     }
@@ -425,7 +456,10 @@ pub(crate) fn is_capturing(connection: &Connection, sandbox: &Sandbox) -> bool {
     state::in_transaction(connection) && sandbox.state().recording.is_some()
 }
 
-fn take_back_capture(connection: &Connection) -> Result<()> {
+fn take_back_capture(connection: &Connection, restarts: bool) -> Result<()> {
+    if restarts {
+        return state::run(connection, "ROLLBACK TO circlestore_transaction");
+    }
     state::run(connection, "ROLLBACK TO circlestore_capture")?;
     state::run(connection, "RELEASE circlestore_capture")
 }

@@ -367,7 +367,7 @@ impl Confirmed<'_> {
     }
 
     fn record_revised(&mut self, audience: Audience, mut merged: Merged) -> Result<Merged> {
-        if merged.edits.is_empty() && merged.conflicts.is_empty() {
+        if merged.edits.is_empty() && merged.conflicts.is_empty() && merged.removed.is_none() {
             return Ok(merged);
         }
         let connection = self.fold.tables.connection();
@@ -386,7 +386,6 @@ impl Confirmed<'_> {
             });
         }
         self.account_for(audience, &merged.edits)?;
-        self.file_deletions(audience, &merged)?;
         let conflicts = (std::mem::take(&mut merged.conflicts), parents);
         conflicts::record(
             connection,
@@ -408,6 +407,8 @@ impl Confirmed<'_> {
             &merged.deaths,
             remains,
         )?;
+        self.record_removed(audience, &merged)?;
+        self.file_deletions(audience, &merged)?;
         Ok(merged)
     }
 }

@@ -13,6 +13,7 @@ use crate::{
         conflicts::Origin,
         deletions::{Deleted, Kind},
         edit::RowEdit,
+        reference_history::{HistoryPage, ReferenceHistory},
     },
     value::Row,
 };
@@ -62,7 +63,9 @@ impl Confirmed<'_> {
         });
         // A write carries the actions for a parent that it has deleted and inserted again, and ORMs
         // null references themselves before a delete. Those are undone with the rest.
-        let has_cut = merged.has_nulled || merged.edits.iter().any(|it| it.new.is_none());
+        let has_cut = merged.has_nulled
+            || merged.removed.is_some()
+            || merged.edits.iter().any(|it| it.new.is_none());
         let cut = merged.edits.iter().filter(|_| has_cut).filter_map(|edit| {
             let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
             Some((
@@ -71,6 +74,35 @@ impl Confirmed<'_> {
             ))
         });
         self.file(audience, deleted.chain(cut))
+    }
+
+    /// Does for the rows of a large delete all that is done for those in edits. The write's other pages of the
+    /// reference history must be there.
+    pub(super) fn record_removed(&mut self, audience: Audience, merged: &Merged) -> Result<()> {
+        let Some(mut removed) = merged.removed else {
+            return Ok(());
+        };
+        let (tables, at) = (self.fold.tables, self.origin.position);
+        while let Some((edits, revisions)) = tables.take_slice(&mut removed)? {
+            self.account_for(audience, &edits)?;
+            let filing = self.filing(audience);
+            (revisions.iter()).for_each(|it| filing.digest.follow_version(it));
+            let rows = || {
+                edits
+                    .iter()
+                    .filter_map(|it| Some((it.table, it.deleted()?)))
+            };
+            if !merged.deaths.is_empty() {
+                let parents =
+                    rows().filter(|it| !tables.catalog().referenced_keys(it.0).is_empty());
+                let pages = parents.map(|(table, row)| HistoryPage::Remains(table, row.clone()));
+                ReferenceHistory(tables.connection()).append_all(at, pages)?;
+            }
+            let schema = tables.catalog().schema();
+            let record = |(table, row)| (Kind::Delete, Deleted::row(&schema[table], at, row));
+            self.file(audience, rows().filter(|_| !merged.is_a_move).map(record))?;
+        }
+        Ok(())
     }
 
     /// Files the store rows that a circle's conflicts need, and are too large for.
@@ -135,7 +167,9 @@ impl Confirmed<'_> {
         for change in part.changes.iter().filter(is_a_delete) {
             if let Ok((table, row)) = verdict(fold.check_shape(audience, change))?
                 && !table.past.is_dropped_at(fold.position)
-                && !found.contains(&Key::primary(table, &row))
+                && let key = Key::primary(table, &row)
+                && !found.contains(&key)
+                && !merged.removed_keys.contains(&key)
             {
                 let deleted = Deleted::missed(table, fold.position, &row, roles);
                 missed.push((Kind::Missed, deleted));

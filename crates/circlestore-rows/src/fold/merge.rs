@@ -2,8 +2,14 @@
 //!
 //! Rules are judged on these merged rows, so the order of a part's changes, and the order in which
 //! SQLite happens to return rows, decide nothing.
+//!
+//! Once it holds many rows, it keeps only the keys of those that it deletes, and leaves their values
+//! [on disk](crate::state::removed). That makes no difference to the outcome.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
@@ -18,9 +24,13 @@ use crate::{
         conflicts::Conflict,
         edit::RowEdit,
         reference_history::Gone,
+        removed::Removed,
     },
-    value::Row,
+    value::{Row, memory_of},
 };
+
+/// How much memory the rows that one part deletes may take.
+const HELD_BYTES: usize = 2 << 20;
 
 /// A reference, and the parent's key that it names.
 pub(super) type ParentKey = (ReferenceId, Key);
@@ -55,6 +65,10 @@ pub(super) struct RowMerge<'a> {
     pub(super) reach: &'a Reach,
     /// Every row looked at so far, by primary key.
     pub(super) rows: BTreeMap<Key, RowEdit>,
+    /// But for the stored rows that it deletes and does not hold.
+    pub(super) removed: BTreeSet<Key>,
+    /// What is left of [`HELD_BYTES`].
+    room: Cell<usize>,
     pub(super) written_links: BTreeMap<ParentKey, Linked>,
     /// The links whose parent is gone, with their values.
     pub(super) broken_links: BTreeMap<ParentKey, Vec<Value>>,
@@ -94,6 +108,12 @@ pub(super) struct Merged {
     pub(super) set_aside: BTreeSet<Key>,
     /// Whether its deleted rows live on in another audience, which this one's readers may not read.
     pub(super) is_a_move: bool,
+    /// The keys of the rows that a large delete takes and does not set aside. If there are any, no edit does so.
+    #[serde(skip)]
+    pub(super) removed_keys: BTreeSet<Key>,
+    /// Those rows, once they have left their tables.
+    #[serde(skip)]
+    pub(super) removed: Option<Removed>,
 }
 
 impl<'a> RowMerge<'a> {
@@ -117,6 +137,8 @@ impl<'a> RowMerge<'a> {
             needs_rows: terms.needs_rows,
             reach,
             rows: BTreeMap::new(),
+            removed: BTreeSet::new(),
+            room: Cell::new(HELD_BYTES),
             written_links: BTreeMap::new(),
             broken_links: BTreeMap::new(),
             conflicts: Vec::new(),
@@ -152,7 +174,7 @@ impl<'a> RowMerge<'a> {
             return Ok(());
         }
         let key = Key::primary(table, &row);
-        if self.rows.contains_key(&key) {
+        if self.rows.contains_key(&key) || self.removed.contains(&key) {
             return Err(malformed(table, "is the second for its row"));
         }
         self.fold.note_row(&key);
@@ -204,6 +226,10 @@ impl<'a> RowMerge<'a> {
                 ));
                 None
             }
+            (RowChange::Delete { .. }, Some(row)) if !self.has_room_for(row) => {
+                self.remove_stored(&key, table, row.clone());
+                return Ok(());
+            }
             (RowChange::Delete { .. }, old) => {
                 old.iter().for_each(|old| self.count(table, old, -1));
                 None
@@ -226,12 +252,35 @@ impl<'a> RowMerge<'a> {
         Ok(self.is_an_edit || !self.fold.rules()?.only_edits_merge)
     }
 
+    /// Whether a row that is being deleted can still be held. If so, it is counted.
+    fn has_room_for(&self, row: &Row) -> bool {
+        let left = self.room.get().checked_sub(memory_of(row));
+        self.room.set(left.unwrap_or(0));
+        left.is_some()
+    }
+
     /// Takes a row out of the merged rows, unless it is gone already.
-    pub(super) fn remove(&mut self, key: &Key) -> Option<(&'a Table, Row)> {
-        let edit = self.rows.get_mut(key)?;
-        let (table, row) = (&self.catalog.schema()[edit.table], edit.new.take()?);
+    pub(super) fn remove(&mut self, key: &Key) -> Result<Option<(&'a Table, Row)>> {
+        if let Some(edit) = self.rows.get_mut(key) {
+            let (table, row) = (&self.catalog.schema()[edit.table], edit.new.take());
+            row.iter().for_each(|row| self.count(table, row, -1));
+            return Ok(row.map(|row| (table, row)));
+        }
+        let (table, row) = self.fold.tables.row_with(key)?;
+        let row = row.filter(|_| !self.removed.contains(key));
+        (row.iter()).for_each(|row| self.remove_stored(key, table, row.clone()));
+        Ok(row.map(|row| (table, row)))
+    }
+
+    /// Deletes a stored row that is not among the merged rows, and keeps only its key.
+    fn remove_stored(&mut self, key: &Key, table: &Table, row: Row) {
         self.count(table, &row, -1);
-        Some((table, row))
+        self.fold.note_edits(&[RowEdit {
+            table: table.id,
+            old: Some(row),
+            new: None,
+        }]);
+        self.removed.insert(key.compact());
     }
 
     /// Whether a merged row of this audience has the referenced value.
@@ -245,6 +294,16 @@ impl<'a> RowMerge<'a> {
 
     /// The merged rows that have this link.
     pub(super) fn children(&mut self, link: &ParentKey, values: &[Value]) -> Result<BTreeSet<Key>> {
+        self.find_children(link, values, false)
+    }
+
+    /// The same. If they `are_doomed`, those for which there is no room are left on disk for [`Self::remove`].
+    pub(super) fn find_children(
+        &mut self,
+        link: &ParentKey,
+        values: &[Value],
+        are_doomed: bool,
+    ) -> Result<BTreeSet<Key>> {
         let (table, reference) = (
             &self.catalog.schema()[link.0.child],
             self.catalog.reference(link.0),
@@ -253,39 +312,54 @@ impl<'a> RowMerge<'a> {
             return Ok(BTreeSet::new());
         }
         self.fold.note_children(&link.1);
-        let mut keys: BTreeSet<Key> = self
-            .written_links
-            .get(link)
-            .into_iter()
-            .flat_map(|linked| linked.rows.iter().cloned())
-            .collect();
+        let has_link = |row: &Row| {
+            (reference.values(row)).is_some_and(|it| Key::referenced(reference, &it) == link.1)
+        };
+        let keep = |row: Row| {
+            let key = Key::primary(table, &row).compact();
+            let is_held = !are_doomed || !has_link(&row) || self.has_room_for(&row);
+            (key, is_held.then_some(row))
+        };
         let is_replaced = self.links_to_replaced.contains(link);
         let stored = |most| match is_replaced {
             true => Ok(Vec::new()),
-            false => (self.fold.tables).first_children(link.0, values, self.audience, most),
+            false => (self.fold.tables).first_children(link.0, values, (self.audience, most), keep),
         };
-        for row in self.reach.read(&self.fold, self.audience, stored)? {
-            let key = Key::primary(table, &row);
+        let stored = self.reach.read(&self.fold, self.audience, stored)?;
+        let written = self.written_links.get(link).into_iter();
+        let mut keys = Vec::from_iter(written.flat_map(|linked| linked.rows.iter().cloned()));
+        for (key, row) in stored {
+            if self.removed.contains(&key) {
+                continue;
+            }
             self.fold.note_row(&key);
-            let unchanged = || RowEdit {
-                table: table.id,
-                old: Some(row.clone()),
-                new: Some(row),
-            };
-            self.rows.entry(key.clone()).or_insert_with(unchanged);
-            keys.insert(key);
+            if let Some(row) = row {
+                let unchanged = || RowEdit {
+                    table: table.id,
+                    old: Some(row.clone()),
+                    new: Some(row),
+                };
+                self.rows.entry(key.clone()).or_insert_with(unchanged);
+            }
+            keys.push(key);
         }
         keys.retain(|key| {
-            let values = self.rows[key]
-                .new
-                .as_ref()
-                .and_then(|row| reference.values(row));
-            values.is_some_and(|values| Key::referenced(reference, &values) == link.1)
+            (self.rows.get(key)).is_none_or(|it| it.new.as_ref().is_some_and(has_link))
         });
-        Ok(keys)
+        Ok(keys.into_iter().collect())
     }
 
-    pub(super) fn finish(self) -> Merged {
+    pub(super) fn finish(mut self) -> Merged {
+        // All its deletes go one way, so that they are filed in the order of their keys.
+        if !self.removed.is_empty() {
+            let is_deleted = |key: &Key, edit: &mut RowEdit| {
+                edit.deleted().is_some() && !self.set_aside.contains(key)
+            };
+            for (key, edit) in self.rows.extract_if(.., is_deleted) {
+                self.fold.note_edits(&[edit]);
+                self.removed.insert(key);
+            }
+        }
         let edits = self
             .rows
             .into_values()
@@ -299,6 +373,7 @@ impl<'a> RowMerge<'a> {
             has_nulled: self.has_nulled,
             set_aside: self.set_aside,
             is_a_move: self.is_a_move,
+            removed_keys: self.removed,
             ..Merged::default()
         };
         if self.audience == Audience::Store {
@@ -325,7 +400,7 @@ impl<'a> RowMerge<'a> {
             if key.columns.iter().all(|key| !row[key.column].is_null()) {
                 let life = self
                     .lives
-                    .entry(Key::of(table.id, &key.columns, row))
+                    .entry(Key::of(table.id, &key.columns, row).compact())
                     .or_default();
                 *life = Life {
                     gained: life.gained + gained,

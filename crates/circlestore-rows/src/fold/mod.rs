@@ -288,10 +288,19 @@ impl<'a> Fold<'a> {
             if self.make_way()? {
                 continue;
             }
-            let merged = merged.map_err(|failure| reach.blame(self, failure))?;
+            let mut merged = merged.map_err(|failure| reach.blame(self, failure))?;
+            if !merged.removed_keys.is_empty() {
+                merged.removed = Some(
+                    self.tables
+                        .remove_all(audience, merged.removed_keys.iter())?,
+                );
+            }
             let Err(failure) = verdict(self.tables.write(&merged.edits))? else {
                 return Ok(merged);
             };
+            merged
+                .removed
+                .map_or(Ok(()), |it| self.tables.put_back(it))?;
             self.note_refusal(&merged.edits);
             if !self.make_way()? {
                 return Err(reach.blame(self, failure));

@@ -3,6 +3,8 @@
 //! All cascades run to their end, then surviving children are nulled, then the rest may object.
 //! Each stage's result is a set, so it does not matter which of two paths reaches a row first.
 
+use std::borrow::Cow;
+
 use circlestore_protocol::{Audience, Position};
 
 use super::{
@@ -14,8 +16,8 @@ use crate::{
     key::Key,
     schema::{OnDelete, ReferenceId, Table},
     state::{
-        conflicts::Conflict, deleted_parents::parent_keys, reference_history::Gone,
-        tables::StoredValue,
+        catalog::can_cross, conflicts::Conflict, deleted_parents::parent_keys,
+        reference_history::Gone, tables::StoredValue,
     },
     value::Row,
 };
@@ -32,10 +34,29 @@ enum Removed {
 impl RowMerge<'_> {
     pub(super) fn settle_references(&mut self, store_deaths: &[Gone]) -> Result<()> {
         let mut own_deaths = Vec::new();
-        for edit in self.rows.values() {
-            if let (Some(row), None) = (&edit.old, &edit.new) {
-                self.note_deaths(&self.catalog.schema()[edit.table], row, &mut own_deaths)?;
-            }
+        let held = self.rows.iter().filter(|(_, it)| it.deleted().is_some());
+        let schema = self.catalog.schema();
+        let is_referenced = |key: &&Key| {
+            !self
+                .catalog
+                .referenced_keys(key.table(schema).id)
+                .is_empty()
+        };
+        let mut parents = Vec::from_iter(
+            held.map(|it| it.0)
+                .chain(&self.removed)
+                .filter(is_referenced),
+        );
+        parents.sort();
+        for key in parents {
+            let (table, row) = match self.rows.get(key) {
+                Some(edit) => (&schema[edit.table], edit.old.as_ref().map(Cow::Borrowed)),
+                None => (
+                    key.table(schema),
+                    self.fold.tables.row_with(key)?.1.map(Cow::Owned),
+                ),
+            };
+            (row.iter()).try_for_each(|row| self.note_deaths(table, row, &mut own_deaths))?;
         }
         self.cascade(store_deaths.to_vec(), Removed::SetAside)?;
         self.cascade(own_deaths, Removed::Deleted)?;
@@ -71,9 +92,9 @@ impl RowMerge<'_> {
             let reference = self.catalog.reference(id);
             let link = (id, Key::referenced(reference, &values));
             if reference.on_delete == OnDelete::Cascade {
-                for child in self.children(&link, &values)? {
+                for child in self.find_children(&link, &values, removed == Removed::Deleted)? {
                     self.check_not_written(&child, id, removed)?;
-                    let Some((table, row)) = self.remove(&child) else {
+                    let Some((table, row)) = self.remove(&child)? else {
                         continue;
                     };
                     if removed == Removed::Deleted {
@@ -102,7 +123,14 @@ impl RowMerge<'_> {
             if removed == Removed::Deleted && reference.on_delete == OnDelete::SetNull {
                 self.links_cut_by_writer.insert(link.clone());
             }
-            self.broken_links.insert(link, values);
+            // A cascade that has run leaves no child, and there may be one for each row of a large delete.
+            let crosses = self.audience == Audience::Store && can_cross(self.catalog.schema(), id);
+            if reference.on_delete != OnDelete::Cascade
+                || crosses
+                || self.written_links.contains_key(&link)
+            {
+                self.broken_links.insert((id, link.1.compact()), values);
+            }
         }
         Ok(())
     }
@@ -110,8 +138,8 @@ impl RowMerge<'_> {
     /// From format 6, refuses to let a cascade take a row that the part itself writes. Its author saw
     /// that row survive, and its new content would be kept nowhere. The orphan rule does keep it.
     fn check_not_written(&self, child: &Key, id: ReferenceId, removed: Removed) -> Result<()> {
-        let edit = &self.rows[child];
-        let is_written = edit.new.is_some() && edit.new != edit.old;
+        let is_written =
+            (self.rows.get(child)).is_some_and(|it| it.new.is_some() && it.new != it.old);
         let is_spared = removed == Removed::SetAside && self.sets_orphans_aside();
         if is_written && !is_spared && self.fold.rules()?.cascades_spare_written_rows {
             return Err(self.broken(Loss::ParentMissing, id, "which this write deletes"));

@@ -13,6 +13,7 @@ use crate::{
     state::{
         conflicts::{self, Conflict},
         edit::RowEdit,
+        removed::Removed,
         tables::Tables,
         versions::{Revision, Versions},
     },
@@ -35,7 +36,8 @@ pub struct Undo {
     pub(super) effects: Vec<Effect>,
     /// The records of deleted rows that it has marked as used.
     undone: Vec<(Audience, Position, Range<u32>)>,
-    spilled: Vec<()>,
+    /// The rows that it has deleted, if they are too many to be in the effects.
+    removed: Vec<Removed>,
 }
 
 /// What a write has done in one audience.
@@ -58,8 +60,7 @@ impl Undo {
         }
     }
 
-    /// Marks the records that an applied part names, so that no later write of this device uses them. Such a
-    /// write is folded like any other when the log confirms it.
+    /// Marks the records that an applied part names, so that no later write of this device uses them.
     pub(super) fn mark_undone(
         &mut self,
         tables: Tables<'_>,
@@ -67,7 +68,6 @@ impl Undo {
         part: &OpenedPart,
     ) -> Result<()> {
         if let WritePurpose::Undo(undone) = &part.terms.purpose {
-            self.request = NO_REQUEST;
             for ordinals in &undone.named {
                 tables.set_undoing(audience, (undone.position, ordinals), true)?;
                 (self.undone).push((audience, undone.position, ordinals.clone()));
@@ -80,11 +80,16 @@ impl Undo {
     ///
     /// The conflicts repeat each row that was set aside, as JSON, which can be several times as long.
     /// They are needed only to confirm the write in place. So large ones are left out, and the write is
-    /// then folded like any other when the log confirms it.
+    /// then folded like any other when the log confirms it. So is a large delete.
     pub(super) fn push(&mut self, mut effect: Effect) {
         let conflicts = &mut effect.merged.conflicts;
         if conflicts.iter().map(Conflict::size).sum::<usize>() > MOST_CONFLICT_BYTES {
             *conflicts = Vec::new();
+            self.request = NO_REQUEST;
+        }
+        if let Some(removed) = effect.merged.removed.take() {
+            effect.merged.removed_keys.clear();
+            self.removed.push(removed);
             self.request = NO_REQUEST;
         }
         self.effects.push(effect);
@@ -129,7 +134,7 @@ impl Undo {
             }
             tables.write_back(&effect.merged.edits)?;
         }
-        Ok(())
+        (self.removed.iter()).try_for_each(|it| tables.put_back(*it))
     }
 }
 

@@ -24,9 +24,17 @@ pub(crate) struct LocalRowids {
     wanted: WantedRowids,
 }
 
-/// Each row's primary key and its rowid, by its table and that key's bytes.
+/// Each row's rowid, by the bytes of its table and its primary key. A large delete notes very many.
 #[derive(Default)]
-pub(crate) struct WantedRowids(BTreeMap<(TableId, Vec<u8>), (Row, i64)>);
+pub(crate) struct WantedRowids(BTreeMap<Box<[u8]>, i64>);
+
+fn packed(table: TableId, key: &Row) -> Box<[u8]> {
+    pack(Vec::new(), &(table, key))[..].into()
+}
+
+fn unpacked(bytes: &[u8]) -> (TableId, Row) {
+    postcard::from_bytes(bytes).expect("they were packed here")
+}
 
 impl LocalRowids {
     pub(crate) fn of(schema: &Schema) -> Self {
@@ -44,15 +52,15 @@ impl LocalRowids {
             && let Some((id, shape)) = self.tables.get(table)
             && let Some(key) = shape.read(0, |at| old.get_old_column_value(at))
         {
-            let entry = self.wanted.0.entry((*id, pack(Vec::new(), &key)));
-            entry.or_insert((key, old.get_old_row_id()));
+            let entry = self.wanted.0.entry(packed(*id, &key));
+            entry.or_insert(old.get_old_row_id());
         }
     }
 
     /// Lets the rows that have been deleted from a table come back under any rowid.
     pub(crate) fn forget(&mut self, table: &str) {
         if let Some((forgotten, _)) = self.tables.get(table) {
-            self.wanted.0.retain(|(id, _), _| id != forgotten);
+            self.wanted.0.retain(|key, _| unpacked(key).0 != *forgotten);
         }
     }
 
@@ -71,8 +79,7 @@ impl WantedRowids {
         if table.rowid == Rowid::Local {
             let key: Row = primary_key(table, like).cloned().collect();
             if let Some(rowid) = tables.rowid(tables.statements(table), key.iter())? {
-                self.0
-                    .insert((table.id, pack(Vec::new(), &key)), (key, rowid));
+                self.0.insert(packed(table.id, &key), rowid);
             }
         }
         Ok(())
@@ -80,7 +87,8 @@ impl WantedRowids {
 
     /// A row that is in the way is new in this transaction, or is about to be moved itself.
     pub(crate) fn restore(self, tables: Tables<'_>) -> Result<()> {
-        for ((id, _), (key, wanted)) in self.0 {
+        for (bytes, wanted) in self.0 {
+            let (id, key) = unpacked(&bytes);
             let table = &tables.catalog().schema()[id];
             let Some(rowid) = tables
                 .rowid(tables.statements(table), key.iter())?

@@ -229,6 +229,7 @@ impl Rows {
             &self.catalog,
             &self.sandbox,
             &self.local_tables,
+            self.is_transaction_empty(),
         )
     }
 

@@ -47,6 +47,8 @@ pub struct Rows {
     /// SQLite's counter when the catalog was loaded. `None` while a change to the schema is
     /// uncommitted.
     schema_version: Option<i64>,
+    /// How many rows the connection had changed when its transaction began, until the schema changes.
+    changes_at_begin: Option<u64>,
     checker: SchemaChecker,
     /// The migrations that have been stopped for their cost, each as a hash of it and of the store
     /// that it met.
@@ -84,6 +86,7 @@ impl Rows {
             entropy,
             catalog: Arc::default(),
             schema_version: None,
+            changes_at_begin: None,
             checker: SchemaChecker::default(),
             abandoned_migrations: BTreeSet::new(),
             digests: Digests::default(),
@@ -140,7 +143,26 @@ impl Rows {
 
     /// Takes the write lock, and picks up a schema that another process installed or migrated.
     pub fn begin(&mut self) -> Result<()> {
-        self.begin_with("BEGIN IMMEDIATE")
+        if self.in_transaction() || self.connection.is_readonly("main")? {
+            return self.begin_with("BEGIN IMMEDIATE");
+        }
+        // The same as `BEGIN IMMEDIATE`, except that a capture can roll back to the start and keep the lock.
+        self.run("SAVEPOINT circlestore_transaction")?;
+        let changes = self.connection.total_changes();
+        if let Err(error) = self.begin_with("DELETE FROM circlestore__removed WHERE false") {
+            if self.in_transaction() {
+                self.run("ROLLBACK")?;
+            }
+            return Err(error);
+        }
+        self.changes_at_begin = Some(changes);
+        Ok(())
+    }
+
+    /// Whether the transaction is one that [`begin`](Self::begin) began, and has changed nothing yet.
+    fn is_transaction_empty(&self) -> bool {
+        self.changes_at_begin == Some(self.connection.total_changes())
+            && self.schema_version.is_some()
     }
 
     /// Starts a transaction that only reads, on one snapshot.
@@ -217,6 +239,7 @@ impl Rows {
     }
 
     fn load_catalog(&mut self) -> Result<()> {
+        self.changes_at_begin = None;
         self.ignore_changes();
         self.catalog = Arc::new(Catalog::load(&self.connection)?);
         self.sandbox.state().use_catalog(&self.catalog);
@@ -250,6 +273,7 @@ impl Rows {
     }
 
     fn drop_caches(&mut self) {
+        self.changes_at_begin = None;
         self.digests = Digests::default();
         self.changes = Changes::default();
         self.index_edits = UnsortedEdits::default();

@@ -12,7 +12,8 @@ use crate::{
 };
 
 /// This crate's tables that hold something for each audience, and the column that says which.
-const BY_AUDIENCE: [(&str, &str); 11] = [
+const BY_AUDIENCE: [(&str, &str); 12] = [
+    (crate::state::removed::REMOVED, "audience"),
     (deletions::OF_THE_STORE, "audience"),
     (deletions::OF_CIRCLES, "audience"),
     ("circlestore_conflicts", "audience"),

@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 6] = [
+const OWN: [&str; 7] = [
+    crate::state::removed::REMOVED,
     deletions::OF_CIRCLES,
     "circlestore_conflicts",
     "circlestore__changes",

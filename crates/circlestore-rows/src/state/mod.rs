@@ -24,6 +24,7 @@ pub(crate) mod originals;
 pub(crate) mod orphans;
 
 pub(crate) mod reference_history;
+pub(crate) mod removed;
 mod resolved;
 pub(crate) mod retired_keys;
 pub(crate) mod sequences;

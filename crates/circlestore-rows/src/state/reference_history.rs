@@ -127,6 +127,15 @@ impl ReferenceHistory<'_> {
         let remains = remains
             .filter(|_| !gone.is_empty())
             .map(|(table, row)| HistoryPage::Remains(table, row));
+        self.append_all(position, births.chain(deaths).chain(remains))
+    }
+
+    /// Adds pages to those that the write at `position` has.
+    pub(crate) fn append_all(
+        &self,
+        position: Position,
+        pages: impl Iterator<Item = HistoryPage>,
+    ) -> Result<()> {
         let mut head = self.head()?;
         // A migration records its deletes and its drops one after the other.
         let next = "SELECT coalesce(max(ordinal) + 1, 0) FROM circlestore__reference_history WHERE position = ?";
@@ -134,7 +143,7 @@ impl ReferenceHistory<'_> {
             true => self.0.query_one(next, [sql(position)], |row| row.get(0))?,
             false => 0,
         };
-        for (ordinal, page) in (first..).zip(births.chain(deaths).chain(remains)) {
+        for (ordinal, page) in (first..).zip(pages) {
             head = self.append(head, (position, ordinal), &pack(Vec::new(), &page))?;
         }
         Ok(())

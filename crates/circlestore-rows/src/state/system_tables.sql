@@ -71,6 +71,8 @@ CREATE VIEW IF NOT EXISTS circlestore_deletions AS
   SELECT audience, position, write, author, noted_at, table_name, change, circlestore_deleted(content) AS content
   FROM (SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions)
   WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long') AND NOT is_undoing;
+-- The rows that a large undecided delete has taken out of their tables. See removed.rs.
+CREATE TABLE IF NOT EXISTS circlestore__removed (id INTEGER PRIMARY KEY, audience TEXT NOT NULL, body BLOB NOT NULL);
 -- How long the store's relays keep every write. At most one row.
 CREATE TABLE IF NOT EXISTS circlestore__retention (id INTEGER PRIMARY KEY, seconds INTEGER NOT NULL);
 

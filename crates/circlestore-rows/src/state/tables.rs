@@ -58,7 +58,13 @@ impl<'a> Tables<'a> {
         self.row_by(self.statements(table), table, like)
     }
 
-    /// The same through an imposter, by its statements.
+    /// The table of a primary key, and the stored row that has it.
+    pub(crate) fn row_with(&self, key: &Key) -> Result<(&'a Table, Option<Row>)> {
+        let table = key.table(self.catalog.schema());
+        Ok((table, self.row(table, &key.like(table))?))
+    }
+
+    /// As [`Self::row`] through an imposter, by its statements.
     pub(crate) fn row_by(
         &self,
         statements: &Statements,
@@ -113,17 +119,17 @@ impl<'a> Tables<'a> {
         values: &[Value],
         audience: Audience,
     ) -> Result<Vec<Row>> {
-        self.first_children(id, values, audience, usize::MAX)
+        self.first_children(id, values, (audience, usize::MAX), |row| row)
     }
 
-    /// The same, but no more than so many, whichever those are.
-    pub(crate) fn first_children(
+    /// The same, but no more than so many, whichever those are. Of each, only what `keep` returns is held.
+    pub(crate) fn first_children<T>(
         &self,
         id: ReferenceId,
         values: &[Value],
-        audience: Audience,
-        most: usize,
-    ) -> Result<Vec<Row>> {
+        (audience, most): (Audience, usize),
+        mut keep: impl FnMut(Row) -> T,
+    ) -> Result<Vec<T>> {
         let mut statement = self
             .connection
             .prepare_cached(&self.reference(id).children)?;
@@ -132,6 +138,7 @@ impl<'a> Tables<'a> {
         statement
             .query_and_then(params_from_iter(values.iter().chain(&audience)), read_row)?
             .take(most)
+            .map(|row| row.map(&mut keep))
             .collect()
     }
 

@@ -517,9 +517,7 @@ fn a_query_whose_result_would_fill_the_memory_fails_by_name() {
     assert_eq!(device.read("SELECT 1"), ["1"]);
 }
 
-// Known issue outbox-2.
 #[test]
-#[should_panic(expected = "holds every row in memory")]
 fn a_small_delete_does_not_hold_all_the_rows_that_it_reaches_in_memory() {
     let mut device = Device::new(
         "CREATE TABLE album (id TEXT PRIMARY KEY);
@@ -534,7 +532,7 @@ fn a_small_delete_does_not_hold_all_the_rows_that_it_reaches_in_memory() {
     let (_, undo) = device.show(&delete);
     let held = postcard::to_stdvec(&undo).unwrap().len();
     assert!(
-        held < 16 << 20,
+        held < 1 << 10,
         "the fold's outcome holds every row in memory"
     );
 }

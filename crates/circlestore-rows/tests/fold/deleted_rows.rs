@@ -205,6 +205,28 @@ fn an_undo_that_names_badly_or_has_not_paid_loses_and_uses_nothing_up() {
 }
 
 #[test]
+fn an_audit_says_which_delete_an_undo_names_and_how_many_rows() {
+    let mut device = with_rows();
+    let delete = device.write("DELETE FROM trolley");
+    let (position, rows) = (device.position, device.read(LISTED).len());
+    let undo = first_write(&device, &delete, Audience::Store, BEN);
+    let part = undo.parts[0].1.as_ref().unwrap();
+    let describer = device.rows.log_describer();
+    let logged = |filter, deleted_at| {
+        let all = describer.logged_changes(position.next(), part, filter, |at| at == deleted_at);
+        Vec::from_iter(all.iter().map(|it| format!("{} {}", it.table, it.content)))
+    };
+    let named = format!(r#"circlestore_deletions {{"position":{position},"rows":{rows}}}"#);
+    let (all, trolleys) = (
+        Default::default(),
+        describer.row_filter("trolley", &[]).unwrap(),
+    );
+    assert_eq!(logged(&all, Position::START), [&*named]);
+    assert_eq!(logged(&trolleys, position), [&*named]);
+    assert_eq!(logged(&trolleys, Position::START), [""; 0]);
+}
+
+#[test]
 fn an_undecided_undo_hides_its_records_until_it_is_taken_off() {
     let mut device = with_rows();
     let delete = device.write("DELETE FROM trolley");

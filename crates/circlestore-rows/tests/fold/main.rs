@@ -18,6 +18,7 @@ mod kept_rows;
 mod kept_writes;
 mod key_updates;
 mod large_circles;
+mod large_deletes;
 mod large_rows;
 mod late_circles;
 mod late_writes;

@@ -732,13 +732,9 @@ impl Checker {
                 marker::all_in(&only.encode()).collect::<Vec<_>>(),
             )
         });
-        let made = made.chain(
-            part.terms
-                .purpose
-                .resolved()
-                .into_iter()
-                .map(|_| ("delete", Vec::new())),
-        );
+        let is_undo = matches!(part.terms.purpose, circlestore_rows::WritePurpose::Undo(_));
+        let named = part.terms.purpose.resolved().len() + usize::from(is_undo);
+        let made = made.chain((0..named).map(|_| ("delete", Vec::new())));
         let listed = changes
             .iter()
             .map(|it| (it.change, marker::all_in(it.content.as_bytes()).collect()));

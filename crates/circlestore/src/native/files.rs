@@ -196,7 +196,7 @@ impl DatabaseFiles for FolderFiles {
     }
 
     fn may_use_temporary_files(&self) -> bool {
-        true
+        crate::storage::has_temporary_files()
     }
 
     fn remove(&self, number: u64) -> Result<()> {

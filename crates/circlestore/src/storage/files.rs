@@ -63,7 +63,7 @@ pub trait DatabaseFiles: Send + Sync {
     }
 
     /// Whether SQLite has temporary files, and they are no easier to read than the databases.
-    /// Otherwise a load sorts in memory.
+    /// Otherwise a load sorts in memory, and a large write holds there each page that it changes.
     fn may_use_temporary_files(&self) -> bool {
         false
     }
@@ -160,4 +160,18 @@ pub fn database_number(name: &str) -> Option<u64> {
 pub(crate) trait CommitNews: Send + Sync {
     /// Says that a commit begins. Dropping the result says that it is over.
     fn begin_commit(&self) -> Box<dyn Send + '_>;
+}
+
+/// Whether SQLite can make temporary files in this process. A container may have no folder for them, and on Android
+/// SQLite is built to keep them in memory whatever it is told.
+#[cfg(feature = "native")]
+pub(crate) fn has_temporary_files() -> bool {
+    static HAS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+        // A database without a name moves to a temporary file once it outgrows its cache.
+        let fill = "PRAGMA temp_store = FILE; ATTACH '' AS probe; PRAGMA probe.cache_size = 1;
+            CREATE TABLE probe.t AS SELECT zeroblob(65536)";
+        let probe = || Connection::open_in_memory()?.execute_batch(fill);
+        !cfg!(target_os = "android") && probe().is_ok()
+    });
+    *HAS
 }

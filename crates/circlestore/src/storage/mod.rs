@@ -61,6 +61,8 @@ use crate::{Error, Result};
 #[cfg(feature = "encryption")]
 pub(crate) use self::busy::wait_while_busy;
 pub use self::checkpoint_state::CheckpointRules;
+#[cfg(feature = "native")]
+pub(crate) use self::files::has_temporary_files;
 pub use self::files::{
     AppendOnlyFiles, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage, database_name,
     database_number,
@@ -221,7 +223,17 @@ impl Database {
         let moved_log = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
         let access = Access::of(&connection, moved_log)?;
         connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
-        connection.pragma_update(None, "temp_store", "MEMORY")?;
+        let may_use_temporary_files = files
+            .as_ref()
+            .is_some_and(|it| it.may_use_temporary_files());
+        // The app's statements run under a savepoint, whose journal has every page that they change. SQLite keeps
+        // the first 64 kB of it in memory either way.
+        let place = if may_use_temporary_files {
+            "FILE"
+        } else {
+            "MEMORY"
+        };
+        connection.pragma_update(None, "temp_store", place)?;
         if format(&connection)? == 0 {
             prepare_new_database(&connection)?;
             connection.execute_batch("BEGIN IMMEDIATE")?;
@@ -236,9 +248,7 @@ impl Database {
         match format(&connection)? {
             FORMAT => Ok(Self {
                 rows: Rows::open(connection, entropy.clone())?,
-                may_use_temporary_files: files
-                    .as_ref()
-                    .is_some_and(|it| it.may_use_temporary_files()),
+                may_use_temporary_files,
                 files,
                 number,
                 access,
@@ -322,23 +332,14 @@ impl Database {
         Ok(())
     }
 
-    /// While checkpoints load, SQLite has a larger cache, and sorts new indexes on disk, where they
-    /// take no memory.
+    /// While checkpoints load, SQLite has a larger cache.
     pub fn set_loading(&mut self, is_loading: bool) -> Result<()> {
         if self.is_loading != is_loading {
-            let place = if is_loading && self.may_use_temporary_files {
-                "FILE"
-            } else {
-                "MEMORY"
-            };
             let cache_kib = if is_loading {
                 LOADING_CACHE_KIB
             } else {
                 CACHE_KIB
             };
-            self.rows
-                .connection()
-                .pragma_update(None, "temp_store", place)?;
             self.rows
                 .connection()
                 .pragma_update(None, "cache_size", -cache_kib)?;

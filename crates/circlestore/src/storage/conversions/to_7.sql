@@ -79,6 +79,7 @@ INSERT INTO circlestore__circle_deletions
 INSERT INTO circlestore__store_deletions SELECT * FROM circlestore__circle_deletions WHERE audience = 'store';
 DELETE FROM circlestore__circle_deletions WHERE audience = 'store';
 DROP TABLE circlestore__noted;
+CREATE TABLE circlestore__removed (id INTEGER PRIMARY KEY, audience TEXT NOT NULL, body BLOB NOT NULL);
 -- What an undecided write has done ends with two more lists, both empty.
 UPDATE circlestore__queue SET undo = unhex(hex(undo) || '0000') WHERE length(undo) > 0;
 INSERT INTO circlestore__undo_pieces SELECT seq, max(piece) + 1, x'0000' FROM circlestore__undo_pieces GROUP BY seq;

@@ -73,6 +73,8 @@ pub struct Audit {
     mark: Mark,
     trail: Trail,
     filter: RowFilter,
+    /// The positions of the deletes that have passed the filter, in order.
+    deletes: Vec<Position>,
     limit: usize,
     /// The trail's hash chain as this device has it, and as the pages so far make it.
     expected: Chain,
@@ -111,6 +113,7 @@ impl Audit {
                 mark: database.progress().roster,
                 trail,
                 filter,
+                deletes: Vec::new(),
                 limit: query.limit,
                 chain: Chain::default(),
                 reached: after,
@@ -231,6 +234,11 @@ impl Audit {
                 None => self.chain.extend(&entry, position),
             }
             let found = self.describe(position, saved_at, entry)?;
+            if let Some(AuditAction::Rows(changes)) = found.as_ref().map(|it| &it.audit_action)
+                && changes.iter().any(|it| it.change == "delete")
+            {
+                self.deletes.push(position);
+            }
             self.log.entries.extend(found);
             if self.log.entries.len() > self.limit {
                 self.log.entries.pop_front();
@@ -302,9 +310,9 @@ impl Audit {
         let rows = database.rows();
         let audit_action = match body.under(rows.schema(), position) {
             PartBody::Changes(part) => {
-                let changes = rows
-                    .log_describer()
-                    .logged_changes(position, &part, &self.filter);
+                let has_deleted = |at| self.deletes.binary_search(&at).is_ok();
+                let describer = rows.log_describer();
+                let changes = describer.logged_changes(position, &part, &self.filter, has_deleted);
                 (!changes.is_empty() || self.filter.passes_all())
                     .then_some(AuditAction::Rows(changes))
             }
