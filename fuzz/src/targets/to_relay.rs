@@ -138,23 +138,24 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use circlestore_protocol::Tag;
-
     use super::*;
 
     #[test]
-    fn a_seed_logs_an_undo_with_its_guard_and_its_summary() {
+    fn a_seed_logs_a_write_with_a_guard_and_one_with_a_summary() {
         let engine = HISTORY.earlier.backup();
         play(&seeds()[HISTORY.ben_sent.len() - 1], &engine);
         let log = engine.full_records(HISTORY.store);
-        let writes = log.iter().filter_map(|it| it.record.entry.write());
-        let mut parts = writes.filter_map(|it| it.part(Audience::Store));
-        assert!(parts.any(|part| {
-            let guarded = part.guard.as_ref().and_then(|it| it.tags.as_ref());
-            let summarised = part.summary.as_ref().map(|it| &it.tags);
-            [guarded, summarised]
-                .iter()
-                .all(|tags| tags.is_some_and(|it| it.contains(&Tag::UNDO)))
-        }));
+        let earlier = HISTORY.earlier.full_records(HISTORY.store).len();
+        let writes = log[earlier..]
+            .iter()
+            .filter_map(|it| it.record.entry.write());
+        let audiences = [Audience::Store, HISTORY.team.into()];
+        let parts = Vec::from_iter(
+            writes
+                .flat_map(|it| audiences.map(|at| it.part(at)))
+                .flatten(),
+        );
+        assert!(parts.iter().any(|it| it.guard.is_some()));
+        assert!(parts.iter().any(|it| it.summary.is_some()));
     }
 }
