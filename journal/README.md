@@ -135,4 +135,4 @@ A page is written at the time and then left as it is, so older ones use words an
 ## Bugs
 
 Each file `ID-….md` in [bugs](bugs/) says how one bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Its second line gives its status.
-A line that starts with "Attacked" says how someone else tried to break the fix. Many fixes have none yet. [The README](../README.md#known-issues) lists those that are open.
+A line that starts with "Attacked" says how someone else tried to break the fix. Many fixes have none yet. [The known issues](../docs/reference/known-issues.md) list those that are open.
