@@ -30,6 +30,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Leaving nothing of a purged circle](purges.md) | current |
 | [Binding a care team to its patient](care-teams.md) | current |
 | [What grows with history](growth.md) | partly replaced by [loss-window](loss-window.md) and [roster-snapshots](roster-snapshots.md) |
+| [Late writes are converted by their writer](late-writes.md) | current |
+| [Large deletes](large-deletes.md) | current |
+| [A search is right, or fails by name](search-backlog.md) | current |
 
 ## Syncing
 
@@ -46,10 +49,10 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Greetings, kinds of code, and clocks](greetings-and-codes.md) | current |
 | [What a revoked device is still given](revoked-devices.md) | current |
 | [Recovery that gives an admin no way into a circle](recovery.md) | current |
-| [Going on after a restore from an old backup](restarts.md) | current |
+| [Going on after a restore from an old backup](restarts.md) | replaced by [resume](resume.md) |
 | [Roster snapshots](roster-snapshots.md) | current |
 | [Upgrading without a flag day](upgrades.md) | current |
-| [A new store starts in the newest format](new-stores-start-in-the-newest-format.md) | current |
+| [A new store starts in the newest format](new-stores-start-in-the-newest-format.md) | replaced by [format-7](format-7.md) |
 | [A circle's failure stays in the circle](a-circles-failure-stays-in-the-circle.md) | current |
 | [Verifying signatures in batches](signatures.md) | current |
 | [Bytes of overhead](overhead.md) | current |
@@ -58,6 +61,11 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Hearing of other processes without a timer](no-polling.md) | current |
 | [On screen and in the pocket](pocket.md) | current |
 | [What a live device pays for each write](live-cost.md) | partly replaced by [pocket](pocket.md) |
+| [One format is written](format-7.md) | current |
+| [Three lanes in the outbox](lanes.md) | current |
+| [Retrying a rejected write](retrying.md) | current |
+| [Large writes on bad links](uploads.md) | current |
+| [Resuming a store that has lost the end of its log](resume.md) | current |
 
 ## Catching up and storage
 
@@ -78,6 +86,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Encryption at rest](encryption-at-rest.md) | partly replaced by [one-dialect](one-dialect.md) and [page-differences](page-differences.md) |
 | [Measuring a phone](measuring-a-phone.md) | current |
 | [Where a phone's time and memory went](phone-costs.md) | current |
+| [Two copies of SQLite in one process](two-sqlites.md) | current |
 
 ## Relays and clusters
 
@@ -124,6 +133,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Checking a fleet against plain SQLite](plain-sqlite-model.md) | current |
 | [The first runs of 30,000 devices](scale.md) | its figures are replaced by [ninety-machines](ninety-machines.md) |
 | [A lab that hides nothing, on 90 machines](ninety-machines.md) | current; its figures are from before [saving-under-load](saving-under-load.md) |
+| [Deleting restarts, and checking what replaced them](checking-resumes.md) | current |
+| [Every run of the checks, up to 52ec8ed2](checks-of-formats-5-and-6.md) | current |
 
 ## The code's shape
 
