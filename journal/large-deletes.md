@@ -24,7 +24,7 @@ One album has 200,000 photos of 570 bytes. The writer runs `circlestore sql 'DEL
 | after, a cascade in a circle, with text keys | 94 | 87 | 80 |
 | after, `DELETE FROM photo`, with integer keys | 142 | 119 | 74 |
 
-**Left.** Memory still grows with the keys. Planning the undo of those rows took 318 MB, its sync 69 and a reader 48. A strict delete, and rows that a store's delete sets aside in a circle, are still held whole.
+**Left.** Memory still grows with the keys, most where the write names each row. Freeing the capture's notes on such rows earlier changed nothing (146 MB), and was taken out. Planning the undo of those rows took 318 MB, its sync 69 and a reader 48. A strict delete, and rows that a store's delete sets aside in a circle, are still held whole.
 In a browser and on Android, the savepoint's journal stays in memory.
 
 `rows/tests/fold/large_deletes.rs` checks the outcomes, and `costs.rs` that a queued delete does not hold its rows.

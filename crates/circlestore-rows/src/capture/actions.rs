@@ -177,13 +177,6 @@ impl DeleteActions {
         history.changed_by_action && !history.deleted_by_app
     }
 
-    /// The row is gone. If the app has deleted it and no row can reference it, its history explains nothing.
-    pub(super) fn forget_if_plain(&mut self, catalog: &Catalog, table: TableId, key: &Key) {
-        if catalog.referenced_keys(table).is_empty() && self.history(key).deleted_by_app {
-            self.histories.remove(key);
-        }
-    }
-
     /// The row with this key is being inserted, or is being updated and had the key `was`. `rows` reads an
     /// updated row's references, before and after.
     pub(super) fn note_write(
@@ -387,12 +380,7 @@ impl DeleteActions {
         // Deletes come first, and a parent's before its children's. So in a cycle of references, the
         // row at which the cascade entered is not explained by the others, and is sent.
         let turn = |history: RowHistory, stays: bool| (stays, history.last_changed_at);
-        let matters = |(history, edit): &(RowHistory, &mut RowEdit)| {
-            let is_referenced = !catalog.referenced_keys(edit.table).is_empty();
-            edit.new.is_some() || history.changed_by_action || is_referenced
-        };
-        let ordered = edits.iter_mut().map(|it| (history(it), it));
-        let mut ordered: Vec<_> = ordered.filter(matters).collect();
+        let mut ordered: Vec<_> = edits.iter_mut().map(|it| (history(it), it)).collect();
         ordered.sort_by_key(|(history, edit)| turn(*history, edit.new.is_some()));
         cascaded.sort_by_cached_key(|key| self.history(key).last_changed_at);
         let (mut ordered, mut sent) = (ordered.into_iter().peekable(), Vec::new());

@@ -94,7 +94,7 @@ impl<'a> RestorePlanner<'a> {
         restoration.bring_back_parents(position, &audiences)?;
         let (kept, assumptions) = restoration.finish()?;
         let recorded = Recorded::rows_at(tables, Audience::Store, position)?;
-        let (kept, deferred) = recorded.make_fit(tables, kept);
+        let (kept, deferred) = recorded.make_fit(tables, kept)?;
 
         let present = |table, row: &Row| tables.row(&self.tables.catalog().schema()[table], row);
         let (mut inserts, mut fills) = (Vec::new(), Vec::new());

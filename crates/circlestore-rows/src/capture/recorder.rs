@@ -311,7 +311,7 @@ pub(super) fn take_edits(
     local_tables: &LocalTables,
 ) -> Result<Captured> {
     let recording = sandbox.state().recording.take();
-    let mut recording = recording
+    let recording = recording
         .filter(|_| state::in_transaction(tables.connection()))
         .ok_or(Error::RolledBack)?;
     let (schema, restarts) = (&tables.catalog().schema(), recording.restarts());
@@ -378,9 +378,6 @@ pub(super) fn take_edits(
         }
         if edit.old != edit.new {
             strict |= key_updates::check_edit(catalog, &edit, last_departures.get(key).copied())?;
-        }
-        if edit.new.is_none() {
-            recording.actions.forget_if_plain(catalog, edit.table, key);
         }
         edits.push(edit);
     }

@@ -107,17 +107,26 @@ impl Recorded {
         bytes_of(edit) + BESIDE_A_ROW
     }
 
-    /// Takes values out of those inserts that have to be spelled out, until each fits in a write.
+    /// Takes values out of those inserts that have to be spelled out, until each fits in a write. A row that is
+    /// there already cannot be named, and may still lack such values.
     pub(super) fn make_fit(
         &self,
         tables: Tables<'_>,
         inserts: Vec<RowEdit>,
-    ) -> (Vec<RowEdit>, Vec<Deferred>) {
-        let (mut named, others): (Vec<_>, _) =
-            inserts.into_iter().partition(|it| self.has(tables, it));
+    ) -> Result<(Vec<RowEdit>, Vec<Deferred>)> {
+        let (mut named, mut others) = (Vec::new(), Vec::new());
+        for edit in inserts {
+            let table = &tables.catalog().schema()[edit.table];
+            match &edit.new {
+                Some(row) if self.has(tables, &edit) && tables.row(table, row)?.is_none() => {
+                    named.push(edit)
+                }
+                _ => others.push(edit),
+            }
+        }
         let (others, deferred) = make_fit(tables.catalog(), others);
         named.extend(others);
-        (named, deferred)
+        Ok((named, deferred))
     }
 
     /// Has the draft's part for the audience name what it can, if all that it does is to bring rows back.
@@ -240,7 +249,7 @@ impl<'a> UndoPlanner<'a> {
             }
         }
         null_missing_parents(self.tables, &mut inserts, &mut assumptions)?;
-        let (inserts, deferred) = recorded.make_fit(self.tables, inserts);
+        let (inserts, deferred) = recorded.make_fit(self.tables, inserts)?;
         Ok(steps_to_insert(
             catalog,
             inserts,
