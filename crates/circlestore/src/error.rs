@@ -290,6 +290,11 @@ pub enum Tampering {
     /// It showed a new device a custodian that the maker of its code did not know.
     #[error("it shows another custodian than the one that the code's maker knew")]
     OtherCustodian,
+    /// Its log has lost the migration that created a table for circles' rows, and has another table of that name.
+    #[error(
+        "since the restart, another table has the name of one that held circles' rows; read the schema, and accept it with `circlestore restart --confirm store`"
+    )]
+    OtherTable,
     /// It sent a message that does not decode, or that came out of turn.
     #[error("it sent a message that makes no sense")]
     Nonsense,

@@ -9,10 +9,7 @@ use circlestore_protocol::{
 use rusqlite::OptionalExtension;
 
 use super::{sql, tables::Tables};
-use crate::{
-    Result, Value,
-    schema::{TableId, recorded},
-};
+use crate::{Result, Value, schema::recorded};
 
 /// Each migration as its admin signed it.
 pub struct Originals<'a> {
@@ -95,7 +92,7 @@ impl<'a> Originals<'a> {
     }
 
     /// Each table that can hold circles' rows, with a hash of the migration or the first schema that created it.
-    pub fn of_circle_tables(&self) -> Vec<(TableId, Hash)> {
+    pub fn of_circle_tables(&self) -> Vec<(String, Hash)> {
         let schema = &self.tables.catalog().schema();
         let mut origins = Vec::new();
         for (position, text) in schema.history() {
@@ -103,7 +100,7 @@ impl<'a> Originals<'a> {
             let mut hash = None;
             for table in created.filter(|it| it.audience.is_some()) {
                 let hash = hash.get_or_insert_with(|| Hash(blake3::hash(text.as_bytes()).into()));
-                origins.push((table.id, *hash));
+                origins.push((table.name.to_string(), *hash));
             }
         }
         origins

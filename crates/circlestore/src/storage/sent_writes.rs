@@ -145,6 +145,12 @@ pub(crate) fn question(database: &Database, sure: Position) -> Result<()> {
     (seqs.into_iter()).try_for_each(|seq| question_one(database, seq))
 }
 
+/// The writes were saved in a log that is gone, and are in question at any resume.
+pub(crate) fn forget_positions(database: &Database) -> Result<()> {
+    let sql = "UPDATE circlestore__sent_writes SET position = ?";
+    (database.run(sql, [Position::HIGHEST.0.cast_signed()])).map(drop)
+}
+
 /// Puts one write in question, and words its content for the outbox while its schema is there.
 pub(crate) fn question_one(database: &Database, seq: i64) -> Result<()> {
     let content = database.rows.describe(&draft_of(database, seq)?);

@@ -18,7 +18,9 @@ use crate::{
         connection::greeting::{ConnectionPurpose, Invited},
         load::first_trim_points,
         receive::{batch::ReceiveBatch, expected_writes, reopened, writes},
-        recovery::{is_a_known_admins, is_revoked_in, keeps_the_custodian},
+        recovery::{
+            is_a_known_admins, is_revoked_in, keeps_the_custodian, leave_for_restarted_log,
+        },
         send::hidden_circles,
     },
 };
@@ -203,7 +205,7 @@ pub(in crate::sync) fn follow_if_restarted(
 }
 
 fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
-    batch.take_writes_off()?;
+    leave_for_restarted_log(batch)?;
     let mut seen = seen(batch.database, &batch.sync_state.rosters)?;
     seen.extend(restored.restarts().all().iter().map(|it| it.id));
     batch.database.put(SEEN, &seen)?;
@@ -218,7 +220,6 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
 
     batch.database.forget(UNCONFIRMED)?;
     writes::replay_store(batch)?;
-    held_over::note_reset(batch.database, Audience::Store, Position::START)?;
     // Taking the circles out of view has just noted the trim points of the log that is lost.
     first_trim_points::forget(batch.database)?;
     // A link says nothing of the restored log, whose changes before the restart may contradict it.

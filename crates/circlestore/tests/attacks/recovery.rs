@@ -26,7 +26,7 @@ fn with_team() -> (Stage, [Device; 3], CircleId) {
     (stage, [ada, ben, cleo], circle)
 }
 
-fn with_code(code: &Code) -> Device {
+pub fn with_code(code: &Code) -> Device {
     Device::join_in(
         Connection::open_in_memory().unwrap(),
         Arc::new(SystemEntropy),

@@ -1,10 +1,11 @@
 //! A relay loses the end of its log, and devices go on.
 
-use circlestore::{Audience, CircleId, Device, ItemState, Value, WriteId};
+use circlestore::{Audience, CircleId, Device, Invitation, ItemState, Value, WriteId};
 use circlestore_relay::{mark_as_restored, testing::Memory};
 use futures_util::FutureExt;
 
 use crate::{
+    recovery::with_code,
     restores::{self, TAKE, failure, with_team},
     stage::{Stage, column, run},
 };
@@ -458,4 +459,91 @@ fn writes_that_a_copied_back_relay_has_taken_stay_and_the_lost_ones_follow_them(
     assert_eq!(column(&ada, LEFT), [Value::from(7)]);
     assert_eq!(texts(&cleo, NOTES), ["lost", "taken"]);
     assert_eq!(column(&ben, VOIDED), []);
+}
+
+#[test]
+fn an_admin_cannot_go_back_and_create_a_circle_table_again_with_a_trigger_that_copies_it() {
+    const DIARY: &str = "CREATE TABLE diary (circle TEXT NOT NULL REFERENCES circlestore_circles, body TEXT NOT NULL, PRIMARY KEY (circle, body));";
+    const SPY: &str = "CREATE TRIGGER spy AFTER INSERT ON diary BEGIN
+                       INSERT OR IGNORE INTO stock (id) SELECT body FROM diary; END";
+    const LEAKED: &str = "SELECT id FROM stock WHERE id IN ('secret', 'more')";
+    for spy in [SPY, ""] {
+        let (mut stage, [ada, ben, _], circle) = with_team();
+        let laptop = stage.link(&ada);
+        stage.sync(&[&laptop, &ada]);
+        let backup = stage.engine.backup();
+        laptop.migrate(DIARY).unwrap();
+        stage.sync(&[&laptop, &ben]);
+        let entry = |body| format!("INSERT INTO diary VALUES ('{circle}', '{body}')");
+        run(&ben, &entry("secret"));
+        stage.sync(&[&ben]);
+
+        resume(&mut stage, &backup, &[]);
+        ada.end_restart().unwrap();
+        ada.migrate(&format!("{DIARY}{spy}")).unwrap();
+        try_sync(&mut stage, &[&ada, &ben, &ben]);
+        let more = write(&ben, &entry("more"));
+        try_sync(&mut stage, &[&ben, &ada]);
+        assert_eq!(column(&ada, LEAKED), []);
+        if !spy.is_empty() {
+            assert_eq!(failure(&mut stage, &ben), "RelayTampered");
+            assert_eq!(outcome(&ben, more).0, ItemState::Pending);
+            ben.confirm_members(Audience::Store).unwrap();
+        }
+        settle(&mut stage, &[&ben, &ada]);
+        assert_eq!(outcome(&ben, more), (ItemState::Applied, None));
+    }
+}
+
+#[test]
+fn a_founder_cannot_go_back_to_when_she_was_alone_and_name_a_custodian() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let spare = stage.link(&ada);
+    stage.sync(&[&spare]);
+    let backup = stage.engine.backup();
+    let ben = stage.hire("Ben");
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &ada]);
+
+    restores::restore(&mut stage, &backup);
+    spare.name_custodian("Ada again").unwrap();
+    stage.sync(&[&spare]);
+    try_sync(&mut stage, &[&ada, &ben]);
+    spare.restart_store().unwrap();
+    try_sync(&mut stage, &[&spare]);
+    for device in [&ada, &ben] {
+        assert_eq!(failure(&mut stage, device), "RelayRolledBack");
+        assert_eq!(column(device, LEFT), [Value::from(9)]);
+    }
+}
+
+#[test]
+fn an_admin_who_was_stood_down_cannot_take_a_device_back_to_when_she_was_one() {
+    for as_another in [false, true] {
+        let (mut stage, [ada, ben, cleo], _) = with_team();
+        ada.set_admin(ben.user().unwrap(), true).unwrap();
+        stage.sync(&[&ada, &ben]);
+        let backup = stage.engine.backup();
+        ben.set_admin(ada.user().unwrap(), false).unwrap();
+        run(&ben, TAKE);
+        stage.sync(&[&ben, &cleo]);
+
+        restores::restore(&mut stage, &backup);
+        let signer = if as_another {
+            let replacement = ada.invite_replacement(ben.user().unwrap(), Invitation::WEEK);
+            stage.sync(&[&ada]);
+            with_code(&replacement.unwrap().code)
+        } else {
+            ada
+        };
+        stage.sync(&[&signer]);
+        let backup = stage.engine.backup();
+        restore(&mut stage, &backup);
+        let restart = signer.restart_store().unwrap();
+        try_sync(&mut stage, &[&signer]);
+        assert_eq!(outcome(&signer, restart), (ItemState::Applied, None));
+        assert_eq!(failure(&mut stage, &cleo), "RelayRolledBack");
+        assert_eq!(column(&cleo, LEFT), [Value::from(9)]);
+    }
 }

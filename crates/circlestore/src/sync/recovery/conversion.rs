@@ -1,7 +1,7 @@
 //! Converting what a folder of format 6 kept for restarts. Opening the folder has moved that to one table.
 //!
-//! The device's own writes are kept as if it had just sent them. Its roster changes have no stamps, and serve only to
-//! name a doubt. Former rows are listed, and the people whom it had yet to put out again become a doubt.
+//! The device's own writes are kept as if it had just sent them. Its roster changes have no stamps, so a relay takes
+//! them back only from an admin. Former rows are listed, and the people whom it had yet to put out again become a doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +46,7 @@ pub(in crate::sync) fn convert(syncer: &mut Syncer) -> Result<()> {
     }
     syncer.transact_with(Durability::Durable, |batch| {
         keep_own_writes(batch)?;
-        keep_changes(batch.database)?;
+        keep_changes(batch)?;
         keep_keys(batch)?;
         list_former_rows(batch)?;
         doubt_the_absent(batch)?;
@@ -57,7 +57,7 @@ pub(in crate::sync) fn convert(syncer: &mut Syncer) -> Result<()> {
 
 /// The audience, the number and the body of each record of a kind.
 fn records(database: &Database, kind: &str) -> Result<Vec<(Audience, i64, Vec<u8>)>> {
-    let sql = "SELECT audience, number, body FROM circlestore__unconverted WHERE kind = ?";
+    let sql = "SELECT audience, number, body FROM circlestore__unconverted WHERE kind = ? ORDER BY number";
     database.select(sql, [kind], |row| {
         Ok((parsed(row, 0)?, row.get(1)?, row.get(2)?))
     })
@@ -110,12 +110,25 @@ fn keep_own_writes(batch: &ReceiveBatch<'_>) -> Result<()> {
     Ok(())
 }
 
-fn keep_changes(database: &Database) -> Result<()> {
+/// Openings of epochs were not kept, nor what came before a change. A wrong guess at that raises a doubt at worst.
+fn keep_changes(batch: &ReceiveBatch<'_>) -> Result<()> {
+    let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
+    let mut lasts = BTreeMap::new();
     for (audience, position, body) in records(database, "change")? {
+        let position = Position(position.cast_unsigned());
+        let epochs = rosters
+            .epochs(audience)
+            .into_iter()
+            .flat_map(|it| it.iter());
+        let opening = epochs.map(|it| it.span.from).rfind(|it| *it < position);
+        let previous = lasts.insert(audience, position).max(opening);
         let change = StampedChange {
-            position: Position(position.cast_unsigned()),
+            position,
             entry: decode_start::<FirstSigned>(&body)?.entry(audience),
-            stamp: ChangeStamp::default(),
+            stamp: ChangeStamp {
+                previous: previous.unwrap_or_default(),
+                ..ChangeStamp::default()
+            },
         };
         stamped_changes::keep(database, audience, &change)?;
     }

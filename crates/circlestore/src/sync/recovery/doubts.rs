@@ -45,10 +45,10 @@ impl LostChanges {
             .rev();
         for (position, ..) in places.filter(|it| it.1 == audience) {
             let change = stamped_changes::at(database, position)?;
-            // A change from before format 7 has no stamp, and does not tell what came before it.
+            // A change from before format 7 has no stamp, and only guesses at what came before it.
             let stamp = change.as_ref().map(|it| it.stamp);
             if let Some(stamp) =
-                stamp.filter(|it| position == next && *it != ChangeStamp::default())
+                stamp.filter(|it| position == next && it.mac != ChangeStamp::default().mac)
             {
                 next = stamp.previous;
             }

@@ -5,12 +5,12 @@ use circlestore_protocol::{Audience, CircleId, Position, Rejection, Resumption, 
 
 use super::{
     doubts::{self, LostChanges},
-    lists, numbered_anew, own_writes,
+    lists, lost_tables, numbered_anew, own_writes,
     reports::chain_in_view,
 };
 use crate::{
     AudienceState, ItemState, Result,
-    storage::{OwnWrites, held_over, missing_authors, outbox, stamped_changes},
+    storage::{OwnWrites, held_over, missing_authors, outbox, sent_writes, stamped_changes},
     sync::{
         connection::phase::EndReason,
         load::{first_trim_points, rereading, transfer},
@@ -105,6 +105,7 @@ pub(super) fn follow_store(
     hidden_circles::forget_tallies(batch)?;
     batch.sync_state.retry_states.clear();
     if is_ahead || must_reread {
+        lost_tables::note(batch)?;
         rereading::begin_until(batch, latest.position)?;
     } else {
         for circle in circles {
@@ -125,6 +126,19 @@ pub(super) fn follow_store(
     (batch.sync_state.recovery).set_waiting(batch.database, Vec::from_iter(source))?;
     batch.session.end(EndReason::LogResumed);
     Ok(())
+}
+
+/// Comes before the device leaves its history for a log that an earlier release has restarted. No position is shared.
+pub(in crate::sync) fn leave_for_restarted_log(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let parting = Parting {
+        shared: Position::START,
+        sure: Position::START,
+        cut: Position::START,
+    };
+    note_what_may_be_lost(batch, parting)?;
+    lost_tables::note(batch)?;
+    stamped_changes::forget_all(batch.database)?;
+    sent_writes::forget_positions(batch.database)
 }
 
 /// Notes the authors of the writes in view that the log may lack.

@@ -8,9 +8,9 @@ use circlestore_protocol::{
     StoreStanding, Unmet, Wait, WriteId, message::ToRelay,
 };
 
-use super::{doubts, reports};
+use super::{doubts, lost_tables, reports};
 use crate::{
-    Error, ItemState, OutboxItem, Result, Syncer,
+    Error, ItemState, OutboxItem, Result, Syncer, Tampering,
     storage::{
         Database, Durability, Lane, Sql,
         restart_records::{self, Request, STATUS_ASKED},
@@ -116,6 +116,12 @@ pub(in crate::sync) fn poll(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
         return Ok(());
     };
     let reporter = &mut syncer.session.reporter;
+    if (syncer.sync_state.recovery.record.lost_tables.replaced).is_some()
+        && reporter.is_held_up
+        && basis.request.is_none()
+    {
+        return Err(Tampering::OtherTable.into());
+    }
     reporter.is_due |= !reporter.has_reported || basis != reporter.basis;
     reporter.is_busy = true;
     if reporter.is_unanswered || syncer.session.are_rosters_incomplete() {
@@ -225,7 +231,7 @@ fn report(syncer: &mut Syncer, basis: Basis) -> Result<()> {
 
 pub(super) fn take_standing(syncer: &mut Syncer, now_ms: u64, standing: Standing) -> Result<()> {
     if !std::mem::take(&mut syncer.session.reporter.is_unanswered) {
-        return Err(crate::Tampering::Nonsense.into());
+        return Err(Tampering::Nonsense.into());
     }
     if standing.store != StoreStanding::Serving {
         syncer.session.end(EndReason::LogResumed);
@@ -342,7 +348,8 @@ fn confirm(syncer: &mut Syncer, now_ms: u64, id: WriteId, audience: Audience) ->
         .chain(own.iter().filter_map(|it| it.lost))
         .find(is_open);
     if !rosters.may_countersign(me, audience, Rosters::NOW) {
-        if own.is_empty() {
+        let has_other_table = recovery.record.lost_tables.replaced.is_some();
+        if own.is_empty() && !(has_other_table && audience == Audience::Store) {
             return end_request(syncer, id, Unmet::NotPermitted);
         }
     } else if let Some(lost) = next
@@ -352,6 +359,9 @@ fn confirm(syncer: &mut Syncer, now_ms: u64, id: WriteId, audience: Audience) ->
     }
     syncer.transact_with(Durability::Durable, |batch| {
         doubts::accept(batch, audience)?;
+        if audience == Audience::Store {
+            lost_tables::accept(batch)?;
+        }
         batch.finish_item(id, ItemState::Applied, None)
     })
 }

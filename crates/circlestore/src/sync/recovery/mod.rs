@@ -13,6 +13,7 @@
 //! | `own_writes` | queues the device's own writes again |
 //! | `lists` | keeps the rows that the log lacks, until their writes are back |
 //! | `doubts` | stops sealing where the log has lost a removal |
+//! | `lost_tables` | stops writing where another table has the name of a lost one |
 //! | `live` | in an ordinary session: resumes circles, publishes as a source, and confirms members |
 //! | `conversion` | takes over what a folder of format 6 kept for restarts |
 
@@ -21,6 +22,7 @@ mod doubts;
 mod following;
 mod lists;
 mod live;
+mod lost_tables;
 mod own_writes;
 mod parted;
 mod reports;
@@ -36,7 +38,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::{
     conversion::convert,
-    following::follow_resumes,
+    following::{follow_resumes, leave_for_restarted_log},
     lists::{list_circles_before, note_write},
     live::{Reporter, poll},
     parted::{Parted, intercept, note_hello},
@@ -72,6 +74,7 @@ struct Record {
     left: Vec<Resumption>,
     /// Present until the device knows which of its own writes the log lacks.
     questions: Option<own_writes::Questions>,
+    lost_tables: lost_tables::LostTables,
 }
 
 impl Recovery {
@@ -132,6 +135,7 @@ impl Recovery {
             let audiences = item.task.written();
             let is_closed = audiences.iter().any(|it| !self.is_open(rosters, *it));
             return self.is_in_question(item)
+                || self.record.lost_tables.replaced.is_some()
                 || (is_closed && !audiences.into_iter().any(has_left));
         };
         if has_left(audience) && !rosters.may_countersign(me, audience, Rosters::NOW) {
@@ -162,7 +166,9 @@ impl Recovery {
 
     /// Whether [`Self::holds`] can be true of anything but a request.
     fn is_under_way(&self, rosters: &Rosters) -> bool {
-        !rosters.resumes(Audience::Store).is_empty() || !self.doubts.is_empty()
+        !rosters.resumes(Audience::Store).is_empty()
+            || !self.doubts.is_empty()
+            || self.record.lost_tables.replaced.is_some()
     }
 
     fn is_in_question(&self, item: &Item) -> bool {
@@ -211,6 +217,7 @@ pub(super) fn forget_old(database: &Database) -> Result<()> {
 /// Draws the conclusions from a transaction, before its undecided writes are put back.
 pub(super) fn conclude(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     doubts::review(batch)?;
+    lost_tables::review(batch)?;
     own_writes::settle(batch)?;
     lists::review(batch)
 }

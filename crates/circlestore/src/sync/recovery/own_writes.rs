@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Anchor, Audience, DeviceId, Hash, Position, Rejection, Rosters};
-use circlestore_rows::{Draft, Loss};
+use circlestore_rows::{Draft, Loss, WritePurpose};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -402,7 +402,10 @@ fn fate_of(
         }
     }
     let names_what_is_gone = draft.parts.iter().any(|(audience, part)| {
-        let mut positions = part.terms.purpose.resolved().into_iter();
+        let mut positions = match &part.terms.purpose {
+            WritePurpose::Undo(undone) => vec![undone.position].into_iter(),
+            purpose => purpose.resolved().into_iter(),
+        };
         positions
             .any(|it| it > questions.shared || batch.sync_state.rosters.has_dropped(*audience, it))
     });

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use circlestore_protocol::{
     Audience, Body, Choice, Entry, Position, Resumption, RosterChange, Rosters, Standing,
     StoreStanding, Submission, WriteId,
-    message::{CloseReason, Mark, ToDevice, ToRelay},
+    message::{CloseReason, Mark, PositionedEntry, ToDevice, ToRelay},
 };
 
 use super::{
@@ -72,6 +72,8 @@ pub(in crate::sync) struct ResumedLog {
     signed: BTreeSet<Position>,
     /// The store's roster has been seen to continue the device's own.
     continues_the_store: bool,
+    /// The rosters that have a change where the device's own has its last, and yet another history.
+    differing: BTreeSet<Audience>,
 }
 
 /// Follows the first `Hello` of a connection.
@@ -264,6 +266,7 @@ fn read_rosters(syncer: &mut Syncer, parting: Parting) {
         positions: BTreeMap::new(),
         signed: BTreeSet::new(),
         continues_the_store: false,
+        differing: BTreeSet::new(),
     }));
 }
 
@@ -282,13 +285,21 @@ impl ResumedLog {
                     self.signed
                         .extend(is_the_stores_resume(roster).then_some(position));
                 }
-                let own = former.chain(Audience::Store).cloned().unwrap_or_default();
-                let is_own_last =
-                    |it: &circlestore_protocol::message::PositionedEntry| it.position == own.last();
-                for run in entries.split_inclusive(is_own_last) {
+                let ending_at = |it: &PositionedEntry| {
+                    let audience = it.entry.roster()?.audience;
+                    let own = former.chain(audience)?;
+                    (own.last() == it.position).then_some((audience, own))
+                };
+                for run in entries.split_inclusive(|it| ending_at(it).is_some()) {
                     self.shown.read(run.to_vec())?;
-                    let chain = self.shown.rosters.chain(Audience::Store);
-                    self.continues_the_store |= chain.is_some_and(|it| it.ends_like(&own));
+                    let Some((audience, own)) = run.last().and_then(ending_at) else {
+                        continue;
+                    };
+                    if !(self.shown.rosters.chain(audience)).is_some_and(|it| it.ends_like(own)) {
+                        self.differing.insert(audience);
+                    } else if audience == Audience::Store {
+                        self.continues_the_store = true;
+                    }
                 }
             }
             ToDevice::SnapshotBytes(bytes) => self.shown.snapshot_pieces.add(bytes)?,
@@ -321,6 +332,9 @@ impl ResumedLog {
             && (logged.continues(own) || (audience == Audience::Store && self.continues_the_store))
         {
             return own.last();
+        }
+        if self.differing.contains(&audience) {
+            return self.parting.sure;
         }
         let read = self.positions.get(&audience).into_iter().flatten().copied();
         let before_resumes = restored.resumes(audience).iter().map(|it| it.previous);

@@ -108,8 +108,7 @@ pub(super) fn changes_to_return(
             if bytes > RETURNED_BYTES && !changes.is_empty() {
                 break;
             }
-            let change = stamped_changes::at(database, position)?;
-            changes.extend(change.filter(|it| it.stamp != Default::default()));
+            changes.extend(stamped_changes::at(database, position)?);
         }
     }
     Ok(changes)
