@@ -33,6 +33,7 @@ mod monitoring;
 mod outbox;
 mod restoring;
 mod resuming;
+mod resuming_devices;
 mod rust_guides;
 mod searches;
 mod sharing;

@@ -145,6 +145,24 @@ pub(crate) fn question(database: &Database, sure: Position) -> Result<()> {
     (seqs.into_iter()).try_for_each(|seq| question_one(database, seq))
 }
 
+/// Puts the writes in question that had a part in a circle between two positions. Returns whether there were any.
+pub(crate) fn question_in(
+    database: &Database,
+    audience: Audience,
+    (after, before): (Position, Position),
+) -> Result<bool> {
+    let sql = "SELECT seq FROM circlestore__sent_writes
+               WHERE position > ? AND position < ? AND instr(audiences, ?) AND NOT in_question";
+    let span = (
+        after.0.cast_signed(),
+        before.0.cast_signed(),
+        audience.to_string(),
+    );
+    let seqs = database.select(sql, span, |row| row.get(0))?;
+    (seqs.iter()).try_for_each(|seq| question_one(database, *seq))?;
+    Ok(!seqs.is_empty())
+}
+
 /// The writes were saved in a log that is gone, and are in question at any resume.
 pub(crate) fn forget_positions(database: &Database) -> Result<()> {
     let sql = "UPDATE circlestore__sent_writes SET position = ?";
@@ -251,7 +269,8 @@ pub(crate) fn queue_again(
             columns = [encode(&draft.inserted), footprint, undo, draft.encode()];
         }
         let [inserted, footprint, undo, draft] = columns;
-        let sql = "INSERT INTO circlestore__queue (seq, id, write_sequence, kind, saved, may_be_signed, over_budget,
+        // After a second loss it may still be queued from the first, with fewer parts.
+        let sql = "REPLACE INTO circlestore__queue (seq, id, write_sequence, kind, saved, may_be_signed, over_budget,
                      made_at, losses_seen, task, showing, inserted, footprint, undo, draft, content)
                    SELECT seq, id, write_sequence, ?2, zeroblob(9), TRUE, FALSE,
                      min(made_at, ?3), losses_seen, ?4, ?5, ?6, ?7, ?8, ?9, content

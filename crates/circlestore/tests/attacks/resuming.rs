@@ -483,10 +483,10 @@ fn an_admin_cannot_go_back_and_create_a_circle_table_again_with_a_trigger_that_c
         ada.migrate(&format!("{DIARY}{spy}")).unwrap();
         try_sync(&mut stage, &[&ada, &ben, &ben]);
         let more = write(&ben, &entry("more"));
-        try_sync(&mut stage, &[&ben, &ada]);
-        assert_eq!(column(&ada, LEAKED), []);
         if !spy.is_empty() {
             assert_eq!(failure(&mut stage, &ben), "RelayTampered");
+            stage.sync(&[&ada]);
+            assert_eq!(column(&ada, LEAKED), []);
             assert_eq!(outcome(&ben, more).0, ItemState::Pending);
             ben.confirm_members(Audience::Store).unwrap();
         }
@@ -497,8 +497,9 @@ fn an_admin_cannot_go_back_and_create_a_circle_table_again_with_a_trigger_that_c
 
 #[test]
 fn a_founder_cannot_go_back_to_when_she_was_alone_and_name_a_custodian() {
-    let mut stage = Stage::new();
+    let mut stage = Stage::with_schema("CREATE TABLE stock (id TEXT PRIMARY KEY, count INTEGER)");
     let ada = stage.ada.clone();
+    run(&ada, "INSERT INTO stock VALUES ('gloves', 10)");
     let spare = stage.link(&ada);
     stage.sync(&[&spare]);
     let backup = stage.engine.backup();

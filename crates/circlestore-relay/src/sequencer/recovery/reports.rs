@@ -34,6 +34,8 @@ pub(super) struct Followed {
 pub(super) struct AudienceClaim {
     pub followed: Followed,
     pub roster_last: Position,
+    /// For the store: each of the device's rosters whose last change is beyond the log's end.
+    pub later_rosters: Vec<(Audience, Position)>,
     pub copy: Option<CopyReport>,
     pub at: Duration,
 }
@@ -172,6 +174,9 @@ impl Reports {
         now: Duration,
     ) {
         let (rosters, mut unknown) = (state.rosters(), 0);
+        let audiences = Vec::from_iter(audiences);
+        let lasts = audiences.iter().map(|it| (it.audience, it.roster_last));
+        let mut later = Vec::from_iter(lasts.filter(|(_, last)| *last > state.tip().position));
         for mut report in audiences {
             let is_known = rosters
                 .access(device, report.audience, Rosters::NOW)
@@ -192,6 +197,10 @@ impl Reports {
             let claim = AudienceClaim {
                 followed: followed.clone(),
                 roster_last: report.roster_last,
+                later_rosters: match report.audience {
+                    Audience::Store => std::mem::take(&mut later),
+                    Audience::Circle(_) => Vec::new(),
+                },
                 copy: report.copy,
                 at: now,
             };

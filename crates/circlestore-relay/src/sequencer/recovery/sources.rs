@@ -67,6 +67,9 @@ impl<'a> Candidates<'a> {
                 && Some(claim.roster_last) <= roster_last
                 && (claim.roster_last > state.tip().position
                     || state.history().has_change(audience, claim.roster_last));
+            // A device that is ahead in any roster reads the whole store again, and has nothing to publish.
+            let has_the_others = (claim.later_rosters.iter())
+                .all(|(of, last)| rosters.chain(*of).is_some_and(|it| it.last() >= *last));
             let (Some(copy), Ok(user)) = (&claim.copy, rosters.store().acting_user(device, NOW))
             else {
                 continue;
@@ -77,6 +80,7 @@ impl<'a> Candidates<'a> {
             if copy.last <= own.cut {
                 level_or_behind.push(device);
             } else if has_its_roster
+                && has_the_others
                 && copy.head.length > own.head.length
                 && (audience == Audience::Store || is_kept(Audience::Store, copy.needs))
             {

@@ -198,6 +198,7 @@ fn follow_circle(
     let (audience, rosters) = (circle.into(), &batch.sync_state.rosters);
     let chain = chain_in_view(batch.database, batch.sync_state, audience);
     let is_ahead = chain.is_some_and(|it| rosters.has_dropped(audience, it.last()));
+    let is_loading = chain.is_none();
     let is_level = chain.is_some_and(|it| it.head() == latest.resume.head);
     let followed = batch.sync_state.recovery.record.followed;
     let resumes = rosters.resumes(audience);
@@ -208,8 +209,12 @@ fn follow_circle(
         batch.take_writes_off()?;
         lists::note_authors(batch, audience, (cut, Position::HIGHEST))?;
     }
-    if is_ahead || (has_gap && !is_level) {
+    own_writes::question_in_circle(batch, audience, (cut, latest.position))?;
+    let must_reload = is_ahead || (has_gap && !is_level);
+    if must_reload || is_loading {
         forget_own_count(batch, audience)?;
+    }
+    if must_reload {
         circles::reload(batch, circle, None)?;
         first_trim_points::forget_circle(batch.database, circle)?;
         hidden_circles::forget_tally(batch, circle)?;

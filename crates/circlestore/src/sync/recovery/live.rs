@@ -171,7 +171,7 @@ fn look(syncer: &mut Syncer) -> Result<Option<Basis>> {
             )
         });
         let basis = Basis {
-            request: next_request(database)?,
+            request: next_request(database, rosters)?,
             doubts: doubts::to_show(recovery, rosters).len(),
             lasts: lasts.collect(),
         };
@@ -197,8 +197,9 @@ fn waiting_audiences(sync_state: &SyncState) -> impl Iterator<Item = Audience> {
     awaiting.chain(recovery.waiting.iter().map(|(audience, _)| *audience))
 }
 
-/// A confirmation waits for the removals that were asked for before it.
-fn next_request(database: &Database) -> Result<Option<(WriteId, Request)>> {
+/// A confirmation waits for the removals that were asked for before it. A circle's resume can wait for any of the
+/// other requests, so those go first.
+fn next_request(database: &Database, rosters: &Rosters) -> Result<Option<(WriteId, Request)>> {
     let is_ready = |(id, request): &(WriteId, Request)| {
         let mut earlier = database
             .outbox()
@@ -208,7 +209,13 @@ fn next_request(database: &Database) -> Result<Option<(WriteId, Request)>> {
         !matches!(request, Request::Confirm(_))
             || earlier.all(|it| it.task.shuts_out_of().is_none())
     };
-    Ok(requests(database)?.into_iter().find(is_ready))
+    let rank = |(_, request): &(WriteId, Request)| match *request {
+        Request::Resume(Choice::Store { .. }) => 0,
+        Request::Confirm(audience) if !rosters.awaits_resume(audience) => 1,
+        Request::Resume(_) => 2,
+        Request::Confirm(_) => 3,
+    };
+    Ok((requests(database)?.into_iter().filter(is_ready)).min_by_key(rank))
 }
 
 fn report(syncer: &mut Syncer, basis: Basis) -> Result<()> {

@@ -74,6 +74,8 @@ struct Record {
     left: Vec<Resumption>,
     /// Present until the device knows which of its own writes the log lacks.
     questions: Option<own_writes::Questions>,
+    /// Those that were answered last. They say which migrations some writes need, which a later loss can take again.
+    answered: Option<own_writes::Questions>,
     lost_tables: lost_tables::LostTables,
 }
 
@@ -102,10 +104,15 @@ impl Recovery {
     ) -> bool {
         let is_step = matches!(kind, WriteKind::Pin | WriteKind::Manifest(_));
         let is_a_readers = matches!(kind, WriteKind::Vouch(_) | WriteKind::AskFullCheckpoint);
-        let is_source = self.waiting.contains(&(audience, Wait::Checkpoint(me)));
+        let is_source = self.is_source(me, audience);
         !rosters.awaits_resume(audience)
             && !self.is_in_doubt(audience)
             && (is_a_readers || (is_step && is_source) || !self.waits(audience))
+    }
+
+    /// Whether a relay has said that an audience waits for this device's checkpoint.
+    pub fn is_source(&self, me: DeviceId, audience: Audience) -> bool {
+        self.waiting.contains(&(audience, Wait::Checkpoint(me)))
     }
 
     /// Whether a roster change that is in no outbox must be left unsent.
@@ -233,7 +240,7 @@ pub(super) fn forget_everything(batch: &mut ReceiveBatch<'_>) -> Result<()> {
 
 /// The stamp that a device's entries follow once the store has resumed. It is past all that the device can have
 /// signed, and the same for every copy of the device.
-pub(super) fn numbered_anew(last: Stamp) -> Stamp {
+fn numbered_anew(last: Stamp) -> Stamp {
     Stamp {
         number: (last.number | u64::from(u32::MAX)).saturating_add(1),
         id: WriteId::default(),

@@ -33,8 +33,8 @@ pub(super) struct Questions {
     through: Option<i64>,
     /// The items up to this one may go out.
     settled: i64,
-    /// For each item that was made under a lost migration, the schema's head then.
-    schemas: BTreeMap<i64, Hash>,
+    /// Each item that was made under a lost migration, with the schema's head then.
+    schemas: BTreeSet<(i64, Hash)>,
     /// The same for all items after this one, up to `through`.
     later_schema: Option<(i64, Hash)>,
 }
@@ -44,12 +44,26 @@ impl Questions {
         item.seq > self.settled
     }
 
-    fn schema_of(&self, seq: i64) -> Option<Hash> {
-        let later = self.later_schema.filter(|(after, _)| seq > *after);
-        self.schemas
-            .get(&seq)
-            .copied()
-            .or(later.map(|(_, head)| head))
+    /// Goes back to the first item. The items that have been made on the resumed rows keep their schema.
+    fn reopened(mut self) -> Self {
+        if let Some(through) = self.through.take()
+            && let Some((after, head)) = self.later_schema.take()
+        {
+            for seq in after + 1..=through {
+                self.schemas.insert((seq, head));
+            }
+        }
+        self.settled = 0;
+        self
+    }
+
+    fn schemas_of(&self, seq: i64) -> Vec<Hash> {
+        let own = self
+            .schemas
+            .range((seq, Hash([0; 32]))..(seq + 1, Hash([0; 32])));
+        let is_former = self.through.is_none_or(|it| seq <= it);
+        let later = (self.later_schema.iter()).filter(|(after, _)| seq > *after && is_former);
+        own.chain(later).map(|(_, head)| *head).collect()
     }
 }
 
@@ -79,17 +93,8 @@ pub(super) fn question(
     parting: Parting,
     cut: Position,
 ) -> Result<()> {
-    let earlier = batch.sync_state.recovery.record.questions.take();
-    let mut questions = Questions {
-        cut,
-        shared: earlier
-            .as_ref()
-            .map_or(parting.shared, |it| it.shared.min(parting.shared)),
-        through: None,
-        settled: 0,
-        later_schema: earlier.as_ref().and_then(|it| it.later_schema),
-        schemas: earlier.map(|it| it.schemas).unwrap_or_default(),
-    };
+    let mut questions = take_reopened(batch);
+    (questions.cut, questions.shared) = (cut, questions.shared.min(parting.shared));
     sent_writes::question(batch.database, parting.sure.min(parting.cut))?;
     note_lost_schemas(batch, &mut questions, parting.shared.min(parting.cut))?;
     let forgotten = outbox::forget_receipts_after(
@@ -100,6 +105,37 @@ pub(super) fn question(
     batch.events.extend(forgotten.into_iter().map(pending));
     batch.sync_state.recovery.record.questions = Some(questions);
     batch.sync_state.recovery.save(batch.database)
+}
+
+/// Puts in question the writes that a circle's resumes have dropped. They may have been settled once already, by the
+/// rows of a source that then failed to publish.
+pub(super) fn question_in_circle(
+    batch: &mut ReceiveBatch<'_>,
+    audience: Audience,
+    dropped: (Position, Position),
+) -> Result<()> {
+    if sent_writes::question_in(batch.database, audience, dropped)? {
+        batch.sync_state.recovery.record.questions = Some(take_reopened(batch));
+        batch.sync_state.recovery.save(batch.database)?;
+    }
+    Ok(())
+}
+
+fn take_reopened(batch: &mut ReceiveBatch<'_>) -> Questions {
+    let record = &mut batch.sync_state.recovery.record;
+    let answered = record.answered.take().map(Questions::reopened);
+    record
+        .questions
+        .take()
+        .map(Questions::reopened)
+        .unwrap_or(Questions {
+            cut: Position::START,
+            shared: Position::HIGHEST,
+            through: None,
+            settled: 0,
+            schemas: answered.map(|it| it.schemas).unwrap_or_default(),
+            later_schema: None,
+        })
 }
 
 fn pending(id: circlestore_protocol::WriteId) -> Event {
@@ -133,7 +169,7 @@ fn note_lost_schemas(
             .any(|it| it.terms.rewrites_seen > kept_rewrites);
         let made_under = lost.iter().rfind(|it| it.applied_at <= made_at);
         if let Some(anchor) = made_under.or(is_converted.then_some(latest)) {
-            questions.schemas.entry(seq).or_insert(anchor.head());
+            questions.schemas.insert((seq, anchor.head()));
         }
     };
     for write in sent_writes::in_question(database)?
@@ -154,7 +190,7 @@ fn note_lost_schemas(
     {
         note(item.seq, item.made_at, outbox::draft_of(database, item)?);
     }
-    questions.later_schema = Some((database.outbox().last_seq(), latest.head()));
+    (questions.later_schema).get_or_insert((database.outbox().last_seq(), latest.head()));
     Ok(())
 }
 
@@ -226,7 +262,11 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         return Ok(());
     }
     sent_writes::let_go_again(batch.database, through)?;
-    batch.sync_state.recovery.record.questions = (!is_done).then_some(questions);
+    let record = &mut batch.sync_state.recovery.record;
+    (record.questions, record.answered) = match is_done {
+        true => (None, Some(questions)),
+        false => (Some(questions), None),
+    };
     batch.sync_state.recovery.save(batch.database)
 }
 
@@ -243,7 +283,7 @@ fn has_migration_before(batch: &ReceiveBatch<'_>, seq: i64) -> bool {
         .record
         .questions
         .as_ref()
-        .is_some_and(|it| it.schema_of(seq).is_some())
+        .is_some_and(|it| !it.schemas_of(seq).is_empty())
         && earlier.any(|it| matches!(it.task, Task::Migrate(_)))
 }
 
@@ -271,11 +311,11 @@ fn finish_those_in_the_log(batch: &mut ReceiveBatch<'_>, after: i64, through: i6
             }
         }
         if !present.is_empty() {
-            found.push((item.id, item.seq, present));
+            found.push((item.id, item.seq, item.task.written(), present));
         }
     }
     let reached = batch.database.progress().data.position;
-    for (id, seq, present) in found {
+    for (id, seq, written, present) in found {
         let rosters = &batch.sync_state.rosters;
         let cuts = present
             .iter()
@@ -287,9 +327,9 @@ fn finish_those_in_the_log(batch: &mut ReceiveBatch<'_>, after: i64, through: i6
         (present.iter()).try_for_each(|(audience, _)| forget_own_count(batch, *audience))?;
         verdicts::read_verdict(batch, id, reached, &present)?;
         sent_writes::question_one(batch.database, seq)?;
-        // The state has counted the write already.
+        // A state has counted the write already, or may never have it.
+        (written.into_iter()).try_for_each(|audience| forget_own_count(batch, audience))?;
         for (audience, _) in present {
-            forget_own_count(batch, audience)?;
             check_own_writes(batch, audience, reached)?;
         }
     }
@@ -392,9 +432,11 @@ fn fate_of(
     (seq, may_migrate): (i64, bool),
     draft: &Draft,
 ) -> Result<Fate> {
-    if let Some(head) = questions.schema_of(seq).filter(|_| !draft.parts.is_empty()) {
+    let needed = questions.schemas_of(seq);
+    if !needed.is_empty() && !draft.parts.is_empty() {
         let anchors = batch.database.rows().originals().anchors()?;
-        if !anchors.iter().map(Anchor::head).any(|it| it == head) {
+        let heads = Vec::from_iter(anchors.iter().map(Anchor::head));
+        if !needed.iter().all(|it| heads.contains(it)) {
             return Ok(match may_migrate {
                 true => Fate::Wait,
                 false => Fate::Reject(Loss::SchemaChanged.name()),

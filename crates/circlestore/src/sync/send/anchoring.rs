@@ -1,7 +1,7 @@
 //! Puts the migrations that this device has applied in the store's roster, ahead of the writes that were
 //! made under them. `protocol/src/roster/store/migrations.rs` says why.
 
-use circlestore_protocol::{Anchor, Intent, Position, Rosters, SchemaStanding};
+use circlestore_protocol::{Anchor, Audience, Intent, Position, Rosters, SchemaStanding};
 
 use super::sealing::{Basis, sender_of};
 use crate::{Result, Syncer};
@@ -40,11 +40,15 @@ pub(super) fn keeps_the_store(syncer: &Syncer) -> bool {
     let user = syncer.sync_state.user_of(syncer.identity.id());
     let user = user.and_then(|it| syncer.sync_state.rosters.store().user(it));
     user.is_some_and(|it| it.may_keep(Rosters::NOW))
+        || (syncer.sync_state.recovery).is_source(syncer.identity.id(), Audience::Store)
 }
 
 /// Returns whether it was sent.
 pub(super) fn send(syncer: &mut Syncer, basis: Basis, anchor: Anchor) -> bool {
-    if syncer.sync_state.is_changing_identity {
+    let sync_state = &syncer.sync_state;
+    // The schema in view may have migrations that a resumed log has lost.
+    let is_former = sync_state.rereading.is_some() && sync_state.recovery.has_questions();
+    if sync_state.is_changing_identity || is_former {
         return false;
     }
     let (sender, mut context) = sender_of(syncer);

@@ -1,9 +1,9 @@
 //! The roster changes of a [recovery](crate::sync::recovery), which pass the outbox by.
 
-use circlestore_protocol::{Audience, Body, Entry, Intent, RosterChange, Submission, WriteId};
+use circlestore_protocol::{Body, Entry, Intent, RosterChange, Submission, WriteId};
 
 use super::sealing::{Basis, sender_of};
-use crate::{Result, Syncer, sync::recovery};
+use crate::{Result, Syncer};
 
 /// Whether one may go out now.
 pub(in crate::sync) fn may_send_unasked(syncer: &Syncer) -> bool {
@@ -24,10 +24,7 @@ pub(in crate::sync) fn send_resume(
     let basis = basis(syncer, now_ms)?;
     let (sender, mut context) = sender_of(syncer);
     let id = id.unwrap_or_else(|| context.new_id());
-    let stamp = match resume.audience {
-        Audience::Store => recovery::numbered_anew(basis.last).followed_by(id),
-        Audience::Circle(_) => sender.pipeline.next_stamp(basis.last, id),
-    };
+    let stamp = sender.pipeline.next_stamp(basis.last, id);
     let (store, body) = (context.device.store(), Body::Roster(resume.into()));
     let entry = Entry::sign(store, context.identity, stamp, body);
     let wraps = Vec::new();
