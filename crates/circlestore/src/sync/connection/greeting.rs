@@ -285,6 +285,8 @@ impl Greeting {
             (ToDevice::Refused { refusal, .. }, ConnectionPurpose::Enrol(_, invited), true) => {
                 GreetingStep::Refused(refusal, invited.take())
             }
+            // A stopped store takes no join.
+            (ToDevice::Parted, _, true) => return Err(Error::RelayRestored),
             _ => return Err(Tampering::Nonsense.into()),
         })
     }

@@ -262,12 +262,24 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         return Ok(());
     }
     sent_writes::let_go_again(batch.database, through)?;
+    pass_numbers_of_other_copies(batch)?;
     let record = &mut batch.sync_state.recovery.record;
     (record.questions, record.answered) = match is_done {
         true => (None, Some(questions)),
         false => (Some(questions), None),
     };
     batch.sync_state.recovery.save(batch.database)
+}
+
+/// A relay has no proof to show of a write that only a source's checkpoint holds.
+fn pass_numbers_of_other_copies(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let author = batch.sync_state.rosters.enrolment(batch.identity.id());
+    let circles = batch.sync_state.held.keys().map(|it| Audience::from(*it));
+    for audience in circles.chain([Audience::Store]) {
+        let numbers = (batch.database.rows().sequences()).sequence_numbers(audience, author)?;
+        outbox::pass_write_sequence(batch.database, Some(numbers.write));
+    }
+    Ok(())
 }
 
 fn has_migration_before(batch: &ReceiveBatch<'_>, seq: i64) -> bool {
@@ -405,15 +417,16 @@ fn settle_queued(
     else {
         return Ok(true);
     };
-    for audience in item
-        .task
-        .written()
-        .into_iter()
-        .filter(|_| item.may_be_signed)
-    {
+    for audience in item.task.written() {
         let number = item.write_sequence.unwrap_or(0);
-        if part_in(batch, audience, batch.identity.id(), number)? == Part::Unknown {
-            return Ok(false);
+        match part_in(batch, audience, batch.identity.id(), number)? {
+            Part::Unknown => return Ok(false),
+            // This device has never signed it, so another copy has used its number, for it or for another write.
+            Part::Present => {
+                rejected.push((item.id, Loss::DeviceCopied.name()));
+                return Ok(true);
+            }
+            Part::Missing | Part::Left => {}
         }
     }
     let draft = outbox::draft_of(batch.database, item)?;
