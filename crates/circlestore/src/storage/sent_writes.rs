@@ -1,5 +1,5 @@
 //! This device's own writes and migrations that have left the outbox for the log. It keeps them for the store's
-//! retention, so that it can send them again if a relay loses the end of that log.
+//! retention, as far as it has room, so that it can send them again if a relay loses the end of that log.
 //!
 //! A write is **in question** from when the device learns of such a loss until it knows whether the log has the write.
 
@@ -20,6 +20,11 @@ const AGAIN_THROUGH: &str = "may be sent again through";
 const FORGOTTEN_AT_ONCE: i64 = 1024;
 /// Writes are forgotten once the first is older by this share of the retention, so that few commits pay for it.
 const GRACE_SHARE: i64 = 64;
+/// Kept writes may take this share of the database, or else so many bytes.
+const ROOM_SHARE: i64 = 16;
+const LEAST_ROOM_BYTES: i64 = 1 << 20;
+/// How many bytes all writes have taken so far.
+const BYTES_SO_FAR: &str = "coalesce((SELECT bytes_before + length(draft) FROM circlestore__sent_writes ORDER BY seq DESC LIMIT 1), 0)";
 
 /// A kept write, without its rows.
 pub(crate) struct SentWrite {
@@ -46,11 +51,11 @@ pub(super) fn keep(
     let (Some(position), Some(_)) = (item.saved, item.write_sequence) else {
         return Ok(());
     };
-    let sql = "INSERT INTO circlestore__sent_writes
-               SELECT seq, id, write_sequence, ?2, ?3, FALSE, ?4, ?5, ?6, made_at, losses_seen, task, draft,
+    let sql = format!("INSERT INTO circlestore__sent_writes
+               SELECT seq, id, write_sequence, ?2, ?3, FALSE, {BYTES_SO_FAR}, ?4, ?5, ?6, made_at, losses_seen, task, draft,
                  iif(kind = 'write', NULL, content)
                FROM circlestore__queue WHERE seq = ?1
-               ON CONFLICT DO UPDATE SET position = ?2, noted_at = ?3, error = ?5";
+               ON CONFLICT DO UPDATE SET position = ?2, noted_at = ?3, error = ?5");
     let row = (
         item.seq,
         position.0.cast_signed(),
@@ -59,7 +64,7 @@ pub(super) fn keep(
         error.filter(|_| state == ItemState::Lost),
         names_of(&item.task),
     );
-    database.run(sql, row)?;
+    database.run(&sql, row)?;
     forget_old(database)
 }
 
@@ -74,7 +79,7 @@ pub(crate) fn keep_finished(
     let task = task.unwrap_or_else(|| Task::Write(QueuedWrite::of(draft)));
     let losses_seen = Vec::from_iter(task.written().into_iter().map(|it| (it, 0_u64)));
     let sql = "INSERT OR IGNORE INTO circlestore__sent_writes
-               SELECT seq, id, ?2, ?3, ?4, FALSE, ?5, iif(state = 'lost', error, NULL), ?6, ?7, ?8, ?9, ?10,
+               SELECT seq, id, ?2, ?3, ?4, FALSE, 0, ?5, iif(state = 'lost', error, NULL), ?6, ?7, ?8, ?9, ?10,
                  iif(kind = 'write', NULL, content)
                FROM circlestore__finished WHERE id = ?1 AND state <> 'rejected'";
     let row = (
@@ -128,6 +133,26 @@ pub(crate) fn forget_old(database: &Database) -> Result<()> {
     let sql = "DELETE FROM circlestore__sent_writes
                WHERE seq < ? AND NOT in_question AND noted_at NOT BETWEEN ? AND ?";
     (database.run(sql, [seq + FORGOTTEN_AT_ONCE, oldest, newest])).map(drop)
+}
+
+/// Forgets the oldest writes if they take more than their room. Should the log lose them, their rows are only listed.
+pub(crate) fn forget_excess(database: &Database) -> Result<()> {
+    let sql = format!(
+        "SELECT bytes_before, {BYTES_SO_FAR} FROM circlestore__sent_writes ORDER BY seq LIMIT 1"
+    );
+    let ends: Option<(i64, i64)> = database.select(&sql, [], |row| row.try_into())?.pop();
+    let Some((first, last)) = ends.filter(|(first, last)| last - first > LEAST_ROOM_BYTES) else {
+        return Ok(());
+    };
+    let sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+    let size: Option<i64> = database.select(sql, [], |row| row.get(0))?.pop();
+    let room = LEAST_ROOM_BYTES.max((size.unwrap_or(0) - (last - first)) / ROOM_SHARE);
+    if last - first > room {
+        // A little more goes, so that few commits pay for this.
+        let sql = "DELETE FROM circlestore__sent_writes WHERE bytes_before < ? AND NOT in_question";
+        database.run(sql, [last - room + room / 8])?;
+    }
+    Ok(())
 }
 
 /// Erases the writes that have a part in an audience, with their other parts: those of a move hold its rows.

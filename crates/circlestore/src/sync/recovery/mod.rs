@@ -46,7 +46,7 @@ pub(super) use self::{
 };
 use super::receive::batch::ReceiveBatch;
 use crate::{
-    Result,
+    Event, Result,
     storage::{
         Database, Item, Sql, missing_authors,
         restart_records::{self, KnownMembers},
@@ -226,6 +226,10 @@ pub(super) fn conclude(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     doubts::review(batch)?;
     lost_tables::review(batch)?;
     own_writes::settle(batch)?;
+    let has_outcomes = (batch.events.iter()).any(|it| matches!(it, Event::Outbox { .. }));
+    if has_outcomes && !batch.sync_state.recovery.has_questions() {
+        sent_writes::forget_excess(batch.database)?;
+    }
     lists::review(batch)
 }
 
