@@ -416,9 +416,7 @@ fn a_write_is_not_sent_again_under_a_migration_that_has_taken_the_place_of_its_o
 }
 
 /// [ops-2] A device goes back to its own backup too, and gives a new write the number of a lost one.
-// Known issue ops-2.
 #[test]
-#[should_panic(expected = "stranded")]
 fn a_copys_write_is_not_taken_for_its_originals() {
     for how in [Restore::Declared, Restore::CopiedBack] {
         play(|it| {
