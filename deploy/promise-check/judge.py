@@ -510,6 +510,12 @@ class Judge:
         by_row = lambda changes: {(change, table, table not in ("tick", "note") and row["id"]): {name: it for name, it in filled(row).items() if name != "id"} for change, table, row in changes}
         ours, theirs = by_row(wanted), by_row(logged)
         follows = lambda change, table: item["strict"] and any(it[:2] == ("delete", reference(table)[0]) for it in ours) and change != "insert"
+        for (change, table, key), row in ours.items():
+            # As in any write, a SET NULL reference to a row that has gone meanwhile is nulled.
+            if (parent := nullable(table)) in row and parent not in theirs.get((change, table, key), {}):
+                place = "store", parent, row[parent]
+                if row[parent] not in self.model.rows["store"][parent] or self.model.stirred.get(place, 0) > self.floor(self.items[item["original"]]):
+                    del row[parent]
         added = [(name, row) for name, row in theirs.items() if not follows(*name[:2]) and not (name in ours and all(ours[name].get(column) == it for column, it in row.items()))]
         lacking = [(name, row) for name, row in ours.items() if name[0] != "delete" and not follows(*name[:2]) and theirs.get(name, {}).get("label") != row.get("label")
                    or name[0] == "insert" and theirs.get(name, {}).keys() != row.keys()]
@@ -575,6 +581,7 @@ class Judge:
         self.check(99, not failed, lambda: f"{where()} has the local rows of {failed}, whose commit had failed")
         self.check(16, tokens <= view.journal, lambda: f"{where()} has lost the local rows {short(tokens - view.journal)}")
         if view.position > self.complete:
+            self.remarks += [f"The model stops at {self.complete}, before the last view of {where()}."] * (look["final"] and not self.remarks)
             return
         undecided = [it for it in view.outbox if it[1] == "write" and it[2] in ("pending", "saved") and it[3] != "NoVerdict"]
         is_sure = self.put_on_top(look, view, undecided, ready, where)

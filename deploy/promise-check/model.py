@@ -257,7 +257,8 @@ class Model:
                         self.keep(aud, position, "UniqueTaken", None, table, row, True)
                     taken.add(row["slot"])
         if what == "delete" and self.rows["store"][table].get(migration["column"]):
-            self.cascaded = []
+            # A circle keeps each reference to the store that is nulled, whoever deletes the parent.
+            self.cascaded, self.files_deletions = [], True
             self.set_row("store", table, migration["column"], None)
             self.delete_actions("store", "store", table, migration["column"], position, set(), True)
         if what == "unique":

@@ -959,6 +959,12 @@ class Run:
             phone.search()
             phone.note("doctor", reply=phone.call("doctor"))
         everyone(last_look)
+        # Devices have gone on logging that deleted rows are forgotten. The model must reach their last views.
+        self.witness.sync(patience / 3)
+        status = self.witness.call("status")
+        for aud in status.get("audiences", {}) if not self.control else ():
+            reply = self.witness.insist("log", "--after", self.witnessed, "--limit", 10**6, *(["--circle", aud] if aud != "store" else []))
+            self.note("audit", aud=aud, asked=self.witnessed, through=status["position"], **reply)
         self.note_digests("last", list(self.phones.values()))
         clear = subprocess.run(["grep", "-rlaE", "-D", "skip", r"zt(store|[0-9a-f]{24})-[a-z0-9]+~|CREATE TABLE trolley", self.root / "data", self.root / "logs"], capture_output=True, text=True)
         self.note("servers-searched", files=clear.stdout.split())
