@@ -172,7 +172,7 @@ impl Checker {
             "{id} enters the log before {:?}, which it must wait for",
             passed.map(|(id, _)| id)
         );
-        let passed_by = (item.place.passed_by).filter(|_| !self.may_have_been_unready(item));
+        let passed_by = (item.place.passed_by).filter(|_| !self.may_have_been_unready(phone, item));
         ensure!(
             passed_by.is_none(),
             Order,
@@ -182,13 +182,13 @@ impl Checker {
     }
 
     /// A device may have had to put an urgent item off, if it had yet to read a change that allows it.
-    fn may_have_been_unready(&self, item: &ObservedItem) -> bool {
+    fn may_have_been_unready(&self, phone: usize, item: &ObservedItem) -> bool {
         let concerned = |audience: Audience| {
             (audience.circle()).is_none_or(|it| item.place.circles.contains(&it))
         };
         let later = self.log[item.made_at as usize..self.log.len() - 1].iter();
         let mut changes = later.filter_map(|it| it.record.entry.roster());
-        item.was_held_by_a_budget
+        self.watched[phone].was_short_of_closing_wraps
             || item.is_revived
             || changes.any(|it| concerned(it.audience) && !matches!(it.change, Change::Key(_)))
     }
@@ -202,8 +202,11 @@ impl Checker {
         else {
             return Ok(());
         };
+        // Another phone numbers its items by itself, so a higher number does not show that one was made later.
         let has_passed = |id: WriteId, it: &ObservedItem| {
-            it.order > item.order && !it.is_forgotten && self.position_of(phone, id).is_some()
+            it.order > item.order
+                && !it.is_forgotten
+                && self.position_of(phone, id) > Some(item.made_at)
         };
         let named = self.named_by(phone, item, has_passed);
         let back = users.iter().find(|it| named.contains(it));

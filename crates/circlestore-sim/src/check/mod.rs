@@ -93,6 +93,8 @@ struct Watched {
     sight: readers::Sight,
     held_rows: Vec<last_copies::HeldRow>,
     routes: routes::Routes,
+    /// It has been refused for the only budget that can hold back an item which has yet to be sent.
+    was_short_of_closing_wraps: bool,
     /// The position of the latest snapshot of each roster that it has been sent to start from.
     snapshots_sent: BTreeMap<Audience, u64>,
 }
@@ -190,6 +192,7 @@ impl Checker {
             sight,
             held_rows: Vec::new(),
             routes,
+            was_short_of_closing_wraps: false,
             snapshots_sent: BTreeMap::new(),
         });
     }

@@ -11,6 +11,7 @@ use circlestore_protocol::{
 
 use super::{
     Checker, Restart, Watched,
+    checkpoints::PublishedCheckpoint,
     expected::{ExpectedVerdicts, Opened},
     goals::{self, Goal, careful_removal},
     lanes::Place,
@@ -88,7 +89,7 @@ pub struct ObservedItem {
     /// A backup that was restored has it undecided, and so may try it again.
     pub(super) is_revived: bool,
     /// Its device was told of a refusal for a budget after it was made.
-    pub(super) was_held_by_a_budget: bool,
+    was_held_by_a_budget: bool,
     /// A backup that was restored is older.
     pub(super) is_forgotten: bool,
     /// Its app has asked to have it taken out of the outbox.
@@ -266,7 +267,9 @@ impl Checker {
         } = message
             && *budget != Budget::AskBytes
         {
-            for item in self.watched[phone].items.values_mut() {
+            let watched = &mut self.watched[phone];
+            watched.was_short_of_closing_wraps |= *budget == Budget::ClosingWraps;
+            for item in watched.items.values_mut() {
                 item.was_held_by_a_budget = true;
             }
         }
@@ -567,6 +570,24 @@ impl Checker {
                 .any(|it| expected.losses.has_forgotten_after(it, item.made_at))
     }
 
+    /// Whether a copy may have loaded past its write, at `at`, to a state in which the same audience has another write of
+    /// its device's. It cannot then check that the state has this one.
+    fn may_be_hidden_by_a_copy(&self, phone: usize, id: WriteId, at: u64) -> bool {
+        let ids = &self.watched[phone].ids;
+        let is_rival = |(position, entry): (u64, &Entry)| {
+            let shares = |audience| entry.write().is_some_and(|it| it.part(audience).is_some());
+            position != at
+                && ids.contains(&entry.author)
+                && self.audiences_of(phone, id).any(shares)
+        };
+        let passes_it = |it: &PublishedCheckpoint| {
+            it.manifest.through.0 >= at && self.audiences_of(phone, id).any(|of| of == it.audience)
+        };
+        (ids.len() > 1 || self.is_on_another_phone(phone, id))
+            && self.offered_to(phone).any(passes_it)
+            && self.entries().any(is_rival)
+    }
+
     /// The audiences that a write in the log has parts for.
     fn audiences_of(&self, phone: usize, id: WriteId) -> impl Iterator<Item = Audience> {
         let write = self
@@ -612,10 +633,9 @@ impl Checker {
                 self.note_rejected(phone, id);
                 return Ok(());
             }
-            // A copy that has loaded past its write cannot tell that from its other copy's.
-            ("unknown", Some(at))
-                if (self.watched[phone].ids.len() > 1 || self.is_on_another_phone(phone, id))
-                    && self.offered_to(phone).any(|it| it.manifest.through.0 >= at) => {}
+            ("unknown", Some(at)) if self.may_be_hidden_by_a_copy(phone, id, at) => {
+                self.diary.count("write that a copy's writes hide");
+            }
             ("lost", _) if self.positions_of(phone, id).any(has_applied) => {
                 return Err(violation!(
                     Outcome,

@@ -148,9 +148,11 @@ impl Judge {
             .migrations
             .iter()
             .filter(|it| it.to.number > item.shape.number);
-        let is_moved = missed.clone().any(|migration| {
-            (changes.iter()).any(|it| migration.moves_amounts == Some(it.key.table()))
-        });
+        let is_moved = |change: &&Change| {
+            matches!(change.action, Action::ChangeAmount | Action::Insert(_))
+                && (missed.clone()).any(|it| it.moves_amounts == Some(change.key.table()))
+        };
+        let moved = Vec::from_iter(changes.iter().filter(is_moved).map(|it| it.key));
         let is_stopped = missed.clone().any(|migration| {
             changes
                 .iter()
@@ -165,7 +167,12 @@ impl Judge {
         let follows_a_loss =
             (self.losses.iter()).any(|(at, player)| *at > item.read && *player == item.player);
         let has_cause = match error {
-            "SchemaChanged" => is_stopped || is_moved && (is_beaten || follows_a_loss),
+            "SchemaChanged" => {
+                let is_rival = |it: &Touch| it.is_unseen_by(item) && moved.contains(&it.key);
+                is_stopped
+                    || self.touches.iter().any(is_rival)
+                    || !moved.is_empty() && follows_a_loss
+            }
             _ => is_beaten || follows_a_loss,
         };
         ensure!(

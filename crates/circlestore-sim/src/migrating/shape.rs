@@ -173,7 +173,7 @@ pub struct Migration {
     pub to: Shape,
     /// The tables to which a write that has missed it may lose, since it cannot be converted.
     pub may_stop: Vec<Table>,
-    /// The table whose amounts it moves to a new column, if any. A late write then loses if its row has changed.
+    /// The table whose amounts it moves to a new column, if any. A late write of an amount then loses if its row has changed.
     pub moves_amounts: Option<Table>,
 }
 
