@@ -5,9 +5,14 @@ use std::{sync::Arc, time::Duration};
 use circlestore::{
     CircleId, Code, Device, ExpectedCode, Invitation, SystemEntropy, Value, WriteId,
 };
+use circlestore_protocol::{Identity, Intent};
 use rusqlite::Connection;
 
-use crate::stage::{Stage, column, run};
+use crate::{
+    mallory::Mallory,
+    restores::{failure, restore},
+    stage::{Stage, column, run},
+};
 
 const NOTES: &str = "SELECT body FROM note";
 
@@ -215,4 +220,26 @@ fn a_circle_that_its_creator_turns_out_to_have_no_right_to_goes_with_its_rows() 
         cleo.create_circle("Mine").unwrap_err().name(),
         "NotPermitted"
     );
+}
+
+#[test]
+fn a_founder_and_a_relay_cannot_show_a_members_new_phone_a_custodian() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let spare = stage.link(&ada);
+    stage.sync(&[&spare]);
+    let backup = stage.engine.backup();
+    let ben = stage.hire("Ben");
+    let link = ben.link(Invitation::WEEK).unwrap().code;
+
+    // In a second history she names a custodian, and lists the link's public keys, as a false snapshot could.
+    restore(&mut stage, &backup);
+    spare.name_custodian("Ada again").unwrap();
+    stage.sync(&[&spare]);
+    stage.ada = spare;
+    let mut accomplice = Mallory::hired(&mut stage);
+    let keys = Identity::from_seed(link.seed).keys();
+    let expires = u64::MAX / 4;
+    accomplice.make(&mut stage, &Intent::Link { keys, expires });
+    assert_eq!(failure(&mut stage, &with_code(&link)), "RelayTampered");
 }
