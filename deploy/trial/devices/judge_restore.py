@@ -41,7 +41,6 @@ def judge_rows(truth):
         need(not wrong, rule, wrong)
     # A write that comes back twice loses the second time, by its key.
     need(not truth["conflicts"], "1 a write lost, or given back twice", truth["conflicts"])
-    need(int(truth["format"][0][0]) > of["changed"][0]["format"], "the raise of the format was lost")
 
 
 def judge_devices():

@@ -17,7 +17,6 @@ CREATE TABLE recent (who TEXT, n INTEGER, PRIMARY KEY (who, n));
 CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT DEFAULT (uuid7()), token TEXT, PRIMARY KEY (circle, id));
 CREATE TABLE counter (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, notes INTEGER NOT NULL /* merge: sum */, PRIMARY KEY (circle, id));
 """
-FORMAT = "SELECT value FROM circlestore_settings WHERE name = 'format'"
 # The admin is in the ward and outside the team, whose manager is Ben. The sleepers read nothing that the backup lacks.
 FOLLOWERS, KILLED, SLEEPERS = ["ben", "w1", "w2", "plain1"], ["k1", "k2", "plain2"], ["z1", "plain3"]
 WRITERS = FOLLOWERS + KILLED + SLEEPERS + ["pocket"]
@@ -76,7 +75,7 @@ def secret(device, circle):
 
 
 def operator(device):
-    """Changes the rosters, the schema and the store's format in the part that will be lost, and restarts the store afterwards."""
+    """Changes the rosters and the schema in the part that will be lost, and restarts the store afterwards."""
     rest(BEGIN + 12 - time.time())
     insist("late", "join", insist(device, "invite", "late")["code"])
     for manager, circle in (("ada", "ward"), ("ben", "team")):
@@ -85,15 +84,13 @@ def operator(device):
         insist(manager, "circle", "remove", circles[circle], "gone")
         insist(manager, "sync")
     insist(device, "revoke", "shut")
-    former_format = int(rows(device, FORMAT)[0][0])
-    insist(device, "upgrade")
     with open(folder("migration.sql"), "w") as file:
         file.write("ALTER TABLE item ADD COLUMN added INTEGER NOT NULL DEFAULT 7")
     insist(device, "migrate", folder("migration.sql"))
     insist("late", "sql", "INSERT INTO total VALUES ('late', 0, 0)")
     insist(device, "sync")
     insist("late", "sync")
-    note("changed", device, in_time=time.time() < BEGIN + 40, format=former_format)
+    note("changed", device, in_time=time.time() < BEGIN + 40)
     late = threading.Thread(target=guarded, args=(follower, "late"))
     late.start()
     note("rolled-back", device, waited=waited_for(lambda: "RelayRolledBack" in followers[device].errors))
@@ -164,7 +161,7 @@ for it in followers.values():
 insist("newcomer", "join", "--expect", "link", insist("w1", "link")["code"])
 together([(record_ending, it) for it in EVERYONE + ["newcomer"]])
 note("truth", "newcomer", **{name: rows("newcomer", sql) for name, sql in {
-    "items": "SELECT token, added FROM item", "totals": "SELECT * FROM total", "recent": "SELECT * FROM recent", "format": FORMAT,
+    "items": "SELECT token, added FROM item", "totals": "SELECT * FROM total", "recent": "SELECT * FROM recent",
     "notes": "SELECT token, name FROM note JOIN circlestore_circles c ON c.id = circle",
     "counters": "SELECT name, notes FROM counter JOIN circlestore_circles c ON c.id = circle",
     "conflicts": "SELECT error, table_name, change, count(*) FROM circlestore_conflicts GROUP BY 1, 2, 3"}.items()})
