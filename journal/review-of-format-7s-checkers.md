@@ -1,0 +1,85 @@
+# Review of the checkers that format 7 changed
+
+A test that is replaced must be as strict as before, and someone who did not write the change checks that. This page is that check for the redesigns since 52ec8ed2:
+[format 7](format-7.md), [late writes](late-writes.md), [undoing](undoing.md), [lanes](lanes.md) and [resuming](resume.md).
+
+**Every verdict is by reading, unless its row says that something was run.** The review read the diffs of the checkers and fault tests, and compared the names of all Rust tests
+before and after. No mutant, lab workload, fault trial or promise check was run. The diffs of the rows' fold tests and of most attack tests were judged only by those names.
+
+| verdict | meaning |
+| --- | --- |
+| a | It follows from a documented rule, and is as strict as that rule allows. |
+| b | It is looser than it need be. |
+| c | It hides a fault, or weakens a promise. |
+
+## The simulation
+
+| change | verdict | why |
+| --- | --- | --- |
+| `check/outbox.rs`: a logged write may end `unknown` on a copy (seeds 73, 85) | b, narrowed | The rule is documented, and replaces an `applied` that nothing had checked. But any checkpoint excused any item, even a roster change. Now it must be a write, the checkpoint must be of its audience, and that audience must have another write of the device's. That write is not yet required to be a *copy's*. |
+| `check/outbox.rs`: a cancelled add may be `Superseded`, list `cancelled`, or apply unsent | a | Each needs a removal of the same device that names the user. |
+| `check/outbox.rs`: new keys are checked for the users that the entry adds | a | A cancelled user gets no key. |
+| `check/lanes.rs`: the order of the lanes | a | It matches the guide's table, and is worked out from the outbox alone. |
+| `check/lanes.rs`: an urgent item is sent first | b, narrowed | Any refusal for a budget switched this off, even one for writes, which is a case that lanes are for. Now only closing wraps do. Any change of the store's roster still does, and a write that goes in pieces is not seen to pass. |
+| `check/lanes.rs`: writes and changes that do not concern each other may swap | b | The guide allows that only while one lane is held up, and the old checker wanted a budget as the cause. Nothing checks it now. |
+| `check/lanes.rs`: no add follows its device's later removal | a, mended | It compared the item numbers of two phones, and seed 119 failed falsely. The removal must now also be later in the log than what the add's device had read. |
+| `migrating/judge.rs`: `SchemaChanged` after an amount has moved (seed 271) | b, narrowed | The rule is in the design. But any write to that table was excused by a rival's change to any of its rows or parents. Now it must set the amount, and the rival must have changed that row. |
+| `deceit.rs`: a `Forget` lets the victim see through skipped positions (seed 102) | a | The relay does lie. The victim must say `RelayTampered`, and its row is still checked. |
+| `check/rewrites.rs`, `expected.rs`: the oracle converts no late write | a | Readers no longer do. The story `converting` compares with plain SQLite instead. |
+| The same: which changes a conflict keeps, and which inserts cannot merge | b | The oracle takes both from what the writer has declared. Only `converting` checks them independently, and none of its writes spans audiences. |
+| `check/permissions.rs`, `versions.rs`, `log.rs`: undos, and new parents | a | Each is a documented rule. |
+| `actions/undoing.rs`: a row that is no longer listed is not expected back | b | After a first undo it believes the device's list, so a row that is wrongly dropped from that goes unseen. The promise check does compare the list with its model. |
+| `coverage.rs`: "spanning write from before a rewrite: applied" is gone | b | Nothing requires that a converted spanning write ever applies. Nothing requires a cancelled add either. |
+| Rollouts, their two mutants and four kinds of coverage are gone | b | Old programs are not served. But every stored log is raised once, and no seed has a raise now. The fixtures test it without faults. |
+| The story of restores, its six mutants and twelve kinds of coverage are gone | c | The new story is not part of the test command, so its failing seeds fail nothing. It has no mutant and no required coverage. |
+| `regressions/returns.rs`: a backup shows an old removal as `unknown`, where it used to send it | c, documented | Two tests were turned round. The person stays in until someone removes her again. [The cause](lanes.md#what-was-deleted) is real, but this is a loss against 52ec8ed2. |
+| `regressions/stalls.rs`, `rights.rs`, `purges.rs`: the order of removals | a | They expect the lanes' order, or wait so as to get the old one. |
+| fresh-6's seed became a staged scene; fresh-5's test no longer expects a panic | a | Both are stricter. |
+| `seeds_that_once_failed_hold` | b | New actions have changed what every seed draws, so its two seeds have probably left their paths. They should be staged. |
+| Mutants: 13 are added, and others point at moved code | not judged | Nobody has run the four for undos. |
+
+## The other checkers and fault tests
+
+| change | verdict | why |
+| --- | --- | --- |
+| The lab's `may_pass` | b | A removal may pass anything, as the guide says. But a change of the store's roster may pass any write, which the guide forbids for rights and settings. Unrelated items may swap with no lane held up, and nothing requires a removal to go first. |
+| `promise-check/model.py`, `judge.py`: undos, retries and conflicts | a | It models the deleted rows, and compares each device's list with them. Digests are compared at more stages. |
+| `loss.py`: order and verdicts are required only within the cut | a | Limit A. Within the cut it is stricter. |
+| `loss.py`: half of a spanning write is excused | c, small | Limit B is about a write that is in the store. The code also excuses one to two circles. The cause is the same, so the limit should say so. |
+| `loss.py`: an add may end `Superseded` | b | Its comment says that the lost log lacked the add, and the code does not check that. |
+| `trial/devices/restore.py` starts in the newest format | mended | Its judge still wanted a raise, and so could only fail. That one expectation is gone. The trial has not been run since restarts were replaced. |
+| `trial`, `trimming.rs`: `--expect link`, `--unverified` | a | New defaults. No assertion has changed. |
+| `compatibility/fleet`: no save is timed while the relays are upgraded | a | The guide now says that no store is served then. That is a weaker promise (P79), which the design chose. Every write is still checked. |
+| `compatibility/reader`: old sessions are parsed with the messages of their time | a | The wire is not stored data. |
+| `cluster/copies.rs`: both devices sync before the join | b | A stopped store takes no join. But the first sync's answer is ignored, and should be `RelayRestored`. |
+| `cluster/disasters.rs`, `engine/upgrades.rs` | a | Renamed, or moved to version 7's mark. The test of drafts went with drafts. |
+| `engine/nodes.rs`: up to one cluster for each eight cores | a | No limit has changed, and the load is higher. |
+| `workloads/`, `deploy/faults` | unchanged | |
+
+## The test command
+
+It runs all that it ran: each test program, the lints, the examples, the four SDKs, their conformance with the same four agents, the app, the nodes, the reader, the fleet's mutants,
+the full disk and the fault trials. It adds the tests on S3.
+
+`.ci/stages.sh` was run with made-up stages. It fails if a stage fails at its end or in its middle, is killed, or needs one that has failed. It **passes if two stages have one name
+and the first fails**, since the second replaces it. No two have today: a test program's name is its folder and its target.
+
+## Deleted tests whose code still runs
+
+588 of 2,437 test names are gone. Most tested giving back, restating, or the old guesses of undo, and went with that code. These did not:
+
+| tests | verdict | what is untested |
+| --- | --- | --- |
+| `migration_chain.rs`: anchoring migrations of format 5 after a raise, and revoked anchors | c | Defences against an admin, which [the security model](../docs/internals/security/admins.md) still claims for raised stores. |
+| `access.rs`: three on the signers of an older circle; `drops.rs`: three on format 5 | b | What a device checks in a circle, or of a write, from format 5. |
+| `checkpoints.rs`: a row too large for a checkpoint | b | `give_up_export`. Only format 5 could write such a row. |
+| `retired_keys.rs`: a delete that was queued in format 5 | b | That it retires its key after the raise. |
+| `false_restarts.rs`, `restart_lies.rs`, `restored_codes.rs`, `restored_copies.rs` | c | A dishonest relay or admin, codes, and copies of a device, during a recovery. One of them guarded against a leak by a circle table that is created again. That defence was deleted too, and has been rebuilt. |
+| `a_founder_and_a_relay_cannot_show_a_members_new_phone_a_custodian` | mended | It needs no restart. It is back, and passes. |
+
+The first four rows need a way to stage a store of format 5, such as a fixture.
+
+## What was run
+
+The narrowed checkers ran on seeds 0 to 299, and none of those failed in them. Seeds 33 and 245 failed in other checks. The mended check of cancelled adds ran on seed 119 and seeds 200 to 299.
+The review's own changes to checkers have had no second reader.
