@@ -156,9 +156,10 @@ class Judge:
                 self.remarks.append(f"The witness missed {aud} from {self.covered.get(aud, 0)} to {it['after']}, so the model stops there.")
             self.covered[aud] = it["through"]
             for entry in it["entries"]:
-                known = self.log.setdefault(entry["position"], {**entry, "parts": {}, "verdicts": {}})
+                known = self.log.setdefault(entry["position"], {**entry, "parts": {}, "verdicts": {}, "named": {}})
                 self.check(1, known["id"] == entry["id"], lambda: f"position {entry['position']} was {known['id']}, and later {entry['id']}")
                 known["parts"][aud], known["verdicts"][aud] = parse(entry["changes"]), entry["verdict"]
+                known["named"].update({aud: change["content"] for change in entry["changes"] if change["table"] == "circlestore_deletions"})
         self.complete = min(self.complete, self.covered.get("store", 0))
         self.log = dict(sorted(self.log.items()))
         self.positions, self.written = defaultdict(list), defaultdict(list)
@@ -384,23 +385,21 @@ class Judge:
                     must.add("DependsOnLostWrite")
         return must
 
-    def counts_named(self, item: dict, id: str) -> dict[str, int | None]:
-        """The audiences in which one write of an undo or a restore names deleted rows, and how many. An outbox no longer says that once the write has applied."""
-        if content := item.get("contents", {}).get(id):
-            return {it["audience"]: it["content"]["rows"] for it in content if it["table"] == "circlestore_deletions"}
-        parts = [it for position in self.positions.get(id, []) for it in self.log[position]["parts"].items()]
-        return {aud: None for aud, changes in parts if not changes and "taken" in item}
+    def counts_named(self, item: dict, id: str) -> dict[str, dict]:
+        """By audience, the `position` and the number of `rows` that one write of an undo or a restore names. The log says that, or else its outbox."""
+        logged = {aud: it for position in self.positions.get(id, []) for aud, it in self.log[position]["named"].items()}
+        return logged or {it["audience"]: it["content"] for it in item.get("contents", {}).get(id, []) if it["table"] == "circlestore_deletions"}
 
     def named_by(self, item: dict) -> dict[str, list[tuple]]:
         """Shares the rows that a call took off its device's list among the call's writes. Rows come back before the references to them."""
         named = {}
-        for aud, count in self.counts_named(item, item.get("id")).items():
+        for aud, it in self.counts_named(item, item.get("id")).items():
             taken = [(at, kind, plain(table), key) for place, at, kind, table, key in item["taken"] if place == aud and table]
-            ids = [id for id in item["ids"] if aud in self.counts_named(item, id)]
-            groups = [it for it in ([it for it in taken if (it[1] == "update") == is_update] for is_update in (False, True)) if it]
-            names = groups[ids.index(item["id"])] if len(groups) == len(ids) else taken
-            # Another device's undo may have taken some of them off the list while the call ran.
-            named[aud] = names if len(names) == count else [it for it in names if it in self.model.deletions[aud]]
+            left = [name for name in self.model.deletions[aud] if name[0] == it["position"]]
+            is_second = item["id"] != next(id for id in item["ids"] if aud in self.counts_named(item, id))
+            # The device may have read the delete, or another's undo of it, while the call ran.
+            groups = [[name for name in names if (name[1] == "update") == is_update] for names in (taken, [name for name in taken if name in left], left) for is_update in (is_second, True)]
+            named[aud] = next((names for names in groups if len(names) == it["rows"]), taken)
         return named
 
     def fold(self, position, entry):
@@ -525,9 +524,8 @@ class Judge:
     def check_effect(self, item, parts, where):
         model, kind = self.model, item["kind"]
         changes = [(aud, *it) for aud in parts for it in parts[aud] if it[1] != "circlestore_conflicts"]
-        for aud, count in self.counts_named(item, item.get("id")).items():
-            found = len(model.named.get(aud, []))
-            self.check(10, count in (None, found), lambda: f"{where()}: it names {count} rows in {aud}, and its device took {item['taken']} off its list")
+        for aud, it in self.counts_named(item, item.get("id")).items():
+            self.check(10, it["rows"] == len(model.named[aud]), lambda: f"{where()}: it names {it} in {aud}, and its device took {item['taken']} off its list")
         if kind == "move" and len(parts) > 1:
             source = item["words"][-3]
             same = lambda table, row: str((table, sorted((k, v) for k, v in filled(row).items() if k not in model.dropped and k != nullable(table))))
