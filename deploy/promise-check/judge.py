@@ -128,7 +128,7 @@ class Judge:
             original = self.items.get(it["original"], {"kind": None})
             if self.check(123, original["kind"] == "write", lambda: f"{it} retried {short(original)}, which is no plain write"):
                 self.items[it["id"]] = {**original, **it, "kind": "write"}
-        for original, times in Counter(it["original"] for it in retries).items():
+        for original, times in Counter((it["phone"], it["original"]) for it in retries).items():
             self.check(123, times == 1, lambda: f"{original} was retried {times} times")
         self.counts["retries"] = len(retries)
         self.migrations = {it["id"]: it for it in self.of["migration"]}
@@ -506,6 +506,9 @@ class Judge:
     def check_retry(self, item: dict, wanted: list[tuple], logged: list[tuple], aud: str, where) -> None:
         """A retry has its original's changes and no others. It may leave out a delete or a value only if the rows had that already."""
         self.check(123, item["original"] not in self.positions, lambda: f"{where()}, and the write that it retries is in the log too")
+        rivals = [it["id"] for it in self.of["retry"] if it["original"] == item["original"]
+                  and any("DeviceCopied" not in self.log[at]["verdicts"].values() for at in self.positions.get(it["id"], []))]
+        self.check(123, len(rivals) <= 1, lambda: f"{where()}, and copies of its device have all these retries of it decided: {rivals}")
         by_row = lambda changes: {(change, table, table not in ("tick", "note") and row["id"]): {name: it for name, it in filled(row).items() if name != "id"} for change, table, row in changes}
         ours, theirs = by_row(wanted), by_row(logged)
         follows = lambda change, table: item["strict"] and any(it[:2] == ("delete", reference(table)[0]) for it in ours) and change != "insert"
@@ -743,7 +746,9 @@ class Judge:
                     last = places[0], item["id"]
                 if self.holders[item["id"]] == 1 and self.phones[phone]["parent"] and item["phone"] == phone:
                     # With two copies in use, a write that is on its way as the other's arrives may end so. Here the original is gone.
-                    if not places and item["id"] in self.positions and self.met_a_clone(phone, item):
+                    if not places and item["id"] in self.positions and self.holders[item.get("original")] > 1:
+                        self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, and retries a write that another copy has too")
+                    elif not places and item["id"] in self.positions and self.met_a_clone(phone, item):
                         self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, while a clone of the device was writing")
                     elif any(it["phone"] == self.phones[phone]["parent"] and it["t"] < item["began"] for it in self.of["retired"]):
                         self.check(14, bool(places) or item["id"] not in self.positions, lambda: f"{phone}'s {item['shape']} {item['id']}, made at {item['t']:.0f} s after its backup was restored, lost as DeviceCopied")
@@ -937,7 +942,7 @@ class Judge:
         right = (1, 2, 4, 19, 22, 23, 25, 26, 36, 41)
         self.exercised(64, len(faults), right)
         self.exercised(65, sum(state != "copy" for it in faults for name, state in it["disks"] if not name.startswith("relay-")), right)
-        self.exercised(128, sum(name == "relay" and state != "copy" for it in faults for name, state in it["disks"]), right + (68,))
+        self.exercised(128, sum(name == "relay" and state != "copy" for it in faults for name, state in it["disks"]) * self.of["settings"][0].get("mirror", False), right + (68,))
         self.exercised(17, len(self.of["from-backup"]), (1, 2, 19))
         self.exercised(18, len(self.of["imported"]), (19,))
         self.exercised(11, self.counts["trimmed writes"], (2, 5, 19))

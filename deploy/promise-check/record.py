@@ -547,7 +547,7 @@ class Run:
         retention = "8s" if self.is_trimmed else "7d" if self.control or self.restores else "8s" if self.storm else retention
         flags = ["--retention", retention, "--least-saving-bytes", self.dice.choice([1, 1, 30000]), "--write-cost-bytes", self.dice.choice([300, 3000])]
         self.loss_window = self.dice.choice([30_000_000] * 3 + [300])
-        self.note("settings", dismisses=self.dismisses, custodian=self.has_custodian, loss_window=self.loss_window, seed=self.seed, seconds=self.seconds, embedded=self.is_embedded, flags=flags, wall=time.time() - self.now())
+        self.note("settings", mirror=self.has_mirror, dismisses=self.dismisses, custodian=self.has_custodian, loss_window=self.loss_window, seed=self.seed, seconds=self.seconds, embedded=self.is_embedded, flags=flags, wall=time.time() - self.now())
         self.servers = (Embedded if self.is_embedded else Cluster)(self, flags)
         try:
             assert self.servers.await_whole(), "the servers did not start"
