@@ -10,6 +10,7 @@ const fn edit(file: &'static str, from: &'static str, to: &'static str) -> Sourc
 
 const ACTIONS: &str = "circlestore-rows/src/schema/check/actions.rs";
 const ADMISSION: &str = "circlestore-relay/src/sequencer/admission.rs";
+const NUMBERING: &str = "circlestore-relay/src/sequencer/numbering.rs";
 const CIRCLE: &str = "circlestore-protocol/src/roster/circle/mod.rs";
 const COMPOSE: &str = "circlestore-protocol/src/compose.rs";
 const COPIES: &str = "circlestore/src/sync/copies.rs";
@@ -146,8 +147,8 @@ pub const MUTANTS: &[Mutant] = &[
         edit(CIRCLE, "period.until = Some(position); self.record.epochs.close(position);", "period.until = Some(position);"),
     ]},
     Mutant { name: "retry-by-number", breaks: Saved, edits: &[
-        edit(ADMISSION, "self.state.receipt(entry.author, entry.stamp.id)",
-            "self.state.last(entry.author).filter(|last| last.stamp.number == entry.stamp.number)
+        edit(NUMBERING, "state.receipt(entry.author, entry.stamp.id)",
+            "state.last(entry.author).filter(|last| last.stamp.number == entry.stamp.number)
                  .map(|mut last| { last.stamp = entry.stamp; last })"),
     ]},
     Mutant { name: "pipeline-passes-a-refusal", breaks: Order, edits: &[
@@ -361,7 +362,7 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
 
     Mutant { name: "write-sequences-need-not-rise", breaks: Order, edits: &[
-        edit(ADMISSION, "self.state.last_write_sequence(entry.author)", "None"),
+        edit(NUMBERING, "SequenceNumbers::admit(last, last_write, entry)", "SequenceNumbers::admit(last, last_write.filter(|_| false), entry)"),
         edit(COPIES, "if identity::is_by_another_copy(batch.database, &proof)?", "if false"),
     ]},
     Mutant { name: "a-copy-resends-what-another-took", breaks: Order, edits: &[
