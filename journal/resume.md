@@ -53,6 +53,8 @@ Nothing here has been timed at full size.
 - **That roster changes could go on once a circle had its `Resume`.** The simulation removed a source between that and its checkpoint. Her device erased the only copy. Members now stay as they are until the checkpoint is there.
 - **That a revoked device need not be told of a loss.** It is never shown the `Resume`, so it was served as usual, and erased writes that the log lacked.
 - **That only the latest `Resume` can lie between a device's two cursors.** A device that had followed the first of two was turned away for ever.
+- **That any higher number could follow a `Resume`.** A device's first entry was refused for its guard, and the one that it had sent behind took the skip. Its writes changed order. Only the first number of a new run of 2³² can skip now.
+- **That no engine cared about dense positions,** since none of their conditions for appending did. etcd's tail looked for the next batch only within 65,536 positions, so a cluster could not read its own `Resume`. The engines' contract now has a log that skips.
 
 ## What is left
 

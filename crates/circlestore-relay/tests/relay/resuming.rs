@@ -739,3 +739,19 @@ fn an_admin_resumes_a_circle_that_has_no_member_left() {
     assert_eq!(world.resume(ADA, None).source, None);
     assert!(!world[ADA].rosters.awaits_resume(circle));
 }
+
+#[test]
+fn a_source_that_says_that_it_has_lost_its_copy_can_be_replaced_at_once() {
+    let (mut world, bob, _, circle, backup) = backed_up(Limits::default());
+    world.write(bob, &[circle]);
+    world.settle();
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[bob]);
+    world.resume(bob, None);
+    assert_eq!(world.choose(ADA, Some(Choice::AllCircles)).to_sign, []);
+
+    let mut report = world[bob].report();
+    report.audiences.iter_mut().for_each(|it| it.copy = None);
+    world.ask_with(bob, report);
+    assert_eq!(world.resume(ADA, Some(Choice::AllCircles)).source, None);
+}

@@ -151,8 +151,9 @@ impl<'a> Candidates<'a> {
         let claim = source.and_then(|it| self.desk.reports.claim(self.audience, it));
         let since = claim.map(|it| it.at).or(self.desk.round.map(|it| it.since));
         let has_access = |it| self.rosters.access(it, self.audience, NOW).is_some();
-        let is_at_work =
-            source.is_some_and(has_access) && since.is_some_and(|it| now < it + PATIENCE);
+        let is_at_work = source.is_some_and(has_access)
+            && claim.is_none_or(|it| it.copy.is_some())
+            && since.is_some_and(|it| now < it + PATIENCE);
         match (is_at_work, source) {
             (true, Some(source)) if !awaited.is_countersigned => self.resume_from(source),
             (true, _) => Err(Unmet::NothingWaits),
