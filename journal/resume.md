@@ -62,3 +62,9 @@ Nothing here has been timed at full size.
 - An admin's paper key takes the next position of a stopped store. No device's history then extends the log, so the store continues from the backup. Logging the returned changes first would keep more.
 - The list of terms grows by about 11 bytes for each relay process that appends, and is sent whole when it changes.
 - The embedded engine has 40 bits for a position, and each resume skips 2³². That allows about 250.
+
+## Reports in a cluster
+
+A store's sequencer is the best relay among those that have it open. After a restore none has, so the sequencer moved as each device reached another relay,
+and took the earlier reports with it. The cluster's test of the loss of etcd found that. A relay that carries a report now sends it to the best of all relays, which opens the store and stays.
+If that relay ends, devices must report again. `restart --status` lists those that it has not heard.

@@ -47,10 +47,17 @@ pub(crate) struct Roll {
 
 impl Roll {
     pub fn sequencer(&self, store: StoreId) -> Option<&Address> {
-        let candidates = self
-            .leases
-            .iter()
-            .filter(|(_, lease)| lease.open.contains(&store));
+        self.best_of(store, |lease| lease.open.contains(&store))
+    }
+
+    /// The relay that would be the sequencer if all had the store open. Once it has, the store does
+    /// not move when another opens it.
+    pub fn lasting_sequencer(&self, store: StoreId) -> Option<&Address> {
+        self.best_of(store, |_| true)
+    }
+
+    fn best_of(&self, store: StoreId, counts: impl Fn(&Lease) -> bool) -> Option<&Address> {
+        let candidates = self.leases.iter().filter(|(_, lease)| counts(lease));
         let best = candidates.max_by_key(|(relay, lease)| {
             (
                 !self.is_shunned(relay),
@@ -119,6 +126,15 @@ mod tests {
         for store in stores().filter(|&store| before.sequencer(store).unwrap() != "a") {
             assert_eq!(after.sequencer(store), before.sequencer(store));
         }
+    }
+
+    #[test]
+    fn the_lasting_sequencer_does_not_depend_on_who_has_the_store_open() {
+        let (all, mut one) = (roll(), roll());
+        for relay in ["b", "c"] {
+            one.leases.get_mut(relay).unwrap().open.clear();
+        }
+        assert!(stores().all(|store| one.lasting_sequencer(store) == all.sequencer(store)));
     }
 
     #[test]

@@ -71,6 +71,8 @@ struct Courier {
     /// Why the sequencer could not be dialled, for the operator.
     dial_error: Mutex<Option<String>>,
     is_cut_off: AtomicBool,
+    /// A sequencer keeps reports in memory, so they go to one that will not be displaced.
+    carries_reports: watch::Sender<bool>,
 }
 
 impl SequencerRoute {
@@ -93,6 +95,7 @@ impl SequencerRoute {
             heard_at,
             dial_error,
             is_cut_off,
+            carries_reports: watch::Sender::new(false),
         });
         let task = AbortOnDropHandle::new(tokio::spawn(courier.clone().run(requests)));
         Self {
@@ -118,6 +121,9 @@ impl Drop for SequencerRoute {
 impl Sequencer for SequencerRoute {
     async fn ask(&self, request: Request) -> PendingAnswer {
         let (answer, ticket) = oneshot::channel();
+        if matches!(request, Request::Report { .. }) {
+            self.courier.carries_reports.send_replace(true);
+        }
         let bytes = postcard::experimental::serialized_size(&request).unwrap_or(QUEUE_BYTES);
         let share = bytes.clamp(QUEUE_BYTES / QUEUE_REQUESTS, QUEUE_BYTES) as u32;
         if let Ok(room) = self.room.clone().acquire_many_owned(share).await {
@@ -158,7 +164,12 @@ impl Courier {
     }
 
     fn sequencer(&self) -> Option<Address> {
-        self.roll.borrow().sequencer(self.store).cloned()
+        let roll = self.roll.borrow();
+        if *self.carries_reports.borrow() {
+            roll.lasting_sequencer(self.store).cloned()
+        } else {
+            roll.sequencer(self.store).cloned()
+        }
     }
 
     fn turn_to(&self, sequencer: Option<&Address>) {
@@ -183,8 +194,9 @@ impl Courier {
 
     /// Ends when the sequencer changes, or there are requests to give up.
     async fn await_change(&self, current: Option<&Address>) {
-        let mut roll = self.roll.clone();
-        while roll.borrow_and_update().sequencer(self.store) == current {
+        let (mut roll, mut reports) = (self.roll.clone(), self.carries_reports.subscribe());
+        roll.mark_unchanged();
+        while self.sequencer().as_ref() == current {
             if let Some(other) = current.filter(|&it| *it != self.holder.address) {
                 self.judge_silence(other);
             }
@@ -192,7 +204,10 @@ impl Courier {
             if oldest.is_some_and(|since| self.is_hopeless() || since.elapsed() >= PATIENCE) {
                 return;
             }
-            let _ = tokio::time::timeout(RENEW_EVERY, roll.changed()).await;
+            tokio::select! {
+                _ = tokio::time::timeout(RENEW_EVERY, roll.changed()) => {}
+                _ = reports.changed() => {}
+            }
         }
     }
 
@@ -232,6 +247,7 @@ impl Courier {
         };
         while let Some(reply) = replies.next().await {
             if let PeerReply::Unable(reason) = reply {
+                self.carries_reports.send_replace(false);
                 return *self.dial_error.lock() = Some(reason);
             }
             self.heard();
