@@ -226,6 +226,32 @@ fn a_late_write_to_a_column_with_a_merge_rule_does_not_overwrite_what_a_migratio
 }
 
 #[test]
+fn a_late_insert_is_not_merged_into_a_row_that_would_keep_what_a_migration_made_of_its_old_values()
+{
+    let done = "ALTER TABLE dose ADD done INTEGER NOT NULL DEFAULT 0;
+        UPDATE dose SET done = 1 WHERE status = 'given'";
+    let moved = format!("{done}; ALTER TABLE dose DROP status");
+    let lowered = format!("UPDATE dose SET status = lower(status); {done}");
+    let lost = Some(Loss::SchemaChanged);
+    for (late, ddl, loss, rows) in [
+        ("'a', 'due'", &*moved, lost, &["a|1"][..]),
+        ("'a', NULL", &moved, lost, &["a|1"]),
+        ("'a', 'DUE'", &lowered, lost, &["a|given|1"]),
+        ("'a', 'due'", done, None, &["a|due|1"]),
+        ("'b', 'due'", &moved, None, &["a|1", "b|0"]),
+    ] {
+        let mut member =
+            Member::new("CREATE TABLE dose (/* merge: upsert */ id TEXT PRIMARY KEY, status TEXT)");
+        let insert = (member.device).make(&format!("INSERT INTO dose VALUES ({late})"));
+        member.write("INSERT INTO dose VALUES ('a', 'given')");
+        member.migrate(ddl);
+        assert_eq!(member.fold(&insert), loss, "{late} across {ddl}");
+        assert_eq!(member.device.read("SELECT * FROM dose ORDER BY id"), rows);
+        assert_eq!(member.device.conflicts().len(), usize::from(loss.is_some()));
+    }
+}
+
+#[test]
 fn a_late_claim_loses_to_a_value_that_a_migration_took_from_another_table() {
     in_both_formats(|| {
         let ddl = "UPDATE account SET carer = (SELECT min(name) FROM agency)";

@@ -52,7 +52,12 @@ impl Missed<'_> {
                 && sent.iter().take(values.len()).any(|it| *it == id)
                 && (self.outputs()).all(|it| it.column != id || it.other_inputs().next().is_none())
         };
-        let expected = match table.merges_inserts && !altered.iter().all(can_be_merged) {
+        // Nor would it compute again what that row has had from other columns. That is harmless only if the insert can
+        // count as made after the migrations, with all of its values.
+        let leaves_a_stale_value = (self.outputs().flat_map(|it| it.other_inputs()))
+            .any(|id| !altered.is_empty() || !self.keeps(id));
+        let must_be_new = leaves_a_stale_value || !altered.iter().all(can_be_merged);
+        let expected = match table.merges_inserts && must_be_new {
             // No row has a NULL in its key, so it expects that there is none.
             true => vec![(table.version_column(), Value::Null)],
             false => expected.clone(),
