@@ -166,8 +166,11 @@ impl<'a> Directory<'a> {
     ///
     /// The roster's chain vouches for that position. The device's own cursor is only a relay's
     /// word, and a decision dated by it could pass for having seen removals that came later.
+    ///
+    /// A circle that is in no roster yet stands on the store's latest resume.
     pub fn members_seen_at(&self, circle: CircleId) -> Result<Position> {
-        let sql = "SELECT position FROM circlestore__members_seen WHERE circle = ?";
+        let sql = "SELECT position FROM circlestore__members_seen WHERE circle IN (?, 'store')
+                   ORDER BY circle = 'store' LIMIT 1";
         let seen = self
             .0
             .select(sql, [circle.to_string()], |row| {
@@ -175,6 +178,12 @@ impl<'a> Directory<'a> {
             })?
             .pop();
         Ok(seen.map_or(Position::START, Position))
+    }
+
+    /// The store's latest resume is at this position.
+    pub fn note_resume(&self, position: Position) -> Result<()> {
+        let sql = "REPLACE INTO circlestore__members_seen VALUES ('store', ?)";
+        self.0.run(sql, [position.0.cast_signed()]).map(drop)
     }
 
     /// Lists a user and their devices, or takes out those that have been revoked.

@@ -68,6 +68,14 @@ pub(crate) fn list(database: &Database, audience: Audience) -> Result<()> {
     Ok(())
 }
 
+/// Whether any of an audience's rows are held over that the app is shown, or any that it is not.
+pub(crate) fn has_rows(database: &Database, audience: Audience, are_voided: bool) -> Result<bool> {
+    let sql =
+        "SELECT 1 FROM circlestore__held_over WHERE audience = ? AND (is_voided > 0) = ? LIMIT 1";
+    let row = (audience.to_string(), are_voided);
+    Ok(!database.select(sql, row, |_| Ok(()))?.is_empty())
+}
+
 /// Lists a row that has left the view long ago.
 pub(crate) fn list_row(database: &Database, row: &LooseRow) -> Result<()> {
     let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, 2, ?, ?, NULL)";

@@ -124,3 +124,9 @@ pub(super) fn dismiss(database: &Database, audience: Audience) -> Result<()> {
     let sql = "DELETE FROM circlestore__missing_authors WHERE audience = ? AND is_listed";
     database.run(sql, [audience.to_string()]).map(drop)
 }
+
+/// Strikes out those that stand for rows whose authors' writes are not known.
+pub(crate) fn strike_the_unknown(database: &Database, audience: Audience) -> Result<()> {
+    let sql = "DELETE FROM circlestore__missing_authors WHERE audience = ? AND author = 0";
+    database.run(sql, [audience.to_string()]).map(drop)
+}

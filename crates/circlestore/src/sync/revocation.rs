@@ -78,6 +78,7 @@ fn erase_device(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         return Ok(());
     }
     batch.take_writes_off()?;
+    super::recovery::list_before_the_end(batch)?;
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     circles
         .into_iter()

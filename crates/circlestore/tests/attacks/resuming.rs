@@ -548,3 +548,47 @@ fn an_admin_who_was_stood_down_cannot_take_a_device_back_to_when_she_was_one() {
         assert_eq!(column(&cleo, LEFT), [Value::from(9)]);
     }
 }
+
+#[test]
+fn a_circle_can_be_created_with_its_members_once_the_store_has_resumed() {
+    let (mut stage, [ada, ben, cleo], old) = with_team();
+    let backup = stage.engine.backup();
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &ada]);
+    resume(&mut stage, &backup, &[&ben, &cleo]);
+    settle(&mut stage, &[&ada, &ben, &cleo]);
+
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    for (manager, member) in [(&ben, &dan), (&dan, &cleo)] {
+        let circle = manager.create_circle("new").unwrap();
+        let add = manager.add_members(circle, &[member.user().unwrap()], false);
+        stage.sync(&[manager]);
+        assert_eq!(outcome(manager, add.unwrap()), (ItemState::Applied, None));
+    }
+    let add = ben.add_members(old, &[dan.user().unwrap()], false).unwrap();
+    stage.sync(&[&ben]);
+    assert_eq!(outcome(&ben, add), (ItemState::Applied, None));
+}
+
+#[test]
+fn a_device_that_is_revoked_lists_its_rows_only_while_the_source_has_yet_to_publish() {
+    for has_published in [false, true] {
+        let (mut stage, [ada, ben, cleo], _) = with_team();
+        let backup = stage.engine.backup();
+        run(&cleo, &stock("masks"));
+        stage.sync(&[&cleo, &ben]);
+        restore(&mut stage, &backup);
+        try_sync(&mut stage, &[&ben]);
+        ada.restart(Audience::Store, Some(ben.id())).unwrap();
+        try_sync(&mut stage, &[&ada, &cleo]);
+        if has_published {
+            settle(&mut stage, &[&ben, &ada, &cleo]);
+        }
+        ada.revoke(&[cleo.user().unwrap()], &[]).unwrap();
+        try_sync(&mut stage, &[&ada, &cleo]);
+        assert!(cleo.status().unwrap().revoked);
+        let is_listed = texts(&cleo, VOIDED).contains(&"masks".into());
+        assert_eq!(is_listed, !has_published);
+    }
+}

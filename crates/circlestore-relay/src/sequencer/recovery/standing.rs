@@ -86,6 +86,14 @@ impl RecoveryDesk {
             waiting: Vec::new(),
             retry_ms: RETRY_MS,
         };
+        // A revoked device must not erase what only a source that has yet to publish has besides.
+        let is_out = rosters.store().acting_user(device, NOW).is_err();
+        if is_out
+            && store == StoreStanding::Resumed
+            && state.awaited_checkpoint(Audience::Store).is_some()
+        {
+            standing.cut = standing.cut.min(standing.intact);
+        }
         // Anyone has the mark of the log's start. A device that the log lacks has read beyond its end.
         let is_believed = match evidence {
             Evidence::Genuine => is_enrolled || mark != MarkCheck::OnTheLog,

@@ -85,7 +85,8 @@ pub(super) fn follow_store(
         "the store has resumed after a loss"
     );
     note_what_may_be_lost(batch, parting)?;
-    if latest.resume.source == Some(batch.identity.id()) {
+    // The source may yet fail to publish.
+    if latest.resume.source.is_some() {
         lists::note_authors(batch, Audience::Store, (parting.sure, shared))?;
     }
     own_writes::question(batch, parting, latest.resume.cut)?;
@@ -158,6 +159,11 @@ fn note_what_may_be_lost(
     }
     lists::note_authors(batch, Audience::Store, (shared.min(cut), shared))?;
     // Rows that are being read again have left the view already.
+    for (audience, left_at) in held_over::awaited(batch.database)? {
+        if audience != Audience::Store && left_at > sure {
+            lists::note_held_over(batch, audience, (left_at, shared))?;
+        }
+    }
     if batch.sync_state.rereading.is_some() {
         held_over::list(batch.database, Audience::Store)?;
     }
@@ -182,6 +188,9 @@ pub(super) fn follow_circles(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         .fold(followed, Position::max);
     if reached == followed {
         return Ok(());
+    }
+    if let Some(latest) = rosters.latest_resume(Audience::Store) {
+        batch.database.directory().note_resume(latest.position)?;
     }
     for (circle, latest) in resumed {
         follow_circle(batch, circle, &latest)?;
@@ -284,9 +293,5 @@ pub(super) fn leave_rosters(batch: &mut ReceiveBatch<'_>, lost: &[LostChanges]) 
 pub(super) fn end_revoked(batch: &mut ReceiveBatch<'_>, parting: Parting) -> Result<()> {
     note_what_may_be_lost(batch, parting)?;
     own_writes::question(batch, parting, parting.cut)?;
-    if missing_authors::are_in_view(batch.database, Audience::Store)? {
-        let position = batch.database.rows_position()?;
-        held_over::keep(batch.database, Audience::Store, position)?;
-    }
     revocation::end_revoked_id(batch)
 }

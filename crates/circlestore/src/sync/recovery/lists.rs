@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Audience, Position, Resumption, Rosters};
+use circlestore_protocol::{Audience, Position, Resumption, Rosters, SequenceNumbers};
 
 use super::reports::chain_in_view;
 use crate::{
@@ -58,6 +58,32 @@ pub(super) fn note_authors(
     Ok(())
 }
 
+/// Lists the rows of a circle that had left the view at `left_at`, before the loss. Their authors are not known.
+pub(super) fn note_held_over(
+    batch: &mut ReceiveBatch<'_>,
+    audience: Audience,
+    (left_at, shared): (Position, Position),
+) -> Result<()> {
+    if !held_over::has_rows(batch.database, audience, false)? {
+        return Ok(());
+    }
+    let missing = MissingAuthor {
+        author: Position::START,
+        position: left_at,
+        is_gone: left_at > shared,
+        is_listed: false,
+    };
+    let unmatched = SequenceNumbers {
+        write_count: left_at.0,
+        ..Default::default()
+    };
+    missing_authors::note(batch.database, audience, &missing, unmatched, (None, None))?;
+    held_over::list(batch.database, audience)?;
+    let count = missing_authors::count(batch.database, audience)?;
+    batch.sync_state.recovery.listed.insert(audience, count);
+    Ok(())
+}
+
 /// Comes before and after a write is counted, since an author's hash is that of her lost writes only until her next.
 pub(in crate::sync) fn note_write(
     database: &Database,
@@ -87,6 +113,18 @@ pub(in crate::sync) fn list_circles_before(
         {
             circles::reload(batch, circle, None)?;
         }
+    }
+    Ok(())
+}
+
+/// Comes before a revoked device erases its rows. Tentative writes must be undone.
+pub(in crate::sync) fn list_before_the_end(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    for audience in batch.sync_state.recovery.listed.clone().into_keys() {
+        strike_authors(batch, audience)?;
+    }
+    if missing_authors::are_in_view(batch.database, Audience::Store)? {
+        let position = batch.database.rows_position()?;
+        held_over::keep(batch.database, Audience::Store, position)?;
     }
     Ok(())
 }
@@ -121,6 +159,9 @@ pub(super) fn review(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         {
             batch.take_writes_off()?;
             held_over::drop_those_back(batch.database, audience)?;
+            if !held_over::has_rows(batch.database, audience, true)? {
+                missing_authors::strike_the_unknown(batch.database, audience)?;
+            }
         }
     }
     Ok(())
@@ -130,11 +171,22 @@ fn strike_authors(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()
     let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
     let chain = chain_in_view(database, batch.sync_state, audience);
     let is_out = (rosters.access(batch.identity.id(), audience, Rosters::NOW)).is_none();
-    // A source may yet fail to publish. So its word counts only once these rows have its writes, or cannot get them.
-    // The source's own copy is the last until it has published.
-    let is_settled = |it: &Resumption| match it.resume.source == Some(batch.identity.id()) {
-        true => !is_out && !batch.sync_state.recovery.waits(audience),
-        false => is_out || chain.is_some_and(|chain| chain.last() >= it.resume.cut),
+    let is_revoked = (rosters.access(batch.identity.id(), Audience::Store, Rosters::NOW)).is_none();
+    // A source may yet fail to publish. So its word counts only once a relay no longer waits for it, and these rows
+    // have its writes, or cannot get them. A revoked device is told nothing, but may have read past the source's pin and
+    // manifest.
+    let is_published = !is_revoked && !batch.sync_state.recovery.waits(audience);
+    let is_settled = |it: &Resumption| {
+        let has_its_writes = chain.is_some_and(|chain| chain.last() >= it.resume.cut);
+        let has_read_on = chain.is_some_and(|chain| {
+            chain.last() > it.position && chain.head().length > it.resume.head.length + 2
+        });
+        match it.resume.source {
+            Some(_) if is_revoked && has_read_on => true,
+            Some(source) if source == batch.identity.id() => is_published && !is_out,
+            Some(_) => is_published && (is_out || has_its_writes),
+            None => is_out || has_its_writes,
+        }
     };
     let has_resumed =
         !rosters.awaits_resume(audience) && rosters.latest_resume(audience).is_some_and(is_settled);

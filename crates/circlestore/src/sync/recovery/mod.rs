@@ -39,7 +39,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::{
     conversion::convert,
     following::{follow_resumes, leave_for_restarted_log},
-    lists::{list_circles_before, note_write},
+    lists::{list_before_the_end, list_circles_before, note_write},
     live::{Reporter, poll},
     parted::{Parted, intercept, note_hello},
     trust::{is_a_known_admins, is_revoked_in, keeps_the_custodian},

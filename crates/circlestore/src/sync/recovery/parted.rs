@@ -392,7 +392,11 @@ fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
     }
     let parting = match latest {
         Some(_) => Parting {
-            cut: following::lowest_cut(resumes, is_new),
+            cut: match is_revoked {
+                // It is shown no resume after its revocation.
+                true => log.parting.cut.min(following::lowest_cut(resumes, is_new)),
+                false => following::lowest_cut(resumes, is_new),
+            },
             ..log.parting
         },
         None => log.parting,
