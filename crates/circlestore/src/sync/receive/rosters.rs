@@ -590,7 +590,9 @@ fn note_for_directory(
             | CircleChange::Remove { .. }
             | CircleChange::Confirm { .. }
             | CircleChange::Enter { .. },
-        ) => unsaved.members.extend(audience.circle()),
+        )
+        // An add must be decided on a list that stands on the resume.
+        | Change::Recovery(_) => unsaved.members.extend(audience.circle()),
         Change::Circle(CircleChange::Rename { .. } | CircleChange::Close { .. }) => {
             let held = audience
                 .circle()
@@ -599,8 +601,7 @@ fn note_for_directory(
         }
         Change::Store(StoreChange::Revoke { .. } | StoreChange::Anchor(_))
         | Change::Key(_)
-        | Change::Snapshot(_)
-        | Change::Recovery(_) => {}
+        | Change::Snapshot(_) => {}
     }
 }
 

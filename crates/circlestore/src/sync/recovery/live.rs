@@ -197,7 +197,7 @@ fn waiting_audiences(sync_state: &SyncState) -> impl Iterator<Item = Audience> {
     awaiting.chain(recovery.waiting.iter().map(|(audience, _)| *audience))
 }
 
-/// A confirmation waits for the removals that were asked for before it. A circle's resume can wait for any of the
+/// A confirmation waits for the removals of others that were asked for before it. A circle's resume can wait for any of the
 /// other requests, so those go first.
 fn next_request(database: &Database, rosters: &Rosters) -> Result<Option<(WriteId, Request)>> {
     let is_ready = |(id, request): &(WriteId, Request)| {
@@ -207,7 +207,7 @@ fn next_request(database: &Database, rosters: &Rosters) -> Result<Option<(WriteI
             .iter()
             .take_while(|it| it.id != *id);
         !matches!(request, Request::Confirm(_))
-            || earlier.all(|it| it.task.shuts_out_of().is_none())
+            || earlier.all(|it| it.task.shuts_out_of().is_none() || it.turn.lane != Lane::Urgent)
     };
     let rank = |(_, request): &(WriteId, Request)| match *request {
         Request::Resume(Choice::Store { .. }) => 0,
