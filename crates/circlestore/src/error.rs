@@ -86,6 +86,11 @@ pub enum Error {
          and `devices`)", listed(.0)
     )]
     DescendantsWouldDestroy(Vec<DeviceId>),
+    #[error(
+        "{0} is the id that this device is taking, because it is a copy, so revoking it would erase this device. To \
+         revoke the original, sync until this device has its new id. To end both, name both ids"
+    )]
+    RevokesOwnNewId(DeviceId),
     #[error(transparent)]
     BadCode(#[from] BadCode),
     #[error("{}", match .found {
@@ -307,7 +312,7 @@ impl Error {
             Self::Schema(errors) => errors.name(),
             Self::Rows(error) => error.name(),
             Self::NotAMember(_) => "NotAMember",
-            Self::ReadOnly(_) => Rejection::NotPermitted.name(),
+            Self::ReadOnly(_) | Self::RevokesOwnNewId(_) => Rejection::NotPermitted.name(),
             Self::CircleReloading(_) => "CircleReloading",
             Self::WriteTooLarge(_) | Self::TooManyAudiences(_) => "WriteTooLarge",
             Self::BadName => "BadName",

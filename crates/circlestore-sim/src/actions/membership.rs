@@ -53,6 +53,12 @@ pub fn queue_allowing(
         Some(Err(error)) if error.name() == Rejection::WouldDestroy.name() && !allow.destroy => {
             world.diary.count("change refused at once: WouldDestroy");
         }
+        Some(Err(Error::RevokesOwnNewId(id)))
+            if world.checker.ids_of(phone)[1..].contains(&id)
+                && id != world.phones[phone].device().id() =>
+        {
+            world.diary.count("change refused at once: its own new id");
+        }
         Some(Err(Error::Schema(_))) | None => {}
         Some(Err(error))
             if error.name() == Rejection::NotPermitted.name()

@@ -74,6 +74,32 @@ fn a_copy_whose_new_id_is_revoked_before_it_takes_it_does_not_go_on_under_the_ol
     });
 }
 
+/// The old id counts as the last admin's device, and nobody would have its keys any more.
+#[test]
+fn the_last_admins_copy_does_not_revoke_the_id_that_it_is_taking() {
+    stage(2, |world, _| {
+        world.back_up(FOUNDER);
+        world.insert(FOUNDER, &[Store])?;
+        world.settle()?;
+        world.take_offline(FOUNDER);
+        faults::restore(world)?;
+        world.phones[FOUNDER].offline_until = 0;
+        world.until(|world| world.has_counted("change: Copy"))?;
+        world.take_offline(FOUNDER);
+        world.settle()?;
+        let new_id = world.checker.ids_of(FOUNDER)[1];
+        let device = world.phones[FOUNDER].device();
+        assert_ne!(device.id(), new_id);
+        let refusal = device.revoke(&[], &[new_id]).unwrap_err();
+        assert_eq!(refusal.name(), "NotPermitted");
+        world.phones[FOUNDER].offline_until = 0;
+        world.settle()?;
+        let device = world.phones[FOUNDER].device();
+        assert_eq!((device.id(), device.status()?.revoked), (new_id, false));
+        Ok(())
+    });
+}
+
 /// A revoked id is shown little of its circles' rosters, so the new id must be shown the removal.
 #[test]
 fn a_copy_whose_old_id_is_revoked_learns_of_a_removal_from_before_its_new_one() {

@@ -245,7 +245,8 @@ impl Device {
     ///
     /// It always spares this device's own line, and a named device's paper keys if their user has nothing
     /// else. [`Self::descendants_revoked_by`] lists the others. If only their end would empty a circle, it
-    /// fails with `WouldDestroy`, until each is named or kept.
+    /// fails with `WouldDestroy`, until each is named or kept. A copy cannot revoke the id that it is taking
+    /// without its present one: that fails with `NotPermitted`.
     pub fn revoke_keeping(
         &self,
         users: &[UserId],
@@ -253,6 +254,13 @@ impl Device {
         keep: &[DeviceId],
     ) -> Result<WriteId> {
         self.enqueue(|database, id| {
+            // The device would erase itself, while the checks for a last admin or reader counted on its old id.
+            if let Some(next) = database.progress().identity.successor()
+                && devices.contains(&next.id())
+                && !devices.contains(&self.id())
+            {
+                return Err(Error::RevokesOwnNewId(next.id()));
+            }
             let rosters = database.keys().load_rosters(self.store())?;
             let descendants = rosters.store().lineage(self.id(), devices, keep);
             let emptied_by = |devices: Vec<DeviceId>| {
