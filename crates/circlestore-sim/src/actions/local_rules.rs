@@ -113,6 +113,11 @@ impl LocalRules {
             // Who may delete from a table is judged even if the row has gone.
             "delete" => self.forbid_taking(key, None) || !self.may_delete_from(table, audience),
             "update" if self.is_ruled(table) && table.name.starts_with("append_") => true,
+            // Write rules see an update of a key as a delete and an insert, also when it is made again.
+            "update" if content["id"].get("from").is_some() => {
+                let old = content["id"]["from"].to_string().replace('"', "'");
+                is_anothers || self.forbid_taking((audience, &table.name, &old), Some(audience))
+            }
             _ => is_anothers || present.is_some_and(|row| !self.may_update(row)),
         }
     }
