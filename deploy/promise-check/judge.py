@@ -288,7 +288,7 @@ class Judge:
 
     def replay(self):
         self.model, self.conflicts_seen, self.furthest = Model(), {}, {}
-        self.failed, self.last_migration = defaultdict(int), 0
+        self.failed, self.last_migration, self.parents_at = defaultdict(int), 0, {}
         for _, table, aud, row in [row for it in self.of["imported"] for row in it["rows"]]:
             self.model.rows[aud][table][row["id"]] = row
         self.find_rejections()
@@ -423,6 +423,7 @@ class Judge:
             due = MUST_LOSE.get(migration["what"], "applied") if self.last_migration <= migration["seen"] else "SchemaChanged"
             self.check((34,) + (97,) * migration["is_raced"] + (89,) * (migration["what"] in MUST_LOSE), verdicts["store"] == due, lambda: f"{where()}, and must be {due}")
             if verdicts["store"] == "applied":
+                self.parents_at[position] = {(table, key) for table in STORE_PARENTS for key in model.rows["store"][table]}
                 model.migrate(position, migration)
                 self.last_migration = position
             else:
@@ -489,11 +490,22 @@ class Judge:
         parents = {table for change, table, _ in changes if change == "delete" and item.get("strict")}
         return [it for it in changes if it[0] != "delete" or reference(it[1])[0] not in parents]
 
+    def as_converted(self, item: dict, wanted: tuple, logged: list[tuple]) -> tuple:
+        """A late write is converted as if it had come just before the migration. There a SET NULL reference to a row that has gone is nulled."""
+        change, table, row = wanted
+        parent = nullable(table)
+        if not row.get(parent) or not any(it[:2] == (change, table) and it[2].get("id") == row["id"] and it[2].get(parent, "unset") is None for it in logged):
+            return wanted
+        inserts = [at for it in self.made[item["phone"]] if it["t"] < item["t"] and any(own[:2] == ["insert", parent] and own[3]["id"] == row[parent] for own in it.get("changes", []))
+                   for at in self.positions.get(it["id"], []) if "applied" in self.log[at]["verdicts"].values()]
+        is_gone = any(at > max([self.floor(item), *inserts]) and (parent, row[parent]) not in there for at, there in self.parents_at.items())
+        return (change, table, {**row, parent: None}) if is_gone else wanted
+
     def check_changes(self, item, parts, where):
         """The log has exactly what the app's statements did: no delete or anything else besides, and no less."""
         def canonical(changes):
             return sorted(str((change, table, sorted((k, v) for k, v in filled(row).items() if k != "id" or table not in ("tick", "note")))) for change, table, row in changes)
-        wanted = self.intended(item)
+        wanted = {aud: [self.as_converted(item, it, parts.get(aud, [])) for it in changes] for aud, changes in self.intended(item).items()}
         for aud in (set(wanted) | set(parts)) & self.audited:
             # A strict delete also names the children that its author saw go.
             parents = {table for change, table, _ in wanted.get(aud, []) if change == "delete" and item["strict"]}
