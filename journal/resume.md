@@ -68,3 +68,5 @@ Nothing here has been timed at full size.
 A store's sequencer is the best relay among those that have it open. After a restore none has, so the sequencer moved as each device reached another relay,
 and took the earlier reports with it. The cluster's test of the loss of etcd found that. A relay that carries a report now sends it to the best of all relays, which opens the store and stays.
 If that relay ends, devices must report again. `restart --status` lists those that it has not heard.
+
+The same test then failed in three runs of twelve: a relay that had not seen a stop end turned a newcomer away. It now reads the halts again before it sends a device away for a stop.

@@ -268,6 +268,10 @@ async fn follows_this_log(
 ) -> Result<bool, End> {
     let (roster, data) = (hello.roster, hello.data);
     let is_revoked = known.is_some_and(|it| it.is_revoked);
+    if log.is_stopped() {
+        // Another relay may have ended the stop, which leaves no record in the log.
+        outlet.await_read(log.refresh_trim_points()).await?;
+    }
     if (log.is_stopped() && !may_be_an_admin_who_joins(log, hello))
         || roster.position.max(data.position) > log.head().position
     {
