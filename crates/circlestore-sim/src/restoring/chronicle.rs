@@ -80,7 +80,8 @@ pub struct Chronicle {
     pub cautions: Vec<Caution>,
     /// The changes of members that people have asked for, each with how often the store had resumed by then.
     asked: BTreeMap<WriteId, usize>,
-    resumes: usize,
+    /// The positions of the store's resumes, in all histories together.
+    resumes: BTreeSet<(Position, WriteId)>,
     /// How often each write's part has been logged, in all histories together.
     pub times_logged: BTreeMap<(WriteId, Audience), usize>,
     /// Everyone whom any history has put out.
@@ -104,7 +105,7 @@ impl Chronicle {
             },
             cautions: Vec::new(),
             asked: BTreeMap::new(),
-            resumes: 0,
+            resumes: BTreeSet::new(),
             times_logged: BTreeMap::new(),
             ever_out: BTreeSet::new(),
             devices: BTreeSet::new(),
@@ -114,7 +115,7 @@ impl Chronicle {
     }
 
     pub fn note_asked(&mut self, change: WriteId) {
-        self.asked.insert(change, self.resumes);
+        self.asked.insert(change, self.resumes.len());
     }
 
     pub fn follow(&mut self, full: Arc<FullRecord>) -> Checked {
@@ -171,8 +172,9 @@ impl Chronicle {
                     "{author} adds members by itself at {position}"
                 );
                 // One that is returned comes ahead of the resume.
-                let is_old =
-                    asked < Some(self.resumes) && !history.is_stopped && !history.is_unnoticed;
+                let is_old = asked < Some(self.resumes.len())
+                    && !history.is_stopped
+                    && !history.is_unnoticed;
                 ensure!(
                     !is_old,
                     Secrecy,
@@ -184,7 +186,7 @@ impl Chronicle {
                 let from = resume.source.map_or("the log", |_| "a device");
                 self.diary.count(format!("resume: of {of}, from {from}"));
                 if roster.audience == Audience::Store {
-                    self.follow_resume_of_the_store(id);
+                    self.follow_resume_of_the_store(position, id);
                 }
             }
             Change::Recovery(RecoveryChange::Confirm { .. }) => {
@@ -207,12 +209,12 @@ impl Chronicle {
         Ok(())
     }
 
-    fn follow_resume_of_the_store(&mut self, id: WriteId) {
+    fn follow_resume_of_the_store(&mut self, position: Position, id: WriteId) {
         // An earlier resume is returned like any other change, and starts nothing.
-        if self.asked.insert(id, usize::MAX) == Some(usize::MAX) {
+        if !self.resumes.insert((position, id)) {
             return self.diary.count("resume: an earlier one is returned");
         }
-        self.resumes += 1;
+
         (self.history.is_stopped, self.history.is_unnoticed) = (false, false);
         self.cautions
             .iter_mut()

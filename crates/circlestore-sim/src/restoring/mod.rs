@@ -90,7 +90,11 @@ pub fn play(seed: u64, diary: &Diary) -> Checked {
     }
     (0..rng.usize(..60)).try_for_each(|_| story.step(odds, &mut backups))?;
     story.finish()?;
-    story.check_the_end().map(drop)
+    story.check_the_end()?;
+    if rng.u8(..3) == 0 {
+        story.lose_a_removal(odds)?;
+    }
+    Ok(())
 }
 
 impl Story {
@@ -165,6 +169,46 @@ impl Story {
         }
         self.end_restart(ADMIN)?;
         self.let_pass(100)
+    }
+
+    /// Too rare by chance: the store resumes without any device that had read a removal. Those then return.
+    fn lose_a_removal(&mut self, odds: Odds) -> Checked {
+        let others = Vec::from_iter(self.present().into_iter().filter(|it| *it != ADMIN));
+        let [out, remover, witness, newcomer] = self.stage.rng.choose_multiple(others, 4)[..]
+        else {
+            return Ok(());
+        };
+        let is_apart =
+            [ADMIN, remover, witness].map(|it| self.user(it).ok() != self.user(out).ok());
+        if is_apart.contains(&false) {
+            return Ok(());
+        }
+        let circle = self.circle(remover, &[out], &[witness])?;
+        let mut backups = vec![self.back_up()?];
+        let players = 0..self.stage.players.len();
+        let knows = |it| [remover, witness].contains(&it);
+        players
+            .clone()
+            .for_each(|it| self.stage.set_online(it, knows(it)));
+        self.put_out(remover, circle.into(), self.user(out)?)?;
+        self.settle()?;
+        let how = [Restore::Declared, Restore::CopiedBack][self.stage.rng.usize(..2)];
+        self.lose_the_log(&backups[0].clone(), how)?;
+        players.for_each(|it| self.stage.set_online(it, !knows(it)));
+        self.write(witness, &[circle.into()], "")?;
+        self.add(out, circle, self.user(newcomer)?, false)?;
+        self.let_pass(60)?;
+        self.restart(ADMIN, Audience::Store, None)?;
+        self.let_pass(60)?;
+        self.end_restart(ADMIN)?;
+        self.stage.set_online(witness, true);
+        self.let_pass(60)?;
+        if self.stage.rng.bool() {
+            self.confirm_unseen()?;
+        }
+        (0..15).try_for_each(|_| self.step(odds, &mut backups))?;
+        self.finish()?;
+        self.check_the_end().map(drop)
     }
 
     fn step(&mut self, odds: Odds, backups: &mut Vec<Backup>) -> Checked {

@@ -415,6 +415,48 @@ fn a_write_is_not_sent_again_under_a_migration_that_has_taken_the_place_of_its_o
     });
 }
 
+#[test]
+fn a_write_that_had_lost_loses_again_although_its_rival_is_gone() {
+    play(|it| {
+        it.sync(&[])?;
+        let claim = "INSERT INTO claim VALUES ('store', 0, NULL)";
+        it.write(DAN, Audience::Store, claim)?;
+        let loser = it.write(EVE, Audience::Store, claim)?;
+        it.sync(&[DAN])?;
+        it.sync(&[EVE])?;
+        it.story.stage.players[DAN].is_gone = true;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        assert_eq!(
+            it.end()?.verdicts.get(&(loser, Audience::Store)),
+            Some(&Verdict::Lost)
+        );
+        Ok(())
+    });
+}
+
+/// Her child is of a parent that the store has lost, so the circle cannot go on from her copy.
+#[test]
+fn a_circle_does_not_resume_from_a_copy_that_rests_on_a_lost_write_of_the_store() {
+    play(|it| {
+        it.sync(&[])?;
+        it.write(DAN, Audience::Store, "INSERT INTO parent VALUES ('p')")?;
+        it.sync(&[DAN, ANN])?;
+        it.write(
+            ANN,
+            it.team,
+            &format!("INSERT INTO child VALUES ('{}', 0, 'p')", it.circle),
+        )?;
+        it.sync(&[ANN, BEA])?;
+        it.story.stage.players[DAN].is_gone = true;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[ANN, BEA])?;
+        let resume = it.story.chronicle.history.rosters.latest_resume(it.team);
+        assert_eq!(resume.map(|it| it.resume.source), Some(None));
+        it.end().map(drop)
+    });
+}
+
 /// [ops-2] A device goes back to its own backup too, and gives a new write the number of a lost one.
 #[test]
 fn a_copys_write_is_not_taken_for_its_originals() {
