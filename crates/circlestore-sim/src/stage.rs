@@ -181,6 +181,13 @@ impl Stage {
         self.relay = relay_on(&self.engine, &mut self.rng, self.now, self.trims);
     }
 
+    /// Every device is away for so long.
+    pub fn skip(&mut self, duration: Duration) {
+        (0..self.players.len()).for_each(|player| self.hang_up(player));
+        self.now += duration.as_millis() as u64;
+        self.relay.advance(duration);
+    }
+
     pub fn trim_soon(&mut self) {
         (self.trims, self.publishes) = (true, true);
         self.restart_relay();

@@ -129,7 +129,16 @@ impl Story {
                 managers.contains(player),
             )?;
         }
-        self.settle().map(|()| circle)
+        self.settle()?;
+        for &player in managers.iter().chain(members) {
+            let is_in = self.view(player)?.ready.contains(&circle.into());
+            ensure!(
+                is_in,
+                Liveness,
+                "r{player} has been added to the new circle {circle}, and is not in it"
+            );
+        }
+        Ok(circle)
     }
 
     /// After a loss some devices are away, and some never return.

@@ -1,6 +1,6 @@
 //! What people do in the story: they write, change members, lose the log, and answer what the recovery asks.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use circlestore::{
     Audience, CircleId, Device, Error, Invitation, ItemState, NewStore, UserId, WriteId,
@@ -28,17 +28,17 @@ pub enum Restore {
     CopiedBack,
 }
 
+/// A source that says nothing for this long can be replaced without naming another.
+const SILENCE: Duration = Duration::from_secs(601);
+
 /// What a device may refuse at once, as things stand on it.
-const REFUSALS: [&str; 10] = [
+const REFUSALS: [&str; 7] = [
     "AccessLost",
     "NotPermitted",
     "WouldDestroy",
     "StoreReloading",
-    "CircleLoading",
     "NotJoined",
     "UnknownUser",
-    "Revoked",
-    "NotMember",
     "LastAdmin",
 ];
 
@@ -397,6 +397,10 @@ impl Story {
             }
             if is_calm && doubts == 0 && turn > 1 {
                 break;
+            }
+            if turn == 5 {
+                self.stage.skip(SILENCE);
+                self.let_pass(150)?;
             }
             self.restart(ADMIN, Audience::Store, None)?;
             self.let_pass(80)?;
