@@ -127,6 +127,8 @@ class Loss:
         what = lambda: (f"{where()}: {token} ({item['shape']}, {item['id']}) is {fates}. The lost log had it at {self.position(token)} as {self.lost_log.get(item['id'], {}).get('verdict')}, "
                         f"its author has it as {state}, and its readers were { {aud: sorted(self.readers[aud, token]) for aud in item['parts']} }")
         is_copy = judge.has_copies(item["phone"])
+        # A circle's part that is sent again can lose, although another audience has kept its own. The write then ends as lost.
+        is_parted = item["id"] in self.lost_log and fates.get("store", True) is True and any(it is True for it in fates.values())
         for aud, fate in fates.items():
             readers, losers = self.readers[aud, token], self.losers[aud, token]
             if self.is_within_the_cut(aud, token):
@@ -151,10 +153,10 @@ class Loss:
             else:
                 judge.check(81, True)
             if state and is_whole and state[0] in ("applied", "lost") and fate:
-                judge.check(23, (state[0] == "applied") == (fate is True) or is_copy and fate == "DeviceCopied", what)
+                is_kept_half = is_parted and state[0] == "lost" and not all(fates.get(it) is True for it in item["parts"])
+                judge.check(23, (state[0] == "applied") == (fate is True) or is_kept_half or is_copy and fate == "DeviceCopied", what)
         if None not in fates.values() and len(fates) > 1:
-            # A circle's part that is sent again can lose, although the store has kept its own.
-            is_excused = item["id"] in self.lost_log and fates.get("store", True) is True and any(it is not True for it in fates.values()) and True in fates.values()
+            is_excused = is_parted and any(it is not True for it in fates.values())
             judge.check(26, len({it is True for it in fates.values()}) == 1 or is_excused, what)
             judge.excused[26] += [what()] if is_excused else []
         if state:

@@ -446,6 +446,27 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-relay/src/checkpoints/offer.rs", ".max(first_pin)", ".max(first_pin.min(Position::START))"),
         edit("circlestore/src/sync/receive/writes.rs", "is_some_and(|it| it.has_rows)", "is_some_and(|it| it.has_rows && false)"),
     ]},
+    Mutant { name: "a-restored-relay-takes-writes-at-once", breaks: Secrecy, edits: &[
+        edit("circlestore-relay/src/transfer.rs", "if may_lack_its_end {", "if may_lack_its_end && false {"),
+    ]},
+    Mutant { name: "histories-are-compared-by-position", breaks: Saved, edits: &[
+        edit("circlestore-protocol/src/recovery.rs", "filter_map(|it| it.0.get(common))", "filter_map(|it| it.0.get(common).filter(|_| false))"),
+    ]},
+    Mutant { name: "an-add-outlives-a-resume", breaks: Secrecy, edits: &[
+        edit("circlestore-protocol/src/roster/resumes.rs", "it.position <= decided_at", "it.position <= decided_at || true"),
+    ]},
+    Mutant { name: "no-lost-write-is-sent-again", breaks: Saved, edits: &[
+        edit("circlestore/src/sync/recovery/own_writes.rs", "numbers.write >= number", "numbers.write >= number || true"),
+    ]},
+    Mutant { name: "every-write-in-question-is-sent-again", breaks: Liveness, edits: &[
+        edit("circlestore/src/sync/recovery/own_writes.rs", "numbers.write >= number", "numbers.write >= number && false"),
+    ]},
+    Mutant { name: "a-copy-that-has-lost-is-erased", breaks: Saved, edits: &[
+        edit("circlestore/src/sync/recovery/lists.rs", "if authors.is_empty() {", "if authors.is_empty() || true {"),
+    ]},
+    Mutant { name: "a-lost-removal-raises-no-doubt", breaks: Secrecy, edits: &[
+        edit("circlestore/src/sync/recovery/doubts.rs", ".filter(|it| it.raise_doubt(rosters))", ".filter(|it| it.raise_doubt(rosters) && false)"),
+    ]},
     Mutant { name: "an-invite-needs-no-pass", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/passes.rs", "maker.is_some_and(|maker| self.has_member(store, maker, position))", "maker.is_some()"),
     ]},

@@ -395,7 +395,9 @@ impl Story {
             for player in self.present() {
                 doubts += ledger::doubts(&self.stage.device(player))?.len();
             }
+            // The relay may still hold an audience whose doubt has been accepted on every device that had it.
             if is_calm && doubts == 0 && turn > 1 {
+                self.confirm_unseen()?;
                 break;
             }
             if turn == 5 {
