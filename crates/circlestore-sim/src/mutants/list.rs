@@ -467,6 +467,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-lost-removal-raises-no-doubt", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/recovery/doubts.rs", ".filter(|it| it.raise_doubt(rosters))", ".filter(|it| it.raise_doubt(rosters) && false)"),
     ]},
+    Mutant { name: "anyones-confirmation-ends-a-doubt", breaks: Secrecy, edits: &[
+        edit("circlestore/src/sync/recovery/doubts.rs", ".any(is_trusted)", ".any(|it| is_trusted(it) || true)"),
+    ]},
     Mutant { name: "an-invite-needs-no-pass", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/passes.rs", "maker.is_some_and(|maker| self.has_member(store, maker, position))", "maker.is_some()"),
     ]},

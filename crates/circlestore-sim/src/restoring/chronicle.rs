@@ -82,6 +82,8 @@ pub struct Chronicle {
     asked: BTreeMap<WriteId, usize>,
     /// The positions of the store's resumes, in all histories together.
     resumes: BTreeSet<(Position, WriteId)>,
+    /// The latest of those had been logged before. It was returned, unless a write follows it.
+    is_resume_repeated: bool,
     /// How often each write's part has been logged, in all histories together.
     pub times_logged: BTreeMap<(WriteId, Audience), usize>,
     /// Everyone whom any history has put out.
@@ -106,6 +108,7 @@ impl Chronicle {
             cautions: Vec::new(),
             asked: BTreeMap::new(),
             resumes: BTreeSet::new(),
+            is_resume_repeated: false,
             times_logged: BTreeMap::new(),
             ever_out: BTreeSet::new(),
             devices: BTreeSet::new(),
@@ -114,12 +117,19 @@ impl Chronicle {
         }
     }
 
+    pub fn go_back_to(&mut self, history: History) {
+        (self.history, self.is_resume_repeated) = (history, false);
+    }
+
     pub fn note_asked(&mut self, change: WriteId) {
         self.asked.insert(change, self.resumes.len());
     }
 
     pub fn follow(&mut self, full: Arc<FullRecord>) -> Checked {
         let (entry, position) = (&full.record.entry, full.record.position());
+        if entry.write().is_some() && std::mem::take(&mut self.is_resume_repeated) {
+            self.reopen();
+        }
         let history = &mut self.history;
         if history.is_stopped && history.may_end_its_stop && entry.write().is_some() {
             self.diary.count("resume: a needless stop ends by itself");
@@ -210,11 +220,16 @@ impl Chronicle {
     }
 
     fn follow_resume_of_the_store(&mut self, position: Position, id: WriteId) {
-        // An earlier resume is returned like any other change, and starts nothing.
-        if !self.resumes.insert((position, id)) {
-            return self.diary.count("resume: an earlier one is returned");
+        // An earlier resume is returned like any other change, and starts nothing. But one that got no receipt can
+        // also be signed again, for the same position.
+        self.is_resume_repeated = !self.resumes.insert((position, id));
+        match self.is_resume_repeated {
+            true => self.diary.count("resume: an earlier one is returned"),
+            false => self.reopen(),
         }
+    }
 
+    fn reopen(&mut self) {
         (self.history.is_stopped, self.history.is_unnoticed) = (false, false);
         self.cautions
             .iter_mut()

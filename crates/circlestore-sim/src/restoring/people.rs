@@ -272,7 +272,7 @@ impl Story {
             had_lost,
             is_healed_patiently: false,
         });
-        self.chronicle.history = history;
+        self.chronicle.go_back_to(history);
         Ok(())
     }
 
