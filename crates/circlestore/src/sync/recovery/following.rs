@@ -149,6 +149,12 @@ fn note_what_may_be_lost(
 ) -> Result<()> {
     batch.take_writes_off()?;
     missing_authors::note_gone_after(batch.database, shared)?;
+    // A backup from the middle of an earlier recovery lacks the checkpoints that held a circle's older writes.
+    let mut resumes = batch.sync_state.rosters.resumes(Audience::Store).iter();
+    let sure = match resumes.any(|it| it.position <= sure) {
+        true => Position::START,
+        false => sure,
+    };
     let ready = batch
         .sync_state
         .held
