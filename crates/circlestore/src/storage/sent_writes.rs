@@ -51,6 +51,9 @@ pub(super) fn keep(
     let (Some(position), Some(_)) = (item.saved, item.write_sequence) else {
         return Ok(());
     };
+    if is_a_failed_copy(&item.task, state) {
+        return forget_one(database, item.seq);
+    }
     let sql = format!("INSERT INTO circlestore__sent_writes
                SELECT seq, id, write_sequence, ?2, ?3, FALSE, {BYTES_SO_FAR}, ?4, ?5, ?6, made_at, losses_seen, task, draft,
                  iif(kind = 'write', NULL, content)
@@ -66,6 +69,12 @@ pub(super) fn keep(
     );
     database.run(&sql, row)?;
     forget_old(database)
+}
+
+/// A move or a restore that has lost has nothing to send again. Its rows may have come from an audience in which it
+/// has no part, by an earlier move that failed too, and must not outlast that audience's purge.
+fn is_a_failed_copy(task: &Task, state: ItemState) -> bool {
+    task.copies_rows() && state == ItemState::Lost
 }
 
 /// Keeps a write that has left the queue long ago, unless the outbox no longer has its place among the others.
@@ -108,6 +117,14 @@ pub(super) fn note_verdict(
     state: ItemState,
     error: Option<&str>,
 ) -> Result<()> {
+    let sql = "SELECT seq, task FROM circlestore__sent_writes
+               WHERE seq = (SELECT seq FROM circlestore__finished WHERE id = ?) AND NOT in_question";
+    let kept: Vec<(i64, Vec<u8>)> = database.select(sql, [id.to_string()], |row| row.try_into())?;
+    if let Some((seq, task)) = kept.first()
+        && is_a_failed_copy(&decode(task)?, state)
+    {
+        return forget_one(database, *seq);
+    }
     let sql = "UPDATE circlestore__sent_writes SET error = ?2
                WHERE seq = (SELECT seq FROM circlestore__finished WHERE id = ?1)";
     let loss = error.filter(|_| state == ItemState::Lost);
@@ -265,8 +282,12 @@ pub(crate) fn settle(database: &Database, write: &SentWrite) -> Result<()> {
 
 /// Forgets a write that can never be sent again.
 pub(crate) fn forget(database: &Database, write: &SentWrite) -> Result<()> {
+    forget_one(database, write.seq)
+}
+
+fn forget_one(database: &Database, seq: i64) -> Result<()> {
     let sql = "DELETE FROM circlestore__sent_writes WHERE seq = ?";
-    database.run(sql, [write.seq]).map(drop)
+    database.run(sql, [seq]).map(drop)
 }
 
 /// Queues these parts of each write again, in the write's first place. One that had lost goes out withdrawn.
