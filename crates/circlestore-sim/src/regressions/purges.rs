@@ -280,7 +280,11 @@ fn a_scrub_does_not_wait_for_ever_for_a_write_that_is_stuck_in_the_outbox() {
 #[test]
 fn a_scrub_that_a_full_disk_has_cut_short_is_finished_soon_after_there_is_room() {
     let mut cut_short = 0;
-    for steps in (0..60).step_by(2) {
+    for steps in (0..400).step_by(2) {
+        // How many writes come before the scrub depends on the number of tables.
+        if steps >= 60 && cut_short >= 10 {
+            break;
+        }
         stage(3, |world, circle| {
             let nurse = world.user(NURSE);
             world.leave_a_secret(circle)?;
@@ -310,5 +314,5 @@ fn a_scrub_that_a_full_disk_has_cut_short_is_finished_soon_after_there_is_room()
             world.check_scrubbed(NURSE)
         });
     }
-    assert!(cut_short > 0);
+    assert!(cut_short >= 10);
 }
