@@ -1,4 +1,4 @@
-# resume-1: a store that loses its log again while it recovers can stay closed, or lose a listed write
+# resume-1: a store that loses its log again while it recovers can stay closed
 
 Status: open.
 
@@ -6,7 +6,6 @@ Status: open.
 
 | seed | what happens |
 | --- | --- |
-| 549 | The store's source does not publish, and is replaced at a lower cut. Its device had a circle's write that the log then lacks, and does not list it. |
 | 849 | Two devices are named as the store's source in turn, and neither publishes. The store stays closed. |
 | 924, 344 | After the resume the relay answers `Unavailable` for good. |
 

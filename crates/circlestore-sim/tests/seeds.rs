@@ -5,7 +5,7 @@ use std::ops::ControlFlow::Continue;
 use circlestore_sim::{Sweep, Violation, replay, run, run_restores};
 
 /// Known issue resume-1: their stories of a lost log fail, each after two or three losses.
-const KNOWN_FAILURES: [u64; 3] = [549, 849, 924];
+const KNOWN_FAILURES: [u64; 2] = [849, 924];
 
 #[test]
 fn a_thousand_seeds_keep_every_promise_and_bring_every_rule_into_play() {
