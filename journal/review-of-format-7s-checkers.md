@@ -31,12 +31,12 @@ before and after. No mutant, lab workload, fault trial or promise check was run.
 | `actions/undoing.rs`: a row that is no longer listed is not expected back | b | After a first undo it believes the device's list, so a row that is wrongly dropped from that goes unseen. The promise check does compare the list with its model. |
 | `coverage.rs`: "spanning write from before a rewrite: applied" is gone | b | Nothing requires that a converted spanning write ever applies. Nothing requires a cancelled add either. |
 | Rollouts, their two mutants and four kinds of coverage are gone | b | Old programs are not served. But every stored log is raised once, and no seed has a raise now. The fixtures test it without faults. |
-| The story of restores, its six mutants and twelve kinds of coverage are gone | c | The new story is not part of the test command, so its failing seeds fail nothing. It has no mutant and no required coverage. |
+| The story of restores, its six mutants and twelve kinds of coverage are gone | c, mended | The new story was in no test, so its failing seeds failed nothing. It now runs on every third seed, with twelve kinds of coverage and eight mutants. The design has 21 variants. |
 | `regressions/returns.rs`: a backup shows an old removal as `unknown`, where it used to send it | c, documented | Two tests were turned round. The person stays in until someone removes her again. [The cause](lanes.md#what-was-deleted) is real, but this is a loss against 52ec8ed2. |
 | `regressions/stalls.rs`, `rights.rs`, `purges.rs`: the order of removals | a | They expect the lanes' order, or wait so as to get the old one. |
 | fresh-6's seed became a staged scene; fresh-5's test no longer expects a panic | a | Both are stricter. |
 | `seeds_that_once_failed_hold` | b | New actions have changed what every seed draws, so its two seeds have probably left their paths. They should be staged. |
-| Mutants: 13 are added, and others point at moved code | not judged | Nobody has run the four for undos. |
+| Mutants: 21 are added, and others point at moved code | not judged | Nobody has run the four for undos. |
 
 ## The other checkers and fault tests
 
@@ -45,7 +45,7 @@ before and after. No mutant, lab workload, fault trial or promise check was run.
 | The lab's `may_pass` | b | A removal may pass anything, as the guide says. But a change of the store's roster may pass any write, which the guide forbids for rights and settings. Unrelated items may swap with no lane held up, and nothing requires a removal to go first. |
 | `promise-check/model.py`, `judge.py`: undos, retries and conflicts | a | It models the deleted rows, and compares each device's list with them. Digests are compared at more stages. |
 | `loss.py`: order and verdicts are required only within the cut | a | Limit A. Within the cut it is stricter. |
-| `loss.py`: half of a spanning write is excused | c, small | Limit B is about a write that is in the store. The code also excuses one to two circles. The cause is the same, so the limit should say so. |
+| `loss.py`: half of a spanning write is excused | c, mended | It also excuses a write to two circles, which limit B did not name. It does now. |
 | `loss.py`: an add may end `Superseded` | b | Its comment says that the lost log lacked the add, and the code does not check that. |
 | `trial/devices/restore.py` starts in the newest format | mended | Its judge still wanted a raise, and so could only fail. That one expectation is gone. The trial has not been run since restarts were replaced. |
 | `trial`, `trimming.rs`: `--expect link`, `--unverified` | a | New defaults. No assertion has changed. |
@@ -55,6 +55,21 @@ before and after. No mutant, lab workload, fault trial or promise check was run.
 | `cluster/disasters.rs`, `engine/upgrades.rs` | a | Renamed, or moved to version 7's mark. The test of drafts went with drafts. |
 | `engine/nodes.rs`: up to one cluster for each eight cores | a | No limit has changed, and the load is higher. |
 | `workloads/`, `deploy/faults` | unchanged | |
+
+## Later changes, up to 74bbba04
+
+| change | verdict | why |
+| --- | --- | --- |
+| `tests/seeds.rs` lets seeds 849 and 924 fail | c, documented | They are the open bug resume-1: a store can stay closed after several losses. Any violation in their stories of a restore is let through, not only today's. |
+| `restoring/chronicle.rs`: a repeated `Resume` counts as new once a write follows it (seed 77) | b | A relay that took a write after a `Resume` that was only returned would now pass. The checker should ask whether the admin has signed again. |
+| `restoring/people.rs`: the admin confirms at the end, although no device shows a doubt | b | A relay that holds an audience for no reason is released, and goes unseen. |
+| The same: ten minutes pass in the fifth turn, and three refusals are no longer excused | a | The wait is documented. The second is stricter. |
+| `actions/membership.rs`: a copy may refuse to revoke its own next id (seed 33) | a | The product was fixed. The excuse names that error and that id. |
+| `actions/local_rules.rs`: a restored update of a key is judged as a delete (seed 411) | a | The first attempt is judged so too. |
+| `regressions/purges.rs`: the scrub's scene tries more points | a | It keeps the old points, and needs ten hits where it needed one. |
+| `judge.py`: each copy may retry a write, but only one retry may be decided | b | The others end as `DeviceCopied`, which is counted as an exception to P14. It is excused whether or not the other copy has retried. |
+| `judge.py`: a converted or retried write may lack a reference whose parent has gone | b | For a retry, any change to the parent excuses it. An add with `cancelled` users is not checked for its other users. |
+| `loss.py`: the kept half of a parted write may belong to a `lost` item | a | Limit B. |
 
 ## The test command
 
@@ -66,7 +81,7 @@ and the first fails**, since the second replaces it. No two have today: a test p
 
 ## Deleted tests whose code still runs
 
-588 of 2,437 test names are gone. Most tested giving back, restating, or the old guesses of undo, and went with that code. These did not:
+At 0ff307a3, 588 of 2,437 test names were gone. Most tested giving back, restating, or the old guesses of undo, and went with that code. These did not:
 
 | tests | verdict | what is untested |
 | --- | --- | --- |
@@ -81,5 +96,5 @@ The first four rows need a way to stage a store of format 5, such as a fixture.
 
 ## What was run
 
-The narrowed checkers ran on seeds 0 to 299, and none of those failed in them. Seeds 33 and 245 failed in other checks. The mended check of cancelled adds ran on seed 119 and seeds 200 to 299.
+The narrowed checkers ran on seeds 0 to 299, and none of those failed in them. Seeds 33 and 245 failed in other checks, both through faults of the product. The mended check of cancelled adds ran on seed 119 and seeds 200 to 299.
 The review's own changes to checkers have had no second reader.
