@@ -383,7 +383,7 @@ impl Light {
             };
             let mut part = part.seal(
                 (self.identity.id(), stamp.id),
-                Default::default(),
+                circlestore_protocol::StoreFormat::NEWEST,
                 epoch,
                 key,
             );
@@ -396,7 +396,7 @@ impl Light {
         let write = Write {
             kind: WriteKind::Changes,
             write_sequence: stamp.number,
-            format: Default::default(),
+            format: circlestore_protocol::StoreFormat::NEWEST,
             in_store: parts[0].audience == Audience::Store,
             slots,
         };

@@ -58,7 +58,7 @@ mod tests {
         let write = Write {
             kind: WriteKind::Changes,
             write_sequence: 1,
-            format: Default::default(),
+            format: circlestore_protocol::StoreFormat::NEWEST,
             in_store: true,
             slots: vec![PartSlot::Shown(part)],
         };
