@@ -66,6 +66,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Retrying a rejected write](retrying.md) | current |
 | [Large writes on bad links](uploads.md) | current |
 | [Resuming a store that has lost the end of its log](resume.md) | current |
+| [Resuming, on a device](resume-on-devices.md) | current |
 
 ## Catching up and storage
 
@@ -106,6 +107,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Who may become PostgreSQL's primary](postgres-failover.md) | current |
 | [One start gate for etcd and PostgreSQL](start-gate.md) | current |
 | [Where recovery spent its time](recovery-times.md) | current |
+| [A mirror, so that a lost disk loses nothing](mirror.md) | current |
 
 ## SDKs and the command line
 
@@ -135,6 +137,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A lab that hides nothing, on 90 machines](ninety-machines.md) | current; its figures are from before [saving-under-load](saving-under-load.md) |
 | [Deleting restarts, and checking what replaced them](checking-resumes.md) | current |
 | [Every run of the checks, up to 52ec8ed2](checks-of-formats-5-and-6.md) | current |
+| [Attacks on format 7](attacks-on-format-7.md) | current |
+| [Attacks on the mirror](attacks-on-the-mirror.md) | current |
+| [Review of the checkers that format 7 changed](review-of-format-7s-checkers.md) | current |
 
 ## The code's shape
 
