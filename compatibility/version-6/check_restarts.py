@@ -8,6 +8,7 @@ import json
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -62,14 +63,17 @@ def check(root: Path) -> None:
         assert device.run("doctor")["intact"], f"{device.name}'s rows do not match their digests"
 
 
-failures = 0
-with tempfile.TemporaryDirectory() as scratch:
+def holds(store: Path) -> bool:
+    try:
+        check(store)
+    except (AssertionError, Failed) as failure:
+        print(f"FAILED: {store.name}: {failure}")
+        return False
+    print(f"{store.name} holds")
+    return True
+
+
+with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor() as pool:
     subprocess.run(["tar", "-I", "zstd --long", "-xf", str(ARCHIVE), "-C", scratch, *sys.argv[1:]], check=True)
-    for store in sorted(Path(scratch).iterdir()):
-        try:
-            check(store)
-            print(f"{store.name} holds")
-        except (AssertionError, Failed) as failure:
-            failures += 1
-            print(f"FAILED: {store.name}: {failure}")
-sys.exit(failures > 0)
+    outcomes = list(pool.map(holds, sorted(Path(scratch).iterdir())))
+sys.exit(not all(outcomes))
