@@ -604,3 +604,27 @@ Seeds 8,000 to 19,999 all ran. **Five of those 12,000 failed, and three still do
 At 8173b129, seed 14747 is another run, which fails as "the write at 195 applies in part". That is the checker's fault of seed 14379, and the run holds with its correction.
 
 **No sweep of 20,000 has held on one commit.**
+
+## Seeds 0 to 999 after format 7
+
+| commit | hold | failed |
+| --- | ---: | --- |
+| 79c6ca20 | 999 | 33 |
+| 9739637f, with the fix of lost moves below | 1,000 | none |
+| df65cc01, which adds the story of a lost log | 998 | 849 and 924, both in that story. They are the known issue resume-1, and the test expects them to fail. |
+
+Seeds 245 and 411 had failed on earlier commits, and were traced there. Later changes took them off those paths. Seeds 7 and 110 had failed too, but held on each earlier build that was tried, and **were not traced**.
+
+| seed | at fault | cause |
+| --- | --- | --- |
+| 33 | the system | The last admin's phone was restored from a backup that was taking a new id, and its app revoked that id. The old id still counted as her device, so the revocation passed. The phone then took the new id and erased itself. It now refuses such a revocation. |
+| 245 | the system | [seeds-3](bugs/seeds-3-copy-gives-up-a-new-write.md), which is still open. |
+| 411 | the checker | A lost update of a key is now kept as one update. Restoring it takes the right to delete the row, which the checker knew only of a first try. The correction has no test, and was not run on a build in which the seed fails. |
+
+Two wrong guesses. Seed 411 was put down to the rule on cascading references, which plays no part in it. And the checker was taught to excuse 245, since the reference describes that outcome.
+The staged test of seeds-3 then stopped failing, which showed that this hid a known bug. The excuse was taken out.
+
+Three staged scenes in `regressions/purges.rs` failed as well, although no seed showed their cause.
+
+- **Two found a leak.** A device keeps its sent writes, and a purge erases those with a part in the purged circle. A second move of a row has no part in the row's first circle, so its copy of the row stayed on the disk. A move or a restore that has lost is no longer kept.
+- **One no longer reached its subject.** It filled the disk within the first 60 writes, and the first point that cuts a scrub short is now 68. It keeps those points, and goes on until ten runs have been cut short. It used to ask for one.
