@@ -137,6 +137,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A lab that hides nothing, on 90 machines](ninety-machines.md) | current; its figures are from before [saving-under-load](saving-under-load.md) |
 | [Deleting restarts, and checking what replaced them](checking-resumes.md) | current |
 | [Every run of the checks, up to 52ec8ed2](checks-of-formats-5-and-6.md) | current |
+| [The promise check on format 7](checks-of-format-7.md) | current |
 | [Attacks on format 7](attacks-on-format-7.md) | current |
 | [Attacks on the mirror](attacks-on-the-mirror.md) | current |
 | [Review of the checkers that format 7 changed](review-of-format-7s-checkers.md) | current |

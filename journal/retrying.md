@@ -15,3 +15,8 @@ Once she was back, nothing could send them.
 
 **Limits.** A migration that changes the shape of a row fails a strict write's retry as `ChangedSinceRead`. A write that a folder of format 6 had already rejected has no record. It is retried only if the store
 has had no migration, and it sets no `first` column and may update no key, and then not as a strict write. The hash outlasts the purge until the item is dismissed, and would confirm a guess at all that a strict write had read.
+
+## A value that a migration has dropped
+
+The promise check found that a retry left out such values, as a restore does, and then removed the rejected item that held their only copy. A retry now fails as `CannotRetry` if the write sets a table or a column that
+has been dropped since, and the item stays. That also refuses some that a conversion could have followed to a new table.

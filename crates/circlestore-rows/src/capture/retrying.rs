@@ -120,6 +120,11 @@ impl Retrier<'_> {
         let mut changes = Vec::new();
         for it in listed(content)? {
             let audience = it.audience.parse().or(Err(UNREADABLE))?;
+            if self.sets_what_is_dropped(&it, terms.position) {
+                return Err(Error::CannotRetry(
+                    "a migration has dropped a table or a column that it sets, so a retry would lose that value",
+                ));
+            }
             let change = (it.table, it.change, it.content.to_string());
             changes.push(Kept::of_rejected(audience, terms.position, change));
         }
@@ -138,6 +143,19 @@ impl Retrier<'_> {
             ));
         }
         Ok(draft)
+    }
+
+    /// A retry takes the place of the rejected item, which has the only copy of such a value.
+    fn sets_what_is_dropped(&self, change: &ListedChange, made_at: Position) -> bool {
+        let schema = self.0.catalog().schema();
+        let table = schema.table_named_at(&change.table, made_at);
+        table
+            .filter(|_| change.change != "delete")
+            .is_some_and(|table| {
+                let mut dropped = table.columns.iter().filter(|it| it.past.dropped.is_some());
+                table.past.dropped.is_some()
+                    || dropped.any(|it| !change.content[&*it.name_at(made_at)].is_null())
+            })
     }
 
     fn redo(&self, changes: Vec<Kept>, terms: &RetryTerms) -> Result<Draft> {

@@ -337,3 +337,26 @@ fn a_backup_does_not_retry_what_its_original_has_retried() {
         assert_eq!(ward.taken(&[&ben, &backup]), 1);
     }
 }
+
+#[test]
+fn a_retry_is_refused_if_it_would_lose_a_value_that_a_migration_has_dropped() {
+    let mut team = Team::new();
+    let [with_it, updating_it, without_it, in_the_table] = team.reject(
+        [
+            "INSERT INTO visit (circle, id, began) VALUES ($, 'tuesday', '9:00')",
+            "UPDATE visit SET began = '8:00', room = 'B' WHERE id = 'monday'",
+            "INSERT INTO visit (circle, id, room) VALUES ($, 'friday', 'C')",
+            "INSERT INTO visit (circle, id) VALUES ($, 'sunday'); INSERT INTO stock VALUES ('gloves', 1)",
+        ],
+        "",
+    );
+    let ddl = "ALTER TABLE visit DROP began; DROP TABLE stock";
+    (team.ada.migrate_with(ddl, circlestore::Allow::DESTROY)).unwrap();
+    team.sync();
+    for write in [with_it, updating_it, in_the_table] {
+        assert_eq!(team.refusal(write), "CannotRetry");
+    }
+    team.ana.retry(without_it).unwrap();
+    let rooms = team.ada_sees("SELECT room FROM visit ORDER BY room");
+    assert_eq!(rooms, ["A".into(), "C".into()]);
+}
