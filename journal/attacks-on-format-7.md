@@ -8,8 +8,8 @@ It was done through the command line, with one relay and three or four devices, 
 | bug | what a user sees | status |
 | --- | --- | --- |
 | [seven-1](bugs/seven-1-a-late-upsert-keeps-a-stale-value.md) | A late insert into an `upsert` table ends `applied`, and its value is lost. | fixed |
-| [seven-2](bugs/seven-2-a-drop-misses-rows-deleted-before-a-new-key.md) | A dropped column stays readable in deleted rows, if their table had got a new key. | open |
-| [seven-3](bugs/seven-3-an-undo-drops-a-value-that-a-migration-moved.md) | An undo says `left: 0`, but lacks a value that a migration has moved. | open |
+| [seven-2](bugs/seven-2-a-drop-misses-rows-deleted-before-a-new-key.md) | A dropped column stays readable in deleted rows, if their table had got a new key. | fixed |
+| [seven-3](bugs/seven-3-an-undo-drops-a-value-that-a-migration-moved.md) | An undo says `left: 0`, but lacks a value that a migration has moved. | fixed |
 | [seven-5](bugs/seven-5-an-undo-brings-back-too-much.md) | An undo copies a renamed row, or sets a reference that someone has cleared. | open |
 | [seven-4](bugs/seven-4-a-write-after-a-queued-reopening.md) | A write that follows a queued closing and reopening is rejected. | open |
 

@@ -1,6 +1,6 @@
 # seven-3: an undo says `left: 0`, but lacks a value that a migration has moved
 
-Status: open.
+Status: fixed. The value still does not come back, but the undo says so.
 
 **A reference.** The tables are `p (id TEXT PRIMARY KEY)` and `r (id TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE SET NULL)`.
 
@@ -18,4 +18,12 @@ In both, the value is in no table, conflict or record afterwards. The guide says
 
 **Cause.** `erase_among` in `state/deletions/erasing.rs` converts only whole rows, and `copied_columns` looks only at the migration that drops the table. Any other record becomes `erased`, which `reversal` takes for nothing to do.
 
-**A way to fix it.** Convert a nulled reference before its column is erased. Where a migration has drawn on a value that cannot be converted, leave a record that counts as `left`.
+**The fix.** Where an erasure takes what a migration has drawn on, a record with no content stays (`unnoticed_loss` in `erasing.rs`). It counts as `left`, and a queued undo that names it loses
+as `SchemaChanged`. If the row had other nulled references, those still come back, and the empty record is filed beside theirs.
+
+The reference is not converted, since records follow migrations as conflicts do, and a restored update never sets another column. The child's value is not kept listed, since its table was dropped.
+
+**What remains.** `left` errs on the high side: a dropped table's rows count if a migration has read the table since the delete, for whatever purpose. A queued undo of a row with two references
+applies for the one that stays, and only the next undo counts the other.
+
+**Checked by** the tests in `rows/tests/fold/deleted_rows.rs` whose names speak of a moved reference or of an earlier migration. They include a late replay and both kinds of checkpoint.

@@ -5,6 +5,7 @@ use circlestore_rows::{ImportMode, Loss, WritePurpose};
 
 use crate::{
     device::{A, B, BEN, CLEO, Device, Entry, MAY},
+    late_circles::fold_lagging,
     undeleting::{CARE, DELETE, MEDICATIONS, ROWS, SCHEMA, joining_from, restore, with_rows},
 };
 
@@ -133,6 +134,158 @@ fn rows_follow_a_rebuild_under_another_key_or_stay_listed_and_count_as_left() {
         assert_eq!(device.read(notes), ["Fell", "Slept"]);
         assert_eq!(device.read("SELECT 1 FROM visit").len(), 2 - left);
         assert!(!device.read(LISTED).concat().contains("secret"));
+    }
+}
+
+/// Runs the migrations after a delete. A newcomer and a device that follows by delta checkpoints must agree with
+/// the one that folds.
+fn migrated_after(schema: &str, rows: &str, delete: &str, migrations: &[&str]) -> (Device, Entry) {
+    let [mut device, mut loader] = [(); 2].map(|()| Device::new(schema, &[A]));
+    for audience in [Audience::Store, A.into()] {
+        device.rows.track(audience, Position::START).unwrap();
+    }
+    loader.fold(&device.write(rows));
+    let delete = device.write(delete);
+    catch_up_by_checkpoints(&mut loader, &mut device);
+    for migration in migrations {
+        device.migrate_as_signed(migration);
+    }
+    catch_up_by_checkpoints(&mut loader, &mut device);
+    let newcomer = joining_from(&mut device);
+    newcomer.assert_agrees(&device, Audience::Store);
+    assert_eq!(newcomer.read(LISTED), device.read(LISTED));
+    (device, delete)
+}
+
+#[test]
+fn a_drop_reaches_rows_that_were_deleted_before_their_table_got_new_keys() {
+    let rebuild = |select: &str| {
+        format!(
+            "CREATE TABLE n (k INTEGER PRIMARY KEY, id TEXT, pw TEXT); INSERT INTO n {select};
+             DROP TABLE t; ALTER TABLE n RENAME TO t"
+        )
+    };
+    let by_row = rebuild("SELECT NULL, id, pw FROM t");
+    let by_join = rebuild("SELECT NULL, t.id, pw FROM t LEFT JOIN other USING (id)");
+    let again = "CREATE TABLE n (id TEXT PRIMARY KEY, pw TEXT); INSERT INTO n SELECT id, pw FROM t;
+                 DROP TABLE t; ALTER TABLE n RENAME TO t";
+    let (column, table) = ("ALTER TABLE t DROP pw", "DROP TABLE t");
+    let cases: [(&[&str], bool); 9] = [
+        (&[&by_row], true),
+        (&[&by_row, "DROP TABLE other", again], true),
+        (&[&by_row, column], false),
+        (&[&by_row, table], false),
+        (&[&by_row, again, column], false),
+        (&[&format!("{by_row}; {column}")], false),
+        (&[&by_join, "ALTER TABLE t ADD more"], true),
+        (&[&by_join, column], false),
+        (&[&by_join, table], false),
+    ];
+    for (migrations, is_listed) in cases {
+        let (mut device, delete) = migrated_after(
+            "CREATE TABLE t (id TEXT PRIMARY KEY, pw TEXT); CREATE TABLE other (id TEXT PRIMARY KEY)",
+            "INSERT INTO t VALUES ('x', 'swordfish')",
+            "DELETE FROM t",
+            migrations,
+        );
+        let listed = device.read(LISTED).concat();
+        assert_eq!(listed.contains("swordfish"), is_listed, "{migrations:?}");
+        assert_eq!(device.undo(&delete, BEN), (0, 1), "{migrations:?}");
+    }
+}
+
+const WITH_TWO_REFERENCES: &str = "CREATE TABLE p (id TEXT PRIMARY KEY);
+    CREATE TABLE r (
+      id TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE SET NULL, q TEXT REFERENCES p ON DELETE SET NULL
+    )";
+const COPY_P: &str = "ALTER TABLE r ADD w TEXT REFERENCES p ON DELETE SET NULL; UPDATE r SET w = p";
+const DROP_P: &str = "ALTER TABLE r DROP p";
+
+#[test]
+fn a_nulled_reference_that_a_migration_has_moved_counts_as_left() {
+    let to_a_table = "CREATE TABLE link (id TEXT PRIMARY KEY, parent TEXT); INSERT INTO link SELECT id, p FROM r";
+    let cases: [(&[&str], usize); 4] = [
+        (&[DROP_P], 0),
+        (&[&format!("{COPY_P}; {DROP_P}")], 1),
+        (&[COPY_P, DROP_P], 1),
+        (&[to_a_table, DROP_P], 1),
+    ];
+    for (migrations, left) in cases {
+        for (q, back) in [("NULL", "null"), ("'f'", "f")] {
+            let (mut device, delete) = migrated_after(
+                WITH_TWO_REFERENCES,
+                &format!("INSERT INTO p VALUES ('e'), ('f'); INSERT INTO r VALUES ('r', 'e', {q})"),
+                "DELETE FROM p",
+                migrations,
+            );
+            assert!(!device.read(LISTED).concat().contains(r#""p":"#));
+            assert_eq!(device.undo(&delete, BEN).1, left, "{migrations:?}");
+            assert_eq!(device.read("SELECT q FROM r"), [back]);
+        }
+    }
+}
+
+#[test]
+fn a_circle_that_is_replayed_late_counts_the_same_moved_reference_as_left() {
+    let schema = "CREATE TABLE p (id TEXT PRIMARY KEY);
+        CREATE TABLE r (
+          circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL,
+          p TEXT REFERENCES p ON DELETE SET NULL, q TEXT REFERENCES p ON DELETE SET NULL,
+          PRIMARY KEY (circle, id)
+        )";
+    let (mut member, mut joiner) = (Device::new(schema, &[A]), Device::new(schema, &[]));
+    let log = [
+        "INSERT INTO p VALUES ('e')",
+        "INSERT INTO r VALUES ($A, 'both', 'e', 'e'), ($A, 'one', 'e', NULL)",
+        "DELETE FROM p",
+    ]
+    .map(|sql| member.write(sql));
+    log.iter().for_each(|entry| drop(joiner.fold(entry)));
+    for migration in [COPY_P, DROP_P, "ALTER TABLE r DROP w"] {
+        member.migrate_as_signed(migration);
+        joiner.migrate_as_signed(migration);
+    }
+    for (position, entry) in (1..).zip(&log) {
+        fold_lagging(&mut joiner, position, entry);
+    }
+    joiner.rows.end_lag(A, joiner.position).unwrap();
+    joiner.assert_agrees(&member, A);
+    joining_from(&mut member).assert_agrees(&member, A);
+    assert_eq!(member.undo(&log[2], BEN).1, 2);
+    assert_eq!(member.read("SELECT q FROM r ORDER BY id"), ["e", "null"]);
+}
+
+#[test]
+fn an_undo_loses_if_its_reference_is_moved_while_it_is_on_its_way() {
+    let mut device = Device::new(WITH_TWO_REFERENCES, &[]);
+    device.write("INSERT INTO p VALUES ('e'); INSERT INTO r VALUES ('r', 'e', NULL)");
+    let delete = device.write("DELETE FROM p");
+    device.write("INSERT INTO p VALUES ('e')");
+    let undo = first_write(&device, &delete, Audience::Store, BEN);
+    device.migrate_as_signed(&format!("{COPY_P}; {DROP_P}"));
+    assert_eq!(device.loss(&undo), Some(Loss::SchemaChanged));
+}
+
+#[test]
+fn a_row_counts_as_left_if_an_earlier_migration_than_its_drop_has_drawn_on_it() {
+    let copy = "ALTER TABLE t ADD c; UPDATE t SET c = (SELECT a FROM o WHERE o.id = t.id)";
+    let cases: [(&[&str], usize); 4] = [
+        (&["UPDATE o SET b = a", "DROP TABLE o"], 0),
+        (&[copy, "DROP TABLE o"], 1),
+        (&[copy, "ALTER TABLE o DROP a"], 1),
+        (&[copy, "ALTER TABLE o DROP b", "DROP TABLE o"], 1),
+    ];
+    for (migrations, left) in cases {
+        let (mut device, delete) = migrated_after(
+            "CREATE TABLE t (id TEXT PRIMARY KEY);
+             CREATE TABLE o (id TEXT PRIMARY KEY REFERENCES t ON DELETE CASCADE, a, b)",
+            "INSERT INTO t VALUES ('x'); INSERT INTO o VALUES ('x', 'swordfish', 1)",
+            "DELETE FROM t",
+            migrations,
+        );
+        assert!(!device.read(LISTED).concat().contains("swordfish"));
+        assert_eq!(device.undo(&delete, BEN).1, left, "{migrations:?}");
+        assert_eq!(device.read("SELECT id FROM t"), ["x"]);
     }
 }
 

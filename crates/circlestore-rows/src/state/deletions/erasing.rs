@@ -2,7 +2,10 @@
 //!
 //! A dropped value must not outlive its drop in a deleted row. But the row's new columns may be made from it, so a
 //! whole row is converted first. If a migration has copied a table's rows to another in a way that cannot be
-//! repeated for one row, what it copied was not meant to go, and stays listed.
+//! repeated for one row, what it copied was not meant to go, and stays listed until the copy may have been dropped.
+//!
+//! Where an erasure takes what a migration had drawn on, a record with no content stays. No undo can reverse that
+//! one, so each counts it as left.
 
 use std::collections::BTreeSet;
 
@@ -10,9 +13,9 @@ use circlestore_protocol::Position;
 
 use super::{Deleted, Filing, Kind, Record, Records};
 use crate::{
-    Result,
-    schema::{ColumnId, SideEffectKind, Table, TableId},
-    state::tables::Tables,
+    Result, Value,
+    schema::{ColumnId, Schema, SideEffectKind, Table, TableId},
+    state::{converting::Since, tables::Tables},
 };
 
 impl Filing<'_> {
@@ -28,32 +31,61 @@ impl Filing<'_> {
         records: Records<'_>,
         at: Position,
     ) -> Result<BTreeSet<TableId>> {
-        let (tables, mut erased) = (self.tables, BTreeSet::new());
-        let schema = tables.catalog().schema();
+        let (schema, mut erased) = (self.tables.catalog().schema(), BTreeSet::new());
         let cut: BTreeSet<_> = schema.cut_at(at).map(|it| it.id).collect();
         if cut.is_empty() {
             return Ok(erased);
         }
         for record in records {
             let record = record?;
-            let Some(deleted) = record.deleted(schema).filter(|it| cut.contains(&it.table)) else {
+            let Some(deleted) = record.deleted(schema) else {
                 continue;
             };
-            erased.insert(deleted.table);
-            let converted = match record.kind == Kind::Delete && record.is_state {
-                true => tables.row_of_record(&record, at)?,
-                false => None,
-            };
-            let new = match converted {
-                Some((table, row)) => {
-                    record.holding(tables, record.kind, &Deleted::row(table, at, &row))
-                }
-                None => record.without_dropped(tables, deleted, at),
-            };
-            self.replace(&record, &new)?;
+            let table = &schema[deleted.table];
+            let has_lost_a_copy = table.past.is_dropped_at(at)
+                && (deleted.values.iter()).any(|it| !stays(schema, table, it.0, at));
+            if cut.contains(&table.id) || has_lost_a_copy {
+                erased.insert(table.id);
+                self.erase_from(&record, deleted, at)?;
+            }
         }
         Ok(erased)
     }
+
+    fn erase_from(&mut self, record: &Record, deleted: Deleted, at: Position) -> Result<()> {
+        let tables = self.tables;
+        if record.kind == Kind::Delete
+            && record.is_state
+            && let Some((table, row)) = tables.row_of_record(record, at)?
+        {
+            let converted = record.holding(tables, record.kind, &Deleted::row(table, at, &row));
+            return self.replace(record, &converted);
+        }
+        let stays_as_left = Record {
+            table_name: record.table_name.clone(),
+            content: Value::Null,
+            ..*record
+        };
+        let loss = record.unnoticed_loss(tables, &deleted, at)?;
+        if loss == Some(Share::All) {
+            return self.replace(record, &stays_as_left);
+        }
+        self.replace(record, &record.without_dropped(tables, deleted, at))?;
+        if loss == Some(Share::Part) {
+            self.insert(&Record {
+                ordinal: self.next_ordinal(record.origin.position)?,
+                ..stays_as_left
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// How much an erasure takes of what a record would bring back.
+#[derive(PartialEq)]
+enum Share {
+    All,
+    Part,
 }
 
 impl Record {
@@ -64,31 +96,91 @@ impl Record {
         mut deleted: Deleted,
         at: Position,
     ) -> Self {
-        let table = &tables.catalog().schema()[deleted.table];
-        let is_dropped = table.past.is_dropped_at(at);
-        let copied = is_dropped.then(|| copied_columns(tables, table));
-        let stays = |(id, _): &(ColumnId, _)| {
-            table.keeps(*id, at) && copied.as_ref().is_none_or(|it| it.contains(id))
-        };
-        deleted.values.retain(stays);
-        deleted.defaults.retain(stays);
+        let schema = tables.catalog().schema();
+        let table = &schema[deleted.table];
+        deleted.values.retain(|it| stays(schema, table, it.0, at));
+        deleted.defaults.retain(|it| stays(schema, table, it.0, at));
         match deleted.values.is_empty() {
             true => self.emptied(Kind::Erased),
             false => self.holding(tables, self.kind, &deleted),
         }
     }
+
+    /// `None` unless the erasure takes something that a migration has carried on for the rows that were there, and
+    /// the rest of the record would not show that. The rest of a whole row does, by the columns that it lacks.
+    fn unnoticed_loss(
+        &self,
+        tables: Tables<'_>,
+        deleted: &Deleted,
+        at: Position,
+    ) -> Result<Option<Share>> {
+        let schema = tables.catalog().schema();
+        let table = &schema[deleted.table];
+        let is_dropped = table.past.is_dropped_at(at);
+        if is_dropped && !was_read(schema, table, self.origin.position, at) {
+            return Ok(None);
+        }
+        let columns = deleted.values.iter().map(|it| it.0);
+        let (kept, lost): (Vec<_>, Vec<_>) = columns.partition(|&id| stays(schema, table, id, at));
+        Ok(match self.kind {
+            Kind::Delete => kept.is_empty().then_some(Share::All),
+            Kind::Update => {
+                let since = Since {
+                    tables,
+                    audience: self.audience,
+                    seen: schema.rewrites_through(deleted.as_of),
+                    now: at,
+                    is_a_verdict: self.is_state,
+                };
+                let missed = since.missed(table)?;
+                let is_a_reference = |id: &ColumnId| !table.is_key(*id);
+                let mut lost = lost.into_iter().filter(is_a_reference);
+                match (
+                    lost.any(|id| missed.has_drawn_on(id)),
+                    kept.iter().any(is_a_reference),
+                ) {
+                    (true, false) => Some(Share::All),
+                    // No reference of a dropped table can be set again, so the rest counts as left.
+                    (true, true) if !is_dropped => Some(Share::Part),
+                    _ => None,
+                }
+            }
+            _ => None,
+        })
+    }
 }
 
-/// The columns of a dropped table that the migration which dropped it has taken elsewhere.
-fn copied_columns(tables: Tables<'_>, table: &Table) -> BTreeSet<ColumnId> {
-    let effects = tables.catalog().schema().side_effects().iter();
-    let own = effects.filter(|it| it.table == table.id && Some(it.position) == table.past.dropped);
-    own.flat_map(|it| match &it.kind {
-        SideEffectKind::Read(columns) => Vec::from_iter(columns.iter().copied()),
-        SideEffectKind::Copied { conversion, .. } => {
-            Vec::from_iter(conversion.inputs.iter().copied())
-        }
-        _ => Vec::new(),
+/// Whether a migration after `after` and up to `through` may have taken the table's values to another.
+fn was_read(schema: &Schema, table: &Table, after: Position, through: Position) -> bool {
+    schema.side_effects().iter().any(|it| {
+        let takes = matches!(
+            it.kind,
+            SideEffectKind::Read(_) | SideEffectKind::Copied { .. }
+        );
+        takes && it.table == table.id && after < it.position && it.position <= through
     })
-    .collect()
+}
+
+/// Whether a record may still hold a column's value at `at`. If the table has been dropped, that migration must
+/// have copied the column, and no copy may have been dropped since.
+fn stays(schema: &Schema, table: &Table, id: ColumnId, at: Position) -> bool {
+    let Some(dropped) = table.past.dropped.filter(|it| *it <= at) else {
+        return table.keeps(id, at);
+    };
+    let effects = schema.side_effects().iter();
+    let mut own = effects.filter(|it| it.table == table.id && it.position == dropped);
+    table.keeps(id, at)
+        && own.any(|it| match &it.kind {
+            // Nothing says where the values went, so any later drop may be theirs.
+            SideEffectKind::Read(columns) => {
+                let mut later = schema.migrations_between(dropped, at).into_iter();
+                columns.contains(&id) && later.all(|it| schema.cut_at(it).next().is_none())
+            }
+            SideEffectKind::Copied { into, conversion } => {
+                let mut copies = (conversion.outputs.iter()).filter(|it| it.inputs.contains(&id));
+                conversion.inputs.contains(&id)
+                    && copies.all(|it| stays(schema, &schema[*into], it.column, at))
+            }
+            _ => false,
+        })
 }
