@@ -1,7 +1,7 @@
 # Runs named stages side by side, each as soon as those that it needs have passed, and times them. A stage's output is
 # printed when it ends.
 
-width=$((($(nproc) + 1) / 2))
+width=$((($(nproc) + 2) / 3))
 logs=$(mktemp -d)
 declare -A running=() needs=() commands=()
 stages=()
@@ -13,16 +13,11 @@ trap 'rm -rf "$logs"' EXIT
 
 # stage NAME "NEEDED..." COMMAND...: of the stages that are ready, the first to be declared starts first.
 stage() {
+  [[ ! -v needs[$1] ]] || { echo "Two stages are named $1." && exit 1; }
   needs[$1]=$2
   commands[$1]=$(printf '%q ' "${@:3}")
   stages+=("$1")
   waiting+=("$1")
-}
-
-# For a stage that only computes. It gets the processor after those whose servers have deadlines.
-in_background() {
-  renice -n 10 "$BASHPID" >/dev/null || true
-  "$@"
 }
 
 has_ended() { [[ -f $logs/$1.end && ! -v running[$1] ]]; }

@@ -36,3 +36,12 @@ neither `sudo`, nor Rust's version, nor the disk needed, and its ten lines left 
 `./run test deploy` was run, and passed.
 
 Chinook is still skipped unless `CHINOOK_SQL` is set. I found its script in no registry that the project uses.
+
+## Again, at 52ec8ed2
+
+It had grown to 1,902 s from a fresh clone on 32 busy cores, for 318 minutes of processor time. The builds took 509 s, the Rust test programs 1,050 s one after another, and the fault trials 342 s.
+
+Each stage now names those that it needs, and each test program and each SDK is a stage. A test program runs one cluster for every eight cores, where it ran one.
+
+**What failed.** The first try started every test as soon as its own build had ended, 16 at a time, with the computing ones at a lower priority. The load reached 250, the release build took 934 s, and a test that waits for
+a relay to trim ran out of patience. On a busier machine PostgreSQL did not start in time. So only the tests that compute run beside the builds, and those with servers wait for both.
