@@ -37,7 +37,10 @@ folder with 7 million took 200 s. `VACUUM INTO` leaves out freed pages, so trimm
 **Packs.** A day of Larkspur is most of a million batches. Making a full copy every few thousand batches would send over a hundred gigabytes a day. So a relay joins each 1,024 of its batches into one object, from memory.
 
 **Two fences.** Keeping every claim stops a relay that was replaced. It does not stop a machine that is rolled back with its memory, whose next name it used and deleted itself. So a `floor` is read beside each put.
-That also notices an unmounted folder, in which `object_store` would make the directories again and report success.
+So are the headers of the last stored batches, which a mirror that was rolled back lacks. The times above were measured before those reads were added.
+Looking for only the latest batch would miss a gap under a put that landed just after the rollback. With one try for each read, storage that failed a fifth of its calls passed hardly any put.
+
+**A folder has an identity.** After an unmount `object_store` would make the directories again and report success. A file of random bytes shows that. A device and inode would too, but can change at a remount.
 
 **A lease for readers.** The conditional put alone would let a replaced relay go on telling devices an old end of the log. So it answers only for 2 s after it last saw the mirror to be its own.
 The price is that a mirror's outage stops reads too. A machine whose clock stands still while it is suspended can answer readers for 2 s after waking. With no lag it still gives no receipt.

@@ -1,6 +1,6 @@
 # A short unmount during a full copy destroys the mirror, or gives false receipts
 
-Status: open. It needs a folder mirror and no special setting.
+Status: fixed. A folder holds a random `identity`, which is read before and after each call. Only a claim creates the floor, and a copy is published only if its pieces are there. An unmount that begins and ends within one call is noticed only by later checks.
 
 **How it showed.** An unmount was played by renaming the mirror's folder and leaving an empty one. Write rows of 500 kB until the relay starts a full copy, at 4 MiB.
 

@@ -1,6 +1,6 @@
 # A mirror that was left still passes for whole, and a revoked user reads new writes
 
-Status: open. The manual says to delete the old mirror, and nothing else guards it.
+Status: fixed if the old mirror can be reached: leaving claims it, reads it to the end and marks it as `left`. A new place that is not empty is refused first. Open for a mirror that cannot be reached then, of which the relay only warns.
 
 **How it showed.**
 

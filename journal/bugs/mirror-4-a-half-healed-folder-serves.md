@@ -1,6 +1,6 @@
 # A folder that healed only halfway serves its short log, with no store stopped
 
-Status: open. It happened in one try of one, by following the relay's own messages.
+Status: fixed. A folder that leaves a mirror without reading it to the end stops its stores, if it was healing or the mirror reaches further. An old folder whose mirror cannot be reached is still trusted.
 
 **How it showed.**
 

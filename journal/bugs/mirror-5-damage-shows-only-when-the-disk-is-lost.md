@@ -1,6 +1,6 @@
 # A damaged full copy is noticed only once the relay's disk is lost
 
-Status: open. It happened in one try of one. It takes two faults, but they may be months apart.
+Status: fixed. The relay reads its copy, packs and batches back after each start and then daily, and makes a new copy if one is missing or spoiled.
 
 **How it showed.**
 

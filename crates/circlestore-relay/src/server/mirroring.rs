@@ -1,6 +1,6 @@
 //! What a mirror needs from the rest of a relay: stopping stores, and a place for its metrics.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
@@ -40,12 +40,20 @@ pub(super) async fn open(
     .await
 }
 
-async fn stop_stores(mirrored: Mirrored) -> Result<(), EngineError> {
-    tracing::warn!("the mirror lagged and may lack the last writes, so every store is stopped");
+pub(super) async fn leave(
+    local: Embedded,
+    id: &str,
+    next: Option<&Place>,
+) -> Result<Embedded, MirrorError> {
+    Mirrored::leave(local, id, next, |engine| stop_stores(engine).boxed()).await
+}
+
+async fn stop_stores(engine: Arc<dyn Engine>) -> Result<(), EngineError> {
+    tracing::warn!("the folder may lack the last writes, so every store is stopped");
     let stop = |store| {
-        let mirrored = mirrored.clone();
+        let engine = engine.clone();
         async move {
-            match mark_as_restored(store, &mirrored).await {
+            match mark_as_restored(store, &*engine).await {
                 Err(TransferError::Source(error) | TransferError::Destination(error))
                     if !matches!(error, EngineError::Corrupt(_)) =>
                 {
@@ -58,7 +66,7 @@ async fn stop_stores(mirrored: Mirrored) -> Result<(), EngineError> {
             Ok(())
         }
     };
-    let stops = stream::iter(mirrored.stores().await?).map(stop);
+    let stops = stream::iter(engine.stores().await?).map(stop);
     stops
         .buffer_unordered(STORES_STOPPED_AT_ONCE)
         .try_collect()

@@ -93,13 +93,15 @@ impl Relay {
     /// Starts a relay that keeps its stores in `config.data`, and in its mirror if it has one.
     pub async fn start(config: Config) -> Result<Self, StartError> {
         let place = config.mirror.place(&config.data)?;
-        let embedded = open_when_free(&config.data).await?;
+        let mut embedded = open_when_free(&config.data).await?;
+        if config.mirror.is_named() {
+            // Opening or leaving a mirror stops any other relay that has it, so mistakes are looked for first.
+            config.tls().and(config.creation())?;
+        }
         if let Some(id) = &config.mirror.leave {
-            embedded.leave_mirror(id).await?;
+            embedded = mirroring::leave(embedded, id, place.as_ref()).await?;
         }
         if let Some(place) = place {
-            // Opening a mirror stops any other relay that has it, so mistakes are looked for first.
-            config.tls().and(config.creation())?;
             let mirrored = mirroring::open(embedded, place, config.mirror.settings()).await?;
             return Self::start_mirrored(config, mirrored).await;
         }

@@ -24,7 +24,7 @@ const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS mirror (one INTEGER PRIMARY KEY, id TEXT NOT NULL, binds INTEGER NOT NULL, cursor BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS unsent (turn INTEGER PRIMARY KEY, link BLOB NOT NULL UNIQUE, batch BLOB NOT NULL);";
 
-const FORGET: &str = "DROP TABLE mirror; DROP TABLE unsent;";
+const FORGET: &str = "DROP TABLE mirror; DROP TABLE unsent; DROP TABLE IF EXISTS mirror_address;";
 
 /// A folder's place in its mirror.
 #[derive(Debug, Clone)]
@@ -74,13 +74,37 @@ impl Embedded {
     }
 
     /// Makes the folder one that never had a mirror, if its mirror has this id.
-    pub(crate) async fn leave_mirror(&self, id: &str) -> Result<(), OpenError> {
+    pub(in crate::engine) async fn leave_mirror(&self, id: &str) -> Result<(), OpenError> {
         if self.mirror_row()?.is_some_and(|row| row.id == id) {
             let forgotten = self.commit_with(Vec::new(), |log| log.execute_batch(FORGET));
             forgotten.await.map_err(|error| self.unusable(error))?;
             tracing::warn!(mirror = id, "the folder has left its mirror");
         }
         Ok(())
+    }
+
+    /// Records where the mirror is, so that it can be told when the folder leaves it.
+    pub(in crate::engine) async fn note_mirror_address(
+        &self,
+        address: String,
+    ) -> Result<(), EngineError> {
+        self.commit_with(Vec::new(), move |log| {
+            log.execute_batch("CREATE TABLE IF NOT EXISTS mirror_address (one INTEGER PRIMARY KEY, address TEXT NOT NULL)")?;
+            log.execute("REPLACE INTO mirror_address VALUES (1, ?)", [address]).map(drop)
+        })
+        .await
+        .map(drop)
+    }
+
+    pub(in crate::engine) async fn mirror_address(&self) -> Result<Option<String>, EngineError> {
+        self.query(|log| {
+            if !log.table_exists(None, "mirror_address")? {
+                return Ok(None);
+            }
+            let address = log.query_one("SELECT address FROM mirror_address", [], |row| row.get(0));
+            Ok(address.optional()?)
+        })
+        .await
     }
 
     pub(in crate::engine) fn path(&self) -> &Path {

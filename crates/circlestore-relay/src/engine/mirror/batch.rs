@@ -187,6 +187,11 @@ impl Cursor {
         self.has_healed && self.link.promise == Promise::MayLag
     }
 
+    /// Whether the folder has used its mirror, or came from it. A mere try to make one leaves it free.
+    pub fn binds(&self) -> bool {
+        self.link.number > 0 || self.has_healed
+    }
+
     pub fn of(row: &MirrorRow) -> Result<Self, EngineError> {
         decode(&row.cursor).map_err(EngineError::corrupt)
     }
@@ -194,7 +199,7 @@ impl Cursor {
     pub fn row(&self) -> MirrorRow {
         MirrorRow {
             id: self.link.id(),
-            binds: self.link.number > 0,
+            binds: self.binds(),
             cursor: encode(self),
         }
     }

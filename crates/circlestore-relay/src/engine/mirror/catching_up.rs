@@ -165,7 +165,7 @@ fn group(spans: Vec<Span>) -> Vec<Vec<Span>> {
 }
 
 /// The batches in these objects. One that a running relay has deleted since it was listed is left out.
-async fn fetch(
+pub(super) async fn fetch(
     place: Place,
     spans: Vec<Span>,
 ) -> Result<Vec<(MirrorBatch, ObjectHash)>, MirrorError> {

@@ -12,7 +12,7 @@ use super::{
     batch::{Content, Cursor, Link, MirrorBatch, Promise},
     catching_up::{CatchingUp, Reading},
     copies::FullCopy,
-    layout::{self, Floor, Survey},
+    layout::{self, Floor, LEFT, Landmark, Survey},
 };
 use crate::engine::{Batch, Embedded, Engine};
 
@@ -28,6 +28,7 @@ const MOST_OBJECTS: usize = 8192;
 /// A mirror that is now this relay's.
 pub(super) struct Claimed {
     pub cursor: Cursor,
+    pub claim: Landmark,
     /// A time before the claim was stored.
     pub at: Instant,
     pub may_have_a_rival: bool,
@@ -40,6 +41,7 @@ pub(super) struct Claimed {
 
 pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed, MirrorError> {
     place.check().await?;
+    check_is_not_left(place).await?;
     local
         .delete_image()
         .await
@@ -94,6 +96,7 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
             rounds_lost += 1;
             continue;
         }
+        check_is_not_left(place).await?;
         let may_have_a_rival = cursor.link.promise != Promise::Released;
         let cursor = Cursor {
             link,
@@ -104,6 +107,9 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
         apply(local, &[], cursor, &|_| false)
             .await
             .map_err(unusable)?;
+        if let Some(address) = place.address.clone() {
+            local.note_mirror_address(address).await.map_err(unusable)?;
+        }
         if floor.is_none() {
             Floor::write(place, link.mirror, survey.covered()).await?;
         }
@@ -114,6 +120,11 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
         );
         return Ok(Claimed {
             cursor,
+            claim: Landmark {
+                number: link.number,
+                name: claim.name(),
+                hash,
+            },
             at,
             may_have_a_rival,
             unsent: local.unsent().await.map_err(unusable)?,
@@ -125,7 +136,14 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
     Err(MirrorError::Taken(place.name()))
 }
 
-fn cursor_of(local: &Embedded) -> Result<Option<Cursor>, MirrorError> {
+async fn check_is_not_left(place: &Place) -> Result<(), MirrorError> {
+    match place.get(LEFT).await? {
+        Some(_) => Err(MirrorError::Left(place.name())),
+        None => Ok(()),
+    }
+}
+
+pub(super) fn cursor_of(local: &Embedded) -> Result<Option<Cursor>, MirrorError> {
     let cursor = local.mirror_row()?.map(|row| Cursor::of(&row));
     Ok(cursor.transpose().map_err(|error| local.unusable(error))?)
 }
@@ -144,7 +162,7 @@ async fn catch_up(
         id: cursor.link.id(),
         problem,
     };
-    let bound = cursor.filter(|cursor| cursor.link.number > 0);
+    let bound = cursor.filter(Cursor::binds);
     let Some(copy) = FullCopy::latest(place, survey).await? else {
         return match bound {
             _ if !survey.batches.is_empty() || !survey.packs.is_empty() => {

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -20,6 +21,7 @@ use super::{
     MirrorError, Place, Shared,
     batch::{Cursor, Link},
     layout::{self, COPIES, Listed, ObjectHash, PIECES, Survey},
+    reading_back::until_damaged,
     sender::Task,
 };
 use crate::engine::{
@@ -76,6 +78,21 @@ impl FullCopy {
         listed.retain(|it| it.numbers[..2] == [self.link.number, self.nonce]);
         let sizes = listed.iter().map(|it| it.bytes);
         Ok(sizes.eq(self.pieces.iter().map(|piece| piece.bytes)))
+    }
+
+    /// Fails unless the mirror has it, and every piece passes its hash.
+    pub async fn read_back(&self, place: &Place) -> Result<(), MirrorError> {
+        let name = layout::name(COPIES, &[self.link.number]);
+        layout::unpack::<Self>(place, &name, &require(place, &name).await?)?;
+        for (index, piece) in self.pieces.iter().enumerate() {
+            let name = self.piece_name(index);
+            let bytes = require(place, &name).await?;
+            let hash = tokio::task::spawn_blocking(move || blake3::hash(&bytes)).await;
+            if hash.map_err(|error| place.unavailable(error))? != piece.hash {
+                return Err(place.damaged(format!("{name} fails its hash")));
+            }
+        }
+        Ok(())
     }
 
     /// Takes an image of the folder and stores its pieces. It is of no use until it is published.
@@ -200,8 +217,7 @@ impl FullCopy {
         place: &Place,
     ) -> Result<(), MirrorError> {
         let (piece, name) = (self.pieces[index], self.piece_name(index));
-        let bytes = place.get(&name).await?;
-        let bytes = bytes.ok_or_else(|| place.damaged(format!("{name} is missing")))?;
+        let bytes = require(place, &name).await?;
         let is_intact = on_file(local, piece.file, move |path| {
             let mut file = File::options()
                 .write(true)
@@ -250,6 +266,11 @@ impl FullCopy {
     }
 }
 
+async fn require(place: &Place, name: &str) -> Result<Bytes, MirrorError> {
+    let found = place.get(name).await?;
+    found.ok_or_else(|| place.damaged(format!("{name} is missing")))
+}
+
 fn read_piece(path: PathBuf, offset: u64) -> io::Result<(Vec<u8>, ObjectHash)> {
     let (mut file, mut bytes) = (File::open(path)?, Vec::new());
     file.seek(SeekFrom::Start(offset))?;
@@ -270,7 +291,7 @@ async fn on_file<T: Send + 'static>(
     done.map_err(|error| local.unusable(error.into()).into())
 }
 
-/// Makes a new copy whenever the mirror has grown enough.
+/// Makes a new copy whenever the mirror has grown enough, or is damaged.
 pub(super) struct Copier {
     shared: Arc<Shared>,
     copy: FullCopy,
@@ -278,6 +299,7 @@ pub(super) struct Copier {
     growth: watch::Receiver<u64>,
     copied: u64,
     is_overdue: bool,
+    read_back_at: Instant,
 }
 
 impl Copier {
@@ -295,6 +317,7 @@ impl Copier {
             growth: watched,
             copied: 0,
             is_overdue: growth.is_none(),
+            read_back_at: Instant::now(),
         };
         (copier, grown)
     }
@@ -332,7 +355,13 @@ impl Copier {
             metrics.growth_bytes.set((growth - self.copied) as i64);
             self.is_overdue || growth - self.copied >= enough
         });
-        due.await.ok().map(|growth| *growth)
+        let is_damaged = tokio::select! {
+            biased;
+            is_due = async { due.await.is_ok() } => is_due.then_some(false)?,
+            () = until_damaged(&self.shared, &self.copy, &mut self.read_back_at) => true,
+        };
+        self.is_overdue |= is_damaged;
+        Some(*self.growth.borrow())
     }
 
     async fn replace_copy(&mut self) -> Result<(), MirrorError> {
@@ -347,6 +376,9 @@ impl Copier {
         // The image may have writes that were ahead of the mirror, and that a successor would lack.
         let flushed = self.shared.ask_patiently(Task::Flush).await;
         flushed.map_err(|error| place.unavailable(error))?;
+        if !copy.is_complete(place).await? {
+            return Err(place.unavailable("it has lost pieces of the new copy"));
+        }
         if !copy.publish(place).await? {
             return Err(place.unavailable("it already has a copy with that number"));
         }

@@ -39,6 +39,19 @@ pub enum MirrorError {
         /// How they differ.
         problem: &'static str,
     },
+    /// It has lost a batch that the running relay stored.
+    #[error(
+        "the mirror at {0} has lost batch {1}, so it was rolled back; keep this relay's folder, and give it a new mirror"
+    )]
+    RolledBack(String, u64),
+    /// Its relay has gone on without it.
+    #[error(
+        "the mirror at {0} was left with --leave-mirror, so it lacks what came later; give the relay's new mirror"
+    )]
+    Left(String),
+    /// It was to take the place of a folder's mirror, and holds one already.
+    #[error("{0} holds a mirror already; with --leave-mirror, give an empty place")]
+    NotEmpty(String),
     /// One of its objects is missing, or fails its hash.
     #[error(
         "the mirror at {0} is damaged: {1}; go on from the relay's folder or a backup, with a new mirror"
@@ -62,7 +75,11 @@ impl MirrorError {
             Self::BadPlace(..) => "BadMirror",
             Self::Unavailable(..) => "MirrorUnavailable",
             Self::Unconditional(_) => "MirrorUnsafe",
-            Self::NotItsFolder(..) | Self::NotItsMirror { .. } => "MirrorMismatch",
+            Self::NotItsFolder(..)
+            | Self::NotItsMirror { .. }
+            | Self::RolledBack(..)
+            | Self::Left(_)
+            | Self::NotEmpty(_) => "MirrorMismatch",
             Self::Damaged(..) => "MirrorDamaged",
             Self::UnknownFormat(..) => "UnknownFormat",
             Self::Taken(_) => "MirrorTaken",

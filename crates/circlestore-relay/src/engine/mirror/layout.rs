@@ -7,6 +7,8 @@
 //! packs/FIRST-LAST            many batches, so that a relay heals with few requests
 //! floor                       the mirror's id, and the highest number of a batch that may have been deleted
 //! probe                       shows that the storage honours conditional writes
+//! identity                    in a folder, tells it from the bare mount point
+//! left                        says that its relay has gone on without it
 //! ```
 //!
 //! A *tenure* is one relay's run of batches, and is named by the number of the claim that begins it.
@@ -17,6 +19,7 @@
 
 use bytes::Bytes;
 use circlestore_protocol::codec::decode;
+use futures_util::{TryFutureExt, future::try_join_all};
 use itertools::Itertools;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -27,6 +30,7 @@ const MAGIC: &[u8; 8] = b"CSMIRROR";
 const HEADER_BYTES: usize = 8 + 32 + 8;
 const FLOOR: &str = "floor";
 
+pub(super) const LEFT: &str = "left";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const PACKS: &str = "packs";
 pub(super) const COPIES: &str = "copies";
@@ -135,6 +139,13 @@ impl Survey {
         packs.chain(self.latest_copy()).max().unwrap_or_default()
     }
 
+    /// The highest number in it, unless it is empty.
+    pub fn end(&self) -> Option<u64> {
+        let batches = self.batches.iter().map(|batch| batch.numbers[0]);
+        let packs = self.packs.iter().map(|pack| pack.numbers[1]);
+        batches.chain(packs).chain(self.latest_copy()).max()
+    }
+
     /// How far the numbers after this one go without a gap.
     pub fn reach_from(&self, number: u64) -> u64 {
         let extend = |reach: u64, span: &Span| match span.first <= reach + 1 {
@@ -165,6 +176,14 @@ impl Survey {
             .sorted_by_key(|span| span.first)
             .collect()
     }
+}
+
+/// A batch that this relay has stored. A mirror that lacks it has been rolled back.
+#[derive(Clone)]
+pub(super) struct Landmark {
+    pub number: u64,
+    pub name: String,
+    pub hash: ObjectHash,
 }
 
 /// The second guard against storing a batch under a name that deleting has freed.
@@ -198,18 +217,49 @@ impl Floor {
         place.replace(FLOOR, pack_up(&(mirror, height)).0).await
     }
 
-    /// Fails if a batch of this number may have been stored and deleted.
-    pub async fn check_is_under(&self, number: u64) -> Result<(), MirrorError> {
+    /// Fails unless the place is this relay's mirror, and returns the height that it has there.
+    pub async fn check_is_own(&self) -> Result<u64, MirrorError> {
         match Self::read(&self.place).await? {
-            Some((mirror, height)) if mirror == self.mirror && height < number => Ok(()),
+            Some((mirror, height)) if mirror == self.mirror => Ok(height),
             Some(_) => Err(MirrorError::Taken(self.place.name())),
             None => Err(self.place.unavailable("its files are gone")),
+        }
+    }
+
+    /// Fails if a batch of this number may have been stored and deleted, or if the mirror has lost one
+    /// of the batches that it follows.
+    pub async fn check_may_store(
+        &self,
+        number: u64,
+        after: &[Landmark],
+    ) -> Result<(), MirrorError> {
+        let landmarks: Vec<_> = after.iter().map(|it| self.check_has(it)).collect();
+        let (height, found) = tokio::join!(self.check_is_own(), try_join_all(landmarks));
+        match height? < number {
+            true => found.map(drop),
+            false => Err(MirrorError::Taken(self.place.name())),
+        }
+    }
+
+    async fn check_has(&self, batch: &Landmark) -> Result<(), MirrorError> {
+        // A put has many landmarks. If one failed read failed it, flaky storage would pass hardly any.
+        let read = || self.place.get_start(&batch.name, HEADER_BYTES);
+        let header = read().or_else(|_| read()).or_else(|_| read()).await?;
+        // The floor rises before a batch is deleted. But a relay that was replaced may have lowered it.
+        let has_it = header.is_some_and(|it| it.get(8..40) == Some(&batch.hash[..]))
+            || self.check_is_own().await? >= batch.number
+            || Survey::take(&self.place).await?.covered() >= batch.number;
+        match has_it {
+            true => Ok(()),
+            false => Err(MirrorError::RolledBack(self.place.name(), batch.number)),
         }
     }
 
     /// Deletes objects whose batches, up to `number`, are in a pack or a copy.
     pub async fn delete_through(&self, number: u64, names: Vec<String>) -> Result<(), MirrorError> {
         let mut height = self.height.lock().await;
+        // Only a claim may create the floor, since its absence is an alarm.
+        *height = self.check_is_own().await?.max(*height);
         if *height < number {
             Self::write(&self.place, self.mirror, number).await?;
             *height = number;

@@ -20,10 +20,13 @@ mod config;
 mod copies;
 mod engine;
 mod error;
+mod folder;
 mod layout;
+mod leaving;
 mod metrics;
 mod packs;
 mod place;
+mod reading_back;
 mod s3;
 mod sender;
 mod status;
@@ -50,11 +53,14 @@ pub use self::{
     error::MirrorError,
     place::{Objects, Place},
 };
-use super::{Embedded, EngineError};
+use super::{Embedded, Engine, EngineError};
 
 const QUEUED_REQUESTS: usize = 64;
 /// How long closing waits for the mirror to take the last batches.
 const FAREWELL: Duration = Duration::from_secs(5);
+
+/// Stops every store of an engine, as after a restore.
+type StopStores = fn(Arc<dyn Engine>) -> BoxFuture<'static, Result<(), EngineError>>;
 
 /// What the tasks of one open mirror share.
 struct Shared {
@@ -104,7 +110,7 @@ impl Mirrored {
         mut local: Embedded,
         place: Place,
         settings: Settings,
-        stop_stores: fn(Self) -> BoxFuture<'static, Result<(), EngineError>>,
+        stop_stores: StopStores,
     ) -> Result<Self, MirrorError> {
         let claimed = match claim(&mut local, &place).await {
             Ok(claimed) => claimed,
@@ -120,7 +126,7 @@ impl Mirrored {
         let mirrored = Self::start(local, place, settings, claimed);
         let settled = async {
             if may_lack_its_end {
-                stop_stores(mirrored.clone()).await?;
+                stop_stores(Arc::new(mirrored.clone())).await?;
             }
             mirrored.shared.ask(Task::Settle).await?;
             sleep_until(serve_at).await;
@@ -148,7 +154,13 @@ impl Mirrored {
         let (stored, to_apply) = mpsc::channel(sender::PUTS_AT_ONCE);
         let (packed, to_pack) = mpsc::channel(1);
         let (copier, growth) = Copier::new(shared.clone(), claimed.copy, claimed.growth);
-        let sender = Sender::new(shared.clone(), claimed.cursor, claimed.unsent, stored);
+        let sender = Sender::new(
+            shared.clone(),
+            claimed.cursor,
+            claimed.claim,
+            claimed.unsent,
+            stored,
+        );
         let mut tasks = JoinSet::new();
         tasks.spawn(sender.run(queue));
         tasks.spawn(Applier::new(shared.clone(), packed, growth).run(to_apply));
@@ -160,7 +172,7 @@ impl Mirrored {
         }
     }
 
-    /// Ends once it can serve no more, because another relay has taken the mirror.
+    /// Ends once it can serve no more, because another relay has taken the mirror or it was rolled back.
     pub async fn failure(&self) -> MirrorError {
         self.shared.status.failed().await
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem};
 
-use super::{MirrorError, s3};
+use super::{MirrorError, folder::Folder, s3};
 use crate::engine::{Cause, is_a_url};
 
 const PROBE: &str = "probe";
@@ -29,6 +29,12 @@ pub trait Objects: Send + Sync + 'static {
 
     /// An object, if there is one.
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Cause>;
+
+    /// An object's first bytes, if there is one.
+    async fn get_start(&self, name: &str, bytes: usize) -> Result<Option<Bytes>, Cause> {
+        let found = self.get(name).await?;
+        Ok(found.map(|all| all.slice(..bytes.min(all.len()))))
+    }
 
     /// The names and sizes of the objects whose names start with `folder/`, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>, Cause>;
@@ -56,6 +62,14 @@ impl<S: ObjectStore> Objects for S {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Cause> {
         match ObjectStoreExt::get(self, &name.into()).await {
             Ok(found) => found.bytes().await.map(Some).map_err(cause),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(cause(error)),
+        }
+    }
+
+    async fn get_start(&self, name: &str, bytes: usize) -> Result<Option<Bytes>, Cause> {
+        match self.get_range(&name.into(), 0..bytes as u64).await {
+            Ok(found) => Ok(Some(found)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(cause(error)),
         }
@@ -90,6 +104,8 @@ fn cause(error: object_store::Error) -> Cause {
 #[derive(Clone)]
 pub struct Place {
     name: String,
+    /// What [`Self::named`] would find it by, from any working directory.
+    pub(super) address: Option<String>,
     objects: Arc<dyn Objects>,
 }
 
@@ -98,6 +114,7 @@ impl Place {
     pub fn new(name: impl Into<String>, objects: Arc<dyn Objects>) -> Self {
         Self {
             name: name.into(),
+            address: None,
             objects,
         }
     }
@@ -108,7 +125,10 @@ impl Place {
         let bad = |problem: &str| MirrorError::BadPlace(name.into(), problem.into());
         if let Some(address) = name.strip_prefix("s3://") {
             let bucket = s3::connect(address).map_err(|problem| bad(&problem))?;
-            return Ok(Self::new(name, bucket));
+            return Ok(Self {
+                address: Some(name.into()),
+                ..Self::new(name, bucket)
+            });
         }
         if name.is_empty() || is_a_url(name.as_ref()) || name.to_lowercase().starts_with("s3:") {
             return Err(bad("give a folder, or s3://BUCKET/PREFIX"));
@@ -121,9 +141,12 @@ impl Place {
             ));
         }
         create_durably(&folder).map_err(unusable)?;
-        let files = LocalFileSystem::new_with_prefix(folder);
+        let files = LocalFileSystem::new_with_prefix(&folder);
         let files = files.map_err(|error| bad(&error.to_string()))?;
-        Ok(Self::new(name, Arc::new(files.with_fsync(true))))
+        Ok(Self {
+            address: folder.to_str().map(String::from),
+            ..Self::new(name, Arc::new(Folder::new(files)))
+        })
     }
 
     /// Its storage.
@@ -186,6 +209,15 @@ impl Place {
 
     pub(super) async fn get(&self, name: &str) -> Result<Option<Bytes>, MirrorError> {
         let found = self.objects.get(name).await;
+        found.map_err(|error| self.unavailable(error))
+    }
+
+    pub(super) async fn get_start(
+        &self,
+        name: &str,
+        bytes: usize,
+    ) -> Result<Option<Bytes>, MirrorError> {
+        let found = self.objects.get_start(name, bytes).await;
         found.map_err(|error| self.unavailable(error))
     }
 

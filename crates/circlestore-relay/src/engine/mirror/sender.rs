@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     MirrorError, Shared,
     batch::{Content, Cursor, Edit, Link, MirrorBatch, Promise},
-    layout,
+    layout::{self, Landmark},
 };
 use crate::{
     engine::{Batch, Engine, EngineError, embedded::DatabaseEdit},
@@ -105,7 +105,10 @@ pub(super) struct Sender {
     tips: BTreeMap<StoreId, Tip>,
     open: Open,
     in_flight: VecDeque<InFlight>,
-    puts: FuturesOrdered<AbortOnDropHandle<bool>>,
+    puts: FuturesOrdered<AbortOnDropHandle<Result<(), MirrorError>>>,
+    /// The stored batches that the next put looks for. A put may land just after a rollback that its own
+    /// look missed, so each batch is looked for until the one after it has been stored too.
+    landmarks: Vec<Landmark>,
     put_time: Duration,
     stored: mpsc::Sender<Closed>,
 }
@@ -115,6 +118,7 @@ impl Sender {
     pub fn new(
         shared: Arc<Shared>,
         cursor: Cursor,
+        claim: Landmark,
         unsent: Vec<(StoreId, Batch)>,
         stored: mpsc::Sender<Closed>,
     ) -> Self {
@@ -131,16 +135,17 @@ impl Sender {
             open,
             in_flight: VecDeque::new(),
             puts: FuturesOrdered::new(),
+            landmarks: vec![claim],
             put_time: Duration::ZERO,
             stored,
         }
     }
 
-    /// Runs until another relay takes the mirror.
+    /// Runs until another relay takes the mirror, or it is rolled back.
     pub async fn run(mut self, mut queue: mpsc::Receiver<Request>) {
         let mut requests = Vec::new();
-        let mut look: Option<BoxFuture<'static, (Link, bool)>> = None;
-        loop {
+        let mut look: Option<BoxFuture<'static, (Link, Result<(), MirrorError>)>> = None;
+        let error = loop {
             let due = self.due();
             if due.is_some_and(|due| due <= Instant::now()) {
                 self.close_batch();
@@ -148,22 +153,30 @@ impl Sender {
             }
             // A put that succeeds renews the lease too. One that does not must let it run out.
             if look.is_none() && self.in_flight.is_empty() {
-                look = Some(is_still_last(self.shared.clone(), self.cursor.link).boxed());
+                look = Some(
+                    is_still_last(
+                        self.shared.clone(),
+                        self.cursor.link,
+                        self.landmarks.clone(),
+                    )
+                    .boxed(),
+                );
             }
             let has_room = self.open.bytes < BATCH_BYTES;
             tokio::select! {
                 biased;
-                Some(is_stored) = self.puts.next() => {
-                    if !is_stored.unwrap_or(false) {
-                        break;
+                Some(stored) = self.puts.next() => {
+                    let crashed = |error| Err(self.shared.place.unavailable(error));
+                    if let Err(error) = stored.unwrap_or_else(crashed) {
+                        break error;
                     }
                     look = None;
                     self.pass_on().await;
                 }
-                Some((link, is_last)) = OptionFuture::from(look.as_mut()) => {
+                Some((link, looked)) = OptionFuture::from(look.as_mut()) => {
                     // Otherwise what it found may be this relay's own next batch.
-                    if !is_last && link == self.cursor.link {
-                        break;
+                    if let Err(error) = looked && link == self.cursor.link {
+                        break error;
                     }
                     look = None;
                 }
@@ -172,9 +185,8 @@ impl Sender {
                     self.take(take(&mut requests)).await;
                 }
             }
-        }
-        let place = self.shared.place.name();
-        self.shared.status.fail(MirrorError::Taken(place));
+        };
+        self.shared.status.fail(error);
     }
 
     /// When the open batch is to be stored, if it has anything and there is room for another put.
@@ -311,7 +323,9 @@ impl Sender {
             batch.number,
             name.clone(),
             bytes.clone(),
+            self.landmarks.clone(),
         );
+        self.landmarks.drain(..self.landmarks.len() - 1);
         self.puts
             .push_back(AbortOnDropHandle::new(tokio::spawn(put)));
         self.in_flight.push_back(InFlight {
@@ -342,21 +356,35 @@ impl Sender {
         status.extend_lease(began + settings.lease);
         metrics.put_seconds.observe(began.elapsed().as_secs_f64());
         self.put_time = (self.put_time * 7 + began.elapsed().min(LONGEST_USUAL_PUT)) / 8;
+        self.landmarks.push(Landmark {
+            number: batch.cursor.link.number,
+            name: batch.name.clone(),
+            hash: batch.cursor.link.hash,
+        });
         let _ = self.stored.send(batch).await;
     }
 }
 
-/// Stores a batch, unless another relay has its name.
-async fn store(shared: Arc<Shared>, number: u64, name: String, bytes: Bytes) -> bool {
+/// Stores a batch, unless another relay has its name or the mirror has lost a batch that it comes `after`.
+async fn store(
+    shared: Arc<Shared>,
+    number: u64,
+    name: String,
+    bytes: Bytes,
+    after: Vec<Landmark>,
+) -> Result<(), MirrorError> {
     let mut pause = FIRST_PAUSE;
     loop {
         let (is_own, floor) = tokio::join!(
             shared.place.occupy(&name, &bytes),
-            shared.floor.check_is_under(number)
+            shared.floor.check_may_store(number, &after)
         );
         match (is_own, floor) {
-            (Ok(Some(true)), Ok(())) => return true,
-            (Ok(Some(false)), _) | (_, Err(MirrorError::Taken(_))) => return false,
+            (Ok(Some(true)), Ok(())) => return Ok(()),
+            (Ok(Some(false)), _) => return Err(MirrorError::Taken(shared.place.name())),
+            (_, Err(end @ (MirrorError::Taken(_) | MirrorError::RolledBack(..)))) => {
+                return Err(end);
+            }
             (Ok(None), Ok(())) => {}
             (Err(error), _) | (_, Err(error)) => {
                 shared.note_failure(EngineError::unavailable(error))
@@ -367,17 +395,24 @@ async fn store(shared: Arc<Shared>, number: u64, name: String, bytes: Bytes) -> 
     }
 }
 
-/// Renews an idle relay's lease when that is due, unless a batch follows `link`.
-async fn is_still_last(shared: Arc<Shared>, link: Link) -> (Link, bool) {
+/// Renews an idle relay's lease when that is due, unless a batch follows `link` or a landmark is lost.
+async fn is_still_last(
+    shared: Arc<Shared>,
+    link: Link,
+    landmarks: Vec<Landmark>,
+) -> (Link, Result<(), MirrorError>) {
     let (lease, name) = (shared.settings.lease, link.next_name());
     sleep_until(shared.status.leased_until() - lease * 2 / 3).await;
     let began = Instant::now();
     let (next, floor) = tokio::join!(
         shared.place.get(&name),
-        shared.floor.check_is_under(link.number + 1)
+        shared.floor.check_may_store(link.number + 1, &landmarks)
     );
     match (next, floor) {
-        (Ok(Some(_)), _) | (_, Err(MirrorError::Taken(_))) => return (link, false),
+        (Ok(Some(_)), _) => return (link, Err(MirrorError::Taken(shared.place.name()))),
+        (_, Err(end @ (MirrorError::Taken(_) | MirrorError::RolledBack(..)))) => {
+            return (link, Err(end));
+        }
         (Ok(None), Ok(())) => {
             shared.status.extend_lease(began + lease);
             shared.status.note_success();
@@ -387,5 +422,5 @@ async fn is_still_last(shared: Arc<Shared>, link: Link) -> (Link, bool) {
             sleep(lease / 8).await;
         }
     }
-    (link, true)
+    (link, Ok(()))
 }

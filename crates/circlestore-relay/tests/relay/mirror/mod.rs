@@ -2,8 +2,10 @@
 
 mod faults;
 mod lagging;
+mod leaving;
 mod refusals;
 mod rivals;
+mod storage_that_changes;
 
 use std::{path::Path, time::Duration};
 

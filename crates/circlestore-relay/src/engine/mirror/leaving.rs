@@ -1,0 +1,88 @@
+//! Giving a mirror up. The folder first takes all that the mirror has, and marks it so that no relay
+//! serves from it again.
+
+use std::path::Path;
+
+use super::{
+    MirrorError, Mirrored, Place, Settings, StopStores,
+    claiming::cursor_of,
+    layout::{Floor, LEFT, Survey},
+    sender::Task,
+};
+use crate::engine::{Embedded, OpenError};
+
+impl Mirrored {
+    /// Makes the folder one that never had a mirror, if its mirror has this id. `next` is to be its
+    /// new mirror. If the folder may lack what the old one has, `stop_stores` is run first.
+    pub(crate) async fn leave(
+        local: Embedded,
+        id: &str,
+        next: Option<&Place>,
+        stop_stores: StopStores,
+    ) -> Result<Embedded, MirrorError> {
+        let Some(before) = cursor_of(&local)?.filter(|it| it.link.id() == id) else {
+            return Ok(local);
+        };
+        if let Some(next) = next
+            && Survey::take(next).await?.end().is_some()
+        {
+            return Err(MirrorError::NotEmpty(next.name()));
+        }
+        let (folder, old) = (local.path().to_owned(), old_place(&local).await?);
+        local.close().await;
+        let mut mirrors_end = None;
+        let is_level = match old {
+            Some(old) if is_mirror(&old, before.link.mirror).await => {
+                let drained = drain(&folder, &old, stop_stores).await;
+                if let Err(error) = &drained {
+                    tracing::warn!(%error, "the old mirror was not read to its end");
+                    if let Err(error) = mark(&old).await {
+                        tracing::warn!(%error, "the old mirror is not marked as left, so delete it");
+                    }
+                    mirrors_end = Survey::take(&old).await.ok().and_then(|it| it.end());
+                }
+                drained.is_ok()
+            }
+            _ => {
+                tracing::warn!("the old mirror was not found; if it comes back, delete it");
+                false
+            }
+        };
+        let local = Embedded::open_any(&folder)?;
+        let cursor = cursor_of(&local)?.unwrap_or(before);
+        if !is_level && (cursor.has_healed || mirrors_end > Some(cursor.link.number)) {
+            let stopped = stop_stores(std::sync::Arc::new(local.clone())).await;
+            stopped.map_err(|error| local.unusable(error))?;
+        }
+        local.leave_mirror(id).await?;
+        Ok(local)
+    }
+}
+
+/// Where the folder last had its mirror, unless nothing is there.
+async fn old_place(local: &Embedded) -> Result<Option<Place>, OpenError> {
+    let address = local.mirror_address().await;
+    let address = address.map_err(|error| local.unusable(error))?;
+    Ok(address
+        .filter(|it| it.starts_with("s3://") || Path::new(it).is_dir())
+        .and_then(|it| Place::named(&it, local.path()).ok()))
+}
+
+async fn is_mirror(place: &Place, mirror: u64) -> bool {
+    matches!(Floor::read(place).await, Ok(Some((found, _))) if found == mirror)
+}
+
+async fn mark(place: &Place) -> Result<(), MirrorError> {
+    place.replace(LEFT, "circlestore".into()).await
+}
+
+/// Brings the folder level with the mirror, which stops any relay that has it, and marks it.
+async fn drain(folder: &Path, old: &Place, stop_stores: StopStores) -> Result<(), MirrorError> {
+    let (local, settings) = (Embedded::open_any(folder)?, Settings::default());
+    let mirrored = Mirrored::over(local, old.clone(), settings, stop_stores).await?;
+    let marked = mark(old).await;
+    // A relay looks for the mark after its claim. So if this batch is stored, none has missed it.
+    let flushed = mirrored.shared.ask(Task::Flush).await;
+    mirrored.stop().await;
+    marked.and(flushed.map(drop).map_err(|error| old.unavailable(error)))
+}
