@@ -93,3 +93,17 @@ why those writes needed guards that any write could fail.
 - `restore.py` waited for a `sync` on a device that wrote 40 times a second. Its outbox never emptied, so two stores missed their timetable. That device now writes once a second, and another has taken over its load. Its writes
   were guarded and contested, so this was probably the same defect, seen earlier and misread.
 - After a power cut `record.py` waited for a format that had been raised already, and its judge failed that store.
+
+## The control, once relays stop a store
+
+With format 7 a device proves that it had read further, and the relays stop the store. The control then hung: the lab waited for a welcome that a stopped store does not give, and so never read the log back.
+Nothing but this trial loses a cluster's log, and it was first run at the very end.
+
+| option | why not |
+| --- | --- |
+| Take the stop as proof of the loss | It shows that the product notices. The control exists to show that the checker does. |
+| Take a stopped log as empty | Every write would count as lost, also with a broken reader. |
+| Back up, restore with `--nothing-lost`, and read that | The control would read by another way than the trials that it vouches for. |
+
+A stopped store does serve an admin's device that has read nothing, since that is how one joins to resume it. So the founder, once it is told `Parted`, greets from the log's start, and reads through the same relays and the same code.
+The timetable, the load and the verdict are unchanged, and its first run counted 1,542 of 2,199 saved writes as lost. A wrong stop used to fail any other trial by hanging it, and is now a violation.

@@ -55,6 +55,9 @@ pub struct History {
     pub members: Vec<Vec<u32>>,
     /// The log as a member of every circle read it back, once the run was over.
     pub log: Vec<Logged>,
+    /// Whether a relay told that member that the log had lost its end.
+    #[serde(default)]
+    pub was_stopped: bool,
     /// In the order of their numbers. An author that is not among them is the store's founder.
     pub devices: Vec<Device>,
     pub blocks: Vec<Block>,

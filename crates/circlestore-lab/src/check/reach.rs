@@ -19,6 +19,12 @@ pub fn check(history: &History, log: &Log, access: &Access, findings: &mut Findi
         is_whole && is_long_enough,
         "the log has a gap before {end}"
     );
+    require!(
+        findings,
+        SavedReachesAll,
+        !history.was_stopped,
+        "the relays stopped the store, as if its log had lost its end"
+    );
     let last = log.last_change();
     require!(
         findings,

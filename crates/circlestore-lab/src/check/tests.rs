@@ -256,6 +256,11 @@ fn a_missing_delivery_is_caught_on_either_kind_of_device() {
 }
 
 #[test]
+fn a_stopped_store_is_caught_although_its_log_is_whole() {
+    assert_breaks(SavedReachesAll, |it| it.was_stopped = true);
+}
+
+#[test]
 fn a_member_who_is_added_again_must_be_given_the_gap() {
     let add_again = |history: &mut History| {
         let body = Body::Add {

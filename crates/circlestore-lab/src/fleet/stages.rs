@@ -185,6 +185,7 @@ impl<'a> Run<'a> {
             self.await_cue()?;
             self.say("reading the log back");
             history.log = self.runtime.block_on(founder.read_on())?;
+            history.was_stopped = founder.was_parted();
             history.model = founder.modelled()?;
         }
         Ok((history, self.conditions))

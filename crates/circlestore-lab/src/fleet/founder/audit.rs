@@ -16,7 +16,6 @@ use crate::{
     fleet::{
         sealing,
         site::{Directory, FOUNDER},
-        socket::hello,
     },
     history::{Body, Logged, Modelled, Part},
     model::{Model, OpenedWrite},
@@ -62,12 +61,11 @@ impl<'a> Founder<'a> {
     pub async fn read_on(&mut self) -> Result<Vec<Logged>> {
         let mut entries = BTreeMap::new();
         let mut wraps = Vec::new();
-        let (pipeline, store, mut read) = (&self.pipeline, self.rosters.id(), self.read);
+        let (pipeline, mut read) = (&self.pipeline, self.read);
         let head = self.head().await?;
         let reading = pipeline.persist(async |mut socket, nonce| {
-            socket
-                .send([hello(store, &self.identity, nonce, read, read, None)])
-                .await?;
+            let hello = pipeline.hello_to_read(&self.identity, nonce, read);
+            socket.send([hello]).await?;
             while read.position < head.position {
                 let positioned = match pipeline.receive(&mut socket).await? {
                     ToDevice::Rosters {
@@ -128,6 +126,11 @@ impl<'a> Founder<'a> {
             log.push(logged);
         }
         Ok(log)
+    }
+
+    /// Whether a relay has ever said that the log has lost its end.
+    pub fn was_parted(&self) -> bool {
+        self.pipeline.was_parted()
     }
 
     pub fn read_to(&self) -> Mark {

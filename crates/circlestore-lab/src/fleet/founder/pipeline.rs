@@ -24,6 +24,8 @@ pub struct Pipeline<'a> {
     /// The latest place in the log that it has heard of. A session that starts there is sent the
     /// least.
     latest: Cell<Mark>,
+    /// Whether a relay has said that the store is stopped, or that its log lacks what was read.
+    was_parted: Cell<bool>,
 }
 
 impl<'a> Pipeline<'a> {
@@ -32,6 +34,7 @@ impl<'a> Pipeline<'a> {
             dialer,
             store,
             latest: Cell::default(),
+            was_parted: Cell::default(),
         }
     }
 
@@ -103,16 +106,8 @@ impl<'a> Pipeline<'a> {
 
     pub async fn head(&self, identity: &Identity) -> Result<Mark> {
         self.persist(async |mut socket, nonce| {
-            socket
-                .send([hello(
-                    self.store,
-                    identity,
-                    nonce,
-                    self.latest.get(),
-                    self.latest.get(),
-                    None,
-                )])
-                .await?;
+            let hello = self.hello_to_read(identity, nonce, self.latest.get());
+            socket.send([hello]).await?;
             loop {
                 if let ToDevice::Welcome { head, .. } = self.receive(&mut socket).await? {
                     return Ok(head);
@@ -120,6 +115,20 @@ impl<'a> Pipeline<'a> {
             }
         })
         .await
+    }
+
+    /// Asks for at least the log after `from`. A stopped store is read only by an admin's device
+    /// that starts from the beginning, as one does that joins to resume it.
+    pub fn hello_to_read(&self, identity: &Identity, nonce: Challenge, from: Mark) -> ToRelay {
+        let from = match self.was_parted() {
+            true => Mark::default(),
+            false => from,
+        };
+        hello(self.store, identity, nonce, from, from, None)
+    }
+
+    pub fn was_parted(&self) -> bool {
+        self.was_parted.get()
     }
 
     /// Tries `work` on one connection after another, until it succeeds.
@@ -150,6 +159,10 @@ impl<'a> Pipeline<'a> {
         match &message {
             ToDevice::Welcome { head, .. } => self.heard_of(*head),
             ToDevice::Block(block) => self.heard_of(block.through),
+            ToDevice::Parted => {
+                self.was_parted.set(true);
+                bail!("the store is stopped, or its log has lost its end");
+            }
             _ => {}
         }
         Ok(message)
