@@ -45,3 +45,6 @@ Each stage now names those that it needs, and each test program and each SDK is 
 
 **What failed.** The first try started every test as soon as its own build had ended, 16 at a time, with the computing ones at a lower priority. The load reached 250, the release build took 934 s, and a test that waits for
 a relay to trim ran out of patience. On a busier machine PostgreSQL did not start in time. So only the tests that compute run beside the builds, and those with servers wait for both.
+
+At 048561fc that took 1,793 s in CI. The build for browsers ended last, at 944 s, though it needs few cores: it had to share them equally with a hundred other processes. And the app's tests waited 186 s for the SDKs', only because
+they built the TypeScript SDK again. That build now has priority, the SDK is built once, and CI writes no line tables.
