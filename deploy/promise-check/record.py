@@ -604,6 +604,7 @@ class Run:
             # It sleeps until the relay has been restored, and so has read no further than the backup.
             self.sleeper = self.phones.pop(self.enrol("sleeper", False).name)
         admin.settle()
+        admin.order("grant", "creators", "everyone")
         admin.order("grant", "admin", "add", "deputy")
         for keeper in self.keepers:
             admin.order("keeper", "keeper", "trust", keeper.user)

@@ -80,7 +80,7 @@ CREATE TABLE vital (
   PRIMARY KEY (circle, id)
 );
 
--- The store again: which circle is whose care team. Anyone can start a circle under any name and add a nurse to it, and
+-- The store again: which circle is whose care team. A circle's name proves nothing, and
 -- anyone can edit a patient. So the app sends private rows only where the office has said, in this table.
 
 CREATE TABLE care_team ( /* write: admins */

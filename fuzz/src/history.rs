@@ -90,6 +90,7 @@ impl History {
             token: None,
         };
         let ada = Device::create_in(Connection::open_in_memory()?, dice.clone(), &new)?;
+        ada.limit_circle_creators(false)?;
         sync(&ada, relay)?;
         // Only a part of a code's seed is drawn, so the dice do not see it.
         let noted = |invitation: Invitation| {

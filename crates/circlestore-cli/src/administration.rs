@@ -45,9 +45,9 @@ pub enum ConsentCommand {
 
 #[derive(clap::Subcommand)]
 pub enum CreatorsCommand {
-    /// Let only admins, and the users whom they add, create circles
+    /// Let only admins, and the users whom they add, create circles, as in a new store
     Limit,
-    /// Let everyone create circles
+    /// Let everyone create circles, and so add anyone to a circle of their own
     Everyone,
     /// Let a user create circles while the limit holds
     Add {

@@ -95,6 +95,8 @@ rules! {
     // Rosters.
     /// A store that has lost the end of its log goes on in a new term.
     logs_have_terms: SEVEN,
+    /// In a store that is founded in this format, only admins and those whom they name create circles at first.
+    creators_start_limited: SEVEN,
 
     // Migrations and late writes.
     /// A late write is converted by its writer. A reader follows only renames, added columns and drops.

@@ -279,7 +279,7 @@ impl Core {
         self.queue.run(Command::SetAdmin { user, admin }).await
     }
 
-    /// Keeps the creating of circles to admins and those whom they allow, or lets everyone again.
+    /// Keeps the creating of circles to admins and those whom they allow, as in a new store, or lets everyone.
     #[uniffi::method(default(limited = true))]
     pub async fn limit_circle_creators(&self, limited: bool) -> Result<String> {
         self.queue

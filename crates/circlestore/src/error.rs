@@ -29,6 +29,11 @@ pub enum Error {
     NotAMember(Audience),
     #[error("you may only read the circle {0}; ask one of its managers to add you as a member")]
     ReadOnly(CircleId),
+    #[error(
+        "only admins, and users whom they name, create circles in this store; ask an admin to run `creators add USER` \
+         (in an app, `set_circle_creator`), or `creators everyone`"
+    )]
+    NotACreator,
     #[error("the circle {0} is still loading; sync, and write again once its state is 'ready'")]
     CircleReloading(CircleId),
     #[error("the write is {0} bytes and the limit is {limit}; split it into several", limit = limits::WRITE_BYTES)]
@@ -312,7 +317,9 @@ impl Error {
             Self::Schema(errors) => errors.name(),
             Self::Rows(error) => error.name(),
             Self::NotAMember(_) => "NotAMember",
-            Self::ReadOnly(_) | Self::RevokesOwnNewId(_) => Rejection::NotPermitted.name(),
+            Self::ReadOnly(_) | Self::NotACreator | Self::RevokesOwnNewId(_) => {
+                Rejection::NotPermitted.name()
+            }
             Self::CircleReloading(_) => "CircleReloading",
             Self::WriteTooLarge(_) | Self::TooManyAudiences(_) => "WriteTooLarge",
             Self::BadName => "BadName",

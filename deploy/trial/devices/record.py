@@ -431,6 +431,7 @@ def found():
     make_key()
     note("source", "ada", hash=make_database(folder("first.db"), SCHEMA + LEGACY % 5000))
     insist("ada", "init", "--relay", RELAYS, "--from", folder("first.db"), "--user", "ada")
+    insist("ada", "creators", "everyone")
     urls = RELAYS.split(",")
     for number, device in enumerate(TEAM + OTHERS):
         insist(device, "join", insist("ada", "invite", device)["code"])

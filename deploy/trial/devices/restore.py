@@ -118,6 +118,7 @@ def found():
     with open(folder("schema.sql"), "w") as file:
         file.write(SCHEMA)
     insist("ada", "init", "--relay", RELAYS, "--schema", folder("schema.sql"), "--user", "ada")
+    insist("ada", "creators", "everyone")
     urls = RELAYS.split(",")
     for number, device in enumerate(it for it in EVERYONE + ["shut"] if it not in ("ada", "late")):
         insist(device, "join", insist("ada", "invite", device)["code"])

@@ -110,6 +110,11 @@ test("the outsider sees the visit finished, and is never sent the note", async (
 test("an outsider who starts a circle, adds the nurse and claims the patient gets no note", async (t) => {
   const { agency, ben, cleo } = await morning(t);
   // She works from her browser's console, so nothing that the screens withhold stands in her way.
+  const refusal = await cleo.evaluate(() => larkspur.createCircle("Mine").catch((error) => error.name));
+  assert.equal(refusal, "NotPermitted");
+  await agency.run("office", "creators", "everyone");
+  await agency.run("office", "sync");
+  await cleo.evaluate(() => larkspur.sync());
   const refusals = await cleo.evaluate(async () => {
     const [{ first }] = await larkspur.query("SELECT min(id) AS first FROM circlestore_circles");
     let circle;

@@ -207,7 +207,8 @@ class Blocking(RelayCase):
     def test_the_custodian_refills_a_circle_whose_only_member_was_replaced(self):
         paper = self.ada.name_custodian("Vault")
         bo = self.join("Bo")
-        self.ada.limit_circle_creators()
+        with self.assertRaisesRegex(CirclestoreError.NotPermitted, "creators add"):
+            bo.create_circle("Own")
         self.ada.verdict(self.ada.set_circle_creator("Bo"))
         bo.sync()
         bo.create_circle("Own")
@@ -221,6 +222,7 @@ class Blocking(RelayCase):
         self.assertEqual(new.query("SELECT name FROM circlestore_circles"), [{"name": "Own"}])
 
     def test_a_person_who_is_added_before_she_joins_enters_with_the_managers_pass(self):
+        self.ada.limit_circle_creators(False)
         bo = self.join("Bo")
         invite = self.ada.invite("Cy")
         self.ada.saved(invite.id)

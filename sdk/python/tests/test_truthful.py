@@ -39,6 +39,7 @@ class Truthful(RelayCase, unittest.IsolatedAsyncioTestCase):
 
     async def test_a_device_joins_although_one_of_its_circles_still_waits_for_a_key(self):
         ada = await self.create(self.folder / "ada")
+        await ada.limit_circle_creators(False)
         codes = [await self.invite(ada, name) for name in ("Bo", "Cy")]
         async with await Device.join(self.folder / "bo", codes[0]) as bo:
             circle = await bo.create_circle("Nights")

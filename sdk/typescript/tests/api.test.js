@@ -294,6 +294,8 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         await ada.createCircle("Solo");
         const refusal = await nameOf(ada.leaveCircle("Solo"));
         const { state } = await ada.verdict(await ada.leaveCircle("Solo", { destroy: true }));
+        await ada.verdict(await ada.setCircleCreator(bo.user, true));
+        await bo.sync();
         const circle = await bo.createCircle("Own");
         await bo.sync();
         const { content } = await ada.verdict(await ada.revoke({ users: [bo.user] }));
@@ -302,6 +304,7 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
 
     test("a person who is added before she joins enters with the manager's pass", () =>
       returns([0, 1], async ({ sdk, at, ada, bo, devices }) => {
+        await ada.verdict(await ada.setCircleCreator(bo.user, true));
         const { id, code } = await ada.invite("Pia");
         await ada.saved(id);
         await bo.sync();

@@ -164,6 +164,7 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
       returns("BadKey", async ({ sdk, at, ada, bo, devices }) => {
         const invitation = await ada.invite("Cy");
         await ada.saved(invitation.id);
+        await ada.verdict(await ada.setCircleCreator(bo.user, true));
         await bo.sync();
         const circle = await bo.createCircle("Nights");
         await bo.verdict(await bo.addMembers(circle, ["Cy"]));

@@ -1,6 +1,6 @@
 //! A morning at Larkspur Home Care.
 
-use circlestore::Audience;
+use circlestore::{Audience, CircleId};
 
 use super::{evidence::parts_table, stage::DemoSetup};
 use crate::{CommandFailure, Result};
@@ -79,11 +79,18 @@ fn a_circle(stage: &mut DemoSetup) -> Result<Audience> {
     stage.say(
         "Rosa's care team is Ben and Cleo. Ada is the store's admin, and still an outsider.",
     )?;
-    stage.show("ben", &["circle", "create", TEAM])?;
-    stage.show("ben", &["circle", "add", TEAM, "Cleo"])?;
-    let medication = "\nINSERT INTO medication (circle, patient, drug, dosage)\n\
-                      SELECT id, 'rosa', 'Warfarin', '5 mg' FROM circlestore_circles";
-    stage.show("ben", &["sql", medication])?;
+    stage.show("ada", &["creators", "add", "Ben"])?;
+    stage.sync(&["ada", "ben"])?;
+    let created = stage.show("ben", &["circle", "create", TEAM])?;
+    let mut words = created.split([' ', ':']);
+    let team: CircleId =
+        (words.find_map(|word| word.parse().ok())).expect("`circle create` prints the id");
+    stage.show("ben", &["circle", "add", &team.to_string(), "Cleo"])?;
+    let medication = format!(
+        "\nINSERT INTO medication (circle, patient, drug, dosage)\n\
+         VALUES ('{team}', 'rosa', 'Warfarin', '5 mg')"
+    );
+    stage.show("ben", &["sql", &medication])?;
     stage.sync(&["ben", "ada"])?;
     stage.show("cleo", &["sync"])?;
     for who in ["cleo", "ada"] {
@@ -98,7 +105,7 @@ fn a_circle(stage: &mut DemoSetup) -> Result<Audience> {
         "the drug is on Cleo's device, and in none of the files on Ada's",
         is_private,
     )?;
-    Ok(stage.device("ben")?.find_circle(TEAM)?.into())
+    Ok(team.into())
 }
 
 fn one_verdict(stage: &mut DemoSetup, team: Audience) -> Result<()> {
@@ -112,8 +119,9 @@ fn one_verdict(stage: &mut DemoSetup, team: Audience) -> Result<()> {
             "\nINSERT INTO visit (id, patient, carer, starts_at)\nVALUES ('{id}', 'rosa', 'Cleo', '09:00')"
         )
     };
-    let note = "INSERT INTO note (circle, visit, body)\n\
-                SELECT id, 'by-ben', 'Bring the INR kit' FROM circlestore_circles";
+    let note = format!(
+        "INSERT INTO note (circle, visit, body)\nVALUES ('{team}', 'by-ben', 'Bring the INR kit')"
+    );
     stage.show("ada", &["sql", &booking("by-ada")])?;
     stage.show("ben", &["sql", &format!("{};\n{note}", booking("by-ben"))])?;
     stage.show("ada", &["sync"])?;
@@ -150,10 +158,12 @@ fn one_verdict(stage: &mut DemoSetup, team: Audience) -> Result<()> {
 
 fn a_spanning_write(stage: &mut DemoSetup, team: Audience) -> Result<()> {
     stage.scene("One write spans the store and the circle")?;
-    let visit = "\nUPDATE visit SET status = 'done' WHERE id = 'by-ada';\n\
-                 INSERT INTO note (circle, visit, body)\n\
-                 SELECT id, 'by-ada', 'Bruising on left arm' FROM circlestore_circles";
-    stage.show("cleo", &["sql", visit])?;
+    let visit = format!(
+        "\nUPDATE visit SET status = 'done' WHERE id = 'by-ada';\n\
+         INSERT INTO note (circle, visit, body)\n\
+         VALUES ('{team}', 'by-ada', 'Bruising on left arm')"
+    );
+    stage.show("cleo", &["sql", &visit])?;
     stage.sync(&["cleo", "ben", "ada"])?;
     for who in ["ben", "ada"] {
         stage.show(
@@ -225,9 +235,10 @@ fn a_removal(stage: &mut DemoSetup, team: Audience) -> Result<()> {
     let is_untouched = before.as_ref().map(|held| held.digest)
         == stage.audience("ben", team)?.map(|held| held.digest);
 
-    let note = "\nINSERT INTO note (circle, visit, body)\n\
-                SELECT id, 'by-ada', 'Dose lowered to 4 mg' FROM circlestore_circles";
-    stage.show("ben", &["sql", note])?;
+    let note = format!(
+        "\nINSERT INTO note (circle, visit, body)\nVALUES ('{team}', 'by-ada', 'Dose lowered to 4 mg')"
+    );
+    stage.show("ben", &["sql", &note])?;
     stage.sync(&["ben", "cleo", "ada"])?;
     for who in ["cleo", "ben"] {
         stage.show(who, &["sql", "SELECT body FROM note ORDER BY id"])?;

@@ -170,9 +170,12 @@ impl Device {
         id
     }
 
-    /// A new user, joined in the folder of that name beside this one.
+    /// A new user, joined in the folder of that name beside this one. Like every other, she may create circles.
     #[track_caller]
     pub fn invite(&self, name: &str) -> Self {
+        if self.count("circlestore_settings WHERE name = 'limit_creators' AND value") > 0 {
+            self.ok(&["creators", "everyone"]);
+        }
         self.enrol(&["invite", name], name)
     }
 

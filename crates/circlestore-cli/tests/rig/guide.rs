@@ -28,7 +28,8 @@ impl Guide {
     /// The same for a guide to restoring. `logs` names the relays' storage, and `lose_the_relay` is
     /// run at the line of that name.
     pub fn follow_around(self, ada: &Device, logs: &str, mut lose_the_relay: impl FnMut(&Path)) {
-        let (ben, cleo) = (ada.invite("ben"), ada.invite("cleo"));
+        // The store keeps its default settings.
+        let [ben, cleo] = ["ben", "cleo"].map(|name| ada.enrol(&["invite", name], name));
         Device::spread(&[ada, &ben, &cleo]);
         let team = ada.circle("team", &["ben"]);
         assert_agree(&[ada, &ben, &cleo]);

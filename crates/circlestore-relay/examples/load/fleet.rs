@@ -31,6 +31,9 @@ pub struct Fleet {
 impl Fleet {
     pub fn build(engine: Memory, devices: usize) -> (Self, Vec<Member>) {
         let mut builder = Builder::new(engine);
+        builder.change(&Intent::Set(circlestore_protocol::Setting::LimitCreators(
+            false,
+        )));
         let mut members = Vec::new();
         for _ in 0..devices.div_ceil(CIRCLE_MEMBERS) {
             let (users, joined): (Vec<_>, Vec<_>) =

@@ -348,6 +348,7 @@ fn a_user_who_lets_a_turn_lapse_keeps_nobody_waiting_again() {
 #[test]
 fn a_supervisor_of_2000_circles_stays_within_the_default_budgets() {
     let mut world = World::new();
+    world.let_everyone_create_circles();
     let bob = world.user();
     let team: Vec<_> = (0..20).map(|_| world.user()).collect();
     // Nobody reads these wraps, so they are left empty. A relay charges for them all the same.

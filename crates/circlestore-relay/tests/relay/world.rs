@@ -62,9 +62,14 @@ impl World {
     /// Ada, Bob and Cy, and a circle of the last two that Bob manages.
     pub fn with_circle(limits: Limits) -> (Self, usize, usize, CircleId) {
         let mut world = Self::with(limits);
+        world.let_everyone_create_circles();
         let (bob, cy) = (world.user(), world.user());
         let circle = world.circle(bob, &[cy]);
         (world, bob, cy, circle)
+    }
+
+    pub fn let_everyone_create_circles(&mut self) {
+        self.change(ADA, Intent::Set(Setting::LimitCreators(false)));
     }
 
     pub fn head(&self) -> Position {

@@ -237,6 +237,14 @@ pub fn join_with(world: &mut World, code: &Code) -> Checked {
     Ok(())
 }
 
+/// The founder lifts the limit with which a store starts.
+pub fn let_everyone_create_circles(world: &mut World) -> Checked {
+    queue(world, 0, "limit creators: false", true, |device| {
+        device.limit_circle_creators(false)
+    })?;
+    world.settle()
+}
+
 pub fn create_circle(world: &mut World) -> Checked {
     let has_room = world.checker.members.circles.len() < MOST_CIRCLES;
     let Some(phone) = world.any_usable_phone().filter(|_| has_room) else {

@@ -353,6 +353,8 @@ impl Members {
             StoreChange::Restart(_) => {}
             StoreChange::Found { start, .. } => {
                 self.is_format_five = start.format() < circlestore_protocol::StoreFormat::SIX;
+                self.limits_creators = start.format() > circlestore_protocol::StoreFormat::SIX;
+                self.has_ever_limited_creators = self.limits_creators;
                 self.enrol(author, UserId(author.0), true)
             }
             StoreChange::Invite { keys, invitee, .. } => {

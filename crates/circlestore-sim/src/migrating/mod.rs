@@ -72,6 +72,7 @@ impl Story {
             token: None,
         };
         stage.add(|storage, entropy| Device::create_in(storage, entropy, &store))?;
+        stage.device(ADMINS[0]).limit_circle_creators(false)?;
         stage.settle()?;
         let (circles, items, changes) = Default::default();
         let mut story = Self {

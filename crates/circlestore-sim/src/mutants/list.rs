@@ -46,6 +46,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "abandoned-migrations-apply", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/rows/migration.rs", "true => Err(too_costly()),", "true => Ok(Ok(())),"),
     ]},
+    Mutant { name: "anyone-creates-circles-in-a-new-store", breaks: Soundness, edits: &[
+        edit("circlestore-protocol/src/roster/store/enact.rs", ".creators_start_limited {", ".creators_start_limited && false {"),
+    ]},
     Mutant { name: "every-add-is-needless", breaks: Saved, edits: &[
         edit(CIRCLE, "let has_role = match role {", "let has_role = true || match role {"),
     ]},

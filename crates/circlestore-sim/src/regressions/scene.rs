@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use crate::{
     actions::{
-        membership::{invite_from, join_with, queue},
+        membership::{invite_from, join_with, let_everyone_create_circles, queue},
         writes::committed,
     },
     diary::Diary,
@@ -92,6 +92,7 @@ fn in_a_team(
     act: impl FnOnce(&mut World, CircleId) -> Checked,
 ) -> impl FnOnce(&mut World) -> Checked {
     move |world| {
+        let_everyone_create_circles(world)?;
         (1..users).try_for_each(|_| world.hire().map(drop))?;
         let circle = world.team(FOUNDER)?;
         act(world, circle)?;

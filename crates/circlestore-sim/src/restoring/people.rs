@@ -60,6 +60,7 @@ impl Story {
         };
         stage.keep_appended();
         stage.add(|storage, entropy| Device::create_in(storage, entropy, &store))?;
+        stage.device(ADMIN).limit_circle_creators(false)?;
         stage.settle()?;
         Ok(Self {
             chronicle: Chronicle::new(stage.store(), stage.diary.clone()),

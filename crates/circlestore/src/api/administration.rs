@@ -18,7 +18,9 @@ impl Device {
     }
 
     /// Keeps the creating of circles to admins and the users whom they
-    /// [allow](Self::set_circle_creator), or lets everyone create them again.
+    /// [allow](Self::set_circle_creator), as in a new store, or lets everyone create them.
+    ///
+    /// Whoever may create a circle may add any user to it unasked.
     pub fn limit_circle_creators(&self, limited: bool) -> Result<WriteId> {
         self.queue_change(Intent::Set(Setting::LimitCreators(limited)))
     }

@@ -81,14 +81,13 @@ impl Device {
 
     /// Creates a circle, which this user manages and can write to at once.
     ///
-    /// In a store that [limits who may](Self::limit_circle_creators), it fails with `NotPermitted`:
+    /// Only admins and [those whom they name](Self::set_circle_creator) may, unless the store
+    /// [lets everyone](Self::limit_circle_creators). For anyone else it fails with `NotPermitted`:
     /// at once if this device can tell, and otherwise in the outbox, and the circle then goes.
     pub fn create_circle(&self, name: &str) -> Result<CircleId> {
         check_name(name)?;
         self.enqueue(|database, id| {
-            if !may_create_circles(database)? {
-                return Err(Rejection::NotPermitted.into());
-            }
+            require_creator(database)?;
             let circle = CircleId::created_by(database.progress().identity.first_id(self.id()), id);
             push_change(
                 database,
@@ -415,13 +414,19 @@ fn require_enrolled(database: &Database) -> Result<()> {
     Ok(())
 }
 
-fn may_create_circles(database: &Database) -> Result<bool> {
-    let sql = "SELECT 1 FROM circlestore_users, circlestore_settings AS setting
+fn require_creator(database: &Database) -> Result<()> {
+    let sql = "SELECT custodian FROM circlestore_users, circlestore_settings AS setting
                WHERE id = ? AND setting.name = 'limit_creators'
                  AND (custodian OR value AND NOT admin AND NOT creates_circles)";
-    Ok(database
-        .select(sql, [database.user()?.to_string()], |_| Ok(()))?
-        .is_empty())
+    let refusals = database.select(sql, [database.user()?.to_string()], |row| {
+        // No admin can give the custodian this right.
+        let is_custodian: bool = row.get(0)?;
+        Ok(match is_custodian {
+            true => Rejection::NotPermitted.into(),
+            false => Error::NotACreator,
+        })
+    })?;
+    refusals.into_iter().next().map_or(Ok(()), Err)
 }
 
 pub(crate) fn require_admin(database: &Database) -> Result<()> {

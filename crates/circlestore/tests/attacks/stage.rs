@@ -59,6 +59,12 @@ impl Stage {
     }
 
     pub fn founded_by(ada: Device) -> Self {
+        ada.limit_circle_creators(false).unwrap();
+        Self::with_default_settings(ada)
+    }
+
+    /// As [`Self::founded_by`], which also lets everyone create circles.
+    pub fn with_default_settings(ada: Device) -> Self {
         let engine = Memory::default();
         let rules = CheckpointRules {
             first_weight: u64::MAX,

@@ -9,6 +9,7 @@ const CIRCLES: usize = 40;
 /// Ben is alone in his circles, and a checkpoint is due in each as soon as he has sent his writes.
 fn supervisor(agency: &Agency, spread_ms: u64) -> Device {
     agency.admit(0..1);
+    agency.ada.limit_circle_creators(false).unwrap();
     let ben = agency.hire_with("Ben", |it| {
         (it.checkpoints.first_weight, it.checkpoints.spread_ms) = (1, spread_ms);
     });

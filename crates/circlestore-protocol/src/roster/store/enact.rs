@@ -37,6 +37,11 @@ impl StoreRoster {
                 if start.format() > StoreFormat::FIRST {
                     self.formats.push((Position::START, start.format()));
                 }
+                if start.format().rules().creators_start_limited {
+                    // From the start, so that nobody counts as having lost the right at the first entry.
+                    self.creators_limited
+                        .push(Period::starting(Position::START));
+                }
                 self.record.epochs.open(*commitment, Vec::new(), position);
                 let user = UserId::enrolled_by(author);
                 self.users

@@ -62,6 +62,7 @@ class TruthfulTest {
 
     @Test
     fun `a device joins although one of its circles still waits for a key`() = withDevice { ada ->
+        ada.limitCircleCreators(false)
         val codes = listOf("Bo", "Cy").map { ada.codeFor(it) }
         val (circle, pass) =
             Device.join(folder.resolve("bo"), codes[0]).use { bo ->
