@@ -137,6 +137,8 @@ pub struct Report {
     pub terms: LogTerms,
     /// Its roster cursor in that history.
     pub roster: Mark,
+    /// Its data cursor there. Its copies have every write up to here.
+    pub data: Position,
     /// Every audience whose roster it has. Once it has followed the store's latest [`Resume`], it
     /// may leave out those that have resumed.
     pub audiences: Vec<AudienceReport>,

@@ -2,10 +2,7 @@
 
 use std::ops::ControlFlow::Continue;
 
-use circlestore_sim::{Sweep, Violation, replay, run, run_restores};
-
-/// Known issue resume-1: their stories of a lost log fail, each after two or three losses.
-const KNOWN_FAILURES: [u64; 2] = [849, 924];
+use circlestore_sim::{Sweep, replay, run};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise_and_bring_every_rule_into_play() {
@@ -18,11 +15,7 @@ fn a_thousand_seeds_keep_every_promise_and_bring_every_rule_into_play() {
     }
     .run(|_| Continue(()))
     .unwrap();
-    let is_known = |(seed, violation): &&(u64, Violation)| {
-        KNOWN_FAILURES.contains(seed)
-            && run_restores(*seed, false).0.violation.as_ref() == Some(violation)
-    };
-    if let Some((seed, _)) = summary.failures.iter().find(|it| !is_known(it)) {
+    if let Some((seed, _)) = summary.failures.first() {
         let (_, trace) = replay(*seed);
         let end = trace[trace.len().saturating_sub(100)..].join("\n");
         panic!(
@@ -30,18 +23,6 @@ fn a_thousand_seeds_keep_every_promise_and_bring_every_rule_into_play() {
         );
     }
     assert_eq!(summary.never_happened(), [""; 0], "{summary}");
-}
-
-// Known issue resume-1.
-#[test]
-#[should_panic(expected = "still fail")]
-fn a_store_recovers_from_losses_in_the_middle_of_its_recovery() {
-    let failures = Vec::from_iter(
-        KNOWN_FAILURES
-            .iter()
-            .filter_map(|it| run_restores(*it, false).0.violation),
-    );
-    assert!(failures.is_empty(), "these still fail: {failures:?}");
 }
 
 #[test]

@@ -391,6 +391,7 @@ fn vectors_of_recovery() -> String {
             position,
             link: [1; 8],
         },
+        data: Position(7),
         audiences: vec![AudienceReport {
             audience,
             roster: head,

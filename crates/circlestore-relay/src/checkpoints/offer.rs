@@ -100,11 +100,19 @@ pub(crate) fn latest_checkpoint_entry(
 }
 
 /// A reader that is before this position cannot replay the audience. The writes have been trimmed,
-/// or lost, or the store started with rows that no write holds.
+/// or lost, or a roster has forgotten how to check them, or the store started with rows that no write holds.
 pub(crate) fn replays_from(view: &LogView, audience: Audience) -> Position {
     let first_rows = view.state.catalogue().first_rows(audience);
     let first_pin = first_rows.map_or(Position::START, |(pin, _)| pin);
-    (view.trim_points.trimmed(audience).max(first_pin)).max(view.state.cut(audience))
+    let checkpoints = view.state.catalogue().audience_checkpoints(audience);
+    let horizon = match audience {
+        Audience::Store => view.state.highest_horizon(),
+        Audience::Circle(_) => Some(view.state.rosters().horizon(audience))
+            .filter(|horizon| checkpoints.is_some_and(|it| it.start < *horizon))
+            .unwrap_or_default(),
+    };
+    let bounds = [first_pin, view.state.cut(audience), horizon];
+    (bounds.into_iter()).fold(view.trim_points.trimmed(audience), Position::max)
 }
 
 /// An offer with no manifests yet.

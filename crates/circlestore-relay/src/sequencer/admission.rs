@@ -102,7 +102,7 @@ impl Admission {
         desk: &mut RecoveryDesk,
         moment: Moment,
     ) -> (SequencerAnswer, Vec<FullRecord>) {
-        desk.learn(&self.trim_points.halts);
+        desk.learn(&self.trim_points);
         let mut filed = Vec::new();
         let saved = match request {
             Request::AskReservation(device) => {

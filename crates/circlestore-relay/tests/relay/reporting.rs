@@ -52,6 +52,7 @@ impl Device {
         Report {
             terms: self.log_terms.clone(),
             roster: self.roster,
+            data: self.data.position,
             audiences: [STORE]
                 .into_iter()
                 .chain(circles)

@@ -395,6 +395,43 @@ fn a_circle_waits_for_a_member_who_had_read_further_and_resumes_from_its_manager
 }
 
 #[test]
+fn a_circle_waits_for_its_members_if_its_manager_had_the_latest_rosters_and_older_rows() {
+    let (mut world, bob, cy, circle, backup) = backed_up(eager());
+    world.write(cy, &[circle]);
+    world.settle();
+    let (data, writes) = (world[bob].data, world[bob].writes.clone());
+    world.writes(cy, &[circle], 2);
+    world.settle();
+    (world[bob].data, world[bob].writes) = (data, writes);
+    assert_eq!(world[bob].roster.position, world.head());
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[bob]);
+
+    let standing = world.report(bob);
+    assert_eq!(
+        (waits_of(&standing, circle), standing.to_sign),
+        (vec![Wait::Reports(vec![world[cy].id()])], vec![])
+    );
+}
+
+#[test]
+fn a_member_who_has_loaded_her_circle_again_from_the_log_does_not_speak_for_it() {
+    let (mut world, bob, cy, circle, backup) = backed_up(eager());
+    let in_the_log = world[cy].writes.clone();
+    world.writes(bob, &[circle], 2);
+    world.settle();
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[cy]);
+    world[cy].writes = in_the_log;
+
+    let standing = world.report(cy);
+    assert_eq!(
+        (waits_of(&standing, circle), standing.to_sign),
+        (vec![Wait::Reports(vec![world[bob].id()])], vec![])
+    );
+}
+
+#[test]
 fn a_circle_stops_waiting_for_its_members_after_ten_minutes() {
     let (mut world, bob, cy, circle, backup) = backed_up(Limits::default());
     let behind = world[cy].clone();

@@ -71,7 +71,8 @@ pub struct Caution {
     pub trusted: BTreeSet<UserId>,
     /// Whether the store has resumed since the latest loss.
     pub has_resumed: bool,
-    /// She has been out of the resumed log, so any later add is meant. Or a trusted person has confirmed her.
+    /// The removal has come back, or she has been out of the resumed log, so any later add is meant. Or a trusted
+    /// person has confirmed her.
     pub is_lifted: bool,
 }
 
@@ -213,8 +214,8 @@ impl Chronicle {
             _ => {}
         }
         for it in &mut self.cautions {
-            it.is_lifted |=
-                it.has_resumed && !self.history.has_member(it.removal.from, it.removal.user);
+            it.is_lifted |= (it.has_resumed || it.removal.change == id)
+                && !self.history.has_member(it.removal.from, it.removal.user);
         }
         Ok(())
     }

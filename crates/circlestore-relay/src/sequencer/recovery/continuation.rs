@@ -3,12 +3,14 @@
 use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use circlestore_protocol::{
-    Audience, DeviceId, LogTerms, Position, Rosters, Unmet, VerifiedEntry, codec::encode,
+    Audience, Change, DeviceId, LogTerms, Position, Resume, Rosters, Unmet, VerifiedEntry,
+    codec::encode,
 };
 use itertools::Itertools;
 
 use super::{
     RecoveryDesk,
+    horizons::{leads_past, least_cut},
     reports::{Followed, ReturnedChange},
     sources::Candidates,
 };
@@ -32,12 +34,39 @@ pub(in crate::sequencer) struct Continuation<'a> {
     pub position: Position,
 }
 
+/// Which roster snapshots come back. One that does not takes its roster's later changes with it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Snapshots {
+    All,
+    /// Those whose [horizons](super::horizons) the log's own checkpoints lead past.
+    WithinTheLog,
+}
+
 impl RecoveryDesk {
-    /// The furthest history that extends the log, and that the device `from` has followed if one is named.
-    pub(in crate::sequencer) fn continuation<'a>(
+    /// How the log goes on, with the resume that `pick` makes of its candidates. It is in a history that the
+    /// device `from` has followed, if one is named.
+    pub(super) fn continuation<'a>(
         &'a self,
         state: &'a LogState,
         from: Option<DeviceId>,
+        pick: impl Fn(&Candidates<'_>) -> Result<Resume, Unmet>,
+    ) -> Result<(Continuation<'a>, Resume), Unmet> {
+        let whole = self.furthest_history(state, from, Snapshots::All)?;
+        if let Ok(resume) = pick(&whole.candidates(self, state))
+            && whole.has_the_sources_for_its_snapshots(self, state, resume.cut)
+        {
+            return Ok((whole, resume));
+        }
+        let shorter = self.furthest_history(state, from, Snapshots::WithinTheLog)?;
+        let resume = pick(&shorter.candidates(self, state))?;
+        Ok((shorter, resume))
+    }
+
+    fn furthest_history<'a>(
+        &'a self,
+        state: &'a LogState,
+        from: Option<DeviceId>,
+        snapshots: Snapshots,
     ) -> Result<Continuation<'a>, Unmet> {
         let (tip, own) = (state.tip().position, state.history().terms());
         if !self.halts.stop_the_store(state) {
@@ -58,7 +87,7 @@ impl RecoveryDesk {
             .sorted_by_key(|it| std::cmp::Reverse(it.through))
             .unique_by(|it| Arc::as_ptr(&it.terms));
         let mut continuation = furthest_first
-            .filter_map(|it| self.merge(state, it))
+            .filter_map(|it| self.merge(state, it, snapshots))
             .next()
             .unwrap_or_else(|| Continuation::of_the_log(state, tip));
         // The histories that lose have used positions too.
@@ -72,7 +101,12 @@ impl RecoveryDesk {
 
     /// The log with one history's returned changes, unless a resume among those has dropped writes that
     /// the log has.
-    fn merge<'a>(&'a self, state: &'a LogState, history: &'a Followed) -> Option<Continuation<'a>> {
+    fn merge<'a>(
+        &'a self,
+        state: &'a LogState,
+        history: &'a Followed,
+        snapshots: Snapshots,
+    ) -> Option<Continuation<'a>> {
         let mut rosters = state.rosters().clone();
         let runs = (self.reports.changed_audiences().dedup()).map(|audience| {
             self.reports
@@ -90,7 +124,17 @@ impl RecoveryDesk {
                 && !broken.contains(&Audience::Store)
                 && !broken.contains(&roster.audience)
                 && (roster.audience == Audience::Store || position <= store_is_whole_through);
-            let entry = can_be_judged.then(|| checked(&rosters, it)).flatten();
+            let is_left_out = match &roster.change {
+                Change::Snapshot(snapshot) if snapshots == Snapshots::WithinTheLog => {
+                    let is_readable =
+                        |it| leads_past(state, &self.trim_points, it, snapshot.terms.horizon);
+                    !(is_readable(roster.audience) && is_readable(Audience::Store))
+                }
+                _ => false,
+            };
+            let entry = (can_be_judged && !is_left_out)
+                .then(|| checked(&rosters, it))
+                .flatten();
             let Some(entry) = entry.filter(|entry| rosters.apply(entry, position).is_ok()) else {
                 broken.insert(roster.audience);
                 continue;
@@ -133,6 +177,24 @@ impl<'a> Continuation<'a> {
             rosters: Cow::Borrowed(state.rosters()),
             position,
         }
+    }
+
+    /// Whether each circle that a returned snapshot leaves in need of a source has a candidate, once the
+    /// store has been cut.
+    fn has_the_sources_for_its_snapshots(
+        &self,
+        desk: &RecoveryDesk,
+        state: &LogState,
+        cut: Position,
+    ) -> bool {
+        let changes = self.returned.iter().filter_map(|(_, it)| it.roster());
+        changes
+            .filter(|it| it.audience != Audience::Store && matches!(it.change, Change::Snapshot(_)))
+            .filter(|it| least_cut(state, &desk.trim_points, &self.rosters, it.audience).is_some())
+            .all(|it| {
+                Candidates::new(desk, state, (&self.terms, &self.rosters), it.audience)
+                    .has_one_within(cut)
+            })
     }
 
     /// The devices whose copies of the store could be its source.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, Denial, DeviceId, Entry, Invitee, Position, Rejection, Resume,
-    RosterChange, Rosters, StoreChange, VerifiedEntry, Write, WriteKind, message::Refusal,
+    RosterChange, Rosters, StoreChange, Unmet, VerifiedEntry, Write, WriteKind, message::Refusal,
 };
 
 use super::{Continuation, RecoveryDesk, sources::Candidates, standing::progress};
@@ -37,9 +37,9 @@ impl RecoveryDesk {
         let roster = entry.roster().filter(|it| it.audience == Audience::Store);
         let found = roster.and_then(|it| Some((it, *it.change.resume()?)));
         let (roster, resume) = found.ok_or(Refusal::Restored)?;
-        let continuation = (self.continuation(state, resume.source)).or(Err(Denial::Stale))?;
-        let candidates = continuation.candidates(self, state);
-        check_is_current(&continuation.rosters, &candidates, roster, resume)?;
+        let found = self.continuation(state, resume.source, |it| as_reported(it, resume));
+        let (continuation, expected) = found.or(Err(Denial::Stale))?;
+        check_is_current(&continuation.rosters, roster, expected)?;
         (continuation.rosters).check_change(entry, continuation.position)?;
 
         let reach = |device| {
@@ -51,7 +51,12 @@ impl RecoveryDesk {
         let least = furthest
             .unwrap_or_default()
             .min(state.tip().position.next());
-        let far_enough = reach(resume.source.unwrap_or(entry.author)).max(least);
+        // The store has lost no write up to where these devices are, so a circle's copy can be of use that far.
+        let level = (self.reports.about(Audience::Store))
+            .filter(|(_, it)| it.copy.as_ref().is_some_and(|copy| copy.last <= resume.cut))
+            .filter_map(|(_, it)| it.rows_reach(&continuation.terms));
+        let sources = reach(resume.source.unwrap_or(entry.author));
+        let far_enough = level.fold(sources.max(least), Position::max);
         Ok((continuation, far_enough))
     }
 
@@ -154,7 +159,8 @@ impl RecoveryDesk {
             return Err(Refusal::Restored);
         }
         let candidates = self.candidates(state, audience);
-        check_is_current(rosters, &candidates, roster, resume)?;
+        let expected = as_reported(&candidates, resume).or(Err(Denial::Stale))?;
+        check_is_current(rosters, roster, expected)?;
         let is_her_turn = || progress(state, &candidates, audience, author, now).1 == Some(resume);
         match rosters.may_countersign(author, audience, NOW) || is_her_turn() {
             true => Ok(()),
@@ -163,19 +169,22 @@ impl RecoveryDesk {
     }
 }
 
-/// Passes if a resume has seen its whole roster, and says what its source has reported.
+/// What a resume from the same source should say, by that device's report.
+fn as_reported(candidates: &Candidates<'_>, resume: Resume) -> Result<Resume, Unmet> {
+    match resume.source {
+        Some(source) => candidates.resume_from(source),
+        None => candidates.resume(None),
+    }
+}
+
+/// Passes if a change is the `expected` resume, and has seen its whole roster.
 fn check_is_current(
     rosters: &Rosters,
-    candidates: &Candidates<'_>,
     roster: &RosterChange,
-    resume: Resume,
+    expected: Resume,
 ) -> Result<(), Denial> {
-    let expected = match resume.source {
-        Some(source) => candidates.resume_from(source).ok(),
-        None => Some(candidates.resume(None)),
-    };
     let head = rosters.chain(roster.audience).map(|it| it.head());
-    match expected == Some(resume) && head == Some(roster.seen) {
+    match roster.change.resume() == Some(&expected) && head == Some(roster.seen) {
         true => Ok(()),
         false => Err(Denial::Stale),
     }

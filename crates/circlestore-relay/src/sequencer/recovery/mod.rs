@@ -8,6 +8,7 @@
 
 mod continuation;
 mod gate;
+mod horizons;
 mod reports;
 mod sources;
 mod standing;
@@ -18,12 +19,13 @@ use circlestore_protocol::{Audience, Position, SourceState};
 
 pub(super) use self::continuation::Continuation;
 use self::reports::Reports;
-use crate::state::{Halts, LogState};
+use crate::state::{Halts, LogState, TrimPoints};
 
 /// What one store's sequencer knows beyond the log.
 #[derive(Default)]
 pub(super) struct RecoveryDesk {
     halts: Halts,
+    trim_points: TrimPoints,
     reports: Reports,
     /// What the awaited sources have sent ahead of their pins.
     source_states: BTreeMap<Audience, SourceState>,
@@ -36,7 +38,7 @@ pub(super) struct RecoveryDesk {
 struct Round {
     resume: Position,
     since: Duration,
-    /// A member who had read this far of the lost history is taken to have all that can be had.
+    /// A copy that had all writes up to here in the lost history is taken to have all that can be had.
     far_enough: Position,
 }
 
@@ -45,9 +47,12 @@ impl RecoveryDesk {
         &self.halts
     }
 
-    /// Takes in the halts that the engine keeps.
-    pub fn learn(&mut self, halts: &Halts) {
-        self.halts.merge(halts);
+    /// Takes in the trim points and the halts that the engine keeps.
+    pub fn learn(&mut self, trim_points: &TrimPoints) {
+        if self.trim_points.version != trim_points.version {
+            self.trim_points = trim_points.clone();
+        }
+        self.halts.merge(&trim_points.halts);
     }
 
     /// The state that an audience's source has sent, if it is that of the awaited resume.

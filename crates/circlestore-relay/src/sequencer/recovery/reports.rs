@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use circlestore_protocol::{
-    Audience, AudienceReport, CopyReport, DeviceId, LogTerms, Position, Principal, Rosters,
+    Audience, AudienceReport, CopyReport, DeviceId, Head, LogTerms, Position, Principal, Rosters,
     StampedChange, Term,
 };
 
@@ -38,6 +38,8 @@ pub(super) struct AudienceClaim {
     pub later_rosters: Vec<(Audience, Position)>,
     pub copy: Option<CopyReport>,
     pub at: Duration,
+    /// Its copy before it followed the store's resume, and how far it had then been sent the writes.
+    former: Option<(Head, Followed)>,
 }
 
 /// A roster change that a device has returned.
@@ -69,6 +71,15 @@ impl Followed {
     /// How much of it is in the history with these terms.
     pub fn shared_with(&self, terms: &LogTerms) -> Position {
         self.terms.shared_with(terms, self.through)
+    }
+}
+
+impl AudienceClaim {
+    /// How far the copy has all the audience's writes, of those that the history with these terms had before
+    /// the loss. Nothing is known of a copy that has since been loaded from the log.
+    pub fn rows_reach(&self, terms: &LogTerms) -> Option<Position> {
+        let (head, read) = self.former.as_ref()?;
+        (self.copy.as_ref()?.head == *head).then(|| read.shared_with(terms))
     }
 }
 
@@ -165,11 +176,13 @@ impl Reports {
         }
     }
 
-    /// Replaces a device's claims about these audiences. Its others stay.
+    /// Replaces a device's claims about these audiences. Its others stay. `lost_data` is its data cursor, if it has yet
+    /// to follow the store's resume.
     pub fn keep_claims(
         &mut self,
         state: &LogState,
         (device, followed): (DeviceId, &Followed),
+        lost_data: Option<Position>,
         audiences: impl Iterator<Item = AudienceReport>,
         now: Duration,
     ) {
@@ -194,7 +207,23 @@ impl Reports {
                 own.dedup();
                 *own = own.split_off(own.len().saturating_sub(OWN_WRITES));
             }
+            let former = match lost_data {
+                Some(data) => report.copy.as_ref().map(|copy| {
+                    let through = followed.through.min(data);
+                    (
+                        copy.head,
+                        Followed {
+                            through,
+                            ..followed.clone()
+                        },
+                    )
+                }),
+                None => self
+                    .claim(report.audience, device)
+                    .and_then(|it| it.former.clone()),
+            };
             let claim = AudienceClaim {
+                former,
                 followed: followed.clone(),
                 roster_last: report.roster_last,
                 later_rosters: match report.audience {

@@ -6,7 +6,7 @@ use circlestore_protocol::{
     Audience, CopyReport, DeviceId, LogTerms, Position, Resume, Rosters, Unmet, UserId, Wait,
 };
 
-use super::{RecoveryDesk, reports::AudienceClaim};
+use super::{RecoveryDesk, horizons::least_cut, reports::AudienceClaim};
 use crate::state::LogState;
 
 /// How long a circle waits for its members' devices. A device that has been silent for as long is no
@@ -28,8 +28,8 @@ pub(super) struct Candidates<'a> {
     state: &'a LogState,
     rosters: &'a Rosters,
     audience: Audience,
-    /// What the audience has with no source.
-    own: Resume,
+    /// What the audience has with no source, unless no reader could check that.
+    own: Option<Resume>,
     usable: Vec<Candidate<'a>>,
     /// The devices whose copies are on that history, and have nothing that the log lacks.
     level_or_behind: Vec<DeviceId>,
@@ -58,6 +58,7 @@ impl<'a> Candidates<'a> {
             source: None,
         };
         let roster_last = rosters.chain(audience).map(|it| it.last());
+        let least_cut = least_cut(state, &desk.trim_points, rosters, audience);
         let (mut usable, mut level_or_behind) = (Vec::new(), Vec::new());
         for (device, claim) in desk.reports.about(audience) {
             let shared = claim.followed.shared_with(terms);
@@ -81,6 +82,7 @@ impl<'a> Candidates<'a> {
                 level_or_behind.push(device);
             } else if has_its_roster
                 && has_the_others
+                && Some(copy.last) >= least_cut
                 && copy.head.length > own.head.length
                 && (audience == Audience::Store || is_kept(Audience::Store, copy.needs))
             {
@@ -97,7 +99,7 @@ impl<'a> Candidates<'a> {
             state,
             rosters,
             audience,
-            own,
+            own: least_cut.is_none().then_some(own),
             usable,
             level_or_behind,
         }
@@ -124,9 +126,15 @@ impl<'a> Candidates<'a> {
         })
     }
 
+    /// Whether a circle has a candidate that rests on no write of the store after `cut`.
+    pub fn has_one_within(&self, cut: Position) -> bool {
+        self.usable.iter().any(|it| it.copy.needs <= cut)
+    }
+
     /// The resume from a candidate, or from the log alone.
-    pub fn resume(&self, source: Option<Candidate<'_>>) -> Resume {
-        source.map_or(self.own, |it| self.resume_of(&it))
+    pub fn resume(&self, source: Option<Candidate<'_>>) -> Result<Resume, Unmet> {
+        let resume = source.map(|it| self.resume_of(&it)).or(self.own);
+        resume.ok_or(Unmet::NotASource)
     }
 
     /// The resume from a device that a person has named.
@@ -134,7 +142,7 @@ impl<'a> Candidates<'a> {
         if let Some(found) = self.usable.iter().find(|it| it.device == device) {
             Ok(self.resume_of(found))
         } else if self.level_or_behind.contains(&device) {
-            Ok(self.own)
+            self.resume(None)
         } else if self.desk.reports.claim(self.audience, device).is_some() {
             Err(Unmet::NotASource)
         } else {
@@ -160,11 +168,21 @@ impl<'a> Candidates<'a> {
             (false, _) => {
                 let store = self.rosters.store();
                 let may_keep = |user| store.user(user).is_some_and(|it| it.may_keep(NOW));
+                // Otherwise two silent devices would replace each other for ever.
+                let has_failed = |it: &Candidate<'_>| {
+                    let mut resumes = self.rosters.resumes(self.audience).iter();
+                    now >= it.claim.at + PATIENCE
+                        && resumes.any(|earlier| {
+                            earlier.position >= self.state.history().resumed_at()
+                                && earlier.resume.source == Some(it.device)
+                        })
+                };
                 let counts = |it: &Candidate<'_>| {
                     Some(it.device) != source
+                        && !has_failed(it)
                         && (self.audience != Audience::Store || may_keep(it.user))
                 };
-                Ok(self.resume(self.best(asker, counts)))
+                self.resume(self.best(asker, counts))
             }
         }
     }
@@ -185,7 +203,12 @@ impl<'a> Candidates<'a> {
         let trusted = self.best(nobody, |it| {
             is_fresh(it) && (is_managers(it) || is_seconded(it))
         });
-        let base = self.resume(trusted);
+        let Ok(base) = self.resume(trusted) else {
+            return Outlook::Waits(match self.best(nobody, is_fresh) {
+                Some(lone) => Wait::Choice(lone.device),
+                None => Wait::Reports(self.members_devices()),
+            });
+        };
         // The writes that its own device will send again need no source.
         let has_more = |it: &Candidate<'_>| {
             let own = it.copy.own.iter().filter(|at| **at > base.cut).count();
@@ -210,19 +233,22 @@ impl<'a> Candidates<'a> {
         let (reports, round) = (&self.desk.reports, self.desk.round?);
         let terms = self.state.history().terms();
         let had_read_enough = |device: &DeviceId| {
-            let mark = reports.lost_marks().get(device);
-            mark.is_some_and(|it| it.shared_with(terms) >= round.far_enough)
+            let claim = reports.claim(self.audience, *device);
+            claim.is_some_and(|it| it.rows_reach(terms) >= Some(round.far_enough))
         };
         let usable = self.usable.iter().map(|it| &it.device);
         if usable.chain(&self.level_or_behind).any(had_read_enough) {
             return None;
         }
-        let mut missing = self.rosters.recipients(self.audience, NOW);
-        missing.retain(|it| {
-            self.rosters.store().acting_user(*it, NOW).is_ok()
-                && reports.claim(self.audience, *it).is_none()
-        });
+        let mut missing = self.members_devices();
+        missing.retain(|it| reports.claim(self.audience, *it).is_none());
         (!missing.is_empty() && now < round.since + PATIENCE).then_some(missing)
+    }
+
+    fn members_devices(&self) -> Vec<DeviceId> {
+        let mut devices = self.rosters.recipients(self.audience, NOW);
+        devices.retain(|it| self.rosters.store().acting_user(*it, NOW).is_ok());
+        devices
     }
 
     /// A copy that was level with an awaited source follows that source's pins, so it will soon end where

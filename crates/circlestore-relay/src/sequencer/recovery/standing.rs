@@ -166,7 +166,8 @@ impl RecoveryDesk {
                 wanted.extend((reached < it.roster_last).then_some((it.audience, reached)));
             }
         }
-        if store != StoreStanding::Serving {
+        let lost_data = (store != StoreStanding::Serving).then_some(report.data);
+        if lost_data.is_some() {
             self.reports.keep_lost_mark(state, device, followed);
         }
         let is_wanted = |audience| {
@@ -175,7 +176,7 @@ impl RecoveryDesk {
         };
         let audiences = std::mem::take(&mut report.audiences).into_iter();
         let audiences = audiences.filter(|it| is_wanted(it.audience));
-        (self.reports).keep_claims(state, (device, followed), audiences, now);
+        (self.reports).keep_claims(state, (device, followed), lost_data, audiences, now);
         for sent in std::mem::take(&mut report.states) {
             let awaited = state.awaited_checkpoint(sent.audience);
             if awaited.is_some_and(|it| it.resume.source == Some(device))
@@ -234,13 +235,13 @@ impl RecoveryDesk {
         if !marks.contains_key(&device) {
             standing.unmet = from.map(|_| Unmet::NotPermitted);
         } else if from.is_some() || report.wants_all {
-            let proposal = self.continuation(state, from.flatten()).and_then(|it| {
+            let pick = |candidates: &Candidates<'_>| match from.flatten() {
+                Some(from) => candidates.resume_from(from),
+                None => candidates.resume(candidates.best_keeper(device)),
+            };
+            let continuation = self.continuation(state, from.flatten(), pick);
+            let proposal = continuation.and_then(|(it, resume)| {
                 let candidates = it.candidates(self, state);
-                let keeper = candidates.best_keeper(device);
-                let resume = match from.flatten() {
-                    Some(from) => candidates.resume_from(from)?,
-                    None => candidates.resume(keeper),
-                };
                 source = resume.source.map(|it| (it, resume.cut));
                 let best = candidates.best(device, |_| true).map(|it| it.with_cut());
                 furthest = best.filter(|(_, cut)| *cut > resume.cut);
@@ -348,7 +349,10 @@ pub(super) fn progress(
             let may = rosters.access(device, audience, NOW).is_some()
                 || (circle.is_some_and(|it| it.is_deserted(rosters.store()))
                     && rosters.may_countersign(device, audience, NOW));
-            (Wait::Source(None), may.then(|| candidates.resume(None)))
+            (
+                Wait::Source(None),
+                candidates.resume(None).ok().filter(|_| may),
+            )
         }
         Outlook::Sources(sources) if sources.contains(&device) => (
             Wait::Source(Some(device)),
@@ -383,7 +387,7 @@ fn choose(
     match (from, rosters.awaits_resume(audience)) {
         (Some(_), false) if is_done => Err(Unmet::NothingWaits),
         (Some(from), _) => candidates.resume_from(from),
-        (None, true) => Ok(candidates.resume(candidates.best(device, |_| true))),
+        (None, true) => candidates.resume(candidates.best(device, |_| true)),
         (None, false) => candidates.replacement(device, now),
     }
 }

@@ -64,6 +64,7 @@ pub(super) fn report(
     Ok(Report {
         terms: stamped_changes::terms(database)?,
         roster: database.progress().roster,
+        data: database.progress().data.position,
         audiences: audiences.collect(),
         doubts: doubts::to_show(recovery, rosters),
         states,
