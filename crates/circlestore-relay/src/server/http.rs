@@ -23,7 +23,8 @@ use crate::{
     checkpoints::{ChunkAnswer, answer_grant},
 };
 
-const REQUEST_BYTES: usize = 8 << 10;
+/// A browser sends all of a site's cookies with its upgrade.
+const REQUEST_BYTES: usize = 64 << 10;
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -70,11 +71,16 @@ async fn route(request: HttpRequest, hub: &Hub, upgraded: &OnceLock<RequestedNam
             .insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, any);
         return response;
     }
-    if request.method() != Method::GET {
+    // Load balancers check health with any of these.
+    if ![Method::GET, Method::HEAD, Method::OPTIONS].contains(request.method()) {
         return error(StatusCode::METHOD_NOT_ALLOWED);
     }
+    // On any path, since a proxy may keep the prefix that it routes by.
+    if let Some(response) = upgrade(&request, upgraded) {
+        return response;
+    }
     match request.uri().path() {
-        "/" => upgrade(&request, upgraded).unwrap_or_else(|| error(StatusCode::UPGRADE_REQUIRED)),
+        "/" => error(StatusCode::UPGRADE_REQUIRED),
         "/healthz" => last_answer(StatusCode::OK, TEXT, "ok\n"),
         "/readyz" if hub.is_ready().await => last_answer(StatusCode::OK, TEXT, "ready\n"),
         "/readyz" => last_answer(
@@ -90,7 +96,8 @@ async fn route(request: HttpRequest, hub: &Hub, upgraded: &OnceLock<RequestedNam
 /// RFC 6455, section 4.2.
 fn upgrade(request: &HttpRequest, upgraded: &OnceLock<RequestedName>) -> Option<Response> {
     let value = |name| request.headers().get(name).map(HeaderValue::as_bytes);
-    if !value(header::UPGRADE)?.eq_ignore_ascii_case(b"websocket")
+    if request.method() != Method::GET
+        || !value(header::UPGRADE)?.eq_ignore_ascii_case(b"websocket")
         || value(header::SEC_WEBSOCKET_VERSION)? != b"13"
     {
         return None;

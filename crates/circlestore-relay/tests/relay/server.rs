@@ -199,6 +199,26 @@ async fn health_readiness_and_metrics_share_the_port() {
 }
 
 #[tokio::test]
+async fn usual_health_checks_kept_prefixes_and_large_cookies_get_through() {
+    let folder = tempdir().unwrap();
+    let relay = Relay::start(config(folder.path())).await.unwrap();
+    for method in ["HEAD", "OPTIONS"] {
+        let answer = http(&relay, &format!("{method} /readyz HTTP/1.0\r\n\r\n")).await;
+        assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
+    }
+    let cookie = "c".repeat(40_000);
+    let upgrade = format!(
+        "GET /sync/ HTTP/1.1\r\nHost: relay\r\nCookie: {cookie}\r\nConnection: Upgrade\r\n\
+         Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: a\r\n\r\n"
+    );
+    let mut stream = TcpStream::connect(relay.local_addr()).await.unwrap();
+    stream.write_all(upgrade.as_bytes()).await.unwrap();
+    let mut status = [0; 12];
+    stream.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 101");
+}
+
+#[tokio::test]
 async fn text_a_broken_frame_or_an_oversized_one_ends_only_its_own_connection() {
     let folder = tempdir().unwrap();
     let relay = Relay::start(config(folder.path())).await.unwrap();

@@ -8,16 +8,17 @@ use circlestore_protocol::{Hash, limits};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::{Request, StatusCode, header};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
-    rt::TokioExecutor,
-};
+use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use tokio::{runtime::Runtime, task::JoinSet, time::timeout};
 
-use super::{Options, link::tls_config};
+use super::{
+    Options,
+    connector::Connector,
+    link::{USER_AGENT, tls_config},
+};
 use crate::ChunkFetch;
 
-type Http = Client<HttpsConnector<HttpConnector>, Empty<Bytes>>;
+type Http = Client<HttpsConnector<Connector>, Empty<Bytes>>;
 type HttpError = Box<dyn std::error::Error + Send + Sync>;
 
 /// The fetches that belong to one connection to a relay. Dropping it abandons them.
@@ -73,14 +74,11 @@ impl Drop for ChunkClient {
 }
 
 fn start_client(options: &Options) -> Result<(Runtime, Http), HttpError> {
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
     let connector = HttpsConnectorBuilder::new()
         .with_tls_config(tls_config(options)?)
         .https_or_http()
         .enable_http1()
-        .wrap_connector(tcp);
+        .wrap_connector(Connector::from_env());
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("circlestore http")
@@ -95,6 +93,7 @@ fn start_client(options: &Options) -> Result<(Runtime, Http), HttpError> {
 async fn get(http: Http, fetch: ChunkFetch) -> Result<Bytes, HttpError> {
     let request = Request::get(fetch.url)
         .header(header::AUTHORIZATION, fetch.authorization)
+        .header(header::USER_AGENT, USER_AGENT)
         .body(Empty::new())?;
     let response = timeout(ChunkFetch::PATIENCE, http.request(request)).await??;
     if response.status() != StatusCode::OK {

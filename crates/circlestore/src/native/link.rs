@@ -1,7 +1,7 @@
 //! One WebSocket to one relay.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     future::poll_fn,
     sync::{
         Arc,
@@ -22,22 +22,24 @@ use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
     time::{timeout, timeout_at},
 };
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::{
     WebSocketStream,
-    tungstenite::{self, Message, protocol::WebSocketConfig},
+    tungstenite::{self, ClientRequestBuilder, Message, protocol::WebSocketConfig},
 };
 use tokio_util::io::InspectReader;
 use url::{Host, Url};
 
-use super::Options;
+use super::{Options, connector::Connector, retry_after::RetryAfter};
 use crate::{Error, Result, Rotation, Tampering};
 
 /// One batch holds the write lock for as long as it takes to fold this much.
 const BATCH_BYTES: usize = 256 << 10;
+
+/// Common firewalls refuse a request that has none.
+pub(super) const USER_AGENT: &str = "circlestore";
 
 trait Transport: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Transport for S {}
@@ -45,8 +47,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Transport for S {}
 /// The relays that a device may connect to.
 pub(super) struct Dialer {
     pub relays: Vec<Url>,
-    tls: Option<TlsConnector>,
+    dialling: Arc<Dialling>,
     _warm_up: Option<WarmUp>,
+}
+
+/// What each connection is opened with.
+struct Dialling {
+    tcp: Connector,
+    tls: Option<TlsConnector>,
+    waits: Mutex<HashMap<Url, RetryAfter>>,
 }
 
 /// A process's first random bytes cost AWS-LC some 50 ms of gathering entropy, which can pass
@@ -88,7 +97,11 @@ impl Dialer {
         let tls = tls.map(|config| Arc::new(config).into());
         Ok(Self {
             relays,
-            tls,
+            dialling: Arc::new(Dialling {
+                tcp: Connector::from_env(),
+                tls,
+                waits: Mutex::default(),
+            }),
             _warm_up: warm_up,
         })
     }
@@ -99,26 +112,37 @@ impl Dialer {
         url: &Url,
         patience: Duration,
     ) -> impl Future<Output = Result<RelayLink>> + use<> {
-        let (url, tls) = (url.clone(), self.tls.clone());
-        async move { Self::connect(&url, tls, patience).await }
+        let (url, dialling) = (url.clone(), self.dialling.clone());
+        async move { dialling.connect(&url, patience).await }
     }
+}
 
-    async fn connect(
-        url: &Url,
-        tls: Option<TlsConnector>,
-        patience: Duration,
-    ) -> Result<RelayLink> {
+impl Dialling {
+    async fn connect(&self, url: &Url, patience: Duration) -> Result<RelayLink> {
         let unreachable =
             |error: &dyn std::fmt::Display| Error::RelayUnreachable(format!("{url}: {error}"));
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        let (port, began) = (url.port_or_known_default(), Instant::now());
-        let connecting = TcpStream::connect((host, port.unwrap_or_default()));
+        let began = Instant::now();
+        if let Some(left) = self.waits.lock().get(url).and_then(|it| it.left(began)) {
+            let seconds = left.as_secs() + 1;
+            return Err(unreachable(&format_args!(
+                "it has asked for a pause, which ends in {seconds} s"
+            )));
+        }
+        let parse = |text: &str| {
+            text.parse()
+                .map_err(|_| Error::BadRelayUrl(url.to_string()))
+        };
+        let request =
+            ClientRequestBuilder::new(parse(url.as_str())?).with_header("User-Agent", USER_AGENT);
+        let connecting = self
+            .tcp
+            .clone()
+            .connect(parse(&url.as_str().replacen("ws", "http", 1))?);
         let tcp = timeout(patience, connecting)
             .await
             .map_err(|_| silent(url))?;
-        let tcp = tcp
-            .and_then(|tcp| tcp.set_nodelay(true).map(|()| tcp))
-            .map_err(|error| unreachable(&error))?;
+        let tcp = tcp.map_err(|error| unreachable(&error))?;
 
         // Silence is measured in bytes, so that a large message on a slow link does not pass for
         // it.
@@ -131,7 +155,7 @@ impl Dialer {
             heard_at: &heard_at,
             round_trip: began.elapsed(),
         };
-        let stream: Box<dyn Transport> = match tls.filter(|_| url.scheme() == "wss") {
+        let stream: Box<dyn Transport> = match self.tls.as_ref().filter(|_| url.scheme() == "wss") {
             Some(tls) => {
                 let name = ServerName::try_from(host.to_owned())
                     .map_err(|_| Error::BadRelayUrl(url.to_string()))?;
@@ -145,9 +169,13 @@ impl Dialer {
             .read_buffer_size(16 << 10)
             .max_message_size(largest)
             .max_frame_size(largest);
-        let upgrade =
-            tokio_tungstenite::client_async_with_config(url.as_str(), stream, Some(config));
+        let upgrade = tokio_tungstenite::client_async_with_config(request, stream, Some(config));
         let connected = handshakes.step(upgrade).await?;
+        match &connected {
+            Ok((_, answer)) => self.hear(url, answer),
+            Err(tungstenite::Error::Http(answer)) => self.hear(url, answer),
+            Err(_) => {}
+        }
         let (socket, _) = connected.map_err(|error| unreachable(&error))?;
         Ok(RelayLink {
             socket,
@@ -156,6 +184,12 @@ impl Dialer {
             round_trip: handshakes.round_trip,
             heard_at,
         })
+    }
+
+    fn hear<B>(&self, url: &Url, answer: &hyper::Response<B>) {
+        let (mut waits, jitter) = (self.waits.lock(), getrandom::u32().unwrap_or_default());
+        let wait = waits.entry(url.clone()).or_default();
+        wait.hear(answer, Instant::now(), jitter as u8);
     }
 }
 
@@ -366,6 +400,35 @@ mod tests {
         assert!(relay.join().unwrap());
         // The slow step is not taken for the link's round trip.
         assert!(link.round_trip() < PATIENCE);
+    }
+
+    #[tokio::test]
+    async fn a_front_end_that_asks_for_a_pause_gets_no_connection_meanwhile() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let relays = [format!("ws://{}", listener.local_addr().unwrap())];
+        let front_end = std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            let lines = io::BufRead::lines(io::BufReader::new(&stream)).map(io::Result::unwrap);
+            let request: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let answer = b"HTTP/1.1 429 Later\r\nRetry-After: 200\r\n\r\n";
+            stream.write_all(answer).unwrap();
+            (request.concat().to_lowercase(), listener)
+        });
+        let dialer = Dialer::new(&relays, &Options::default()).unwrap();
+        let failure = async || {
+            dialer
+                .dial(&dialer.relays[0], PATIENCE * 20)
+                .await
+                .err()
+                .unwrap()
+                .to_string()
+        };
+        assert!(failure().await.contains("429"));
+        let (request, listener) = front_end.join().unwrap();
+        assert!(request.contains("user-agent: circlestore"), "{request}");
+        assert!(failure().await.contains("asked for a pause"));
+        listener.set_nonblocking(true).unwrap();
+        assert!(listener.accept().is_err());
     }
 
     #[tokio::test]

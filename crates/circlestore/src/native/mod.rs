@@ -6,6 +6,7 @@ mod blocking;
 mod chunk_client;
 mod commit_signal;
 mod commit_watcher;
+mod connector;
 mod device;
 mod driver;
 mod erase;
@@ -33,6 +34,7 @@ mod link;
 mod options;
 mod proxy;
 mod rekey;
+mod retry_after;
 mod salvage;
 mod screen;
 
