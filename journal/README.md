@@ -129,6 +129,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Fuzzing from behind the signatures](fuzzing.md) | current |
 | [Breaking the whole cluster under devices](fault-trials.md) | current |
 | [Tests that fail by chance](chance-failures.md) | current |
+| [Devices that never connect](getting-through.md) | current |
 | [Runs of the fuzzers](fuzzing-runs.md) | current |
 | [The time of the test command](test-command.md) | current |
 | [The baseline](baseline.md) | current |

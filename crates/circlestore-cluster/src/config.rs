@@ -54,7 +54,7 @@ pub struct ClusterStorage {
         arg(long, value_name = "FILE", requires = "cluster_ca")
     )]
     pub cluster_key: Option<PathBuf>,
-    /// Writes wait while etcd holds this much; keep it well under etcd's own quota
+    /// Writes wait while etcd holds this much, or half of its own quota
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = ETCD_LIMIT_BYTES))]
     pub etcd_limit_bytes: u64,
     /// How long etcd keeps an entry after PostgreSQL has it on two disks

@@ -51,6 +51,8 @@ pub(crate) struct Survey {
     pub answering: usize,
     /// The part of a member's file that holds data.
     pub bytes_in_use: Option<u64>,
+    /// The smallest of the members' quotas. Before version 3.6 they do not tell.
+    pub quota: Option<u64>,
 }
 
 /// A transaction's outcome: whether its condition held, and what each of its reads found.
@@ -221,7 +223,9 @@ impl Etcd {
         let bytes_in_use = leader
             .or(answers().next())
             .map(|(_, status)| status.raft_used_db_size() as u64);
+        let quotas = answers().map(|(_, status)| status.db_size_quota());
         Survey {
+            quota: quotas.filter(|it| *it > 0).min().map(i64::unsigned_abs),
             answering: answers().count(),
             bytes_in_use,
         }

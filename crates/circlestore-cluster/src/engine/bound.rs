@@ -18,8 +18,8 @@ const MARK_WITHIN: Duration = Duration::from_secs(1);
 
 impl OpenLogs {
     /// Takes in the bytes that etcd says are in use.
-    pub(super) async fn weigh(&self, bytes: u64) {
-        let (limit, was_full) = (self.tail_limit, self.is_full());
+    pub(super) async fn weigh(&self, bytes: u64, quota: Option<u64>) {
+        let (limit, was_full) = (limit_under(self.tail_limit, quota), self.is_full());
         let is_near = bytes >= limit - limit / 8;
         let is_full = bytes >= limit || (is_near && (was_full || self.is_marked_full().await));
         self.is_full.store(is_full, Ordering::Relaxed);
@@ -55,5 +55,23 @@ impl OpenLogs {
         .await
         .ok()?
         .ok()
+    }
+}
+
+/// An etcd that reaches its quota refuses writes until someone lifts its alarm, and its file is
+/// larger than what is in use.
+fn limit_under(configured: u64, quota: Option<u64>) -> u64 {
+    quota.map_or(configured, |quota| configured.min(quota / 2))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::limit_under;
+
+    #[test]
+    fn writes_wait_well_before_etcds_quota() {
+        assert_eq!(limit_under(2 << 30, Some(2 << 30)), 1 << 30);
+        assert_eq!(limit_under(2 << 30, Some(8 << 30)), 2 << 30);
+        assert_eq!(limit_under(2 << 30, None), 2 << 30);
     }
 }

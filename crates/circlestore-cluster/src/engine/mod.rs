@@ -225,7 +225,7 @@ impl OpenLogs {
             let survey = self.etcd.survey().await;
             self.metrics.etcd_members.set(survey.answering as i64);
             if let Some(bytes) = survey.bytes_in_use {
-                self.weigh(bytes).await;
+                self.weigh(bytes, survey.quota).await;
             }
             sleep(SURVEY_EVERY).await;
         }

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::engine::Batch;
-use etcd_client::{WatchFilterType, WatchOptions, WatchStream};
+use etcd_client::{WatchFilterType, WatchOptions, WatchResponse, WatchStream};
 use tokio::{sync::watch, time::timeout};
 
 use super::{EtcdTail, full_records_after, keys};
 use crate::fault::Fault;
 
-/// A member reports progress on a quiet watch every second. One that has lost power says nothing,
-/// for minutes.
+/// A member that has lost power says nothing, for minutes. Halfway through a silence it is asked for
+/// its progress, which a stock etcd reports by itself only every ten minutes.
 const SILENCE: Duration = Duration::from_secs(3);
 
 /// A watch on one member. It ends as soon as requests turn to another, which is the first sign of
@@ -51,7 +51,7 @@ impl EtcdWatch {
             let response = tokio::select! {
                 biased;
                 _ = self.member.changed() => return None,
-                response = timeout(SILENCE, self.events.message()) => response.ok()?.ok()??,
+                response = timeout(SILENCE, hear(&mut self.events)) => response.ok()??,
             };
             if response.canceled() {
                 return None;
@@ -64,4 +64,12 @@ impl EtcdWatch {
             }
         }
     }
+}
+
+async fn hear(events: &mut WatchStream) -> Option<WatchResponse> {
+    if let Ok(response) = timeout(SILENCE / 2, events.message()).await {
+        return response.ok()?;
+    }
+    events.request_progress().await.ok()?;
+    events.message().await.ok()?
 }
