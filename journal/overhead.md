@@ -9,7 +9,7 @@ The benchmark's wire stage, 300 one-row writes that each pay for a whole block, 
 | ec0de65 | 133 | 140 | 146 | **156** |
 | 1216c70, with [serials](serials.md) | 135 | 142 | 147 | **158** |
 | 05c5e6c, which misses the target again, for a cause that was not traced | 135 | 142 | 152 | **163** |
-| 633ea8af, [after the fixes of bugs](../docs/internals/performance.md#what-the-fixes-of-bugs-cost) | 151 | 158 | 171 | **182** |
+| 633ea8af, [after the fixes of bugs](earlier-measurements.md#what-the-fixes-of-bugs-cost) | 151 | 158 | 171 | **182** |
 
 A circle's write on the way down was the worst: 64 bytes of signature, 28 of nonce and tag, 26 to name the write, 12 for the circle,
 10 for the head that it saw, 24 of block and frames, and 13 of tags and counts. Encoding alone could take off about 9 of the 17 needed.
