@@ -65,18 +65,26 @@ fn read(path: &Path, depth: usize) -> Result<Table> {
     let Some(extends) = own.remove("extends") else {
         return Ok(own);
     };
-    let mut table = read(
-        &beside(extends.as_str().context("`extends` must name a file")?),
-        depth + 1,
-    )?;
+    let names = match extends {
+        Value::Array(names) => names,
+        name => vec![name],
+    };
+    let mut table = Table::new();
+    for name in names {
+        let name = name.as_str().context("`extends` must name files")?;
+        lay_over(&mut table, read(&beside(name), depth + 1)?);
+    }
     lay_over(&mut table, own);
     Ok(table)
 }
 
-/// Tables merge key by key. Anything else, arrays included, is replaced.
+/// Tables merge key by key. Anything else, arrays included, is replaced. So is a column's source.
 fn lay_over(below: &mut Table, above: Table) {
     for (key, value) in above {
         match (below.get_mut(&key), value) {
+            (Some(Value::Table(below)), Value::Table(above)) if key == "columns" => {
+                below.extend(above);
+            }
             (Some(Value::Table(below)), Value::Table(above)) => lay_over(below, above),
             (_, value) => drop(below.insert(key, value)),
         }

@@ -112,14 +112,21 @@ fn a_run_waits_for_devices_that_are_still_advancing() {
     );
 }
 
+fn can_make_a_link() -> bool {
+    let status = Command::new("unshare")
+        .args(["--net", "--map-root-user", "test", "-w", "/dev/net/tun"])
+        .status();
+    let can = status.is_ok_and(|status| status.success());
+    if !can {
+        eprintln!("Skipped: the shaped link needs root, or user namespaces and /dev/net/tun.");
+    }
+    can
+}
+
 /// The command itself fails if a phone's rows differ from plain SQLite's.
 #[test]
 fn every_case_of_the_phone_ends_with_the_rows_of_plain_sqlite() {
-    let can_make_a_link = Command::new("unshare")
-        .args(["--net", "--map-root-user", "test", "-w", "/dev/net/tun"])
-        .status();
-    if !can_make_a_link.is_ok_and(|status| status.success()) {
-        eprintln!("Skipped: the shaped link needs root, or user namespaces and /dev/net/tun.");
+    if !can_make_a_link() {
         return;
     }
     let sizes = [
@@ -139,6 +146,52 @@ fn every_case_of_the_phone_ends_with_the_rows_of_plain_sqlite() {
     assert!(figure("12 minutes, 850 ms", "bare_download_seconds") > 1.7);
     assert!(figure("70 hours", "down_mb") > figure("12 minutes", "down_mb"));
     assert!(figure("a day", "written_mb") > 0.0);
+}
+
+#[test]
+fn an_ordinary_nurse_among_many_authors_gets_each_figure_with_its_floor() {
+    if !can_make_a_link() {
+        return;
+    }
+    let cases =
+        "--cases=minutes,hours,queue,join,install,supervisor-install,first-joiner,lossy,peak";
+    let (succeeded, report) = lab("phone", "realistic.toml", &["--size=tiny", cases]);
+    assert!(succeeded);
+    let conditions = &report["conditions"];
+    assert!(conditions["authors"].as_u64() > Some(30), "{conditions}");
+    // She is in a fifth of the circles.
+    let share = conditions["nurses_share"].as_f64().unwrap();
+    assert!((0.05..0.3).contains(&share), "{conditions}");
+    let cases = report["cases"].as_array().unwrap();
+    let case = |name: &str| {
+        let is_named = |it: &&Value| it["case"].as_str().unwrap().starts_with(name);
+        cases.iter().find(is_named).expect(name)
+    };
+    for (name, floor) in [
+        ("12 minutes", "/bare_download_seconds"),
+        ("11 hours", "/bare_download_seconds"),
+        ("11 hours, 300 ms", "/bare_download_seconds"),
+        ("first install", "/bare_download_seconds"),
+        ("install in 2", "/bare_download_seconds"),
+        ("join", "/plain_sqlite_seconds"),
+        ("first joiner, store", "/plain_sqlite_seconds"),
+        ("first joiner, circle", "/plain_sqlite_seconds"),
+        ("second joiner, circle", "/plain_sqlite_seconds"),
+        ("on screen at the peak", "/targets/0/floor"),
+        ("on screen at the peak", "/targets/1/floor"),
+    ] {
+        let case = case(name);
+        assert!(case.pointer(floor).unwrap().as_f64() > Some(0.0), "{case}");
+        assert!(case["down_mb"].as_f64() > Some(0.0), "{case}");
+    }
+}
+
+#[test]
+fn the_benchmark_and_the_fleet_also_run_on_schedules_and_notes() {
+    assert!(lab("bench", "bench-realistic.toml", &["--size=tiny"]).0);
+    let (succeeded, report) = lab("run", "realistic.toml", &["--size=tiny"]);
+    assert!(succeeded, "{}", report["broken"]);
+    assert!(report["rows_in_plain_sqlite"].as_u64() > Some(1_700));
 }
 
 /// A process of the lab, which is killed when this is dropped.

@@ -6,6 +6,8 @@
 
 mod skew;
 mod source;
+mod visits;
+mod words;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,10 +20,13 @@ use circlestore::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 
-use self::source::{Drawing, Source};
 pub use self::{
     skew::Skew,
     write::{Action, Edit, Statement, Write},
+};
+use self::{
+    source::{Drawing, Source},
+    visits::Schedule,
 };
 
 /// The generator behind every draw. Its output is the same on every machine.
@@ -68,8 +73,17 @@ pub struct Description {
     /// The share of `"unique"` values that writes made at about the same time compete for.
     #[serde(default)]
     contended: f64,
+    /// With it, each write is about one patient, and visits follow a [`Schedule`].
+    schedule: Option<ScheduleTables>,
     tables: BTreeMap<String, TableDescription>,
     writes: BTreeMap<String, Shape>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ScheduleTables {
+    patients: String,
+    visits: String,
 }
 
 #[derive(Debug, Deserialize)]
@@ -132,12 +146,36 @@ pub struct Occasion {
     pub may_contend: bool,
 }
 
+impl Description {
+    fn schedule(&self, seed: u64) -> Result<Option<Schedule>> {
+        let Some(ScheduleTables { patients, visits }) = &self.schedule else {
+            return Ok(None);
+        };
+        for (name, shape) in &self.writes {
+            let steps = shape.steps.iter().filter(|step| step.table == *visits);
+            let most: u64 = steps.map(|step| u64::from(step.rows[1])).sum();
+            ensure!(
+                most <= visits::DAYS_A_WEEK,
+                "{name} writes more than a week's visits"
+            );
+        }
+        let rows = |name: &String| {
+            let table = self.tables.get(name);
+            table
+                .map(|it| it.rows)
+                .with_context(|| format!("no table {name}"))
+        };
+        Schedule::new(seed, rows(patients)?, rows(visits)?).map(Some)
+    }
+}
+
 /// A checked [`Description`].
 #[derive(Debug)]
 pub struct Data {
     seed: u64,
     pub schema: Schema,
     description: Description,
+    schedule: Option<Schedule>,
     shapes: BTreeMap<Class, Vec<String>>,
     cascades: BTreeSet<TableId>,
 }
@@ -148,6 +186,7 @@ impl Data {
         let mut data = Self {
             seed,
             schema,
+            schedule: description.schedule(seed).context("in `data.schedule`")?,
             description,
             shapes: BTreeMap::new(),
             cascades: BTreeSet::new(),

@@ -23,10 +23,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     PATIENCE,
-    link::{BEYOND, RELAY_PORT},
+    figures::Row,
+    link::{BEYOND, Link, LinkShape, RELAY_PORT},
+    plan::Plan,
     store,
 };
 use crate::{data::Write, usage::Used};
+
+/// An app that writes while it syncs makes so many writes at most.
+pub const MOST_WRITES: usize = 3_000;
 
 /// What the app does once it has opened its folder.
 #[derive(Serialize, Deserialize)]
@@ -59,6 +64,21 @@ pub struct AppOrder {
     pub folder: PathBuf,
     pub certificate: PathBuf,
     pub meanwhile: Option<Writing>,
+}
+
+impl AppOrder {
+    /// Runs the app to its end, over a link of this shape.
+    pub fn time(
+        &self,
+        link: &Link,
+        shape: LinkShape,
+        under: Option<&str>,
+    ) -> Result<(Row, JobOutcome)> {
+        link.set_shape(shape);
+        let before = link.traffic();
+        let outcome = App::start(self, under)?.finish()?;
+        Ok((Row::new(&outcome, link.traffic() - before), outcome))
+    }
 }
 
 /// The writes that the user makes while the job runs, one after each pause.
@@ -254,6 +274,16 @@ fn follow_until(
 }
 
 impl Writing {
+    pub fn new(plan: &Plan, circles: &[CircleId], made_already: usize, pause: Duration) -> Self {
+        let occasions = plan.own_writes().skip(made_already).take(MOST_WRITES);
+        Self {
+            ddl: plan.data.ddl().into(),
+            circles: circles.into(),
+            writes: occasions.map(|it| plan.data.write(it)).collect(),
+            pause,
+        }
+    }
+
     fn run(
         self,
         device: &Device,

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use circlestore::{Audience, Device};
 use circlestore_protocol::message::Mark;
 use clap::ValueEnum;
@@ -14,29 +14,29 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use super::{
-    app::{App, AppOrder, Job, JobOutcome, Writing},
+    app::{App, AppOrder, Job, JobOutcome, MOST_WRITES, Writing},
     figures::{Row, table},
     files::{self, Cache},
     link::{Link, LinkShape},
     plan::{LARGE_CIRCLE, NURSE, Plan, SUPERVISOR},
-    reference::Reference,
+    reference::{self, Reference},
     store::{self, Agency, DAYS_BEHIND, HOURS_BEHIND, MINUTES_BEHIND, Store},
 };
 use crate::{
-    contents::{self, Contents},
-    data::{Class, Write},
+    contents::Contents,
+    data::{Class, Occasion},
     fleet::socket::Dialer,
     relay_process::RelayProcess,
 };
 
-/// An app that writes while it syncs makes so many writes at most.
-const MOST_WRITES: usize = 3_000;
 /// A day is two hours on screen, and otherwise a sync every 15 minutes.
 const SECONDS_ON_SCREEN: f64 = 2.0 * 3600.0;
 const MINUTES_BETWEEN_SYNCS: u64 = 15;
 /// A device merges once it has appended this many times as much as its last merge wrote.
 const LOG_FOR_A_MERGE: f64 = 1.5;
 const SYNCS_A_DAY: f64 = 88.0;
+/// About how often a relay with the whole fleet on screen sends each device a block.
+const BLOCKS_A_SECOND_AT_THE_PEAK: f64 = 14.0;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Case {
@@ -66,10 +66,25 @@ pub enum Case {
     Replay,
     /// A first install
     Install,
+    /// A first install of the supervisor's
+    SupervisorInstall,
+    /// The first and the second to join a store and a circle that one device has written alone
+    FirstJoiner,
+    /// Opened after 11 hours, over 300 ms, 2 Mbit/s and 3% loss
+    Lossy,
+    /// On screen while the others write at the workload's highest rate
+    Peak,
     /// Opened after 12 minutes, over a round trip of 850 ms
     Satellite,
     /// Two hours on screen, and otherwise a sync every 15 minutes
     Day,
+}
+
+impl Case {
+    /// Whether it starts from the phone that is 70 hours behind.
+    pub fn needs_days(self) -> bool {
+        matches!(self, Self::Days | Self::Cold | Self::Killed)
+    }
 }
 
 pub struct Cases<'a> {
@@ -117,10 +132,10 @@ impl<'a> Cases<'a> {
         })
     }
 
-    /// Runs the chosen cases, or all of them if none is chosen.
+    /// Runs the chosen cases, in the order of their declaration.
     pub fn run(&mut self, chosen: &[Case]) -> Result<Vec<Row>> {
         let cases = Case::value_variants().iter();
-        for case in cases.filter(|case| chosen.is_empty() || chosen.contains(case)) {
+        for case in cases.filter(|case| chosen.contains(case)) {
             self.run_case(*case)
                 .with_context(|| format!("in the case {case:?}"))?;
         }
@@ -151,6 +166,11 @@ impl<'a> Cases<'a> {
             Case::Supervisor => self.join_and_leave(SUPERVISOR, "supervisor's "),
             Case::Replay => self.replay(),
             Case::Install => self.install(),
+            Case::SupervisorInstall => self.install_supervisor(),
+            // It has a store of its own.
+            Case::FirstJoiner => Ok(()),
+            Case::Lossy => self.lossy(),
+            Case::Peak => self.peak(),
             Case::Satellite => self.satellite(),
             Case::Day => self.day(),
         }
@@ -175,7 +195,7 @@ impl<'a> Cases<'a> {
         self.check(NURSE, &[], None)?;
         runs.sort_by(|a, b| a.seconds.total_cmp(&b.seconds));
         let mut row = runs.swap_remove(runs.len() / 2);
-        self.add_floors(&mut row, &self.store.plain(minutes_behind), cache)?;
+        self.add_floors(&mut row, NURSE, &self.store.plain(minutes_behind), cache)?;
         let (suffix, most_seconds) = match cache {
             Cache::Warm => ("", 0.9),
             Cache::Cold => (", cold", 2.0),
@@ -296,11 +316,10 @@ impl<'a> Cases<'a> {
         row.aim_for_short_commits(&joined);
         self.report(&format!("{whose}join, fast"), row);
 
-        let mut order = self.order(Job::Leave(circle), pause);
-        if let Some(writing) = &mut order.meanwhile {
-            writing.writes = self.own_writes(joined.commits.len());
-        }
-        let (mut row, left) = self.time_order(&order, LinkShape::FAST)?;
+        let mut order = self.order(Job::Leave(circle), None);
+        let (circles, made) = (self.store.circles(), joined.commits.len());
+        order.meanwhile = pause.map(|pause| Writing::new(self.plan, circles, made, pause));
+        let (mut row, left) = order.time(self.link, LinkShape::FAST, self.under)?;
         self.check(user, &[], Some(&self.reference_after(&[&joined, &left])?))?;
         row.aim_for_short_commits(&left);
         self.report(&format!("{whose}leave, fast"), row);
@@ -321,14 +340,46 @@ impl<'a> Cases<'a> {
 
     fn install(&mut self) -> Result<()> {
         self.restore_relay()?;
+        let mut row = self.install_with(NURSE, self.store.unused_code().into())?;
+        row.aim("times its download", row.times_bare_download(), 1.15);
+        self.report("first install", row);
+        Ok(())
+    }
+
+    fn install_supervisor(&mut self) -> Result<()> {
+        self.restore_relay()?;
+        let mut founder = self.store.founder(&self.dialer)?;
+        let code = self.runtime.block_on(founder.link_another(SUPERVISOR))?;
+        drop(founder);
+        let mut row = self.install_with(SUPERVISOR, code.to_string())?;
+        row.aim("seconds", row.seconds, 3.0);
+        let circles = self.plan.circles_of(SUPERVISOR).len();
+        self.report(&format!("install in {circles} circles"), row);
+        Ok(())
+    }
+
+    fn install_with(&self, user: u32, code: String) -> Result<Row> {
         if self.folder().exists() {
             std::fs::remove_dir_all(self.folder())?;
         }
-        let job = Job::Install(self.store.unused_code().into());
-        let (mut row, _) = self.time(job, LinkShape::MOBILE, None)?;
+        let (mut row, _) = self.time(Job::Install(code), LinkShape::MOBILE, None)?;
+        self.check(user, &[], None)?;
+        self.add_floors(&mut row, user, &self.store.path("empty.db"), Cache::Warm)?;
+        Ok(row)
+    }
+
+    fn lossy(&mut self) -> Result<()> {
+        self.begin(&self.store.phone(HOURS_BEHIND), Cache::Warm)?;
+        let (mut row, _) = self.time(Job::Connect, LinkShape::LOSSY, None)?;
         self.check(NURSE, &[], None)?;
-        self.add_floors(&mut row, &self.store.path("empty.db"), Cache::Warm)?;
-        self.report("first install", row);
+        self.add_floors(
+            &mut row,
+            NURSE,
+            &self.store.plain(HOURS_BEHIND),
+            Cache::Warm,
+        )?;
+        row.aim("times its download", row.times_bare_download(), 1.2);
+        self.report("11 hours, 300 ms, 3% loss", row);
         Ok(())
     }
 
@@ -336,7 +387,12 @@ impl<'a> Cases<'a> {
         self.begin(&self.store.phone(MINUTES_BEHIND), Cache::Warm)?;
         let (mut row, outcome) = self.time(Job::Connect, LinkShape::SATELLITE, None)?;
         self.check(NURSE, &[], None)?;
-        self.add_floors(&mut row, &self.store.plain(MINUTES_BEHIND), Cache::Warm)?;
+        self.add_floors(
+            &mut row,
+            NURSE,
+            &self.store.plain(MINUTES_BEHIND),
+            Cache::Warm,
+        )?;
         row.aim("failed connections", outcome.failed_connections.into(), 0.0);
         self.report("12 minutes, 850 ms", row);
         Ok(())
@@ -348,21 +404,9 @@ impl<'a> Cases<'a> {
         self.begin_current(NURSE)?;
         let (merge, _) = self.time(Job::Merge, LinkShape::FAST, None)?;
         let (plan, sizes) = (self.plan, self.plan.settings.phone);
-        let mut founder = self.store.founder(&self.dialer)?;
-        let [keeper, colleague] =
-            Agency::publishers_options(&self.store.options()).map(|(name, options)| {
-                let copy = self.servers.path().join(name);
-                files::copy(&self.store.path(name), &copy, Cache::Warm)?;
-                anyhow::Ok(Device::open(&copy, options)?)
-            });
-        let mut agency = Agency {
-            plan,
-            runtime: &self.runtime,
-            founder: &mut founder,
-            publishers: [keeper?, colleague?],
-        };
+        let mut agency = self.agency()?;
         let mut reference = self.store.reference()?;
-        let mut serial = plan.writes_in(DAYS_BEHIND);
+        let mut serial = plan.writes_in(store::history_minutes(plan));
         let mut next_writes = |count| {
             serial += count;
             plan.others_writes(serial - count..serial)
@@ -386,10 +430,7 @@ impl<'a> Cases<'a> {
 
             let rate = plan.writes_a_day() as f64 / 86_400.0;
             let writes = next_writes((sizes.day_seconds_on_screen * rate).ceil() as u64);
-            let sample = self.stay_on_screen(&mut agency, &writes, rate)?;
-            for occasion in writes {
-                reference.apply(plan.data.write(occasion))?;
-            }
+            let sample = self.stay_on_screen(&mut agency, &writes, (rate, 1), &mut reference)?;
             on_screen.add(&sample, SECONDS_ON_SCREEN / sample.seconds);
         }
         drop(agency);
@@ -411,12 +452,55 @@ impl<'a> Cases<'a> {
         Ok(())
     }
 
-    /// The app shows a live query while others make these writes, so many a second.
+    /// Its floors are the bytes of the changes that the nurse reads, and plain SQLite's time for them.
+    fn peak(&mut self) -> Result<()> {
+        self.begin_current(NURSE)?;
+        let (plan, settings) = (self.plan, &self.plan.settings);
+        let rate = (settings.load.rate.iter()).fold(1.0, |most, [_, rate]| rate.max(most));
+        let first = plan.writes_in(store::history_minutes(plan));
+        let count = (settings.phone.day_seconds_on_screen * rate).ceil() as u64;
+        let writes = plan.others_writes(first..first + count);
+        let pace = (rate, (rate / BLOCKS_A_SECOND_AT_THE_PEAK).ceil() as usize);
+        let mut reference = self.store.reference()?;
+        let mut row = self.stay_on_screen(&mut self.agency()?, &writes, pace, &mut reference)?;
+        self.check(NURSE, &[], Some(&reference))?;
+
+        let (plain, audiences) = (self.store.plain(0), self.store.audiences_of(NURSE));
+        let plain = self.plain_seconds(&mut reference, &plain, &audiences, Cache::Warm)?;
+        let (read, bytes) = plan.read_by_nurse(&writes, self.store.circles());
+        let [floor, ours] = [bytes as f64 / 1e3, row.down_mb * 1e3].map(|kb| kb / row.seconds);
+        row.aim_above(Some(floor), "kB a second", ours, 15.0);
+        let [floor, ours] = [plain, row.cpu_seconds].map(|seconds| seconds * 1e6 / read as f64);
+        row.aim_above(Some(floor), "µs a write", ours, 75.0);
+        self.report("on screen at the peak", row);
+        Ok(())
+    }
+
+    /// The agency as it was when the store was finished.
+    fn agency(&self) -> Result<Agency<'_, '_>> {
+        let [keeper, colleague] =
+            Agency::publishers_options(&self.store.options()).map(|(name, options)| {
+                let copy = self.servers.path().join(name);
+                files::copy(&self.store.path(name), &copy, Cache::Warm)?;
+                anyhow::Ok(Device::open(&copy, options)?)
+            });
+        Ok(Agency {
+            plan: self.plan,
+            runtime: &self.runtime,
+            founder: self.store.founder(&self.dialer)?,
+            authors: self.store.authors(&self.dialer),
+            publishers: [keeper?, colleague?],
+        })
+    }
+
+    /// The app shows a live query while others make these writes, so many a second and so many at
+    /// once. The reference is given them too.
     fn stay_on_screen(
         &self,
         agency: &mut Agency,
-        writes: &[crate::data::Occasion],
-        rate: f64,
+        writes: &[Occasion],
+        (rate, at_once): (f64, usize),
+        reference: &mut Reference,
     ) -> Result<Row> {
         let table = circlestore::schema::quote(&self.plan.largest_table().name);
         let job = Job::StayOnScreen(format!("SELECT * FROM {table} LIMIT 20"));
@@ -425,15 +509,18 @@ impl<'a> Cases<'a> {
         let mut app = App::start(&self.order(job, None), self.under)?;
         app.wait_until_current()?;
         let (began, before) = (Instant::now(), self.link.traffic());
-        for (number, occasion) in (1..).zip(writes) {
-            let write = (agency.founder).write_occasions(&self.plan.data, vec![*occasion]);
-            self.runtime.block_on(write)?;
-            let due = Duration::from_secs_f64(f64::from(number) / rate);
+        let mut saved = Vec::new();
+        for batch in writes.chunks(at_once) {
+            saved.extend(agency.save(batch)?);
+            let due = Duration::from_secs_f64(saved.len() as f64 / rate);
             std::thread::sleep(due.saturating_sub(began.elapsed()));
         }
         let mut row = Row::new(&app.finish()?, self.link.traffic() - before);
         // If the lab fell behind, the writes still stand for the time in which they were due.
         row.seconds = writes.len() as f64 / rate;
+        for occasion in saved {
+            reference.apply(self.plan.data.write(occasion))?;
+        }
         Ok(row)
     }
 
@@ -490,23 +577,13 @@ impl<'a> Cases<'a> {
         self.store.circles()[LARGE_CIRCLE as usize]
     }
 
-    fn own_writes(&self, made_already: usize) -> Vec<Write> {
-        let occasions = self.plan.own_writes().skip(made_already).take(MOST_WRITES);
-        occasions.map(|it| self.plan.data.write(it)).collect()
-    }
-
     /// With a pause, the user writes while the job runs.
     fn order(&self, job: Job, pause: Option<Duration>) -> AppOrder {
         AppOrder {
             job,
             folder: self.folder(),
             certificate: self.store.path("tls-cert"),
-            meanwhile: pause.map(|pause| Writing {
-                ddl: self.plan.data.ddl().into(),
-                circles: self.store.circles().into(),
-                writes: self.own_writes(0),
-                pause,
-            }),
+            meanwhile: pause.map(|pause| Writing::new(self.plan, self.store.circles(), 0, pause)),
         }
     }
 
@@ -516,14 +593,7 @@ impl<'a> Cases<'a> {
         shape: LinkShape,
         pause: Option<Duration>,
     ) -> Result<(Row, JobOutcome)> {
-        self.time_order(&self.order(job, pause), shape)
-    }
-
-    fn time_order(&self, order: &AppOrder, shape: LinkShape) -> Result<(Row, JobOutcome)> {
-        self.link.set_shape(shape);
-        let before = self.link.traffic();
-        let outcome = App::start(order, self.under)?.finish()?;
-        Ok((Row::new(&outcome, self.link.traffic() - before), outcome))
+        self.order(job, pause).time(self.link, shape, self.under)
     }
 
     /// The reference, with the writes that the app made in these runs.
@@ -538,31 +608,16 @@ impl<'a> Cases<'a> {
     /// Fails unless the folder, as the app left it, has exactly the rows of the user's audiences
     /// and of those that she has joined. With no reference, nothing was written since the build.
     fn check(&self, user: u32, joined: &[Audience], reference: Option<&Reference>) -> Result<()> {
-        let (device, schema) = (self.open()?, &self.plan.data.schema);
-        let (found, expected) = std::thread::scope(|scope| {
-            let found = scope.spawn(|| contents::read(&device, schema, |_, _, _| {}));
-            let expected = reference.map(Reference::contents).transpose();
-            (found.join().expect("it does not panic"), expected)
-        });
-        let (found, mut expected) = (found?, expected?.unwrap_or(self.built_contents.clone()));
         let audiences = [&self.store.audiences_of(user), joined].concat();
-        let names: Vec<_> = audiences.iter().map(Audience::to_string).collect();
-        expected.retain(|audience, _| names.contains(audience));
-        for audience in expected.keys().chain(found.keys()) {
-            let (expected, found) = (expected.get(audience), found.get(audience));
-            ensure!(
-                expected == found,
-                "in {audience} the phone has {found:?}, and plain SQLite {expected:?}"
-            );
-        }
-        ensure!(device.status()?.pending == 0, "a write was never sent");
-        Ok(())
+        let as_built = || Ok(self.built_contents.clone());
+        let expected = || reference.map_or_else(as_built, Reference::contents);
+        reference::check(&self.open()?, self.plan, &audiences, expected)
     }
 
-    /// Gives a catch-up of the nurse's both floors. The link must still have the case's shape.
-    fn add_floors(&self, row: &mut Row, plain: &Path, cache: Cache) -> Result<()> {
+    /// Gives a user's catch-up both floors. The link must still have the case's shape.
+    fn add_floors(&self, row: &mut Row, user: u32, plain: &Path, cache: Cache) -> Result<()> {
         row.bare_download_seconds = Some(self.bare_seconds(row)?);
-        let (reference, audiences) = (&mut self.store.reference()?, self.store.audiences_of(NURSE));
+        let (reference, audiences) = (&mut self.store.reference()?, self.store.audiences_of(user));
         row.plain_sqlite_seconds = Some(self.plain_seconds(reference, plain, &audiences, cache)?);
         Ok(())
     }

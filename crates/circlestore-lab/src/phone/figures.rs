@@ -1,11 +1,17 @@
 //! What a run reports: a row for each case, beside its floor and its targets.
 
-use std::{fmt, time::Duration};
+use std::{collections::BTreeSet, fmt, time::Duration};
 
 use anyhow::Result;
 use serde::Serialize;
 
-use super::{app::JobOutcome, link::Traffic, plan::Plan};
+use super::{
+    app::JobOutcome,
+    link::Traffic,
+    plan::{NURSE, Plan},
+    store::HOURS_BEHIND,
+};
+use crate::data::{Class, Occasion};
 
 const MOST_MEMORY_MB: f64 = 128.0;
 
@@ -13,6 +19,9 @@ const MOST_MEMORY_MB: f64 = 128.0;
 pub struct PhoneConditions {
     store_rows: u64,
     writes_a_day: u64,
+    /// How many keys sign a night's writes, and the share of those to circles that the nurse reads.
+    authors: usize,
+    nurses_share: f64,
     congestion_control: String,
     cores: usize,
     load: String,
@@ -24,7 +33,19 @@ impl PhoneConditions {
             let text = std::fs::read_to_string(path)?;
             anyhow::Ok(text.split_whitespace().take(1).collect())
         };
+        let night = plan.others_writes(0..plan.writes_in(HOURS_BEHIND));
+        let author = |it: &Occasion| {
+            plan.settings
+                .phone
+                .many_authors
+                .then(|| plan.author_of(*it))
+        };
+        let to_circles = night.iter().filter(|it| it.class != Class::Store);
+        let hers = plan.circles_of(NURSE);
+        let to_hers = to_circles.clone().filter(|it| hers.contains(&it.circle));
         Ok(Self {
+            authors: night.iter().map(author).collect::<BTreeSet<_>>().len(),
+            nurses_share: to_hers.count() as f64 / to_circles.count().max(1) as f64,
             store_rows: plan.store_rows,
             writes_a_day: plan.writes_a_day(),
             congestion_control: first_word("/proc/sys/net/ipv4/tcp_congestion_control")?,
@@ -39,9 +60,16 @@ impl fmt::Display for PhoneConditions {
         write!(
             f,
             "{} store rows and {} writes a day; the targets are for two million and a million.\n\
-             Encrypted, over TLS and TCP ({}): 70 ms, 18 Mbit/s and 0.3% loss, unless a case says `fast`.\n\
+             Keys that sign a night's writes: {}. The nurse reads {:.2}% of those to circles.\n\
+             Encrypted, over TLS and TCP ({}): 70 ms, 18 Mbit/s and 0.3% loss, unless a case says otherwise.\n\
              {} cores, at a load of {} when the cases began. Every phone's rows matched plain SQLite's.",
-            self.store_rows, self.writes_a_day, self.congestion_control, self.cores, self.load
+            self.store_rows,
+            self.writes_a_day,
+            self.authors,
+            self.nurses_share * 100.0,
+            self.congestion_control,
+            self.cores,
+            self.load
         )
     }
 }
@@ -67,6 +95,8 @@ struct CaseTarget {
     what: &'static str,
     value: f64,
     most: f64,
+    /// For a figure that is not the row's seconds.
+    floor: Option<f64>,
     is_met: bool,
 }
 
@@ -104,15 +134,24 @@ impl Row {
         self.seconds / self.floor().unwrap_or(f64::NAN)
     }
 
+    pub fn times_bare_download(&self) -> f64 {
+        self.seconds / self.bare_download_seconds.unwrap_or(f64::NAN)
+    }
+
     pub fn times_plain_sqlite(&self) -> f64 {
         self.seconds / self.plain_sqlite_seconds.unwrap_or(f64::NAN)
     }
 
     pub fn aim(&mut self, what: &'static str, value: f64, most: f64) {
+        self.aim_above(None, what, value, most);
+    }
+
+    pub fn aim_above(&mut self, floor: Option<f64>, what: &'static str, value: f64, most: f64) {
         self.targets.push(CaseTarget {
             what,
             value,
             most,
+            floor,
             is_met: value <= most,
         });
     }
@@ -168,7 +207,16 @@ pub fn table(rows: &[Row]) -> String {
     for row in rows {
         let target = |it: &CaseTarget| {
             let verdict = if it.is_met { "met" } else { "MISSED" };
-            format!("{} {} ({}, {verdict})", it.what, number(it.value), it.most)
+            let floor = it
+                .floor
+                .map(|it| format!(", floor {}", number(it)))
+                .unwrap_or_default();
+            format!(
+                "{} {} ({}, {verdict}{floor})",
+                it.what,
+                number(it.value),
+                it.most
+            )
         };
         let targets: Vec<_> = row.targets.iter().map(target).collect();
         text += &format!("\n{:<30}{}", row.case, targets.join("; "));

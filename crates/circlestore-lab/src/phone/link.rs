@@ -50,6 +50,11 @@ impl LinkShape {
         round_trip: Duration::from_millis(850),
         ..Self::MOBILE
     };
+    pub const LOSSY: Self = Self {
+        round_trip: Duration::from_millis(300),
+        bits_a_second: 2e6,
+        loss: 0.03,
+    };
     /// For the cases that measure the processor: packets are counted, and passed on at once.
     pub const FAST: Self = Self {
         round_trip: Duration::ZERO,
@@ -113,6 +118,8 @@ impl Link {
         ])?;
         // No connection may start from what an earlier one learned.
         std::fs::write("/proc/sys/net/ipv4/tcp_no_metrics_save", "1")?;
+        // Many authors make thousands of connections a second, whose ports must be free at once.
+        std::fs::write("/proc/sys/net/ipv4/tcp_max_tw_buckets", "0")?;
         let state = Arc::new(Mutex::new(State {
             shape: LinkShape::FAST,
             traffic: Traffic::default(),

@@ -6,9 +6,11 @@
 //! rows are compared with the [`reference`](mod@reference), which is plain SQLite.
 
 pub mod app;
+mod authors;
 mod cases;
 mod figures;
 mod files;
+mod first_joiner;
 mod link;
 mod plan;
 mod reference;
@@ -17,7 +19,8 @@ mod store;
 
 use std::{os::unix::process::CommandExt, path::PathBuf, process::Command, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 
 pub use self::plan::Sizes;
 use self::{
@@ -66,16 +69,25 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         &arguments.workload,
         &arguments.overrides,
     )?)?;
+    let chosen = choose(&arguments.cases, &plan)?;
     let link = Link::start(plan.settings.seed)?;
     let scratch = tempfile::Builder::new()
         .prefix(".lab-")
         .tempdir_in(&arguments.scratch)?;
     let own_folder = scratch.path().join("store");
-    let store = Store::open_or_build(arguments.keep.as_ref().unwrap_or(&own_folder), &plan)?;
+    let folder = arguments.keep.as_ref().unwrap_or(&own_folder);
+    let needs_store = chosen.iter().any(|case| *case != Case::FirstJoiner);
+    let store = needs_store.then(|| Store::open_or_build(folder, &plan));
 
     let conditions = figures::PhoneConditions::now(&plan)?;
-    let mut cases = Cases::new(&store, &link, scratch.path(), arguments.under.as_deref())?;
-    let rows = cases.run(&arguments.cases)?;
+    let (mut rows, under) = (Vec::new(), arguments.under.as_deref());
+    if let Some(store) = store.transpose()? {
+        rows = Cases::new(&store, &link, scratch.path(), under)?.run(&chosen)?;
+    }
+    if chosen.contains(&Case::FirstJoiner) {
+        let joiners = first_joiner::run(&plan, &link, scratch.path(), under);
+        rows.extend(joiners.context("in the case FirstJoiner")?);
+    }
     if arguments.json {
         let report = serde_json::json!({ "conditions": conditions, "cases": rows });
         println!("{report}");
@@ -83,6 +95,21 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         println!("{conditions}\n\n{}", figures::table(&rows));
     }
     Ok(())
+}
+
+/// The cases that were named, or else all that the store's history allows.
+fn choose(named: &[Case], plan: &Plan) -> Result<Vec<Case>> {
+    let is_possible = |case: &Case| !(plan.settings.phone.one_night && case.needs_days());
+    ensure!(
+        named.iter().all(is_possible),
+        "with `phone.one_night`, no phone is 70 hours behind"
+    );
+    let cases = if named.is_empty() {
+        Case::value_variants()
+    } else {
+        named
+    };
+    Ok(cases.iter().copied().filter(is_possible).collect())
 }
 
 /// In a namespace of its own the link disturbs nothing else on the machine, and ends with the run.

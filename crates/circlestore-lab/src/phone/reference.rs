@@ -10,9 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use circlestore::{
-    Audience, CircleId, Value, WriteId,
+    Audience, CircleId, Device, Value, WriteId,
     schema::{Table, quote},
 };
 use rusqlite::{Connection, params_from_iter};
@@ -20,7 +20,7 @@ use rusqlite::{Connection, params_from_iter};
 use super::plan::{LARGE_CIRCLE, NURSE, Plan, SUPERVISOR};
 use crate::{
     bench::plain::{Plain, owned},
-    contents::Contents,
+    contents::{self, Contents},
     data::Write,
     model::{Model, OpenedWrite},
 };
@@ -112,6 +112,33 @@ impl<'a> Reference<'a> {
         }
         floor.commit()
     }
+}
+
+/// Fails unless the device has sent all its writes, and has exactly the expected rows of these
+/// audiences and no others. Both sides are read at once.
+pub fn check(
+    device: &Device,
+    plan: &Plan,
+    audiences: &[Audience],
+    expected: impl FnOnce() -> Result<Contents>,
+) -> Result<()> {
+    let (found, expected) = std::thread::scope(|scope| {
+        let found = scope.spawn(|| contents::read(device, &plan.data.schema, |_, _, _| {}));
+        let expected = expected();
+        (found.join().expect("it does not panic"), expected)
+    });
+    let (found, mut expected) = (found?, expected?);
+    let names: Vec<_> = audiences.iter().map(Audience::to_string).collect();
+    expected.retain(|audience, _| names.contains(audience));
+    for audience in expected.keys().chain(found.keys()) {
+        let (expected, found) = (expected.get(audience), found.get(audience));
+        ensure!(
+            expected == found,
+            "in {audience} the phone has {found:?}, and plain SQLite {expected:?}"
+        );
+    }
+    ensure!(device.status()?.pending == 0, "a write was never sent");
+    Ok(())
 }
 
 /// A transaction on a plain database, and the time that it has taken.

@@ -7,6 +7,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::mpsc,
     time::Instant,
 };
 
@@ -18,6 +19,7 @@ use tokio::runtime::Runtime;
 
 use super::{
     PATIENCE,
+    authors::{Authors, Stamps},
     files::{self, Cache},
     link::{BEYOND, RELAY, RELAY_PORT},
     plan::{COLLEAGUE, KEEPER, NURSE, Plan, SUPERVISOR},
@@ -54,6 +56,7 @@ pub struct Store<'a> {
 struct Built {
     fingerprint: String,
     founder: SavedFounder,
+    authors: Stamps,
     circles: Vec<CircleId>,
     /// For one more phone of the nurse's.
     unused_code: String,
@@ -101,7 +104,7 @@ impl<'a> Store<'a> {
     }
 
     pub fn audiences_of(&self, user: u32) -> Vec<Audience> {
-        audiences_of(user, self.plan, self.circles())
+        self.plan.audiences_of(user, self.circles())
     }
 
     pub fn reference(&self) -> Result<Reference<'a>> {
@@ -121,6 +124,11 @@ impl<'a> Store<'a> {
         Founder::resume(&self.plan.population, dialer, &self.built.founder)
     }
 
+    /// The authors, likewise.
+    pub fn authors<'b>(&'b self, dialer: &'b Dialer) -> Authors<'b> {
+        Authors::new(self.plan, dialer, self.built.authors.clone())
+    }
+
     /// Starts a relay on a copy of the data.
     pub fn start_relay(&self, copy: &Path) -> Result<RelayProcess> {
         files::copy(&self.path("relay"), copy, Cache::Warm)?;
@@ -128,12 +136,13 @@ impl<'a> Store<'a> {
     }
 }
 
-/// The rest of the agency: the founder makes everyone's writes, while two devices follow the log,
+/// The rest of the agency: the authors make everyone's writes, while two devices follow the log,
 /// publish its checkpoints and vouch for each other's.
 pub struct Agency<'a, 'b> {
     pub plan: &'a Plan,
     pub runtime: &'b Runtime,
-    pub founder: &'b mut Founder<'a>,
+    pub founder: Founder<'a>,
+    pub authors: Authors<'a>,
     pub publishers: [Device; 2],
 }
 
@@ -155,22 +164,30 @@ impl Agency<'_, '_> {
         let (most, last) = occasions.split_at(occasions.len().saturating_sub(LONG_STEP));
         let data = &self.plan.data;
         std::thread::scope(|scope| {
+            let (tell_judge, saved) = mpsc::channel::<Vec<Occasion>>();
             let judge = scope.spawn(|| {
-                let mut writes = occasions.iter().map(|occasion| data.write(*occasion));
+                let mut writes = saved.into_iter().flatten().map(|it| data.write(it));
                 writes.try_for_each(|write| reference.apply(write))
             });
             let following = self.publishers.each_ref().map(Device::follow);
             for step in most.chunks(LONG_STEP).chain(last.chunks(SHORT_STEP)) {
-                self.runtime
-                    .block_on(self.founder.write_occasions(data, step.to_vec()))?;
+                // A judge that has stopped says why when it is joined.
+                let _ = tell_judge.send(self.save(step)?);
                 self.sync_publishers()?;
             }
+            drop(tell_judge);
             // A single sync waits for the device's checkpoints, and the next for its vouches.
             drop(following);
             self.sync_publishers()?;
             self.sync_publishers()?;
             judge.join().expect("it does not panic")
         })
+    }
+
+    /// Has the writes saved, and returns them in the order of the log.
+    pub fn save(&mut self, occasions: &[Occasion]) -> Result<Vec<Occasion>> {
+        self.runtime
+            .block_on(self.authors.write(&mut self.founder, occasions))
     }
 
     fn sync_publishers(&self) -> Result<()> {
@@ -186,10 +203,7 @@ impl Agency<'_, '_> {
 fn build(folder: &Path, plan: &Plan) -> Result<Built> {
     let began = Instant::now();
     let say = |what: &str| eprintln!("{:4.0} s: {what}", began.elapsed().as_secs_f64());
-    let made = rcgen::generate_simple_self_signed([RELAY.to_string(), BEYOND.to_string()])?;
-    fs::write(folder.join("tls-cert"), made.cert.pem())?;
-    fs::write(folder.join("tls-key"), made.signing_key.serialize_pem())?;
-    let _relay = start_relay(folder, &folder.join("relay"), plan)?;
+    let _relay = start_new_relay(folder, plan)?;
     let (dialer, runtime) = (dialer(folder)?, runtime()?);
     let (data, options) = (&plan.data, options(&folder.join("tls-cert")));
 
@@ -216,7 +230,10 @@ fn build(folder: &Path, plan: &Plan) -> Result<Built> {
     runtime.block_on(founder.read_roster_changes())?;
     say("writing the first rows");
     std::thread::scope(|scope| {
-        let judge = scope.spawn(|| give_first_rows(plan, &mut reference));
+        let judge = scope.spawn(|| {
+            let mut writes = plan.first_writes(plan.settings.people.circles);
+            writes.try_for_each(|write| reference.apply(write))
+        });
         let _following = publishers.each_ref().map(Device::follow);
         runtime.block_on(founder.insert_first_rows(data))?;
         judge.join().expect("it does not panic")
@@ -224,13 +241,14 @@ fn build(folder: &Path, plan: &Plan) -> Result<Built> {
     let mut agency = Agency {
         plan,
         runtime: &runtime,
-        founder: &mut founder,
+        founder,
+        authors: Authors::new(plan, &dialer, Stamps::new()),
         publishers,
     };
     say("writing the large circle's history");
     agency.write(&plan.large_circle_writes()?, &mut reference)?;
 
-    let audiences = audiences_of(NURSE, plan, &circles);
+    let audiences = plan.audiences_of(NURSE, &circles);
     let mut earlier = folder.join("empty.db");
     reference.create_empty(&earlier)?;
     let mut save_plain = |reference: &mut Reference, minutes_behind| {
@@ -252,6 +270,9 @@ fn build(folder: &Path, plan: &Plan) -> Result<Built> {
         (HOURS_BEHIND, MINUTES_BEHIND, hours?),
         (MINUTES_BEHIND, 0, minutes?),
     ] {
+        if behind > history_minutes(plan) {
+            continue;
+        }
         say(&format!("closing a phone, {behind} minutes before the end"));
         let supervisor = supervisor.take_if(|_| next == 0);
         std::thread::scope(|scope| {
@@ -263,36 +284,30 @@ fn build(folder: &Path, plan: &Plan) -> Result<Built> {
             supervisor.join().expect("it does not panic")?;
             nurse.join().expect("it does not panic")
         })?;
-        runtime.block_on(agency.founder.read_roster_changes())?;
-        let serial = |behind| plan.writes_in(DAYS_BEHIND) - plan.writes_in(behind);
+        runtime.block_on(agency.authors.read_roster_changes(&mut agency.founder))?;
+        let serial = |behind| plan.writes_in(history_minutes(plan)) - plan.writes_in(behind);
         let occasions = plan.others_writes(serial(behind)..serial(next));
         say(&format!("making {} writes", occasions.len()));
         agency.write(&occasions, &mut reference)?;
     }
     save_plain(&mut reference, 0)?;
-    drop(agency);
+    drop(agency.publishers);
     say("built");
     Ok(Built {
         fingerprint: plan.fingerprint.clone(),
-        founder: runtime.block_on(founder.save())?,
+        founder: runtime.block_on(agency.founder.save())?,
+        authors: agency.authors.into_stamps(),
         circles,
         unused_code: unused?.to_string(),
     })
 }
 
-fn give_first_rows(plan: &Plan, reference: &mut Reference) -> Result<()> {
-    const ROWS_AT_ONCE: u64 = 1000;
-    let circles = (0..plan.settings.people.circles).map(Some);
-    for circle in [None].into_iter().chain(circles) {
-        for table in plan.data.tables() {
-            let rows = plan.data.first_rows(table, circle);
-            for from in (0..rows).step_by(ROWS_AT_ONCE as usize) {
-                let page = from..rows.min(from + ROWS_AT_ONCE);
-                reference.apply(plan.data.first_write(table, circle, page))?;
-            }
-        }
+pub fn history_minutes(plan: &Plan) -> u64 {
+    if plan.settings.phone.one_night {
+        HOURS_BEHIND
+    } else {
+        DAYS_BEHIND
     }
-    Ok(())
 }
 
 fn install(path: &Path, code: Code, options: Options) -> Result<Device> {
@@ -306,14 +321,8 @@ fn phone(folder: &Path, minutes_behind: u64) -> PathBuf {
     folder.join(format!("nurse-{minutes_behind}-minutes-behind"))
 }
 
-fn audiences_of(user: u32, plan: &Plan, ids: &[CircleId]) -> Vec<Audience> {
-    let circles = plan.circles_of(user).into_iter();
-    let circles = circles.map(|circle| ids[circle as usize].into());
-    [Audience::Store].into_iter().chain(circles).collect()
-}
-
 /// The relay's address for whatever is not measured. It does not cross the link.
-fn direct_url() -> String {
+pub fn direct_url() -> String {
     format!("wss://{RELAY}:{RELAY_PORT}")
 }
 
@@ -340,6 +349,14 @@ fn dialer(folder: &Path) -> Result<Dialer> {
     })
 }
 
+/// Starts an empty relay. Its data and its certificate, `tls-cert`, are put in `folder`.
+pub fn start_new_relay(folder: &Path, plan: &Plan) -> Result<RelayProcess> {
+    let made = rcgen::generate_simple_self_signed([RELAY.to_string(), BEYOND.to_string()])?;
+    fs::write(folder.join("tls-cert"), made.cert.pem())?;
+    fs::write(folder.join("tls-key"), made.signing_key.serialize_pem())?;
+    start_relay(folder, &folder.join("relay"), plan)
+}
+
 fn start_relay(folder: &Path, data: &Path, plan: &Plan) -> Result<RelayProcess> {
     let mut flags = relay_flags(plan);
     for file in ["tls-cert", "tls-key"] {
@@ -353,6 +370,10 @@ pub fn relay_flags(plan: &Plan) -> Vec<String> {
     // One user makes the whole agency's writes, and days of them in minutes.
     for limit in ["sustained-bytes-per-second", "write-bytes-per-day"] {
         flags.push(format!("--user-{limit}={}", 1u64 << 36));
+    }
+    if plan.settings.phone.many_authors {
+        // Unlike the founder, they are no admins.
+        flags.push(format!("--user-folded-rows-per-second={}", 1u32 << 24));
     }
     flags.extend(["--cores=4".into(), "--allow-create=anyone".into()]);
     flags

@@ -20,6 +20,7 @@ use tokio::runtime::Runtime;
 use self::app::{Storage, StorageApp, StorageJob, StorageOutcome};
 use super::{
     PATIENCE,
+    authors::{Authors, Stamps},
     plan::{KEEPER, NURSE, Plan},
     store,
 };
@@ -62,6 +63,7 @@ struct Comparison<'a> {
     plan: &'a Plan,
     runtime: Runtime,
     founder: Founder<'a>,
+    authors: Authors<'a>,
     keeper: Device,
     phones: Vec<(Storage, PathBuf)>,
     writes_made: u64,
@@ -106,6 +108,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         plan: &plan,
         runtime,
         founder,
+        authors: Authors::new(&plan, &dialer, Stamps::new()),
         keeper,
         phones,
         writes_made: 0,
@@ -164,6 +167,14 @@ impl Comparison<'_> {
         let days = (parts.zip(written(&merges)))
             .map(|((screen, syncs), merge)| screen * screen_scale + syncs * sync_scale + merge);
         report("A DAY: MB written", days);
+        let writes = self.plan.others_writes(0..self.plan.writes_a_day());
+        let (_, bytes) = self
+            .plan
+            .read_by_nurse(&writes, &self.founder.directory().circles);
+        report(
+            "its floor: MB of the day's changes",
+            vec![bytes as f64 / 1e6; self.phones.len()],
+        );
         self.report_reads("after the merge")?;
 
         self.write(self.plan.writes_in(store::HOURS_BEHIND))?;
@@ -177,8 +188,9 @@ impl Comparison<'_> {
         self.writes_made += count;
         let _following = self.keeper.follow();
         for step in self.plan.others_writes(serials).chunks(STEP) {
-            self.runtime.block_on(self.founder.read_roster_changes())?;
-            let write = self.founder.write_occasions(&self.plan.data, step.to_vec());
+            self.runtime
+                .block_on(self.authors.read_roster_changes(&mut self.founder))?;
+            let write = self.authors.write(&mut self.founder, step);
             self.runtime.block_on(write)?;
             self.keeper.sync(PATIENCE)?;
         }
@@ -196,10 +208,8 @@ impl Comparison<'_> {
             .try_for_each(StorageApp::wait_until_current)?;
         for occasion in self.plan.others_writes(serials) {
             let began = Instant::now();
-            let write = self
-                .founder
-                .write_occasions(&self.plan.data, vec![occasion]);
-            self.runtime.block_on(write)?;
+            self.runtime
+                .block_on(self.authors.write(&mut self.founder, &[occasion]))?;
             std::thread::sleep(Duration::from_secs_f64(1.0 / rate).saturating_sub(began.elapsed()));
         }
         Ok((finish_all(apps)?, count as f64 / rate))
