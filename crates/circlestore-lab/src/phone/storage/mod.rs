@@ -206,6 +206,9 @@ impl Comparison<'_> {
         let mut apps = self.start_all(std::iter::repeat(StorageJob::StayOnScreen))?;
         apps.iter_mut()
             .try_for_each(StorageApp::wait_until_current)?;
+        // The phones have opened new epochs since they were installed.
+        let reading = self.authors.read_roster_changes(&mut self.founder);
+        self.runtime.block_on(reading)?;
         for occasion in self.plan.others_writes(serials) {
             let began = Instant::now();
             self.runtime
