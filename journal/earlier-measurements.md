@@ -42,7 +42,7 @@ These costs were not traced to single fixes. One likely part is that [every devi
 
 `./run bench` ran at [the baseline](baseline.md) and at 35ef892, alternately, three times each, with no untimed run first. The virtual machine had 32 AMD EPYC cores
 and an ext4 disk, and ran nothing else. The folders had no key, and the relay was reached over loopback. Each cell is the median, with the range. Every run compared 70,364 rows with plain SQLite.
-A few fixes to sync came after 35ef892. [The next comparison](../docs/internals/performance.md#against-01f9c3e) includes them.
+A few fixes to sync came after 35ef892. [The next comparison](#against-01f9c3e) includes them.
 
 | | baseline, b2a6972 | 35ef892 |
 | --- | --- | --- |
