@@ -1,6 +1,6 @@
 # Revoking a stolen phone left its links, paper keys and copies working
 
-Status: partly fixed.
+Status: fixed. From format 7 a spared paper key is [on hold until it is confirmed](../paper-keys-on-hold.md). The rest of this page is from before that, and is wrong that no fix is possible.
 
 **How it showed.** A thief linked a device or printed a paper key, and read on after the phone's revocation. A lost phone that had taken a new id read on too.
 

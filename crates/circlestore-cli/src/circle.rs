@@ -45,14 +45,14 @@ pub enum CircleCommand {
         #[arg(long)]
         destroy: bool,
     },
-    /// Take a user who has used a replacement code back into all the circles that you manage
+    /// Vouch for a user who is back by a replacement code or a paper key: in your circles, and as an admin in the store
     Confirm {
         /// An id or a name
         user: String,
         /// Fail unless her keys have this number, which she reads out to you
         #[arg(long, value_name = "NUMBER")]
         safety_number: Option<String>,
-        /// Do without that number, although an admin could then be posing as her
+        /// Do without that number, although an admin or a thief could then be posing as her
         #[arg(long, conflicts_with = "safety_number")]
         unverified: bool,
     },
@@ -178,6 +178,7 @@ pub fn run(device: &Device, command: CircleCommand, output: Output) -> Result<()
         ),
         CircleCommand::Members { circle } => {
             let sql = "SELECT user, name, role, NULL AS waiting FROM circlestore_members WHERE audience = ?1
+                         AND user NOT IN (SELECT user FROM circlestore_waiting WHERE circle = ?1)
                        UNION ALL SELECT user, name, role, reason FROM circlestore_waiting WHERE circle = ?1
                        ORDER BY name, user";
             output.list(
@@ -255,7 +256,7 @@ fn warn_of_changed_keys(device: &Device, names: &[String], output: Output) -> Re
         let found = device.query(sql, &[device.find_user(name)?.to_string().into()])?;
         if let Some(number) = found.rows.first().and_then(|row| row[0].as_text()) {
             output.hint(format_args!(
-                "{} has used a replacement code. Before you sync, check that her safety number is {number}.",
+                "{} has come back with new keys. Before you sync, check that her safety number is {number}.",
                 printable(name)
             ));
         }
@@ -280,21 +281,19 @@ fn confirm(
     };
     let confirmed = match confirm() {
         // She has usually joined a moment ago, and this device may not have heard.
-        Err(Error::NothingToConfirm(_) | Error::UnknownUser(_) | Error::WrongSafetyNumber)
-            if sync_what_it_can(device).is_ok() =>
-        {
-            confirm()?
-        }
+        Err(
+            Error::NothingToConfirm(_)
+            | Error::UnknownUser(_)
+            | Error::WrongSafetyNumber
+            | Error::Rejected(_),
+        ) if sync_what_it_can(device).is_ok() => confirm()?,
         confirmed => confirmed?,
     };
     let names = Names::of(device)?;
-    let circles: Vec<_> = confirmed
-        .iter()
-        .map(|it| names.get(it.circle.into()))
-        .collect();
+    let circles: Vec<_> = confirmed.iter().map(|it| names.get(it.audience)).collect();
     let items: Vec<_> = confirmed
         .iter()
-        .map(|it| json!({ "circle": it.circle.to_string(), "id": it.id.to_string() }))
+        .map(|it| json!({ "circle": it.audience.to_string(), "id": it.id.to_string() }))
         .collect();
     let last = confirmed.last().map(|it| it.id.to_string());
     output.reply(

@@ -234,6 +234,14 @@ pub fn join(
             "\nAsk the managers of your circles to confirm you, and read them your safety number: {number}"
         );
     }
+    let sql = "SELECT user FROM circlestore_waiting WHERE circle = 'store' AND user = ?";
+    let is_on_hold = first_text(sql, &[user.to_string().into()])?.is_some();
+    if let Some(number) = safety_number.as_ref().filter(|_| is_on_hold) {
+        notes += &format!(
+            "\nYour last device was revoked, so this one gets no new rows and changes nothing until it is confirmed. Ask an admin, \
+             and then the managers of your circles, to run `circlestore circle confirm`, and read them your safety number: {number}"
+        );
+    }
     if let Some(custodian) = &custodian {
         notes += &format!("\nThis store has a custodian, {custodian}, who can read every circle.");
     }
@@ -241,7 +249,7 @@ pub fn join(
     if first_text(sql, &[user.to_string().into()])?.is_some() {
         notes += "\nA manager has put you in a circle. Ask her for your pass, then: circlestore circle enter PASS";
     }
-    if awaits_key {
+    if awaits_key && !is_on_hold {
         notes += "\nA circle is waiting for its key, and loads once any of its members has synced.";
     }
     let json = json!({
@@ -250,6 +258,7 @@ pub fn join(
         "kind": code.kind.name(),
         "other_devices": others,
         "safety_number": safety_number,
+        "unconfirmed": is_on_hold,
         "custodian": custodian,
     });
     let joined = format!("Joined as {name}, on the device {id}. Loaded {loaded}.");

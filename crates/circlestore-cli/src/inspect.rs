@@ -152,7 +152,9 @@ fn change_name(change: &Change) -> &'static str {
         Change::Store(StoreChange::Propose(_)) => "propose",
         Change::Store(StoreChange::Anchor(_)) => "anchor",
         Change::Store(StoreChange::Retract(_)) => "retract",
-        Change::Circle(CircleChange::Confirm { .. }) => "confirm",
+        Change::Store(StoreChange::Confirm(_)) | Change::Circle(CircleChange::Confirm { .. }) => {
+            "confirm"
+        }
         Change::Circle(CircleChange::Rename { .. }) => "rename",
         Change::Circle(CircleChange::Close { .. }) => "close",
         Change::Circle(CircleChange::Enter { .. }) => "enter",

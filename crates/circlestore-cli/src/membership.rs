@@ -136,7 +136,7 @@ pub fn save_code(device: &Device, id: WriteId) -> Result<()> {
 /// Syncs, and does not fail for an audience that is waiting for its key.
 pub fn sync_what_it_can(device: &Device) -> Result<()> {
     match progress::sync(device, None) {
-        Err(error) if error.name() != "BadKey" => Err(error.into()),
+        Err(error) if !matches!(error.name(), "BadKey" | "Unconfirmed") => Err(error.into()),
         Ok(()) | Err(_) => Ok(()),
     }
 }
@@ -178,7 +178,7 @@ pub fn revoke(
                 continue;
             }
             text += &format!(
-                "\nThe paper key {key} was made on {device_id} and stays. If a thief may have made it, revoke it too."
+                "\nThe paper key {key} was made on {device_id} and stays. If its user has no device left, whoever uses it must be confirmed."
             );
         }
     }

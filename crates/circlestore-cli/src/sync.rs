@@ -40,9 +40,9 @@ pub fn run(device: &Device, timeout: Option<Duration>, output: Output) -> Result
     output.reply(account.to_json(), account.lines().join("\n"))?;
     (crate::restart::waiting(device)?.iter().take(LISTED)).for_each(|it| output.hint(&it.text));
     let waiting = "SELECT DISTINCT waiting.name FROM circlestore_waiting AS waiting
-                   JOIN circlestore_circles ON id = circle WHERE reason = 'keys-changed'";
+                   JOIN circlestore_audiences ON id = circle WHERE reason = 'keys-changed'";
     for row in device.query(waiting, &[])?.rows.iter().take(LISTED) {
-        output.hint(format_args!("{} has new keys, and is out of a circle of yours until its manager runs `circlestore circle confirm`.", printable(row[0].as_text().unwrap_or_default())));
+        output.hint(format_args!("{} has new keys, and is waiting until an admin or a circle's manager runs `circlestore circle confirm`.", printable(row[0].as_text().unwrap_or_default())));
     }
     Ok(())
 }
@@ -157,8 +157,8 @@ impl Account {
         }
         for key in self.spared.rows.iter().filter_map(|row| row[0].as_text()) {
             lines.push(format!(
-                "{} the paper key {key}, which a revoked device made. If its user does not have it: circlestore revoke --device {key}",
-                style("Still works:").yellow().bold()
+                "{} the paper key {key}, which a revoked device made. It opens what that device could read. If its user does not have it: circlestore revoke --device {key}",
+                style("Kept:").yellow().bold()
             ));
         }
         for audience in only_in(&self.after, &self.before) {

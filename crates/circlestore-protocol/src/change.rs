@@ -221,6 +221,7 @@ impl Motion {
             }
             | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))
             | StoreChange::Propose(_)
+            | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => None,
@@ -413,6 +414,9 @@ pub enum StoreChange {
     Restart(RestartStep),
     /// Says that a migration has applied. It needs format 6.
     Anchor(Anchor),
+    /// Ends a user's [hold](crate::StoreRoster::is_on_hold), for the device with this first id. It revokes her
+    /// other devices and her paper keys.
+    Confirm(DeviceId),
 }
 
 /// A change to a circle's members.
@@ -451,7 +455,8 @@ pub enum CircleChange {
         /// Whether it may take the circle's last member.
         destroy: bool,
     },
-    /// Takes back a member who has used a replacement code, in the role that she had.
+    /// Takes back a member who has used a replacement code, in the role that she had, or ends the
+    /// [hold](crate::CircleRoster::is_on_hold) of one who has used a paper key.
     Confirm {
         /// Whom.
         user: UserId,
@@ -537,6 +542,7 @@ impl Change {
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
+            | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => None,
@@ -567,6 +573,7 @@ impl Change {
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
+            | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => None,
@@ -614,6 +621,7 @@ impl Change {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),

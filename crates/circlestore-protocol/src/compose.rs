@@ -152,6 +152,11 @@ pub enum Intent {
         audience: Audience,
         lost: crate::Hash,
     },
+    /// Ends a user's hold in the store.
+    ConfirmDevice {
+        user: UserId,
+        device: DeviceId,
+    },
 }
 
 impl Intent {
@@ -309,6 +314,9 @@ impl Composer<'_> {
         }) {
             return Err(Denial::from(Rejection::AccessLost).into());
         }
+        parts
+            .iter()
+            .try_for_each(|it| self.require_confirmed(it.audience))?;
         let is_barred = |part: &UnsealedPart| {
             self.rosters.is_read_only(author, part.audience)
                 && !(self.rosters).reader_may_log(author, &kind, part.audience, Rosters::NOW)
@@ -355,8 +363,27 @@ impl Composer<'_> {
         ))
     }
 
+    fn require_confirmed(&self, audience: Audience) -> Result<(), Denial> {
+        let is_on_hold = (self.rosters).is_on_hold(self.identity.id(), audience, Rosters::NOW);
+        crate::denial::require(!is_on_hold, Rejection::Unconfirmed)
+    }
+
     /// Builds, decides and signs a roster change, with its wraps.
     pub fn change(
+        &self,
+        stamp: Stamp,
+        intent: &Intent,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Submission, Unready> {
+        let built = self.build_change(stamp, intent, rng);
+        // A device that is on hold can open no epoch, and would wait for one for ever.
+        if let Err(Unready::NeedsEpoch(audience)) = built {
+            self.require_confirmed(audience)?;
+        }
+        built
+    }
+
+    fn build_change(
         &self,
         stamp: Stamp,
         intent: &Intent,
@@ -384,7 +411,10 @@ impl Composer<'_> {
 
         let required = self.rosters.required_wraps(author, &roster);
         let makes_code = matches!(roster.change, Change::Store(StoreChange::Invite { .. }));
-        let admits = matches!(intent, Intent::Add { .. } | Intent::Confirm { .. });
+        let admits = matches!(
+            intent,
+            Intent::Add { .. } | Intent::Confirm { .. } | Intent::ConfirmDevice { .. }
+        );
         if makes_code || admits {
             self.check_back_chains(&required)?;
         }
@@ -627,6 +657,9 @@ impl Composer<'_> {
                     granted,
                 }),
             ),
+            Intent::ConfirmDevice { device, .. } => {
+                (store, Change::Store(StoreChange::Confirm(device)))
+            }
             Intent::Set(setting) => (store, Change::Store(StoreChange::Set(setting))),
             Intent::Propose(motion) => (store, Change::Store(StoreChange::Propose(motion))),
             Intent::Anchor(anchor) => (store, Change::Store(StoreChange::Anchor(anchor))),

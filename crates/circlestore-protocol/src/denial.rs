@@ -59,6 +59,13 @@ pub enum Rejection {
         "a name that you used has come to fit another user or circle; look at which you mean, and ask again with the id"
     )]
     AmbiguousName,
+    /// The user is [on hold](crate::StoreRoster::is_on_hold).
+    #[error(
+        "a paper key that outlasts its user's last device may be a thief's, so the device that uses it gets no new rows \
+         and changes nothing until it is confirmed; read its safety number (`circlestore users`) to an admin, and then to \
+         a manager of each shared circle, who each run `circlestore circle confirm` (in an SDK, `confirm_user`)"
+    )]
+    Unconfirmed,
 }
 
 impl Rejection {
@@ -87,6 +94,7 @@ impl Rejection {
             Self::NeedsConsent => "NeedsConsent",
             Self::CircleClosed => "CircleClosed",
             Self::AmbiguousName => "AmbiguousName",
+            Self::Unconfirmed => "Unconfirmed",
         }
     }
 }

@@ -504,6 +504,7 @@ impl VerifiedEntry {
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
+            | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => return false,

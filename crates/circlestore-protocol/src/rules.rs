@@ -97,6 +97,8 @@ rules! {
     logs_have_terms: SEVEN,
     /// In a store that is founded in this format, only admins and those whom they name create circles at first.
     creators_start_limited: SEVEN,
+    /// A user whose last device is revoked is on hold until the device of one of her paper keys is confirmed.
+    paper_keys_need_confirming: SEVEN,
 
     // Migrations and late writes.
     /// A late write is converted by its writer. A reader follows only renames, added columns and drops.

@@ -119,6 +119,7 @@ pub const REQUIRED: &[&str] = &[
     "join: kept out of a circle until she shows a pass",
     "pass refused",
     "join: paper, with no device left",
+    "key withheld from a user who is on hold",
     "join: replacement, beside a device",
     "join: replacement, with no device left",
     "join with no other member online",

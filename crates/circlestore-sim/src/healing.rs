@@ -6,7 +6,7 @@ use circlestore::{Audience, Error, SyncStatus};
 use circlestore_relay::Limits;
 
 use crate::{
-    actions::{faults, membership::queue, pockets, recovery},
+    actions::{faults, holds, membership::queue, pockets, recovery},
     violation::{Checked, ensure},
     world::World,
 };
@@ -89,6 +89,7 @@ impl World {
         recovery::use_paper_keys(self)?;
         faults::bring_back_an_admin(self)?;
         self.settle()?;
+        holds::end_holds(self)?;
         self.restore_chunks()?;
         self.repair()
     }
@@ -138,6 +139,7 @@ impl World {
         recovery::use_paper_keys(self)?;
         faults::bring_back_an_admin(self)?;
         self.settle()?;
+        holds::end_holds(self)?;
         let admin = self.any_phone(|world, it| {
             world
                 .checker

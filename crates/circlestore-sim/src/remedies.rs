@@ -25,6 +25,7 @@ impl World {
             }
             self.let_pass(HELP_PATIENCE_MS)?;
             self.settle()?;
+            crate::actions::holds::end_holds(self)?;
             // A device that lacks the store can do little else, so the store comes first.
             let troubles = self.lacking().into_iter().map(|it| (it, false));
             let troubles = troubles.chain(self.without_a_route().into_iter().map(|it| (it, true)));

@@ -255,7 +255,7 @@ impl Core {
         self.queue.run(Command::NameCustodian { name }).await
     }
 
-    /// Takes a user with new keys back into every circle that this user manages. Returns the last
+    /// Confirms a user's new keys in the circles that this user manages, and as an admin in the store. Returns the last
     /// outbox id. It needs the safety number that she reads out, or else `unverified`.
     #[uniffi::method(default(safety_number = None, unverified = false))]
     pub async fn confirm_user(

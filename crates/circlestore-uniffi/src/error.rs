@@ -50,7 +50,7 @@ errors! {
     NoSuchConflict NothingToUndo CannotRestore CannotRetry CannotMove InvalidSql InvalidText SqlNotAllowed RolledBack
     // Why an outbox item never entered the log.
     AccessLost UnknownUser Superseded LastAdmin InviteEnded TooManyDevices WouldDestroy
-    KeysChanged NeedsConsent CircleClosed NotASource
+    KeysChanged Unconfirmed NeedsConsent CircleClosed NotASource
     // Why a saved write has no verdict on this device.
     NoVerdict
     // Why a pending item waits.

@@ -51,16 +51,16 @@ pub enum Error {
     #[error("this device knows no circle {0:?}; sync, or look in circlestore_circles")]
     UnknownCircle(String),
     #[error(
-        "no circle that you manage is waiting for the user {0}; sync, and look in circlestore_waiting"
+        "nothing is waiting for your confirmation of the user {0}; sync, and look in circlestore_waiting"
     )]
     NothingToConfirm(UserId),
     #[error(
         "that is not the safety number of the user's present keys; sync and compare again. If it still differs, someone \
-         else has used a replacement code in her name, so confirm nothing and tell another admin"
+         else has used a replacement code or a paper key in her name, so confirm nothing and tell another admin"
     )]
     WrongSafetyNumber,
     #[error(
-        "an admin could have used this user's replacement code; ask her to read out her safety number and pass it, or else say that she is unverified"
+        "an admin could have used this user's replacement code, or a thief her paper key; ask her to read out her safety number and pass it, or else say that she is unverified"
     )]
     NoSafetyNumber,
     #[error("no open proposal has the id {0}; sync, and look in circlestore_proposals")]

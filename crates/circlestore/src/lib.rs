@@ -42,6 +42,7 @@ mod states;
 mod storage;
 mod sync;
 
+pub use api::confirming::Confirmation;
 pub use api::destruction::Allow;
 pub use api::device::Device;
 pub use api::enrolment::{ExpectedCode, NewStore};
@@ -49,7 +50,6 @@ pub use api::live::{Subscription, Watch};
 pub use api::membership::{DraftCode, Invitation};
 pub use api::open_transaction::OpenTransaction;
 pub use api::receipt::{Receipt, Ticket};
-pub use api::recovery::Confirmation;
 pub use api::repairs::Undone;
 pub use api::status::{AudienceStatus, Status};
 pub use api::transaction::{Committed, FullRebase, Transaction};

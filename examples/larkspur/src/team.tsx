@@ -13,6 +13,7 @@ interface Person {
 
 const PEOPLE = `
   SELECT user AS id, name, role FROM circlestore_members WHERE audience = ?1
+    AND user NOT IN (SELECT user FROM circlestore_waiting WHERE circle = ?1)
   UNION ALL
   SELECT user, name, iif(reason = 'keys-changed', 'has a new phone', 'invited')
   FROM circlestore_waiting WHERE circle = ?1

@@ -15,7 +15,7 @@ const TEAMS = `
   WHERE care_team.name COLLATE NOCASE BETWEEN ? AND ? ORDER BY care_team.name LIMIT ${PAGE}`;
 const RETURNING = `
   SELECT DISTINCT waiting.user AS id, waiting.name FROM circlestore_waiting AS waiting
-  CROSS JOIN circlestore_members AS member ON audience = circle AND member.user = ? AND member.role = 'manager'
+  CROSS JOIN circlestore_members AS member ON audience = circle AND member.user = ? AND member.role IN ('manager', 'admin')
   WHERE reason = 'keys-changed'`;
 const NEEDS_PASS = `SELECT 1 FROM circlestore_waiting WHERE user = ? AND reason = 'pass'`;
 

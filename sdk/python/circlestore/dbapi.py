@@ -28,7 +28,7 @@ threadsafety = 1
 paramstyle = "qmark"
 
 # A sync fails so while some circle waits for help, which need not hold up a migration.
-_WAITS_FOR_A_MEMBER = "BadKey", "BadCheckpoint"
+_WAITS_FOR_A_MEMBER = "BadKey", "BadCheckpoint", "Unconfirmed"
 _PAUSE_AFTER_A_FAILED_SYNC = 0.05
 _FIND_IN_SCHEMA = statements.read("SELECT 1 FROM sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE")
 

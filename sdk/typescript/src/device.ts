@@ -231,7 +231,7 @@ export class Device {
   }
 
   /**
-   * Takes a user with new keys back into every circle that this user manages. Returns the last outbox id.
+   * Confirms a user's new keys in the circles that this user manages, and as an admin in the store. Returns the last outbox id.
    * It needs the safety number that she reads out, or else `unverified`.
    */
   confirmUser(user: string, options: { safetyNumber?: string; unverified?: boolean } = {}): Promise<string> {

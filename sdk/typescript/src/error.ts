@@ -58,6 +58,7 @@ export type RejectionName =
   | "TooManyDevices"
   | "WouldDestroy"
   | "KeysChanged"
+  | "Unconfirmed"
   | "NeedsConsent"
   | "CircleClosed"
   | "NotASource"

@@ -160,6 +160,7 @@ impl Change {
             | Self::Store(
                 StoreChange::Found { .. }
                 | StoreChange::Restart(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Invite {

@@ -103,6 +103,7 @@ impl Rosters {
                 StoreChange::Keeper { .. }
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Restart(_),
             ) => Necessity::Optional,
@@ -212,6 +213,7 @@ impl Rosters {
             | Change::Store(
                 StoreChange::Keeper { .. }
                 | StoreChange::Propose(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
@@ -265,6 +267,7 @@ impl Rosters {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),

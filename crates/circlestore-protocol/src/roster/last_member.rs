@@ -41,6 +41,7 @@ impl CircleRoster {
         };
         asks.any(|(epoch, asker)| asker == user || came_after_a_break(epoch))
             || periods.iter().any(has_yet_to_ask)
+            || self.has_withheld_a_key(store, user)
     }
 
     /// Whether a member was let in during a restart, after the latest epoch had begun.

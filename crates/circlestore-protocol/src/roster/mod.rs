@@ -13,6 +13,7 @@ mod circle;
 mod consent;
 mod cost;
 mod epochs;
+mod holds;
 mod known_circles;
 mod last_member;
 mod packed;
@@ -42,6 +43,7 @@ pub use self::{
     consent::{Consent, Proposal},
     cost::{Cost, Necessity},
     epochs::{EpochRecord, Epochs},
+    holds::Claimant,
     known_circles::{ExpectedCircles, KnownCircles},
     principal::{CodeSignature, Endorsement, Origin, Principal, PrincipalKind},
     restarts::{Restart, Restarts},
@@ -56,7 +58,7 @@ pub use self::{
 use crate::{
     Audience, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry, Epoch, Extended,
     Hash, KeyChange, Part, Position, PublicKeys, Rejection, Role, RosterChange, StoreId, UserId,
-    VerifiedEntry, WriteKind, codec::digest, denial::require,
+    VerifiedEntry, WriteKind, denial::require,
 };
 
 /// The positions at which something held: from one entry, until another.
@@ -114,12 +116,19 @@ struct RosterCore {
     horizon: Position,
     /// It is encoded with the horizon, so that a roster which has none keeps its bytes.
     recoveries: resumes::Recoveries,
+    /// It is encoded with `numbered_since`, for the same reason.
+    holds: holds::Holds,
 }
 
 impl Serialize for RosterCore {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let chains = (&self.chain, &self.epochs, &self.numbers);
-        let marks = (self.numbered_since, self.first_entry, self.snapshot);
+        let holds = Some(&self.holds).filter(|it| !it.is_empty());
+        let marks = (
+            Extended(self.numbered_since, holds),
+            self.first_entry,
+            self.snapshot,
+        );
         (chains, marks, self.extended_horizon()).serialize(serializer)
     }
 }
@@ -128,7 +137,7 @@ impl<'de> Deserialize<'de> for RosterCore {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let ((chain, epochs, numbers), marks, Extended(horizon, recoveries)) =
             Deserialize::deserialize(deserializer)?;
-        let (numbered_since, first_entry, snapshot) = marks;
+        let (Extended(numbered_since, holds), first_entry, snapshot) = marks;
         Ok(Self {
             chain,
             epochs,
@@ -138,6 +147,7 @@ impl<'de> Deserialize<'de> for RosterCore {
             snapshot,
             horizon: Position(horizon),
             recoveries: recoveries.unwrap_or_default(),
+            holds: holds.unwrap_or_default(),
         })
     }
 }
@@ -362,6 +372,10 @@ impl Rosters {
             self.access(entry.author, part.audience, position).is_some(),
             Rejection::AccessLost,
         )?;
+        require(
+            !self.is_on_hold(entry.author, part.audience, position),
+            Rejection::Unconfirmed,
+        )?;
         let circle = part
             .audience
             .circle()
@@ -445,19 +459,6 @@ impl Rosters {
         circle.is_some_and(|circle| circle.is_closed(position))
     }
 
-    /// For a user who has used a replacement code: 24 digits that stand for her new keys. They are
-    /// the same on every device, so she can read them out to a manager.
-    pub fn safety_number(&self, user: UserId) -> Option<String> {
-        let keys = self.store.replacement_keys(user)?;
-        let hash = digest("safety number", &(self.id, user, keys));
-        let (words, _) = hash.0.as_chunks();
-        let groups: Vec<_> = words[..6]
-            .iter()
-            .map(|word| format!("{:04}", u32::from_be_bytes(*word) % 10_000))
-            .collect();
-        Some(groups.join("-"))
-    }
-
     /// Whether `author` may make a change at `position`, which is after all of that roster's
     /// changes.
     pub fn decide(
@@ -471,6 +472,7 @@ impl Rosters {
         } = roster;
         let author = roster.actor(author);
         require(change.names_each_once(), Denial::Invalid)?;
+        self.check_is_confirmed(author, *audience, change, position)?;
         match (audience.circle(), change) {
             (_, Change::Key(change)) => self.decide_keys(author, *audience, change, position),
             (_, Change::Snapshot(snapshot)) => {
@@ -650,6 +652,7 @@ impl Rosters {
             rows.extend(self.rows_changed(roster.audience, before));
         }
         rows.extend(self.take_touched_rows(roster.audience));
+        rows.extend(self.row_of_holds_changed_at(roster.audience, position));
         self.store.users.repack_if_due();
         self.store.principals.repack_if_due();
         if is_snapshot {
@@ -714,6 +717,7 @@ impl Rosters {
             Audience::Circle(id) => {
                 let circle = Arc::make_mut(self.circles.entry(id).or_default());
                 circle.confirm_heir(&self.store, author, position);
+                circle.settle_holds(&self.store, position);
                 if let Change::Circle(change) = change {
                     for user in circle.enact(&self.store, author, change, position) {
                         self.circles_of.entry(user).or_default().insert(id);

@@ -113,6 +113,7 @@ impl Rosters {
             .iter()
             .copied()
             .filter(|it| !will_be_barred(*it))
+            .filter(|it| !roster.is_on_hold(&self.store, *it, position))
             .collect()
     }
 

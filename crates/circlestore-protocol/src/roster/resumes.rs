@@ -71,6 +71,8 @@ impl Change {
                 // Using a replacement code ends the user's other devices. Only the roster says which
                 // kind of code a join has used.
                 StoreChange::Revoke { .. } | StoreChange::Join { .. } => true,
+                // What it revokes is on hold without it.
+                StoreChange::Confirm(_) => false,
                 StoreChange::Keeper { trusted, .. } => !trusted,
                 StoreChange::Grant { granted, .. } => !granted,
                 StoreChange::Found { .. }
@@ -161,8 +163,9 @@ impl Rosters {
         position: Position,
     ) -> bool {
         self.store.acting_user(device, position).is_ok_and(|user| {
-            self.store.is_admin_at(user, position)
+            self.store.is_admin_at(user, position) && !self.store.is_on_hold(user, position)
                 || self.role(user, audience, position) == Some(Role::Manager)
+                    && !self.is_on_hold(device, audience, position)
         })
     }
 
@@ -231,7 +234,10 @@ impl Rosters {
                     audience == Audience::Store || has_store_resumed,
                     Denial::Invalid,
                 )?;
-                let reads = |device| self.access(device, audience, position).is_some();
+                let reads = |device| {
+                    self.access(device, audience, position).is_some()
+                        && !self.is_on_hold(device, audience, position)
+                };
                 let is_members_turn = reads(author)
                     && self.awaits_resume_at(audience, position)
                     && resume.source.is_none_or(|source| source == author);

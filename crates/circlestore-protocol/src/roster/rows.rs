@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Consent, EpochRecord, LatestChange, RosterCore, Rosters, packed::Packer};
 use crate::{
-    Audience, Change, CircleChange, CircleId, DeviceId, Epoch, KeyChange, RosterChange,
+    Audience, Change, CircleChange, CircleId, DeviceId, Epoch, KeyChange, Position, RosterChange,
     StoreChange, StoreId, UserId,
     codec::{Undecodable, decode, encode},
 };
@@ -58,6 +58,7 @@ enum Key {
     Consent,
     OwedChanges(CircleId),
     Migrations,
+    Holds(Audience),
 }
 
 impl Key {
@@ -95,6 +96,9 @@ impl Rosters {
                 ))
             }),
             Key::Migrations => (!store.migrations.is_empty()).then(|| encode(&store.migrations)),
+            Key::Holds(audience) => Some(&self.record(audience)?.holds)
+                .filter(|it| !it.is_empty())
+                .map(encode),
             Key::OwedChanges(circle) => self.owed_changes.get(&circle).map(encode),
             Key::User(user) => store.user(user).map(encode),
             Key::Principal(principal) => store.principal(principal).map(encode),
@@ -155,10 +159,14 @@ impl Rosters {
             keys.push(Key::Migrations);
         }
         if let Some(RosterCore {
-            epochs, numbers, ..
+            epochs,
+            numbers,
+            holds,
+            ..
         }) = self.record(audience)
         {
             keys.push(Key::of_audience(audience));
+            keys.extend((!holds.is_empty()).then_some(Key::Holds(audience)));
             keys.extend(epochs.iter().map(|it| Key::of_epoch(audience, it.epoch)));
             keys.extend(
                 (epochs.asks.iter()).map(|(epoch, device)| Key::Ask(audience, *epoch, *device)),
@@ -239,6 +247,7 @@ impl Rosters {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Restart(_),
             )
@@ -254,6 +263,15 @@ impl Rosters {
             | Change::Snapshot(_) => {}
         }
         keys.into_iter().map(RowKey).collect()
+    }
+
+    /// The row of an audience's holds, if the change just made at `position` has altered it.
+    pub(super) fn row_of_holds_changed_at(
+        &self,
+        audience: Audience,
+        position: Position,
+    ) -> Option<RowKey> {
+        (self.record(audience)?.holds.changed_at(position)).then_some(RowKey(Key::Holds(audience)))
     }
 
     /// The rows of the users, devices and members that the change just made has altered.
@@ -343,6 +361,7 @@ impl RosterLoader {
             Key::Admin(user) => in_place(store.admins.insert(user))?,
             Key::Consent => store.consent = decode(value)?,
             Key::Migrations => store.migrations = decode(value)?,
+            Key::Holds(audience) => self.record(audience)?.holds = decode(value)?,
             Key::Member(id, user) => {
                 let circle = Arc::make_mut(circles.get_mut(&id).ok_or(Undecodable::Misplaced)?);
                 *circle.members.get_or_default(user) = decode(value)?;

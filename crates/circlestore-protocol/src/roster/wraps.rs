@@ -28,6 +28,7 @@ impl Rosters {
                 .store
                 .principals()
                 .filter(|(_, principal)| principal.span.holds(position))
+                .filter(|(_, it)| it.is_for_another() || !self.store.is_on_hold(it.user, position))
                 .map(|(id, _)| id)
                 .collect(),
             Audience::Circle(circle) => {
@@ -39,7 +40,9 @@ impl Rosters {
                         || (self.store.is_invited(*user, position)
                             && !roster.is_barred(*user, position))
                 };
-                self.key_holders(circle, roster.listed(position).filter(is_owed), position)
+                let owed = roster.listed(position).filter(is_owed);
+                let confirmed = owed.filter(|it| !roster.is_on_hold(&self.store, *it, position));
+                self.key_holders(circle, confirmed, position)
             }
         }
     }
@@ -164,6 +167,15 @@ impl Rosters {
             }
             Change::Store(StoreChange::Copy { original, keys, .. }) => {
                 self.all_keys(circles_of(*original), *keys)
+            }
+            Change::Store(StoreChange::Confirm(device)) => {
+                let mut ids = self.store.siblings(*device);
+                ids.retain(|it| {
+                    self.store.first_id(*it) == *device
+                        && self.access(*it, audience, Self::NOW).is_some()
+                });
+                ids.sort_unstable();
+                one_key(self.newest(audience), &ids)
             }
             Change::Circle(CircleChange::Create { .. }) => {
                 let users = user_of(author).map(|user| self.store.first_members(user, Self::NOW));
@@ -367,6 +379,9 @@ impl Rosters {
         };
         let mut live = Vec::new();
         for user in users {
+            if self.store.is_on_hold(user, position) {
+                continue;
+            }
             if self.store.has_user(user, position) {
                 let principals = self
                     .store

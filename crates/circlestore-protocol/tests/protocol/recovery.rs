@@ -178,6 +178,62 @@ fn a_paper_key_outlasts_every_device_and_keeps_its_users_circles_and_rights() {
 }
 
 #[test]
+fn a_hold_outlasts_snapshots_and_no_entry_of_a_device_on_hold_stands() {
+    let (mut log, [bob, cy, _], circle) = Log::with_circle();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+        .unwrap();
+    let paper = paper_key(&mut log, cy);
+    log.change(ADA, log.revoke_device(cy)).unwrap();
+    let new = log.join(paper).unwrap();
+    let audiences = [(ADA, STORE), (bob, circle.into())];
+    for (signer, audience) in audiences {
+        log.change(signer, open(audience)).unwrap();
+        log.snapshot(signer, audience).unwrap();
+    }
+    let (user, device) = (log.user(cy), log.id(new));
+    let in_circle = Intent::Confirm {
+        circle,
+        user,
+        keys_changed: log.rosters.enrolment(device),
+        decided_at: log.head(),
+    };
+    let confirmations = [Intent::ConfirmDevice { user, device }, in_circle];
+    for ((signer, audience), confirmation) in audiences.into_iter().zip(confirmations) {
+        let is_on_hold =
+            |log: &Log| (log.newcomer(bob).unwrap()).is_on_hold(device, audience, Rosters::NOW);
+        assert!(is_on_hold(&log) && !log.holds(new, audience, 1));
+        let ask = Intent::AskKey {
+            audience,
+            epoch: Epoch(1),
+        };
+        for intent in [open(audience), ask] {
+            assert_eq!(log.change(new, intent), rejected(Unconfirmed));
+        }
+        assert!(log.change(new, confirmation.clone()).is_err());
+        log.change(signer, confirmation).unwrap();
+        assert!(log.holds(new, audience, 1));
+        log.snapshot(signer, audience).unwrap();
+        assert!(!is_on_hold(&log));
+    }
+}
+
+#[test]
+fn a_replacement_code_for_a_user_on_hold_gets_the_stores_keys_and_ends_her_hold() {
+    let (mut log, [_, cy, _], _) = Log::with_circle();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+        .unwrap();
+    paper_key(&mut log, cy);
+    log.change(ADA, log.revoke_device(cy)).unwrap();
+    log.change(ADA, open(STORE)).unwrap();
+    let code = log.replacement(ADA, cy).unwrap();
+    let recipients = log.rosters.recipients(STORE, Rosters::NOW);
+    assert!(recipients.contains(&log.id(code)));
+    assert_eq!(recipients.len(), log.rosters.store().opening_size());
+    let new = log.join(code).unwrap();
+    log.change(new, open(STORE)).unwrap();
+}
+
+#[test]
 fn revoking_a_user_ends_her_paper_key_and_the_replacement_codes_for_her() {
     let (mut log, [_, cy, _], _) = Log::with_circle();
     let codes = [paper_key(&mut log, cy), log.replacement(ADA, cy).unwrap()];

@@ -42,6 +42,7 @@ impl Removals {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),

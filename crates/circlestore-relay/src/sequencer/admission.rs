@@ -394,7 +394,7 @@ impl Admission {
             && self.is_member(entry.author)
         {
             require(
-                wraps.len() == self.rosters().store().recipient_count(),
+                wraps.len() == self.rosters().store().opening_size(),
                 Denial::Stale,
             )?;
         }

@@ -8,6 +8,7 @@ mod copies;
 mod false_snapshots;
 pub mod faults;
 pub mod forgeries;
+pub mod holds;
 mod key_updates;
 pub mod liar;
 mod local_rules;

@@ -42,7 +42,11 @@ pub fn change_admins(world: &mut World) -> Checked {
     }
     let members = &world.checker.members;
     let admin = !members.admins.contains(&user) || world.rng.u8(..8) == 0;
-    let may = may && members.custodian != Some(user) && (admin || members.admins.len() > 1);
+    let confirmed = members
+        .admins
+        .iter()
+        .filter(|it| !members.holds.has(circlestore::Audience::Store, **it));
+    let may = may && members.custodian != Some(user) && (admin || confirmed.count() > 1);
     world.appointees.insert(user);
     queue(
         world,
@@ -143,13 +147,17 @@ fn wait_a_little(world: &mut World) -> Checked {
 
 /// A device takes back someone whom it lists as waiting, whatever has happened to her since.
 pub fn confirm(world: &mut World) -> Checked {
-    if world.checker.members.keys_changed.is_empty() {
+    if world.checker.members.keys_changed.is_empty() && world.checker.members.holds.all().is_empty()
+    {
         return Ok(());
     }
     let is_awaited = |members: &Members, device| {
         let mut absent = members.absent.keys();
         absent.any(|&(circle, user)| {
             members.awaits_confirming(circle, user) && members.may_admit(device, circle)
+        }) || members.holds.all().into_iter().any(|(audience, user)| {
+            (members.owner(device))
+                .is_some_and(|it| members.holds.may_end(members, it, audience, user))
         })
     };
     let Some((phone, _)) = actor(world, is_awaited) else {
@@ -161,22 +169,31 @@ pub fn confirm(world: &mut World) -> Checked {
     let Some([user, number]) = world.rng.choice(waiting) else {
         return Ok(());
     };
-    let user = user.parse().unwrap_or_default();
-    match world.use_app(phone, |device| device.confirm_user(user, Some(&number)))? {
+    confirm_from(world, phone, user.parse().unwrap_or_default(), &number)
+}
+
+pub fn confirm_from(world: &mut World, phone: usize, user: UserId, number: &str) -> Checked {
+    match world.use_app(phone, |device| device.confirm_user(user, Some(number)))? {
         Some(Ok(confirmations)) => {
             for it in confirmations {
-                world
-                    .diary
-                    .note(|| format!("d{phone} queues {}: confirm {user} in {}", it.id, it.circle));
+                world.diary.note(|| {
+                    format!(
+                        "d{phone} queues {}: confirm {user} in {}",
+                        it.id, it.audience
+                    )
+                });
                 let (device, members) = (world.phones[phone].device(), &world.checker.members);
-                let is_entitled = members.manages(device.id(), it.circle)
-                    && members.awaits_confirming(it.circle, user);
+                let is_entitled = it.audience.circle().is_some_and(|circle| {
+                    members.manages(device.id(), circle) && members.awaits_confirming(circle, user)
+                });
                 world
                     .checker
                     .app_made(phone, device, it.id, Made::Change { is_entitled })?;
             }
         }
         Some(Err(Error::NothingToConfirm(_))) | None => {}
+        Some(Err(error))
+            if error.name() == "Unconfirmed" && world.checker.members.holds.has_had(user) => {}
         Some(Err(error)) => return Err(error.into()),
     }
     world.go_on(phone, Ok(()))

@@ -32,6 +32,7 @@ pub enum Goal {
     CreatorsLimited(bool),
     ConsentAbove(Option<u64>),
     Retracted(u64),
+    ConfirmedInStore(UserId),
     Confirmed {
         circle: CircleId,
         user: UserId,
@@ -80,6 +81,9 @@ impl Goal {
                 None => Self::ConsentAbove(content["consent_above"].as_u64()),
             },
             "retract" => Self::Retracted(content["proposal"].as_u64()?),
+            "confirm" if content.get("device").is_some() => {
+                Self::ConfirmedInStore(id(&content["user"])?)
+            }
             "confirm" => Self::Confirmed {
                 circle: id(&content["circle"])?,
                 user: id(&content["user"])?,
@@ -154,6 +158,9 @@ impl Goal {
                 .circles
                 .get(circle)
                 .is_some_and(|all| all.iter().any(|(member, _)| member == user)),
+            Self::ConfirmedInStore(user) => {
+                members.has_user(*user) && !members.holds.has(circlestore::Audience::Store, *user)
+            }
             Self::Closed { circle, closed } => members.closed.contains(circle) == *closed,
         }
     }
@@ -178,6 +185,7 @@ impl Goal {
             | Self::CreatorsLimited(_)
             | Self::ConsentAbove(_)
             | Self::Retracted(_)
+            | Self::ConfirmedInStore(_)
             | Self::Closed { .. } => &[],
         }
     }

@@ -20,6 +20,8 @@ struct CircleKeys {
     asks: BTreeSet<(Epoch, DeviceId)>,
     /// The epochs that do not lead back to an earlier one, and where each began.
     breaks: BTreeMap<Epoch, u64>,
+    /// Where the newest epoch began.
+    opened: u64,
     /// Where each member last entered.
     entered: BTreeMap<UserId, u64>,
     /// Who has entered with a pass that lacks the newest key, while nobody has asked for that one.
@@ -52,10 +54,12 @@ impl KeyHolders {
                 Change::Key(KeyChange::Open(opening)) => {
                     keys.asks.retain(|(asked, _)| !opening.void.contains(asked));
                     keys.yet_to_ask.clear();
+                    keys.opened = position;
                     if opening.back.is_empty() {
                         keys.breaks.insert(opening.epoch, position);
                     }
                 }
+                Change::Circle(CircleChange::Create { .. }) => keys.opened = position,
                 Change::Circle(CircleChange::Enter { .. }) if lacks_a_wrap => {
                     keys.yet_to_ask.extend(members.devices.get(&author));
                 }
@@ -64,7 +68,11 @@ impl KeyHolders {
         }
         for (circle, listed) in &members.circles {
             let keys = self.0.entry(*circle).or_default();
-            keys.note_state(position, listed.iter().map(|it| it.0).collect(), members);
+            keys.note_state(
+                (*circle, position),
+                listed.iter().map(|it| it.0).collect(),
+                members,
+            );
         }
     }
 
@@ -80,7 +88,12 @@ impl KeyHolders {
 }
 
 impl CircleKeys {
-    fn note_state(&mut self, position: u64, listed: BTreeSet<UserId>, members: &Members) {
+    fn note_state(
+        &mut self,
+        (circle, position): (CircleId, u64),
+        listed: BTreeSet<UserId>,
+        members: &Members,
+    ) {
         self.entered.retain(|user, _| listed.contains(user));
         self.yet_to_ask.retain(|user| listed.contains(user));
         for user in &listed {
@@ -92,6 +105,7 @@ impl CircleKeys {
                 breaks.any(|(epoch, began)| epoch > asked && *began < self.entered[user])
             };
             self.yet_to_ask.contains(user)
+                || (members.holds.since(circle.into(), *user)).is_some_and(|it| it < self.opened)
                 || self.asks.iter().any(|(epoch, device)| {
                     let asker = members.devices.get(device);
                     asker.is_some_and(|asker| asker == user || came_after_a_break(epoch))

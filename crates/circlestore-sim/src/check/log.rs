@@ -310,18 +310,21 @@ impl Checker {
             .map(|filed| &filed.wrap);
         self.wrapped
             .extend(wraps.map(|wrap| (wrap.recipient, wrap.audience, wrap.epoch)));
+        self.check_withheld_keys(position, roster)?;
         let newest: BTreeMap<_, _> = self.keys.keys().copied().collect();
         for &(device, audience) in self
             .members
             .periods
             .keys()
             .filter(|(device, it)| self.members.reads(*device, *it))
+            .filter(|(device, it)| !self.members.is_on_hold(*device, *it))
         {
             let is_given = self
                 .wrapped
                 .contains(&(device, audience, newest[&audience]));
             ensure!(
-                is_given,
+                is_given
+                    || (self.members.holds).has_lapsed(audience, self.members.devices[&device]),
                 Saved,
                 "at {position}, {device} is in {audience} and has not been given its key"
             );
@@ -428,6 +431,11 @@ impl Checker {
                 is_member,
                 Outcome,
                 "the write at {position} is by an outsider of {audience}"
+            );
+            ensure!(
+                !self.members.is_on_hold(entry.author, audience),
+                Outcome,
+                "the write at {position} is by a device that {audience} has not confirmed"
             );
             let may_write = !self.members.is_read_only(entry.author, audience)
                 || matches!(

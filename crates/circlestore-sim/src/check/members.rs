@@ -11,7 +11,7 @@ use circlestore_protocol::{
     Role, RosterChange, Setting, StoreChange, UserId,
 };
 
-use super::consent::ModelConsent;
+use super::{consent::ModelConsent, holds::ModelHolds};
 use crate::violation::{Checked, ensure, violation};
 
 /// The end of a membership period that has none yet.
@@ -41,6 +41,7 @@ pub struct Members {
     pub limits_creators: bool,
     has_ever_limited_creators: bool,
     pub consent: ModelConsent,
+    pub holds: ModelHolds,
     /// Where each user last used a replacement code.
     pub keys_changed: BTreeMap<UserId, u64>,
     /// Whom a circle has let in and not removed, but who is no member, and whether she would manage
@@ -93,7 +94,8 @@ impl Members {
         roster: &RosterChange,
     ) -> Checked<Vec<DeviceId>> {
         ensure!(
-            self.allows(author, roster),
+            self.allows(author, roster)
+                && !(self.owner(author)).is_some_and(|it| self.holds.forbids(self, it, roster)),
             Outcome,
             "the change at {position} is beyond its author's rights"
         );
@@ -101,6 +103,7 @@ impl Members {
             self.heirs.remove(&circle);
         }
         let heirs = self.heirs.clone();
+        let (had_devices, actor) = (self.devices.values().copied().collect(), self.owner(author));
         match (roster.audience, &roster.change) {
             (Audience::Store, Change::Store(change)) => {
                 self.demote_heirs();
@@ -160,6 +163,9 @@ impl Members {
                 self.note_demotion(&[heir], circle.into(), position);
             }
         }
+        let mut holds = std::mem::take(&mut self.holds);
+        holds.follow(self, &had_devices, (position, actor), roster);
+        self.holds = holds;
         self.update_admin_periods(position);
         let (devices, admins) = (&self.devices, &self.admins);
         self.consent
@@ -302,6 +308,10 @@ impl Members {
             }
             StoreChange::Grant { user, .. } => is_admin && Some(*user) != self.custodian,
             StoreChange::Keeper { .. } | StoreChange::Set(_) | StoreChange::Propose(_) => is_admin,
+            StoreChange::Confirm(device) => (self.with_first_id(*device)).any(|it| {
+                self.holds
+                    .may_end(self, author, Audience::Store, self.devices[&it])
+            }),
             // What it says is checked against the oracle's schema.
             StoreChange::Anchor(_) => true,
             StoreChange::Retract(position) => self
@@ -327,6 +337,7 @@ impl Members {
             }
             CircleChange::Confirm { user, .. } => {
                 self.may_admit(author, circle) && self.awaits_confirming(circle, *user)
+                    || (self.holds).may_end(self, self.devices[&author], circle.into(), *user)
             }
             CircleChange::Rename { .. } | CircleChange::Close { .. } => {
                 self.manages(author, circle)
@@ -444,6 +455,15 @@ impl Members {
                 self.consent
                     .propose(position, author, self.devices[&author], motion)
             }
+            StoreChange::Confirm(device) => {
+                let kept = Vec::from_iter(self.with_first_id(*device));
+                let hers = self
+                    .lasting()
+                    .filter(|(_, user)| *user == self.devices[&kept[0]]);
+                let rivals = Vec::from_iter(hers.map(|(id, _)| id).filter(|id| !kept.contains(id)));
+                self.revoke(&[], &rivals);
+                self.last_departure = position;
+            }
             StoreChange::Anchor(_) => {}
             StoreChange::Retract(proposal) => self
                 .consent
@@ -557,6 +577,7 @@ impl Members {
                     .retain(|(of, user), _| *of != circle || !users.contains(user));
                 self.barred.retain(|place| self.absent.contains_key(place));
             }
+            CircleChange::Confirm { user, .. } if self.is_member(circle, *user) => {}
             CircleChange::Confirm { user, .. } => {
                 let manages = self.absent.remove(&(circle, *user));
                 self.circles
@@ -840,9 +861,11 @@ impl Members {
 
     /// Whether honest members of an audience may lack a key.
     pub fn may_await_key(&self, audience: Audience) -> bool {
-        audience
-            .circle()
-            .is_some_and(|circle| self.awaited_keys.contains(&circle))
+        audience.circle().is_some_and(|circle| {
+            let mut members = self.circles.get(&circle).into_iter().flatten();
+            self.awaited_keys.contains(&circle)
+                || members.any(|(user, _)| self.holds.has_lapsed(audience, *user))
+        })
     }
 
     pub fn awaits_confirming(&self, circle: CircleId, user: UserId) -> bool {
@@ -887,6 +910,23 @@ impl Members {
 
     pub fn has_user(&self, user: UserId) -> bool {
         self.lasting().any(|(_, owner)| owner == user)
+    }
+
+    /// The live devices that are this one, or copies of it.
+    pub fn with_first_id(&self, first: DeviceId) -> impl Iterator<Item = DeviceId> {
+        self.devices.keys().copied().filter(move |id| {
+            std::iter::successors(Some(id), |it| self.originals.get(it)).last() == Some(&first)
+        })
+    }
+
+    /// Whether the user of a device or a code is on hold in an audience.
+    pub fn is_on_hold(&self, id: DeviceId, audience: Audience) -> bool {
+        self.codes
+            .get(&id)
+            .is_none_or(|it| it.kind != CodeKind::Replacement)
+            && self
+                .owner(id)
+                .is_some_and(|user| self.holds.has(audience, user))
     }
 
     pub fn owner(&self, id: DeviceId) -> Option<UserId> {

@@ -10,6 +10,7 @@ mod consent;
 mod directory;
 mod expected;
 mod goals;
+mod holds;
 mod key_holders;
 mod lanes;
 mod last_copies;

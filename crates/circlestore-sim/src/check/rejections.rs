@@ -33,7 +33,8 @@ impl Request<'_> {
     }
 
     fn devices(&self) -> Vec<DeviceId> {
-        ids(&self.content["devices"]).unwrap_or_default()
+        let one = id(&self.content["device"]).filter(|_| self.kind == "confirm");
+        ids(&self.content["devices"]).unwrap_or(Vec::from_iter(one))
     }
 
     fn lacks_access(&self, state: &Members, stays_admin: bool) -> bool {
@@ -80,6 +81,13 @@ impl Request<'_> {
                     || names_custodian
                     || self.content["role"] == "read-only" && users.contains(&author)
             }
+            "confirm"
+                if users
+                    .iter()
+                    .any(|it| state.holds.has_had(*it) && state.is_member(circle, *it)) =>
+            {
+                !state.holds.confirmers(state, circle).contains(&author)
+            }
             "confirm" => !may_admit,
             _ => !state.user_manages(author, circle),
         }
@@ -94,14 +102,18 @@ impl Request<'_> {
 
     fn takes_the_last_admin(&self, state: &Members) -> bool {
         let (users, devices) = (self.users(), self.devices());
+        let mut admins = state
+            .admins
+            .iter()
+            .filter(|it| !state.holds.has(Audience::Store, **it));
         match self.kind {
             "grant" => {
                 self.content["right"] == "admin"
                     && self.content["granted"] == false
-                    && state.admins.iter().eq(&users)
+                    && admins.eq(&users)
             }
             // A device takes those that it has linked with it.
-            "revoke" => state.admins.iter().all(|admin| {
+            "revoke" => admins.all(|admin| {
                 users.contains(admin) || devices.iter().any(|it| state.owner(*it) == Some(*admin))
             }),
             _ => false,

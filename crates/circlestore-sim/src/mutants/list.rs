@@ -315,6 +315,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-former-admin-is-an-admin", breaks: Outcome, edits: &[
         edit(STORE, "require(self.is_admin(user), Rejection::NotPermitted)", "require(self.was_ever_admin(user), Rejection::NotPermitted)"),
     ]},
+    Mutant { name: "a-paper-key-needs-no-confirmation", breaks: Secrecy, edits: &[
+        edit("circlestore-protocol/src/roster/holds.rs", "if !self.rules().paper_keys_need_confirming {", "if self.rules().paper_keys_need_confirming {"),
+    ]},
     Mutant { name: "a-paper-key-ends-with-its-maker", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/store/revocation.rs", "|| !code.is_lasting() &&", "||"),
     ]},

@@ -242,6 +242,8 @@ impl Device {
         let mut locked = self.lock_for_commit()?;
         let (id, result) = locked.finish_request(|database| {
             self.leave_former_id(database)?;
+            (database.directory())
+                .require_confirmed(database.progress().user, crate::Audience::Store)?;
             let id = self.next_id(database);
             let before = database.outbox().items().len();
             let result = work(database, id)?;

@@ -2,6 +2,7 @@
 //! queries.
 
 mod administration;
+pub(crate) mod confirming;
 pub(crate) mod destruction;
 pub(crate) mod device;
 pub(crate) mod enrolment;

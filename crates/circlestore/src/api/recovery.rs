@@ -2,25 +2,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use circlestore_protocol::{CircleId, Intent, Position, Rejection, Rosters, UserId, WriteId};
+use circlestore_protocol::{CircleId, Intent, Rejection, Rosters, UserId};
 
 use super::{
     destruction,
     membership::{self, check_name},
 };
-use crate::{
-    Allow, Device, DraftCode, Error, Invitation, Result,
-    storage::{CodeHolder, Sql, parsed},
-};
-
-/// A manager's word that a user's new keys are her own, queued for one circle.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Confirmation {
-    /// The circle that takes her back.
-    pub circle: CircleId,
-    /// The outbox item.
-    pub id: WriteId,
-}
+use crate::{Allow, Device, DraftCode, Error, Invitation, Result, storage::CodeHolder};
 
 impl Device {
     /// Makes a code for a user who has lost every device. Only an admin may.
@@ -71,63 +59,9 @@ impl Device {
         self.make_code(valid_for, CodeHolder::SafeReplacement(user))
     }
 
-    /// Takes a user whose keys have changed back into every circle that this user manages and that
-    /// is waiting for her, in the role that she had. There is one outbox item for each circle.
-    ///
-    /// Ask her first, in person or by a call. Pass the safety number that she reads out: the
-    /// call fails unless it is that of the keys that this device has for her. A confirmation is for
-    /// those keys only, and is rejected if they change again before it is saved.
-    pub fn confirm_user(
-        &self,
-        user: UserId,
-        safety_number: Option<&str>,
-    ) -> Result<Vec<Confirmation>> {
-        self.confirm(user, Some(safety_number.ok_or(Error::NoSafetyNumber)?))
-    }
-
-    /// As [`Self::confirm_user`], with no safety number. If an admin has used the user's replacement
-    /// code herself, this lets her read those circles.
-    pub fn confirm_user_unverified(&self, user: UserId) -> Result<Vec<Confirmation>> {
-        self.confirm(user, None)
-    }
-
-    fn confirm(&self, user: UserId, safety_number: Option<&str>) -> Result<Vec<Confirmation>> {
-        let sql = "SELECT waiting.circle, keys_changed, safety_number
-                   FROM circlestore_waiting AS waiting
-                   JOIN circlestore_users ON id = waiting.user
-                   JOIN circlestore__members AS own ON own.circle = waiting.circle AND own.user = ?2
-                   WHERE waiting.user = ?1 AND waiting.reason = 'keys-changed' AND own.waiting IS NULL
-                     AND (own.role = 'manager' OR own.role = 'custodian' AND NOT EXISTS
-                           (SELECT 1 FROM circlestore_members WHERE audience = own.circle AND user != ?2))
-                   ORDER BY waiting.circle";
-        let digits = |text: &str| text.replace(|it: char| !it.is_ascii_digit(), "");
-        self.enqueue(|database, _| {
-            let users = [user.to_string(), database.user()?.to_string()];
-            let circles: Vec<(CircleId, i64, String)> = database.select(sql, users, |row| {
-                Ok((parsed(row, 0)?, row.get(1)?, row.get(2)?))
-            })?;
-            let (_, _, known) = circles.last().ok_or(Error::NothingToConfirm(user))?;
-            if safety_number.is_some_and(|told| digits(told) != digits(known)) {
-                return Err(Error::WrongSafetyNumber);
-            }
-            let mut confirmations = Vec::new();
-            for &(circle, keys_changed, _) in &circles {
-                let id = self.next_id(database);
-                let intent = Intent::Confirm {
-                    circle,
-                    user,
-                    keys_changed: Position(keys_changed.cast_unsigned()),
-                    decided_at: database.directory().members_seen_at(circle)?,
-                };
-                membership::push_change(database, id, intent)?;
-                confirmations.push(Confirmation { circle, id });
-            }
-            Ok(confirmations)
-        })
-    }
-
     /// Makes a code to print and keep. It enrols one device of this user, in all her circles, at
-    /// any later time, even if all her other devices have been revoked.
+    /// any later time. If all her other devices have been revoked by then, that device gets no new rows and
+    /// changes nothing until it is [confirmed](Self::confirm_user). A store's only admin needs no confirmation.
     ///
     /// Whoever finds it can act as her. [`Self::revoke`] ends it, by its id in `circlestore_codes`.
     ///

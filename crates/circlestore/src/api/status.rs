@@ -18,7 +18,8 @@ pub struct AudienceStatus {
     pub epoch: Option<Epoch>,
     /// Of its confirmed rows and conflicts: the same on every reader at the same position.
     pub digest: Hash,
-    /// `BadKey`, if it is waiting for a key.
+    /// `BadKey`, if it is waiting for a key. For the store, `Unconfirmed` if its rows are old because this device has
+    /// yet to be [confirmed](Device::confirm_user).
     pub error: Option<String>,
 }
 
@@ -59,7 +60,9 @@ impl Device {
             let store = (
                 Audience::Store,
                 state,
-                progress.missing.map(|_| "BadKey".to_owned()),
+                (database.withheld()?.map(|_| "Unconfirmed"))
+                    .or(progress.missing.map(|_| "BadKey"))
+                    .map(str::to_owned),
             );
             let store = (!progress.revoked).then_some(store);
             for (audience, state, error) in store
@@ -127,11 +130,12 @@ impl Device {
     }
 
     /// Whether a new device can be used although its first sync has failed with the error of this
-    /// name. It can if the store has loaded, and only a circle is waiting for a key.
+    /// name. It can if the store has loaded, and only a circle is waiting for a key, or if the device has yet to be confirmed.
     pub fn has_joined_despite(&self, failure: &str) -> Result<bool> {
-        Ok(failure == "BadKey"
-            && (self.status()?.audiences.get(&Audience::Store))
-                .is_some_and(|it| it.error.is_none()))
+        Ok(failure == "Unconfirmed"
+            || failure == "BadKey"
+                && (self.status()?.audiences.get(&Audience::Store))
+                    .is_some_and(|it| it.error.is_none()))
     }
 }
 

@@ -254,7 +254,14 @@ pub(super) fn check_circles(
     if database.progress().revoked {
         return Err(Error::NotAMember(Audience::Store));
     }
+    let user = database.progress().user;
+    database
+        .directory()
+        .require_confirmed(user, Audience::Store)?;
     for circle in circles {
+        database
+            .directory()
+            .require_confirmed(user, circle.into())?;
         let standing = database.directory().standing_in(database.user()?, circle)?;
         let standing = standing.ok_or(Error::NotAMember(circle.into()))?;
         match standing.state {

@@ -24,11 +24,12 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The names that a report can carry.
-const FAILURES: [&str; 14] = [
+const FAILURES: [&str; 15] = [
     "RelayUnreachable",
     "RelayTampered",
     "RelayRolledBack",
     "BadKey",
+    "Unconfirmed",
     "BadCheckpoint",
     "OverBudget",
     "UpdateNeeded",

@@ -13,7 +13,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::Create { .. } => "create",
         Intent::Add { .. } => "add",
         Intent::Remove { .. } => "remove",
-        Intent::Confirm { .. } => "confirm",
+        Intent::Confirm { .. } | Intent::ConfirmDevice { .. } => "confirm",
         Intent::ConfirmMembers { .. } => "confirm-members",
         Intent::Rename { .. } => "rename",
         Intent::Close { .. } => "close",
@@ -67,6 +67,9 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::Set(Setting::Consent(threshold)) => json!({ "consent_above": threshold }),
         Intent::Set(Setting::Format(format)) => json!({ "format": format.0 }),
         Intent::Retract(proposal) => json!({ "proposal": proposal.0 }),
+        Intent::ConfirmDevice { user, device } => {
+            json!({ "user": user.to_string(), "device": device.to_string() })
+        }
         Intent::Confirm { circle, user, .. } => {
             json!({ "circle": circle.to_string(), "user": user.to_string() })
         }

@@ -1,8 +1,8 @@
 //! The system tables that show the rosters to the app. No decision about an entry reads them.
 
 use circlestore_protocol::{
-    Audience, CircleId, DeviceId, Invitee, Keyring, Position, PrincipalKind, Right, Role, Rosters,
-    SealPurpose, UserId,
+    Audience, CircleId, DeviceId, Invitee, Keyring, Position, PrincipalKind, Rejection, Right,
+    Role, Rosters, SealPurpose, UserId,
 };
 use circlestore_rows::RosterView;
 use rusqlite::Connection;
@@ -129,6 +129,10 @@ impl<'a> Directory<'a> {
             "DELETE FROM circlestore__members WHERE circle = ?",
             [circle.to_string()],
         )?;
+        self.0.run(
+            "DELETE FROM circlestore__holds WHERE audience = ?",
+            [circle.to_string()],
+        )?;
         if let Some(chain) = rosters.chain(circle.into()) {
             let row = (circle.to_string(), chain.last().0.cast_signed());
             // A roster that starts again from a snapshot is behind for a moment, and what was seen stays so.
@@ -157,8 +161,31 @@ impl<'a> Directory<'a> {
             let row = (circle.to_string(), user.to_string(), role.name(), waiting);
             self.0
                 .run("INSERT INTO circlestore__members VALUES (?, ?, ?, ?)", row)?;
+            // A circle's turn comes after an admin's confirmation.
+            if roster.is_on_hold(rosters.store(), user, Rosters::NOW)
+                && !rosters.store().is_on_hold(user, Rosters::NOW)
+            {
+                self.show_hold(circle.into(), user, role)?;
+            }
         }
         Ok(())
+    }
+
+    fn show_hold(&self, audience: Audience, user: UserId, role: Role) -> Result<()> {
+        let row = (audience.to_string(), user.to_string(), role.name());
+        self.0
+            .run("INSERT INTO circlestore__holds VALUES (?, ?, ?)", row)
+            .map(drop)
+    }
+
+    /// Fails if an audience has yet to confirm this device's user, who is `None` until it has joined.
+    pub fn require_confirmed(&self, user: Option<UserId>, audience: Audience) -> Result<()> {
+        let sql = "SELECT 1 FROM circlestore__holds WHERE audience = ? AND user = ?";
+        let hold = (audience.to_string(), user.map(|it| it.to_string()));
+        match self.0.prepare_cached(sql)?.exists(hold)? {
+            true => Err(Rejection::Unconfirmed.into()),
+            false => Ok(()),
+        }
     }
 
     /// The position of the roster change that the circle's list of members stands on, for a
@@ -187,7 +214,13 @@ impl<'a> Directory<'a> {
     }
 
     /// Lists a user and their devices, or takes out those that have been revoked.
-    pub fn show_user(&self, rosters: &Rosters, keyring: &Keyring, id: UserId) -> Result<()> {
+    pub fn show_user(
+        &self,
+        rosters: &Rosters,
+        keyring: &Keyring,
+        id: UserId,
+        viewer: DeviceId,
+    ) -> Result<()> {
         let Some(user) = rosters.store().user(id) else {
             return Ok(());
         };
@@ -197,6 +230,18 @@ impl<'a> Directory<'a> {
             SealPurpose::Name,
             &user.name.1,
         );
+        let safety_number = rosters.safety_number(id, viewer);
+        self.0.run(
+            "DELETE FROM circlestore__holds WHERE audience = 'store' AND user = ?",
+            [id.to_string()],
+        )?;
+        // There is nothing to confirm until one of her paper keys has been used.
+        if let Some(role) = user.role(Rosters::NOW)
+            && safety_number.is_some()
+            && rosters.store().is_on_hold(id, Rosters::NOW)
+        {
+            self.show_hold(Audience::Store, id, role)?;
+        }
         if user.span.holds(Rosters::NOW) {
             self.0.run(
                 "DELETE FROM circlestore_former_users WHERE id = ?",
@@ -211,7 +256,7 @@ impl<'a> Directory<'a> {
                     rosters.store().custodian() == Some(id),
                     user.has(Right::CreateCircles, Rosters::NOW),
                     user.keys_changed().map(|at| at.0.cast_signed()),
-                    rosters.safety_number(id),
+                    &safety_number,
                 ),
             )?;
         } else {
@@ -361,6 +406,7 @@ impl<'a> Directory<'a> {
             "settings",
             "proposals",
             "_members",
+            "_holds",
             "_members_seen",
         ])
     }

@@ -98,6 +98,8 @@ pub(crate) const IMPORT_REQUEST: &str = "import request";
 const RESTORED_HEAD: &str = "restored head";
 /// While the store is read again from its start, the position of the rows that stay in view.
 pub(crate) const FORMER_ROWS_AT: &str = "former rows at";
+/// See [`Database::withheld`].
+pub(crate) const WITHHELD: &str = "withheld";
 /// The record by which the app asks the syncer to read the log again.
 pub(crate) const RELOAD_ASKED: &str = "reload asked";
 
@@ -523,12 +525,18 @@ impl Database {
         Ok(!self.progress.revoked && head.is_some_and(|it| self.progress.data.position < it))
     }
 
-    /// Where the rows in view stand. That is the data cursor, unless the store is being read again behind them.
+    /// Where the rows in view stand. That is the data cursor, unless the store is being read again behind them,
+    /// or its later writes are [withheld](Self::withheld).
     pub fn rows_position(&self) -> Result<Position> {
         match self.progress.data.position {
             Position::START => Ok(self.get(FORMER_ROWS_AT)?.unwrap_or_default()),
-            cursor => Ok(cursor),
+            cursor => Ok(self.withheld()?.map_or(cursor, |(position, _)| position)),
         }
+    }
+
+    /// If the device is on hold and has passed over writes: where its rows stand, and the key that the next write needs.
+    pub fn withheld(&self) -> Result<Option<(Position, circlestore_protocol::Epoch)>> {
+        self.get(WITHHELD)
     }
 
     pub fn user(&self) -> Result<UserId> {

@@ -133,12 +133,21 @@ CREATE VIEW circlestore_members AS
   FROM circlestore_users
   UNION ALL
   SELECT circle, user, role, name FROM circlestore__members JOIN circlestore_users ON id = user WHERE waiting IS NULL;
+-- The users who have come back with a paper key, and whom the store or a circle has yet to confirm.
+CREATE TABLE circlestore__holds (
+  audience TEXT NOT NULL,
+  user     TEXT NOT NULL,
+  role     TEXT NOT NULL,
+  PRIMARY KEY (audience, user)
+) WITHOUT ROWID;
 CREATE VIEW circlestore_waiting AS
   SELECT circle, member.user, role, waiting AS reason, coalesce(known.name, invite.name) AS name
   FROM circlestore__members AS member
   LEFT JOIN circlestore_users AS known ON known.id = member.user
   LEFT JOIN circlestore_codes AS invite ON invite.id = member.user
-  WHERE waiting IS NOT NULL;
+  WHERE waiting IS NOT NULL
+  UNION ALL
+  SELECT audience, user, role, 'keys-changed', name FROM circlestore__holds JOIN circlestore_users ON id = user;
 
 -- What loads have downloaded, under the audience that is being loaded: its load plan, that plan's opened chunks, and
 -- pages of circles' writes.

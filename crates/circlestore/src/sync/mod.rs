@@ -445,12 +445,25 @@ impl Syncer {
             SyncStatus::Working if has_read_all && self.session.reporter.is_held_up() => {
                 Some(crate::Error::RelayRestored)
             }
+            SyncStatus::BadKey(audience, _) | SyncStatus::BadCheckpoint(audience)
+                if self.is_on_hold(audience) =>
+            {
+                Some(circlestore_protocol::Rejection::Unconfirmed.into())
+            }
             SyncStatus::BadCheckpoint(audience) if self.sync_state.recovery.waits(audience) => {
                 Some(crate::Error::RelayRestored)
             }
             SyncStatus::Working if has_read_all => self.session.sender.obstacle(),
             standing => standing.obstacle(),
         }
+    }
+
+    fn is_on_hold(&self, audience: Audience) -> bool {
+        (self.sync_state.rosters).is_on_hold(
+            self.identity.id(),
+            audience,
+            circlestore_protocol::Rosters::NOW,
+        )
     }
 
     /// Where it stands.
@@ -867,7 +880,9 @@ impl Syncer {
     /// A device that would sooner replay is offered checkpoints once it cannot, and may have to
     /// refuse some.
     fn to_state(&self, terms: OfferTerms) -> Option<OfferTerms> {
-        let may_load = self.rules.load && !self.sync_state.is_replaying;
+        // The latest checkpoints are sealed with keys that a device on hold lacks.
+        let may_load =
+            self.rules.load && !self.sync_state.is_replaying && !self.is_on_hold(Audience::Store);
         Some(terms).filter(|terms| may_load || terms.only_trim_point || !terms.refused.is_empty())
     }
 

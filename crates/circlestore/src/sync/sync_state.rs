@@ -68,6 +68,8 @@ pub(super) struct SyncState {
     pub freshly_pruned: BTreeSet<Audience>,
     /// As in [`crate::storage::ReadProgress`].
     pub store_missing: Option<Epoch>,
+    /// The key of [`Database::withheld`].
+    pub withheld: Option<Epoch>,
     /// As in [`crate::storage::ReadProgress`].
     pub revoked: bool,
     /// The device is a copy, and has yet to take its new id.
@@ -131,6 +133,7 @@ impl SyncState {
             unsettled,
             freshly_pruned: BTreeSet::new(),
             store_missing: database.progress().missing,
+            withheld: database.withheld()?.map(|(_, epoch)| epoch),
             revoked: database.progress().revoked,
             is_changing_identity: database.progress().identity.successor().is_some(),
         })
@@ -186,6 +189,7 @@ impl SyncState {
             .loads()
             .filter_map(|(circle, _, load)| Some((circle.into(), load.missing?)));
         self.store_missing
+            .or(self.withheld)
             .map(|epoch| (Audience::Store, epoch))
             .into_iter()
             .chain(circles)

@@ -531,16 +531,19 @@ fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_revoking_the_other
     assert!(!roles.contains(&"manager".into()), "she manages it");
 }
 
-// Known issue admitted-10.
 #[test]
-#[should_panic(expected = "the thief is in")]
-fn a_paper_key_that_a_thief_makes_on_a_users_only_phone_ends_with_that_phone() {
+fn a_paper_key_that_a_thief_makes_on_a_users_only_phone_reads_nothing_after_that_phones_revocation()
+{
     let mut stage = Stage::new();
     let (ada, stolen) = (stage.ada.clone(), stage.hire("Bea"));
     ada.revoke(&[], &[stolen.id()]).unwrap();
     let paper = stolen.paper_key().unwrap().code;
     stage.sync(&[&stolen, &ada]);
-    assert!(!is_in(&mut stage, &join(&paper)), "the thief is in");
+    run(&ada, "INSERT INTO note (body) VALUES ('later')");
+    stage.sync(&[&ada]);
+    let thief = join(&paper);
+    assert!(!is_in(&mut stage, &thief), "the thief is in");
+    assert_eq!(column(&thief, "SELECT body FROM note"), []);
 }
 
 #[test]

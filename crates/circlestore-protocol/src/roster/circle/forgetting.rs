@@ -114,6 +114,9 @@ impl CircleRoster {
             self.forgotten_removal = latest;
         }
         self.forget_closings(horizon);
+        self.record
+            .holds
+            .retain(|user| self.members.get(user).is_some());
         let name = self.name.iter().map(|(epoch, _)| *epoch).collect();
         self.record.forget(horizon, &name);
     }

@@ -583,6 +583,15 @@ impl CircleRoster {
                 keys_changed,
                 decided_at,
                 ..
+            } if self.has_held(store, *user, position) => {
+                role_since(*decided_at)?;
+                self.decide_end_of_hold(store, actor, (*user, *keys_changed), position)
+            }
+            CircleChange::Confirm {
+                user,
+                keys_changed,
+                decided_at,
+                ..
             } => {
                 require_admitter(*decided_at)?;
                 let span = store.user(*user).and_then(|user| user.span_at(position));
@@ -668,6 +677,9 @@ impl CircleRoster {
                     self.remove(*user, author, position);
                 }
                 self.bar_invites_of_outsiders(store, position);
+            }
+            CircleChange::Confirm { user, .. } if self.has_held(store, *user, position) => {
+                self.end_hold(store, *user, position)
             }
             CircleChange::Confirm { user, .. } => self.take_back(store, *user, position),
             CircleChange::Enter { .. } => {

@@ -270,6 +270,10 @@ impl<'a> Signers<'a> {
         }
         let id = self.store.acting_user(link.entry.author, link.position)?;
         let user = self.store.user(id).ok_or(Rejection::UnknownUser)?;
+        require(
+            !self.store.is_on_hold(id, link.position),
+            Rejection::Unconfirmed,
+        )?;
         let is_named = |first_keys| self.tags.contains(&self.tag(id, first_keys, link.since));
         // Whoever lets in an invited person without a pass cannot name her keys. That holds only for
         // the keys with which she then joins, and not for those of a replacement code.

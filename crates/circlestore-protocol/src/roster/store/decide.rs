@@ -76,6 +76,7 @@ impl StoreRoster {
                 | StoreChange::Grant { granted: false, .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
+                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Restart(_),
             )
@@ -193,7 +194,7 @@ impl StoreRoster {
                 )?;
                 require(self.custodian != Some(*user), Rejection::NotPermitted)?;
                 require(
-                    *right != Right::Admin || *granted || self.has_admin_beside(*user),
+                    *right != Right::Admin || *granted || self.has_confirmed_admin_beside(*user),
                     Rejection::LastAdmin,
                 )
             }
@@ -237,6 +238,10 @@ impl StoreRoster {
                 require(own().count() < limits::PROPOSALS, Rejection::NeedsConsent)
             }
             StoreChange::Anchor(anchor) => self.decide_anchor(store, author, anchor),
+            StoreChange::Confirm(device) => {
+                acting_admin()?;
+                self.decide_confirmation(*device)
+            }
             StoreChange::Restart(step) => {
                 acting_admin()?;
                 self.restarts.decide(*step, self.format())
@@ -318,7 +323,11 @@ impl StoreRoster {
         let ending = self.ended_by(users, devices);
         require(!ending.is_empty(), Denial::Unchanged)?;
         let remains = |id: &DeviceId| self.is_live_and_lasting(*id) && !ending.contains(id);
-        let mut admins = self.current_admins().filter_map(|admin| self.user(admin));
+        // An admin who is on hold needs another to confirm her.
+        let admins = self
+            .current_admins()
+            .filter(|it| !self.is_on_hold(*it, Rosters::NOW));
+        let mut admins = admins.filter_map(|admin| self.user(admin));
         require(
             admins.any(|admin| admin.principals.iter().any(remains)),
             Rejection::LastAdmin,
@@ -406,6 +415,7 @@ impl StoreRoster {
             }
             | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))
             | StoreChange::Propose(_)
+            | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => false,
@@ -451,7 +461,7 @@ impl StoreRoster {
         losers
     }
 
-    fn live_principals(&self, user: UserId) -> usize {
+    pub(in crate::roster) fn live_principals(&self, user: UserId) -> usize {
         let principals = self
             .user(user)
             .into_iter()

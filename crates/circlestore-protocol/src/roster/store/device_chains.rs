@@ -186,6 +186,10 @@ impl StoreRoster {
                 && self.principals().all(keeps_principal)
                 && earlier.principals().all(has_lost)
                 && self.keeps_migrations_of(earlier)
+                && self
+                    .record
+                    .holds
+                    .continue_from(&earlier.record.holds, known)
                 && (self.custodian == earlier.custodian || may_name_a_custodian),
             Denial::Forked,
         )

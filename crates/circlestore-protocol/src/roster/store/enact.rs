@@ -22,7 +22,8 @@ impl StoreRoster {
             self.consent
                 .count(actor, Motion::of(change).as_ref(), losers);
         }
-        for principal in self.revoked_by(change) {
+        let revoked = self.revoked_by(change);
+        for &principal in &revoked {
             self.revoke(principal, position);
         }
         let actor = || actor.expect("the decision found the author");
@@ -101,7 +102,9 @@ impl StoreRoster {
                     .expect("it has just been enrolled")
                     .origin = Some(origin.into());
             }
-            StoreChange::Revoke { .. } | StoreChange::Restart(_) => {}
+            StoreChange::Revoke { .. } => self.begin_holds(actor(), &revoked, position),
+            StoreChange::Confirm(device) => self.end_hold(*device, position),
+            StoreChange::Restart(_) => {}
             StoreChange::Keeper { user, trusted } => {
                 self.keepers.insert(*user);
                 self.user_mut(*user).keeper.push((position, *trusted));

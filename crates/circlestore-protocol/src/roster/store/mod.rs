@@ -84,7 +84,7 @@ impl StoreRoster {
             .collect()
     }
 
-    /// How many devices and unused codes there are now: the wraps that opening the store's next
+    /// How many devices and unused codes there are now: the most wraps that opening the store's next
     /// epoch takes.
     pub fn recipient_count(&self) -> usize {
         self.live
@@ -316,14 +316,14 @@ impl StoreRoster {
         &self.consent
     }
 
-    /// The keys with which a user last came back, if she has ever used a replacement code.
-    pub(super) fn replacement_keys(&self, user: UserId) -> Option<PublicKeys> {
+    /// Where a user last came back, and with which keys, if she has ever used a replacement code.
+    pub(super) fn replacement_keys(&self, user: UserId) -> Option<(Position, PublicKeys)> {
         let user = self.user(user)?;
         let position = user.keys_changed()?;
         let mut principals = user.principals.iter().filter_map(|id| self.principal(*id));
         principals
             .find(|it| it.span.from == position)
-            .map(|it| it.keys)
+            .map(|it| (position, it.keys))
     }
 
     pub(super) fn may_create_circles(&self, user: UserId, position: Position) -> bool {

@@ -33,6 +33,7 @@ impl StoreRoster {
         let is_replacement = |code: &Principal| code.code_kind() == Some(CodeKind::Replacement);
         match change {
             StoreChange::Revoke { users, devices } => self.ended_by(users, devices),
+            StoreChange::Confirm(device) => self.rivals_of(*device),
             StoreChange::Join { invite, .. } => {
                 let replaced = self.principal(*invite).filter(|code| is_replacement(code));
                 let mut ended = replaced
@@ -118,7 +119,7 @@ impl StoreRoster {
         ending
     }
 
-    pub(super) fn is_live_and_lasting(&self, id: DeviceId) -> bool {
+    pub(in crate::roster) fn is_live_and_lasting(&self, id: DeviceId) -> bool {
         self.principal(id)
             .is_some_and(|it| it.is_lasting() && it.span.until.is_none())
     }

@@ -75,7 +75,10 @@ impl<'a> Candidates<'a> {
             else {
                 continue;
             };
-            if !is_kept(audience, copy.last) || rosters.access(device, audience, NOW).is_none() {
+            if !is_kept(audience, copy.last)
+                || rosters.access(device, audience, NOW).is_none()
+                || rosters.is_on_hold(device, audience, NOW)
+            {
                 continue;
             }
             if copy.last <= own.cut {

@@ -166,3 +166,20 @@ DELETE FROM circlestore__meta WHERE name GLOB 'write marks*' OR name GLOB 'spare
   'former managers', 'first order', 'forgotten authors', 'restatings');
 
 -- Copies of a device.
+
+-- The users who have come back with a paper key, and whom the store or a circle has yet to confirm.
+CREATE TABLE circlestore__holds (
+  audience TEXT NOT NULL,
+  user     TEXT NOT NULL,
+  role     TEXT NOT NULL,
+  PRIMARY KEY (audience, user)
+) WITHOUT ROWID;
+DROP VIEW circlestore_waiting;
+CREATE VIEW circlestore_waiting AS
+  SELECT circle, member.user, role, waiting AS reason, coalesce(known.name, invite.name) AS name
+  FROM circlestore__members AS member
+  LEFT JOIN circlestore_users AS known ON known.id = member.user
+  LEFT JOIN circlestore_codes AS invite ON invite.id = member.user
+  WHERE waiting IS NOT NULL
+  UNION ALL
+  SELECT audience, user, role, 'keys-changed', name FROM circlestore__holds JOIN circlestore_users ON id = user;

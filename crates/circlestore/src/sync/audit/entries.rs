@@ -148,6 +148,9 @@ pub(super) fn roster_audit_action(
         Change::Store(StoreChange::Retract(proposal)) => {
             ("retract", json!({ "proposal": proposal.0 }))
         }
+        Change::Store(StoreChange::Confirm(device)) => {
+            ("confirm", json!({ "device": device.to_string() }))
+        }
         Change::Circle(CircleChange::Confirm { user: id, .. }) => {
             ("confirm", json!({ "user": user(id) }))
         }

@@ -11,8 +11,9 @@ use crate::{
     Result, Tampering,
     storage::{Database, SealedManifest},
     sync::{
+        connection::phase::EndReason,
         publish::witness,
-        receive::{batch::ReceiveBatch, circles, inbound::Verified},
+        receive::{batch::ReceiveBatch, circles, inbound::Verified, on_hold},
         recovery,
         sync_state::{CircleLoad, SyncState},
     },
@@ -137,6 +138,14 @@ pub(in crate::sync) fn read_offer(
         }
         Err(Unusable::NeedsKey(manifest, epoch)) if offer.trimmed > start => {
             retry_state::seek_route_without_key(batch, audience, manifest, epoch)
+        }
+        // It has learnt of its hold only since it asked for this offer. It now asks for a replay.
+        Err(Unusable::NeedsKey(..))
+            if audience == Audience::Store && on_hold::is_on_hold(batch) =>
+        {
+            batch.sync_state.retry_states.remove(&audience);
+            batch.session.end(EndReason::NewOfferNeeded);
+            Ok(())
         }
         // A replay would meet the manifest too, and while one is possible a reset can give the
         // key up.

@@ -5,6 +5,7 @@ pub(super) mod batch;
 pub(super) mod circles;
 pub(super) mod expected_writes;
 pub(super) mod inbound;
+pub(super) mod on_hold;
 pub(super) mod own_writes;
 pub(super) mod receipt_gap;
 pub(super) mod reopened;

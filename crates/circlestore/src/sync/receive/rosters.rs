@@ -124,7 +124,7 @@ pub(in crate::sync) fn read_rosters(
     }
     follow_formats(batch)?;
     wraps.iter().try_for_each(|wrap| read_wrap(batch, wrap))?;
-    Ok(())
+    super::on_hold::read_again_if_over(batch)
 }
 
 /// The relay has sent every roster change and wrap up to `through`.
@@ -227,8 +227,9 @@ fn read_change(
     // These can give this device the right to publish a checkpoint that others are waiting for.
     if matches!(
         change,
-        Change::Store(StoreChange::Keeper { .. } | StoreChange::Grant { .. })
-            | Change::Circle(CircleChange::Add { .. } | CircleChange::Confirm { .. })
+        Change::Store(
+            StoreChange::Keeper { .. } | StoreChange::Grant { .. } | StoreChange::Confirm(_)
+        ) | Change::Circle(CircleChange::Add { .. } | CircleChange::Confirm { .. })
     ) {
         batch.session.publisher.consider([*audience]);
     }
@@ -237,7 +238,9 @@ fn read_change(
     if !revoked.is_empty()
         || matches!(
             change,
-            Change::Store(StoreChange::Keeper { .. } | StoreChange::Grant { .. })
+            Change::Store(
+                StoreChange::Keeper { .. } | StoreChange::Grant { .. } | StoreChange::Confirm(_)
+            )
         )
     {
         batch.session.vouching.review([Audience::Store]);
@@ -278,6 +281,7 @@ fn read_change(
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
+            | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_),
@@ -569,6 +573,11 @@ fn note_for_directory(
                 unsaved.users.extend(store.custodian());
             }
         }
+Change::Store(StoreChange::Confirm(device)) => {
+unsaved.users.extend(user_of(*device));
+let circles = user_of(*device).map(|it| rosters.circles_listing(it));
+unsaved.members.extend(circles.into_iter().flatten());
+}
         Change::Store(StoreChange::Grant { user, .. }) => {
             unsaved.users.insert(*user);
             unsaved.has_settings = true;
@@ -737,7 +746,7 @@ pub(in crate::sync) fn save_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> 
         batch
             .database
             .directory()
-            .show_user(rosters, keyring, *user)
+            .show_user(rosters, keyring, *user, batch.identity.id())
     })?;
     for code in &batch.unsaved.codes {
         batch

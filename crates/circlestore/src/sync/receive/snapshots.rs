@@ -108,6 +108,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
         // The device may have had keys of forgotten epochs too, so this comes before they are dropped.
         rosters::give_up_epochs(batch, audience, &given_up)?;
     }
+    super::on_hold::read_again_if_over(batch)?;
     follow_snapshot(batch, audience)
 }
 

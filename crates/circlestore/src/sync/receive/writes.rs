@@ -96,7 +96,12 @@ pub(in crate::sync) fn has_keys_for(
     writes: &[(Position, &VerifiedEntry, &Write)],
 ) -> Result<bool> {
     if batch.database.progress().missing.is_none() {
-        batch.database.progress_mut().missing = store_key_missing_for(batch.sync_state, writes)?;
+        let needed = if super::on_hold::is_on_hold(batch) {
+            &[]
+        } else {
+            writes
+        };
+        batch.database.progress_mut().missing = store_key_missing_for(batch.sync_state, needed)?;
     }
     if batch.database.progress().missing.is_none() {
         return Ok(true);
@@ -214,6 +219,9 @@ fn fold(
     sequences::check_order(batch.database, batch.sync_state, position, entry, write)?;
 
     let opened = open_ready_parts(batch, position, entry, write)?;
+    if batch.sync_state.withheld.is_some() {
+        return Ok(());
+    }
     batch
         .session
         .publisher
@@ -261,6 +269,7 @@ fn open_ready_parts(
     let mut opened = Vec::new();
     for part in write.parts() {
         let body = match part.audience {
+            Audience::Store if super::on_hold::passes_over(batch, position, part.epoch)? => None,
             Audience::Store => {
                 let body = batch.sync_state.open(
                     position,
@@ -469,6 +478,7 @@ pub(in crate::sync) fn rewind_cursors(batch: &mut ReceiveBatch<'_>) -> Result<()
         .try_for_each(|circle| circles::reload(batch, circle, None))?;
     loader::abandon_staging(batch)?;
     rereading::forget(batch)?;
+    super::on_hold::forget(batch)?;
     batch.database.clear(&["_authors"])?;
     transfer::take_transfer(batch, Audience::Store)?;
     let progress = batch.database.progress_mut();

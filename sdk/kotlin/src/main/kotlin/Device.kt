@@ -171,7 +171,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     suspend fun nameCustodian(name: String): Invitation = acquired { core.nameCustodian(name) }
 
     /**
-     * Takes a user with new keys back into every circle that this user manages. Returns the last outbox id.
+     * Confirms a user's new keys in the circles that this user manages, and as an admin in the store. Returns the last outbox id.
      * It needs the safety number that she reads out, or else `unverified`.
      */
     suspend fun confirmUser(user: String, safetyNumber: String? = null, unverified: Boolean = false): String = dispatched {

@@ -1,0 +1,49 @@
+//! How a device reads the log while its user is [on hold](circlestore_protocol::StoreRoster::is_on_hold).
+//!
+//! It has the keys from before the revocation of her last device, and gets no others. Waiting for the store's next key
+//! would keep her own circles from loading, so it passes over the store's later writes. Its rows then stay as they
+//! were at the revocation. Every write that it folds in a circle is older than that, so each verdict is the true one.
+//! Once the hold ends, it reads the store again.
+
+use circlestore_protocol::{Audience, Epoch, Position, Rosters};
+
+use super::{batch::ReceiveBatch, writes};
+use crate::{
+    Result,
+    storage::{Sql, WITHHELD},
+};
+
+/// Whether it goes on without the store's keys that it lacks.
+pub(in crate::sync) fn is_on_hold(batch: &ReceiveBatch<'_>) -> bool {
+    (batch.sync_state.rosters).is_on_hold(batch.identity.id(), Audience::Store, Rosters::NOW)
+}
+
+/// Whether the store's part at `position` is passed over. The first such part is recorded.
+pub(super) fn passes_over(
+    batch: &mut ReceiveBatch<'_>,
+    position: Position,
+    epoch: Epoch,
+) -> Result<bool> {
+    if batch.sync_state.withheld.is_none()
+        && is_on_hold(batch)
+        && !batch.sync_state.can_decide(Audience::Store, epoch)
+    {
+        (batch.database).put(WITHHELD, &(Position(position.0 - 1), epoch))?;
+        batch.sync_state.withheld = Some(epoch);
+    }
+    Ok(batch.sync_state.withheld.is_some())
+}
+
+/// Follows any news of the store's roster, in the same transaction. So nothing is ever written on the old rows.
+pub(super) fn read_again_if_over(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    if batch.sync_state.withheld.is_none() || is_on_hold(batch) {
+        return Ok(());
+    }
+    writes::replay_store(batch)
+}
+
+/// The store's cursors have gone back to the log's start.
+pub(super) fn forget(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    batch.sync_state.withheld = None;
+    batch.database.forget(WITHHELD)
+}
