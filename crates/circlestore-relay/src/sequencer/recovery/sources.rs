@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use circlestore_protocol::{
-    Audience, CopyReport, DeviceId, LogTerms, Position, Resume, Rosters, Unmet, UserId, Wait,
+    Audience, CopyReport, DeviceId, LogTerms, Position, Resume, Resumption, Rosters, Unmet, UserId,
+    Wait,
 };
 
 use super::{RecoveryDesk, horizons::least_cut, reports::AudienceClaim};
@@ -116,7 +117,7 @@ impl<'a> Candidates<'a> {
     ) -> Option<Candidate<'a>> {
         let rank = |it: &Candidate<'_>| {
             let reach = it.claim.followed.through;
-            (self.resume_of(it).cut, it.device == preferred, reach)
+            (it.copy.last, it.device == preferred, reach)
         };
         self.usable.iter().copied().filter(counts).max_by_key(rank)
     }
@@ -136,14 +137,21 @@ impl<'a> Candidates<'a> {
 
     /// The resume from a candidate, or from the log alone.
     pub fn resume(&self, source: Option<Candidate<'_>>) -> Result<Resume, Unmet> {
-        let resume = source.map(|it| self.resume_of(&it)).or(self.own);
-        resume.ok_or(Unmet::NotASource)
+        match source {
+            None => self.own.ok_or(Unmet::NotASource),
+            Some(it) if self.is_about_to_read_pins(&it) => Err(Unmet::NotReported),
+            Some(it) => Ok(Resume {
+                cut: it.copy.last,
+                head: it.copy.head,
+                source: Some(it.device),
+            }),
+        }
     }
 
     /// The resume from a device that a person has named.
     pub fn resume_from(&self, device: DeviceId) -> Result<Resume, Unmet> {
         if let Some(found) = self.usable.iter().find(|it| it.device == device) {
-            Ok(self.resume_of(found))
+            self.resume(Some(*found))
         } else if self.level_or_behind.contains(&device) {
             self.resume(None)
         } else if self.desk.reports.claim(self.audience, device).is_some() {
@@ -254,22 +262,19 @@ impl<'a> Candidates<'a> {
         devices
     }
 
-    /// A copy that was level with an awaited source follows that source's pins, so it will soon end where
-    /// the log's chain does. A cut before those would drop entries that it has counted.
-    fn resume_of(&self, candidate: &Candidate<'_>) -> Resume {
-        let (mut cut, mut head) = (candidate.copy.last, candidate.copy.head);
-        if let Some(awaited) = self.state.awaited_checkpoint(self.audience)
-            && let Some(chain) = self.state.chain(self.audience)
-            && self.state.has_source_state(self.audience)
-            && (head == awaited.resume.head || cut > awaited.position)
-        {
-            (cut, head) = (chain.last(), chain.head());
-        }
-        Resume {
-            cut,
-            head,
-            source: Some(candidate.device),
-        }
+    /// A copy that was level with an awaited source follows that source's pins, so its report is about to
+    /// be out of date. A cut before those pins could drop entries that it has counted by now. A cut after
+    /// them would keep it from ever reading them.
+    fn is_about_to_read_pins(&self, Candidate { copy, .. }: &Candidate<'_>) -> bool {
+        let (state, audience) = (self.state, self.audience);
+        let is_level = |it: &Resumption| copy.head == it.resume.head || copy.last > it.position;
+        state.has_source_state(audience)
+            && state.awaited_checkpoint(audience).is_some_and(is_level)
+            && state
+                .chain(audience)
+                .is_some_and(|it| copy.last < it.last())
+            && !self.desk.halts.stop_the_store(state)
+            && !self.rosters.awaits_resume(audience)
     }
 }
 

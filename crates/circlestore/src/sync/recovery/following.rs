@@ -218,8 +218,10 @@ fn follow_circle(
     let followed = batch.sync_state.recovery.record.followed;
     let resumes = rosters.resumes(audience);
     let cut = lowest_cut(resumes, |it| it.position > followed);
-    // Without a source the log has the writes that this copy lacks.
-    let has_gap = (resumes.iter()).any(|it| it.position > followed && it.resume.source.is_some());
+    // Without a source the log has the writes that this copy lacks. But the cursor may have passed their positions
+    // in an earlier recovery, whose backup did not have them.
+    let has_gap = (!is_loading && batch.database.progress().data.position >= cut)
+        || (resumes.iter()).any(|it| it.position > followed && it.resume.source.is_some());
     if is_ahead {
         batch.take_writes_off()?;
         lists::note_authors(batch, audience, (cut, Position::HIGHEST))?;
