@@ -89,8 +89,16 @@ pub enum SequencerAnswer {
         /// 0 if the reservation is the device's. Otherwise when to ask again, in milliseconds.
         retry_ms: u32,
     },
-    /// Answers [`Request::Report`]. The asker makes the halts durable.
-    Standing(Box<Standing>, Box<Halts>),
+    /// Answers [`Request::Report`]. The asker makes the halts durable, and the report if it is given a place.
+    Standing(Box<Standing>, Box<Halts>, Option<ReportPlace>),
+}
+
+/// Where a report comes among those that are kept for the next sequencer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReportPlace {
+    /// How often the store had been stopped.
+    pub(crate) stop: u64,
+    pub(crate) number: u64,
 }
 
 /// An answer to come. If its sender is dropped, nobody knows whether the entry was saved: the

@@ -4,6 +4,7 @@
 mod circle_activity;
 mod follower;
 mod halting;
+mod kept_reports;
 mod reading;
 mod rebuilding;
 mod removals;
@@ -19,6 +20,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::watch;
 
+pub(crate) use self::kept_reports::KeptReport;
 use self::{removals::Removals, shared_read::SharedRead};
 use crate::{
     Alarm, Unserved,

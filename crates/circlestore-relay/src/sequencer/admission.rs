@@ -113,10 +113,11 @@ impl Admission {
                 mark,
                 report,
             } => {
-                let standing = desk.answer(&self.state, (device, mark), *report, moment.now);
+                let (standing, place) =
+                    desk.answer(&self.state, (device, mark), *report, moment.now);
                 let halts = desk.halts().clone();
                 return (
-                    SequencerAnswer::Standing(standing.into(), halts.into()),
+                    SequencerAnswer::Standing(standing.into(), halts.into(), place),
                     filed,
                 );
             }

@@ -259,8 +259,30 @@ impl Committer {
         Ok(admission)
     }
 
-    async fn take_over(&self) -> Result<Admission, Unserved> {
+    /// A circle can wait for its members for a long time. So reports that cannot be read hold up only a store
+    /// that is stopped anyway.
+    async fn recall_reports(&mut self) -> Result<(), Unserved> {
+        self.desk.learn(&self.log.trim_points());
+        if !self.desk.needs_reports(&self.log.view().state) {
+            return Ok(());
+        }
+        match self.log.kept_reports().await {
+            Ok(reports) => {
+                let now = self.log.context().host().now();
+                let state = self.log.view().state.clone();
+                self.desk.recall(&state, reports, now);
+            }
+            Err(error) if self.log.is_stopped() => return Err(error.into()),
+            Err(error) => {
+                tracing::warn!(store = %self.log.id(), %error, "earlier reports were not read")
+            }
+        }
+        Ok(())
+    }
+
+    async fn take_over(&mut self) -> Result<Admission, Unserved> {
         self.log.catch_up().await?;
+        self.recall_reports().await?;
         let context = self.log.context();
         let appender = Appender {
             term: context.term(),

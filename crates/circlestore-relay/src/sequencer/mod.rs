@@ -17,6 +17,7 @@ mod recovery;
 pub(crate) use self::local::Local;
 pub use crate::limits::RelayLoad;
 pub use crate::routing::{
-    Alone, Holding, MarkCheck, PendingAnswer, Request, Router, Sequencer, SequencerAnswer,
+    Alone, Holding, MarkCheck, PendingAnswer, ReportPlace, Request, Router, Sequencer,
+    SequencerAnswer,
 };
 pub use crate::state::Halts;

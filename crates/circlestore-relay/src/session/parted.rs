@@ -15,7 +15,7 @@ use super::{End, Outlet, replies::AwaitedAnswer, requests::reply_to};
 use crate::{
     Unserved,
     limits::ReadLane,
-    log::StoreLog,
+    log::{KeptReport, StoreLog},
     routing::MarkCheck,
     sequencer::{Holding, Request, SequencerAnswer},
     store::Store,
@@ -104,7 +104,8 @@ impl PartedDevice {
     }
 }
 
-/// Hands a report to the store's sequencer. Whatever halt it causes is durable before it is answered.
+/// Hands a report to the store's sequencer. Its news, and any halt that it causes, are durable before it
+/// is answered.
 pub(super) async fn report(
     store: &Arc<Store>,
     keys: PublicKeys,
@@ -112,17 +113,30 @@ pub(super) async fn report(
 ) -> Result<AwaitedAnswer<Box<ToDevice>>, Unserved> {
     let log = store.log.clone();
     log.note_report();
+    let (device, mark) = (keys.id(), check_mark(&log, report.roster).await?);
     let request = Request::Report {
-        device: keys.id(),
-        mark: check_mark(&log, report.roster).await?,
-        report,
+        device,
+        mark,
+        report: report.clone(),
     };
     let ticket = store.sequencer.ask(request).await;
     let answer = async move {
-        let Ok(SequencerAnswer::Standing(standing, halts)) = ticket.await else {
+        let Ok(SequencerAnswer::Standing(standing, halts, place)) = ticket.await else {
             return Err(CloseReason::Unavailable.into());
         };
         log.keep_halts(&halts).await?;
+        if let Some(place) = place {
+            let kept = KeptReport {
+                place,
+                device,
+                mark,
+                report: *report,
+            };
+            // The sequencer has it, so the recovery can go on without.
+            if let Err(error) = log.keep_report(&kept).await {
+                tracing::warn!(store = %log.id(), %device, %error, "a report was not stored, and will be forgotten if this relay ends");
+            }
+        }
         Ok(ToDevice::Standing(standing).into())
     };
     Ok(answer.boxed())

@@ -436,6 +436,6 @@ pub(super) fn reply_to(answer: SequencerAnswer, attempt: u32, id: WriteId) -> To
             at,
         },
         SequencerAnswer::Reservation { retry_ms } => ToDevice::Reservation { retry_ms },
-        SequencerAnswer::Standing(standing, _) => ToDevice::Standing(standing),
+        SequencerAnswer::Standing(standing, ..) => ToDevice::Standing(standing),
     }
 }

@@ -59,6 +59,11 @@ impl Halts {
             || state.is_resuming(audience)
     }
 
+    /// How often the store has been stopped.
+    pub(crate) fn stops(&self) -> u64 {
+        self.stops
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.stopped_after.is_none() && self.doubts.is_empty()
     }

@@ -46,6 +46,12 @@ impl LogState {
         self.awaited_checkpoint(audience).is_some() || self.rosters.awaits_resume(audience)
     }
 
+    /// Whether that is so of the store, or of any circle.
+    pub fn is_any_resuming(&self) -> bool {
+        let mut circles = self.rosters.circles();
+        self.is_resuming(Audience::Store) || circles.any(|(it, _)| self.is_resuming(it.into()))
+    }
+
     /// Whether the awaited source has pinned, and so brought its state.
     pub fn has_source_state(&self, audience: Audience) -> bool {
         self.resumed(audience).is_some_and(|it| it.own.is_some())

@@ -1,6 +1,11 @@
 //! Deleting the chunks that no manifest names, or can come to name.
 
-use crate::{Unserved, engine::Upload, log::StoreLog, state::LogState};
+use crate::{
+    Unserved,
+    engine::Upload,
+    log::{KeptReport, StoreLog},
+    state::LogState,
+};
 
 const AT_ONCE: usize = 64;
 
@@ -13,13 +18,15 @@ pub(super) async fn collect(log: &StoreLog) -> Result<bool, Unserved> {
         .host()
         .unix_ms()
         .saturating_sub(context.limits().upload_grace.as_millis() as u64);
+    let is_stopped = log.is_stopped();
+    let is_awaited_report = |it: &Upload| is_stopped && it.publisher == KeptReport::PUBLISHER;
     let (doomed, waiting): (Vec<_>, Vec<_>) = {
         let view = log.view();
         let named = view.state.catalogue().named(None);
         uploads.retain(|upload| !named.contains(&(upload.publisher, upload.chunk.hash)));
-        uploads
-            .into_iter()
-            .partition(|it| it.at_ms < abandoned_before && !is_held(&view.state, it))
+        uploads.into_iter().partition(|it| {
+            it.at_ms < abandoned_before && !is_held(&view.state, it) && !is_awaited_report(it)
+        })
     };
     for some in doomed.chunks(AT_ONCE) {
         context.engine().drop_chunks(log.id(), some).await?;

@@ -792,3 +792,67 @@ fn a_source_that_says_that_it_has_lost_its_copy_can_be_replaced_at_once() {
     world.ask_with(bob, report);
     assert_eq!(world.resume(ADA, Some(Choice::AllCircles)).source, None);
 }
+
+#[test]
+fn a_restarted_relay_still_has_the_rows_and_changes_that_an_absent_device_had_reported() {
+    let (mut world, bob, cy, circle, backup) = backed_up(eager());
+    let behind = world[ADA].clone();
+    let cut = world.write(bob, &[STORE]);
+    let (users, decided_at) = (vec![world[cy].user()], world.head());
+    let removal = world[bob].change(Intent::Remove {
+        circle: circle.circle().unwrap(),
+        users,
+        decided_at,
+        destroy: false,
+    });
+    world.submit(bob, &removal).unwrap();
+    world.settle();
+    world[ADA] = behind;
+    world.restore(&backup);
+    world.part(bob);
+    let kept = world.uploads().len();
+    world.report(bob);
+    assert_eq!(world.uploads().len(), kept, "a repeated report is not kept");
+
+    world.pass(4 * RETENTION_MS);
+    world.restart_as_another();
+    world.part(ADA);
+    let from = Some(world[bob].id());
+    let resume = world.resume(ADA, Some(Choice::Store { from }));
+    assert_eq!((resume.source, resume.cut), (from, cut));
+    world.follow(ADA);
+    assert!(
+        world[ADA]
+            .rosters
+            .access(world[cy].id(), circle, Rosters::NOW)
+            .is_none()
+    );
+    world.pass(4 * RETENTION_MS);
+    assert_eq!(world.uploads(), []);
+}
+
+#[test]
+fn a_restarted_relay_resumes_a_circle_from_a_copy_that_was_reported_before_the_store_resumed() {
+    let (mut world, bob, _, circle, backup) = backed_up(Limits::default());
+    let cut = world.write(bob, &[circle]);
+    world.settle();
+    world.restore(&backup);
+    world.part(bob);
+    resume_from_ada(&mut world, &[]);
+
+    world.restart_as_another();
+    world.reconnect(ADA);
+    let resume = world.resume(ADA, Some(Choice::AllCircles));
+    assert_eq!((resume.source, resume.cut), (Some(world[bob].id()), cut));
+}
+
+#[test]
+fn the_reports_in_a_backup_do_not_end_the_stop_that_its_restore_makes() {
+    let (mut world, bob, cy, _, backup) = backed_up(Limits::default());
+    world.restore(&backup);
+    world.part(bob);
+    world.part(cy);
+    let with_reports = world.engine.backup();
+    world.restore(&with_reports);
+    assert_eq!(world.part(ADA).store, StoreStanding::Stopped);
+}

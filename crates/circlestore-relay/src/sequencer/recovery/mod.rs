@@ -4,11 +4,12 @@
 //! store continues](continuation) and [each circle's source](sources), and gives each device its
 //! [standing]. Meanwhile the [gate] refuses whatever must wait.
 //!
-//! Reports are kept only in memory. Devices repeat them, so a new sequencer loses only time.
+//! A report with news is also [kept](keeping) in the engine, for the next sequencer.
 
 mod continuation;
 mod gate;
 mod horizons;
+mod keeping;
 mod reports;
 mod sources;
 mod standing;
@@ -18,7 +19,7 @@ use std::{collections::BTreeMap, time::Duration};
 use circlestore_protocol::{Audience, Position, SourceState};
 
 pub(super) use self::continuation::Continuation;
-use self::reports::Reports;
+use self::{keeping::Keeping, reports::Reports};
 use crate::state::{Halts, LogState, TrimPoints};
 
 /// What one store's sequencer knows beyond the log.
@@ -27,6 +28,7 @@ pub(super) struct RecoveryDesk {
     halts: Halts,
     trim_points: TrimPoints,
     reports: Reports,
+    keeping: Keeping,
     /// What the awaited sources have sent ahead of their pins.
     source_states: BTreeMap<Audience, SourceState>,
     /// The store's resume for which the circles are waiting.

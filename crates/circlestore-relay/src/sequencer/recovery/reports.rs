@@ -282,13 +282,8 @@ impl Reports {
         if !state.is_resuming(Audience::Store) {
             (self.claims).retain(|audience, _| state.is_resuming(*audience));
         }
-        if self.claims.is_empty() && !self.lost_marks.is_empty() {
-            let mut circles = state.rosters().circles();
-            if !circles.any(|(circle, _)| state.is_resuming(circle.into()))
-                && !state.is_resuming(Audience::Store)
-            {
-                *self = Self::default();
-            }
+        if self.claims.is_empty() && !self.lost_marks.is_empty() && !state.is_any_resuming() {
+            *self = Self::default();
         }
     }
 

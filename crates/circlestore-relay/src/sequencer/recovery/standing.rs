@@ -9,11 +9,12 @@ use circlestore_protocol::{
 
 use super::{
     RecoveryDesk,
+    keeping::Outline,
     reports::Followed,
     sources::{Candidates, Outlook},
 };
 use crate::{
-    routing::MarkCheck,
+    routing::{MarkCheck, ReportPlace},
     state::{Evidence, LogState},
 };
 
@@ -26,14 +27,14 @@ const MOST_CHANGES: usize = 8192;
 const NOW: Position = Rosters::NOW;
 
 impl RecoveryDesk {
-    /// Keeps what can be believed of a report, and answers it.
+    /// Keeps what can be believed of a report, and answers it. One that the engine should keep is given a place.
     pub fn answer(
         &mut self,
         state: &LogState,
         (device, mark): (DeviceId, MarkCheck),
         mut report: Report,
         now: Duration,
-    ) -> Standing {
+    ) -> (Standing, Option<ReportPlace>) {
         report.terms.0.truncate(MOST_TERMS);
         report.doubts.truncate(MOST_DOUBTS);
         report.changes.truncate(MOST_CHANGES);
@@ -108,12 +109,14 @@ impl RecoveryDesk {
         } else {
             through
         };
+        let mut place = None;
         if is_believed {
             if store == StoreStanding::Stopped && shared < report.roster.position {
                 self.reports.note_loss();
             }
             let followed = self.reports.followed(terms, through, is_proven);
-            standing.wanted = self.keep(state, (device, &followed), store, &mut report, now);
+            (standing.wanted, place) =
+                self.keep(state, (device, &followed), store, &mut report, now);
         }
         if store == StoreStanding::Stopped && self.reports.show_that_nothing_is_lost(state) {
             self.halts.lift();
@@ -135,10 +138,10 @@ impl RecoveryDesk {
             }
             StoreStanding::Serving | StoreStanding::Resumed | StoreStanding::Unproven => {}
         }
-        standing
+        (standing, place)
     }
 
-    /// Returns the changes that the device should return next.
+    /// Returns the changes that the device should return next, and the report's place if it has one.
     fn keep(
         &mut self,
         state: &LogState,
@@ -146,10 +149,11 @@ impl RecoveryDesk {
         store: StoreStanding,
         report: &mut Report,
         now: Duration,
-    ) -> Vec<(Audience, Position)> {
+    ) -> (Vec<(Audience, Position)>, Option<ReportPlace>) {
         let (rosters, tip) = (state.rosters(), state.tip().position);
         let is_stopped = store == StoreStanding::Stopped;
-        let mut wanted = Vec::new();
+        let outline = Outline::of(report, store == StoreStanding::Serving);
+        let (mut wanted, mut kept) = (Vec::new(), 0);
         if is_stopped && followed.shared_with(state.history().terms()) >= tip.min(followed.through)
         {
             let (offered, is_admin) = (
@@ -157,7 +161,7 @@ impl RecoveryDesk {
                 rosters.may_countersign(device, Audience::Store, NOW),
             );
             let changes = std::mem::take(&mut report.changes);
-            let kept = (self.reports).keep_changes(state, (&report.terms, is_admin), changes);
+            kept = (self.reports).keep_changes(state, (&report.terms, is_admin), changes);
             // Asking again for what was of no use would only keep both busy.
             let audiences = report.audiences.iter().filter(|_| offered == 0 || kept > 0);
             for it in audiences.filter(|it| it.roster_last > tip) {
@@ -185,7 +189,11 @@ impl RecoveryDesk {
                 self.source_states.insert(sent.audience, sent);
             }
         }
-        wanted
+        let place = match self.needs_reports(state) {
+            true => (self.keeping).place(self.halts.stops(), device, outline, kept > 0),
+            false => None,
+        };
+        (wanted, place)
     }
 
     /// Holds each audience for which a member shows a lost change that took some right away.
