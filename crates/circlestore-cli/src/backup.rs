@@ -118,6 +118,7 @@ async fn back_up_into(
     let copied = copy_logs(logs, &scratch, destination).await;
     let tidied = unless_absent(fs::remove_dir_all(&scratch));
     let copied = copied?;
+    destination.mark_as_a_copy()?;
     tidied
         .and(unless_absent(fs::remove_file(folder.join(UNFINISHED))))
         .and_then(|()| sync_names(folder))

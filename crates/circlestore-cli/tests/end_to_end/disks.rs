@@ -263,6 +263,7 @@ fn a_relay_refuses_to_serve_a_truncated_log() {
     assert_eq!(relay.try_start().unwrap_err(), "LogTruncated");
 
     copy_folder(&site.path("intact"), &relay.data);
+    relay.flags.push("--nothing-lost".into());
     relay.start();
     assert_eq!(ada.invite("ben").count("item"), 500);
     relay.stop();
@@ -307,6 +308,56 @@ fn a_device_restored_from_a_backup_applies_nothing_twice_and_goes_on() {
 }
 
 #[test]
+fn a_relay_on_a_copied_folder_takes_no_write_that_a_revoked_user_could_read() {
+    for how in ["replaced", "overwritten", "a backup"] {
+        let site = Site::new();
+        let mut relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        let ([ben, eve], old) = (["ben", "eve"].map(|it| ada.invite(it)), site.path("old"));
+        assert_agree(&[&ada, &ben, &eve]);
+        relay.stop();
+        match how {
+            "a backup" => {
+                _ = ada.ok(&[
+                    "backup",
+                    old.to_str().unwrap(),
+                    "--data",
+                    relay.data.to_str().unwrap(),
+                ])
+            }
+            _ => copy_folder(&relay.data, &old),
+        }
+        relay.start();
+        ada.ok(&["revoke", "eve"]);
+        ada.sync();
+        relay.stop();
+        if how == "overwritten" {
+            let files = std::fs::read_dir(&old).unwrap().map(|it| it.unwrap());
+            for file in files.filter(|it| it.path().is_file()) {
+                std::fs::copy(file.path(), relay.data.join(file.file_name())).unwrap();
+            }
+        } else {
+            copy_folder(&old, &relay.data);
+        }
+
+        let secret = ben.write(&item("secret"));
+        relay.start();
+        assert_eq!(ben.error(&["sync"]), "RelayRestored", "{how}");
+        relay.kill();
+        relay.start();
+        assert_eq!(ben.error(&["sync"]), "RelayRestored", "{how}");
+        ada.ok(&["restart"]);
+        ada.sync();
+        ben.sync();
+        assert_eq!(ben.outcome(&secret), "applied");
+        assert_eq!(
+            ben.rows("SELECT name FROM circlestore_former_users"),
+            ["eve"]
+        );
+    }
+}
+
+#[test]
 fn a_relay_restored_from_an_old_backup_is_caught_even_once_its_log_has_grown_again() {
     let site = Site::new();
     let mut relay = site.relay();
@@ -328,8 +379,9 @@ fn a_relay_restored_from_an_old_backup_is_caught_even_once_its_log_has_grown_aga
         ben.write(&item(id));
     }
     assert_eq!(ben.error(&["sync"]), "RelayRestored");
-    // A relay that has not heard from her lets him take its log past her position.
+    // A relay that is told to trust its folder, and has not heard from her, lets him take its log past her position.
     relay.stop();
+    relay.flags.push("--nothing-lost".into());
     copy_folder(&site.path("old"), &relay.data);
     relay.start();
     ben.sync();

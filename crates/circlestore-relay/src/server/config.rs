@@ -42,6 +42,10 @@ pub struct Config {
     /// Where a second copy of them is kept.
     #[cfg_attr(feature = "clap", command(flatten))]
     pub mirror: MirrorConfig,
+    /// For one start: do not stop the stores although the folder is a copy, or leaves a mirror that
+    /// cannot be reached. Only for the last relay's folder, as it was when that ended
+    #[cfg_attr(feature = "clap", arg(long))]
+    pub nothing_lost: bool,
     /// The address for devices, /healthz, /readyz and /metrics
     #[cfg_attr(
         feature = "clap",
@@ -90,6 +94,7 @@ impl Config {
         Self {
             data: data.into(),
             mirror: MirrorConfig::default(),
+            nothing_lost: false,
             listen,
             names,
             tls_cert,

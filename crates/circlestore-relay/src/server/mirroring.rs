@@ -1,19 +1,17 @@
 //! What a mirror needs from the rest of a relay: stopping stores, and a place for its metrics.
 
-use std::{path::Path, sync::Arc};
+use std::path::Path;
 
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::FutureExt;
 
+use super::stopping::stop_stores;
 use crate::{
-    Hub, TransferError,
+    Hub,
     engine::{
-        Embedded, Engine, EngineError,
+        Embedded,
         mirror::{MirrorError, Mirrored, Place, Settings},
     },
-    mark_as_restored,
 };
-
-const STORES_STOPPED_AT_ONCE: usize = 8;
 
 impl Mirrored {
     /// Brings a folder level with its mirror, and takes the mirror from any other relay. An empty
@@ -44,33 +42,12 @@ pub(super) async fn leave(
     local: Embedded,
     id: &str,
     next: Option<&Place>,
+    is_latest: bool,
 ) -> Result<Embedded, MirrorError> {
-    Mirrored::leave(local, id, next, |engine| stop_stores(engine).boxed()).await
-}
-
-async fn stop_stores(engine: Arc<dyn Engine>) -> Result<(), EngineError> {
-    tracing::warn!("the folder may lack the last writes, so every store is stopped");
-    let stop = |store| {
-        let engine = engine.clone();
-        async move {
-            match mark_as_restored(store, &*engine).await {
-                Err(TransferError::Source(error) | TransferError::Destination(error))
-                    if !matches!(error, EngineError::Corrupt(_)) =>
-                {
-                    return Err(error);
-                }
-                // The relay finds the same when it opens the store, and does not serve it.
-                Err(error) => tracing::error!(%store, %error, "the store is damaged"),
-                Ok(()) => {}
-            }
-            Ok(())
-        }
-    };
-    let stops = stream::iter(engine.stores().await?).map(stop);
-    stops
-        .buffer_unordered(STORES_STOPPED_AT_ONCE)
-        .try_collect()
-        .await
+    Mirrored::leave(local, id, next, is_latest, |engine| {
+        stop_stores(engine).boxed()
+    })
+    .await
 }
 
 pub(super) fn register_metrics(mirrored: &Mirrored, hub: &Hub) {

@@ -9,6 +9,7 @@ mod names;
 mod pieces;
 mod places;
 mod socket;
+mod stopping;
 mod tokio_host;
 
 use std::{
@@ -98,8 +99,9 @@ impl Relay {
             // Opening or leaving a mirror stops any other relay that has it, so mistakes are looked for first.
             config.tls().and(config.creation())?;
         }
+        stopping::stop_if_copied(&embedded, &config).await?;
         if let Some(id) = &config.mirror.leave {
-            embedded = mirroring::leave(embedded, id, place.as_ref()).await?;
+            embedded = mirroring::leave(embedded, id, place.as_ref(), config.nothing_lost).await?;
         }
         if let Some(place) = place {
             let mirrored = mirroring::open(embedded, place, config.mirror.settings()).await?;

@@ -4,6 +4,7 @@
 //! log.sqlite     every store's records, streams and wraps, with SQLite's -wal and -shm beside it
 //! chunk_store.sqlite   checkpoints' chunks, and what stands in for trimmed records
 //! witness        locked while a relay runs; holds, for each of the two, the number of a commit that was durable
+//! origin         created at each start; `origin-time` says when, so that a copy shows
 //! retired        there once the stores have moved to a cluster
 //! unfinished     there in a backup until one `backup` into it has succeeded
 //! mirror-copy/   there while a full copy is on its way to or from the mirror

@@ -61,6 +61,10 @@ impl MirrorRow {
 }
 
 impl Embedded {
+    pub(crate) fn has_mirror(&self) -> Result<bool, OpenError> {
+        Ok(self.mirror_row()?.is_some_and(|row| row.binds))
+    }
+
     /// Fails if the folder has a mirror.
     pub fn require_no_mirror(&self) -> Result<(), OpenError> {
         match self.mirror_row()? {

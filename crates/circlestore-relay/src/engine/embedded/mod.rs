@@ -8,6 +8,7 @@ mod copying;
 mod folder;
 mod images;
 mod mirroring;
+mod origin;
 mod queries;
 mod tables;
 mod writer;

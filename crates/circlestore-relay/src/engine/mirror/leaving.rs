@@ -13,11 +13,13 @@ use crate::engine::{Embedded, OpenError};
 
 impl Mirrored {
     /// Makes the folder one that never had a mirror, if its mirror has this id. `next` is to be its
-    /// new mirror. If the folder may lack what the old one has, `stop_stores` is run first.
+    /// new mirror. If the folder may lack what the old one has, `stop_stores` is run first. `is_latest` is
+    /// the operator's word that it does not, and counts only if the old mirror cannot tell.
     pub(crate) async fn leave(
         local: Embedded,
         id: &str,
         next: Option<&Place>,
+        is_latest: bool,
         stop_stores: StopStores,
     ) -> Result<Embedded, MirrorError> {
         let Some(before) = cursor_of(&local)?.filter(|it| it.link.id() == id) else {
@@ -50,7 +52,8 @@ impl Mirrored {
         };
         let local = Embedded::open_any(&folder)?;
         let cursor = cursor_of(&local)?.unwrap_or(before);
-        if !is_level && (cursor.has_healed || mirrors_end > Some(cursor.link.number)) {
+        let may_be_behind = mirrors_end.map_or(!is_latest, |end| end > cursor.link.number);
+        if !is_level && (cursor.has_healed || may_be_behind) {
             let stopped = stop_stores(std::sync::Arc::new(local.clone())).await;
             stopped.map_err(|error| local.unusable(error))?;
         }

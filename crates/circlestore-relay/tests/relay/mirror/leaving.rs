@@ -85,3 +85,22 @@ async fn only_a_folder_that_lacks_the_end_of_a_damaged_mirror_stops_its_stores_o
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leaving_a_mirror_that_is_out_of_reach_stops_the_stores_unless_nothing_is_said_to_be_lost()
+{
+    let (history, mirror) = (History::of(2), tempdir().unwrap());
+    let (latest, old, id) = served(&history, mirror.path()).await;
+    mirror.close().unwrap();
+    run(old.path(), None, Some(&id)).await.unwrap();
+    assert_eq!(state(&history, old.path()).await, (history.founded, true));
+
+    let mut config = Config::new(latest.path(), "127.0.0.1:0".parse().unwrap());
+    config.mirror.leave = Some(id);
+    config.nothing_lost = true;
+    Relay::start(config).await.unwrap().shutdown().await;
+    assert_eq!(
+        state(&history, latest.path()).await,
+        (history.records.len(), false)
+    );
+}
