@@ -44,7 +44,7 @@ The first 360 seeds ran on code that passed its authors' tests. 97 failed, about
 
 The model has none of these. In it a `Resume` carries its checkpoint, and a connection has no pipeline. Both were changed for good reasons when the design was built, and most faults lay in those two gaps.
 
-What still fails is [resume-1](bugs/resume-1-losses-in-the-middle-of-a-recovery.md).
+What still failed then was [resume-1](bugs/resume-1-losses-in-the-middle-of-a-recovery.md).
 
 ## How sharp it is
 

@@ -58,7 +58,8 @@ Nothing here has been timed at full size.
 
 ## What is left
 
-- A relay does not notice that its folder is a copy. It takes writes until a device proves that it had read further.
+Copied folders, and reports that outlast a relay, [came later](resume-after-a-second-loss.md).
+
 - An admin's paper key takes the next position of a stopped store. No device's history then extends the log, so the store continues from the backup. Logging the returned changes first would keep more.
 - The list of terms grows by about 11 bytes for each relay process that appends, and is sent whole when it changes.
 - The embedded engine has 40 bits for a position, and each resume skips 2³². That allows about 250.

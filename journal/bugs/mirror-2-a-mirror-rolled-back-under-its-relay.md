@@ -1,6 +1,6 @@
 # A relay does not notice that its mirror was rolled back, and two relays then serve
 
-Status: fixed for the running relay, which looks for its last stored batches beside each put and while idle, and exits with `MirrorMismatch`. A put that overlaps the rollback may still get a receipt. A relay on an empty folder cannot tell that a mirror was rolled back.
+Status: fixed for the running relay, which looks for its last stored batches beside each put and while idle, and exits with `MirrorMismatch`. A put that overlaps the rollback may still get a receipt, and is in that relay's folder. A relay on an empty folder has nothing to compare the mirror with, which is [a limit](../../docs/operating/mirror.md#when-something-goes-wrong).
 
 **How it showed.** The mirror's storage goes back to a snapshot, or fails over to a replica that was behind, while the relay runs.
 

@@ -1,6 +1,6 @@
 # A mirror that was left still passes for whole, and a revoked user reads new writes
 
-Status: fixed if the old mirror can be reached: leaving claims it, reads it to the end and marks it as `left`. A new place that is not empty is refused first. Open for a mirror that cannot be reached then, of which the relay only warns.
+Status: fixed if the old mirror can be reached: leaving claims it, reads it to the end and marks it as `left`. A new place that is not empty is refused first. A mirror that cannot be reached cannot be marked, which is [a limit](../../docs/operating/mirror.md#when-something-goes-wrong).
 
 **How it showed.**
 

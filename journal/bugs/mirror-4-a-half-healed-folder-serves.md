@@ -1,6 +1,6 @@
 # A folder that healed only halfway serves its short log, with no store stopped
 
-Status: fixed. A folder that leaves a mirror without reading it to the end stops its stores, if it was healing or the mirror reaches further. An old folder whose mirror cannot be reached is still trusted.
+Status: fixed. A folder that leaves a mirror without reading it to the end stops its stores, if it was healing, or the mirror reaches further or cannot be reached.
 
 **How it showed.**
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{Audience, AudienceState, Device, ItemState, UserId, Value, WriteId};
+use circlestore::{Audience, AudienceState, Device, ItemState, OutboxItem, UserId, Value, WriteId};
 
 use crate::violation::{Checked, ensure};
 
@@ -73,8 +73,10 @@ impl View {
             .chain(lost.into_iter().map(|it| (it, Verdict::Lost)));
         for (note, verdict) in shown {
             let write = &writes[note.0];
-            let state = device.outbox_item(write.id)?.map(|it| it.state);
-            if matches!(state, Some(ItemState::Pending | ItemState::Saved)) {
+            // An item that has ended without a verdict is no longer shown on top of the confirmed rows.
+            let item = device.outbox_item(write.id)?;
+            let open = item.filter(|it| it.error.as_deref() != Some(OutboxItem::NO_VERDICT));
+            if open.is_some_and(|it| matches!(it.state, ItemState::Pending | ItemState::Saved)) {
                 continue;
             }
             let earlier = view.verdicts.insert(note, verdict);

@@ -1,6 +1,8 @@
 //! The histories that broke the restarts of format 6, each with the rule or the limit that now covers it.
 //! The names in brackets are those of `journal/bugs/`. Every scene also ends with all the story's checks.
 
+mod sources;
+
 use std::collections::BTreeSet;
 
 use circlestore::{Audience, CircleId, ItemState, WriteId};
@@ -30,9 +32,15 @@ struct Scene {
 
 /// Plays a scene on a few stages, since they differ in timing and in whether checkpoints are published.
 fn play(scene: impl Fn(&mut Scene) -> Checked) {
+    play_on(|_| {}, scene);
+}
+
+fn play_on(set_up: fn(&mut Stage), scene: impl Fn(&mut Scene) -> Checked) {
     for seed in 0..3 {
         let diary = Diary::new(true);
-        if let Err(violation) = Scene::new(seed, &diary).and_then(|mut it| scene(&mut it)) {
+        let mut stage = Stage::new(Rng::with_seed(seed), diary.clone());
+        set_up(&mut stage);
+        if let Err(violation) = Scene::new(stage).and_then(|mut it| scene(&mut it)) {
             panic!(
                 "{}\n{}",
                 diary.trace().join("\n"),
@@ -43,8 +51,8 @@ fn play(scene: impl Fn(&mut Scene) -> Checked) {
 }
 
 impl Scene {
-    fn new(seed: u64, diary: &Diary) -> Checked<Self> {
-        let mut story = Story::found(Stage::new(Rng::with_seed(seed), diary.clone()))?;
+    fn new(stage: Stage) -> Checked<Self> {
+        let mut story = Story::found(stage)?;
         (ANN..=EVE).try_for_each(|_| story.hire(false).map(drop))?;
         let circle = story.circle(ANN, &[BEA], &[CY])?;
         let backup = story.back_up()?;

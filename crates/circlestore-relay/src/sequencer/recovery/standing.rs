@@ -87,12 +87,9 @@ impl RecoveryDesk {
             waiting: Vec::new(),
             retry_ms: RETRY_MS,
         };
-        // A revoked device must not erase what only a source that has yet to publish has besides.
-        let is_out = rosters.store().acting_user(device, NOW).is_err();
-        if is_out
-            && store == StoreStanding::Resumed
-            && state.awaited_checkpoint(Audience::Store).is_some()
-        {
+        // A revoked device must not erase what only a source that has yet to publish has besides. Any device
+        // may be revoked before it has read the rosters. One that is not takes the cut from those.
+        if store == StoreStanding::Resumed && state.awaited_checkpoint(Audience::Store).is_some() {
             standing.cut = standing.cut.min(standing.intact);
         }
         // Anyone has the mark of the log's start. A device that the log lacks has read beyond its end.

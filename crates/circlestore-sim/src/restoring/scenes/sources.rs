@@ -1,0 +1,108 @@
+//! Scenes in which the backup is very old, a source is replaced, or the log is lost again.
+
+use circlestore::Audience;
+
+use super::{ADMIN, ANN, BEA, CY, DAN, EVE, Restore, Scene, Verdict, play, play_on};
+use crate::{stage::Stage, violation::Checked};
+
+impl Scene {
+    /// All but Eve work until the circle's roster has forgotten how to check the writes in the backup.
+    /// Returns one of those, and the last write.
+    fn outlast_the_retention(&mut self) -> Checked<(usize, usize)> {
+        let at_work = [ADMIN, ANN, BEA, CY, DAN];
+        let backed_up = self.write(ANN, self.team, "")?;
+        self.sync(&at_work)?;
+        self.backup = self.story.back_up()?;
+        let end = self.story.stage.log().last().map(|it| it.record.position());
+        for _ in 0..10 {
+            let mut last = backed_up;
+            for author in [ANN, BEA, CY, ANN, BEA, CY] {
+                self.write(author, Audience::Store, "")?;
+                last = self.write(author, self.team, "")?;
+            }
+            self.add(ANN, DAN, false)?;
+            self.sync(&at_work)?;
+            self.put_out(ANN, self.team, DAN)?;
+            self.sync(&at_work)?;
+            if Some(self.story.chronicle.history.rosters.horizon(self.team)) > end {
+                return Ok((backed_up, last));
+            }
+        }
+        panic!("no snapshot's horizon has passed the backup");
+    }
+}
+
+/// [resume-1]
+#[test]
+fn a_backup_older_than_the_retention_resumes_from_devices_that_have_passed_its_horizons() {
+    play_on(Stage::trim_soon, |it| {
+        let (_, last) = it.outlast_the_retention()?;
+        it.lose(Restore::Declared)?;
+        it.story.stage.players[CY].is_gone = true;
+        it.restart_with(&[ANN, BEA])?;
+        it.end_with_applied(last)
+    });
+}
+
+/// [resume-1] The admin returns the circle's snapshot, but no member has reported rows to go with it.
+#[test]
+fn a_backup_older_than_the_retention_still_serves_a_circle_that_has_no_source() {
+    play_on(Stage::trim_soon, |it| {
+        let (backed_up, _) = it.outlast_the_retention()?;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        it.end_with_applied(backed_up)
+    });
+}
+
+#[test]
+fn a_device_that_has_not_read_a_sources_pin_does_not_replace_it_with_a_cut_beyond_that() {
+    play(|it| {
+        let note = it.write(ANN, Audience::Store, "")?;
+        it.sync(&[ADMIN, ANN, DAN, EVE])?;
+        it.lose(Restore::Declared)?;
+        it.story.stage.players[ANN].is_gone = true;
+        it.sync(&[DAN, EVE])?;
+        it.story.restart(ADMIN, Audience::Store, Some(DAN))?;
+        it.sync(&[ADMIN])?;
+        it.story.stage.set_online(DAN, true);
+        while (it.story.stage.log().last()).is_some_and(|it| it.record.entry.write().is_none()) {
+            it.story.let_pass(1)?;
+        }
+        it.story.stage.set_online(DAN, false);
+        it.story.stage.players[DAN].is_gone = true;
+        for online in [&[ADMIN][..], &[EVE], &[ADMIN, EVE]] {
+            it.story.restart(ADMIN, Audience::Store, Some(EVE))?;
+            it.sync(online)?;
+        }
+        let later = it.write(EVE, Audience::Store, "")?;
+        it.sync(&[EVE])?;
+        assert!(!it.is_pending(later)?);
+        assert_eq!(
+            it.end()?.verdicts[&(note, Audience::Store)],
+            Verdict::Applied
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_gets_the_writes_that_a_second_backup_has_and_the_first_had_lacked() {
+    play(|it| {
+        it.sync(&[])?;
+        let note = it.write(ANN, it.team, "")?;
+        it.sync(&[ANN])?;
+        let second = it.story.back_up()?;
+        it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        it.lose(Restore::Declared)?;
+        it.story.restart(ADMIN, Audience::Store, None)?;
+        it.sync(&[ADMIN, CY])?;
+        assert!(it.story.chronicle.history.rosters.awaits_resume(it.team));
+        it.backup = second;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[CY])?;
+        assert!(it.story.view(CY)?.has(&(note, it.team)));
+        it.end_with_applied(note)
+    });
+}
