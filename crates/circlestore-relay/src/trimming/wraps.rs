@@ -6,7 +6,7 @@
 //! left keeps its last wrap, for the verdicts on its own writes, until the circle is trimmed past
 //! its leaving and it could fetch none of them.
 
-use circlestore_protocol::{Audience, DeviceId, Position};
+use circlestore_protocol::{Audience, DeviceId, Epoch, Position};
 
 use crate::{Unserved, log::StoreLog, state::TrimPoints};
 
@@ -45,7 +45,14 @@ async fn sweep_superseded(log: &StoreLog, trim_points: &TrimPoints) -> Result<()
     }
     let superseded = log.view().state.rosters().superseded_epochs(after, through);
     for (audience, epoch) in superseded {
-        let spare = log.view().state.rosters().spare_wraps(audience, epoch);
+        let spare = {
+            let view = log.view();
+            let (rosters, history) = (view.state.rosters(), view.state.history());
+            // An opening that a device has returned after a loss has come without its wraps.
+            let next = (rosters.epochs(audience)).and_then(|it| it.get(Epoch(epoch.0 + 1)));
+            next.filter(|it| !history.is_lost(it.span.from))
+                .and_then(|_| rosters.spare_wraps(audience, epoch))
+        };
         let Some((position, recipients)) = spare else {
             continue;
         };

@@ -449,7 +449,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(OUTBOUND, "match syncer.session.owes_first_rows() {", "match syncer.session.owes_first_rows() && false {"),
     ]},
     Mutant { name: "an-imported-store-is-replayed", breaks: Detection, edits: &[
-        edit("circlestore-relay/src/checkpoints/offer.rs", ".max(first_pin)", ".max(first_pin.min(Position::START))"),
+        edit("circlestore-relay/src/checkpoints/offer.rs", "[first_pin,", "[first_pin.min(Position::START),"),
         edit("circlestore/src/sync/receive/writes.rs", "is_some_and(|it| it.has_rows)", "is_some_and(|it| it.has_rows && false)"),
     ]},
     Mutant { name: "a-restored-relay-takes-writes-at-once", breaks: Secrecy, edits: &[

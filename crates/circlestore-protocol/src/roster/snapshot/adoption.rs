@@ -67,6 +67,13 @@ impl Rosters {
         }))
     }
 
+    /// Puts back a device that the store's snapshot has forgotten, as a revoked one. It is for a device that
+    /// knows from its earlier rosters that it had been enrolled in this history.
+    pub fn remember_revoked(&mut self, device: crate::Principal) {
+        let horizon = self.horizon(Audience::Store);
+        self.store.remember_revoked(device, horizon);
+    }
+
     fn adopt_store(
         &mut self,
         copy: &SnapshotCopy,

@@ -90,8 +90,11 @@ impl RecoveryDesk {
             .filter_map(|it| self.merge(state, it, snapshots))
             .next()
             .unwrap_or_else(|| Continuation::of_the_log(state, tip));
-        // The histories that lose have used positions too.
-        let used = believed().map(|it| it.through).filter(|it| *it < FURTHEST);
+        // The histories that lose have used positions too, and a device may have a change beyond its cursor.
+        let used = believed()
+            .map(|it| it.through)
+            .chain(self.reports.changed_positions())
+            .filter(|it| *it < FURTHEST);
         let used = used.fold(continuation.position, Position::max);
         continuation.position = Position(used.0 + SKIP);
         (used < FURTHEST)

@@ -151,6 +151,11 @@ impl Reports {
         self.changes.keys().map(|(audience, _)| *audience)
     }
 
+    /// The positions of all the changes that have been returned.
+    pub fn changed_positions(&self) -> impl Iterator<Item = Position> {
+        self.changes.values().flatten().map(|it| it.change.position)
+    }
+
     /// The shared copy of a history's terms up to a position.
     pub fn followed(&mut self, terms: &LogTerms, through: Position, is_proven: bool) -> Followed {
         let begun = terms.through(through);

@@ -299,7 +299,9 @@ pub(super) fn leave_rosters(batch: &mut ReceiveBatch<'_>, lost: &[LostChanges]) 
 
 /// Ends a device that the log has revoked. It is shown no resume, so it lists all that the log may lack.
 pub(super) fn end_revoked(batch: &mut ReceiveBatch<'_>, parting: Parting) -> Result<()> {
-    note_what_may_be_lost(batch, parting)?;
+    // Otherwise an earlier resume, which it is shown, would count as having kept those writes.
+    let shared = parting.shared.min(parting.cut);
+    note_what_may_be_lost(batch, Parting { shared, ..parting })?;
     own_writes::question(batch, parting, parting.cut)?;
     revocation::end_revoked_id(batch)
 }

@@ -374,13 +374,17 @@ fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
             .collect::<Result<Vec<_>>>()
     })?;
     let me = syncer.identity.id();
-    let is_revoked = restored
-        .store()
-        .principal(me)
-        .is_some_and(|it| it.span.until.is_some());
+    let forgotten =
+        (first.zip(log.shown.signer)).and_then(|it| trust::forgotten_in(former, restored, it, me));
+    let is_revoked = forgotten.is_some()
+        || restored
+            .store()
+            .principal(me)
+            .is_some_and(|it| it.span.until.is_some());
     let may_follow = match latest {
         _ if is_revoked => {
             log.continues_the_store
+                || forgotten.is_some()
                 || trust::is_revoked_in(former, restored, log.shown.last_actor, me)
         }
         Some(_) if lost.is_empty() => true,
@@ -406,6 +410,9 @@ fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
         batch.session.end(EndReason::LogResumed);
         if is_revoked {
             batch.sync_state.rosters = log.shown.rosters;
+            if let Some(own) = forgotten {
+                batch.sync_state.rosters.remember_revoked(own);
+            }
             batch
                 .database
                 .keys()

@@ -3,7 +3,7 @@
 //! Only the rosters that it has already can tell a restore from an admin who has been revoked, and whom a relay has
 //! helped to a log from before that. So each question here is answered by the `former` rosters.
 
-use circlestore_protocol::{Audience, DeviceId, Rosters, UserId};
+use circlestore_protocol::{Audience, DeviceId, Principal, Resumption, Rosters, UserId};
 
 /// Whether `restored` has no custodian, or the one that the device knows.
 pub(in crate::sync) fn keeps_the_custodian(former: &Rosters, restored: &Rosters) -> bool {
@@ -22,6 +22,21 @@ pub(in crate::sync) fn is_revoked_in(
     revoked_at.is_some()
         && revoked_at == restored.chain(Audience::Store).map(|it| it.last())
         && last_actor.is_some_and(|it| may_end(former, restored, it, me))
+}
+
+/// This device as `former` has it, if `restored` has revoked it and since forgotten it. The `first` resume that
+/// is new to it must have kept its enrolment, and the snapshot's `signer` must be an admin whom it knows.
+pub(super) fn forgotten_in(
+    former: &Rosters,
+    restored: &Rosters,
+    (first, signer): (&Resumption, DeviceId),
+    me: DeviceId,
+) -> Option<Principal> {
+    let own = former.store().principal(me)?;
+    let is_forgotten = restored.store().principal(me).is_none()
+        && own.span.from <= first.previous.min(restored.horizon(Audience::Store))
+        && is_a_known_admins(former, restored, signer);
+    is_forgotten.then(|| own.clone())
 }
 
 pub(in crate::sync) fn is_a_known_admins(
