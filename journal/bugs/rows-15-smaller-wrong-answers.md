@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-The tests are in `plain_answers.rs` and `kept_writes.rs`, in `crates/circlestore-rows/tests/fold/`. That of the import is in `crates/circlestore/tests/attacks/imports.rs`.
+The tests are in `plain_answers.rs`, `rowids.rs` and `kept_writes.rs`, in `crates/circlestore-rows/tests/fold/`. That of the import is in `crates/circlestore/tests/attacks/imports.rs`.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -16,11 +16,11 @@ The tests are in `plain_answers.rs` and `kept_writes.rs`, in `crates/circlestore
 | The same two, in a view, a trigger or a statement that writes. | Only queries had the subquery. | These have it too. |
 | The same two, in a statement that names a rowid, an index or a schema. | A subquery has none of those, so it was left out. | `*` is written as a list of columns (`schema/stars.rs`). Beside `USING`, `NATURAL` or a subquery with no alias, an app's statement is refused. |
 | The same two, through a view or a trigger whose `*` cannot be written out, or that then no longer compiles. | Refusing the definition would make migrations lose that have applied. | It stays. A statement in which its hidden columns may count fails as `SqlNotAllowed` (`schema/unlisted_stars.rs`). |
-| An FTS table that the app filled by a table's `rowid` found other rows on other devices. | A rowid beside a table's own key is one device's, and the FTS table's rows are synced. | A statement that uses both rowids, to write or to read, fails as `SqlNotAllowed` (`schema/search/rowids.rs`). |
+| An FTS table that the app filled by a table's `rowid` found other rows on other devices. | A rowid beside a table's own key is one device's, and the FTS table's rows are synced. | A statement that stores such a rowid in any synced column, or matches it with one, fails as `SqlNotAllowed` ([rowids](../rowids.md)). |
 | The audit called a migration that lost `Malformed`. | See [check-1](check-1-lost-migration-called-malformed.md). | It has its true name. |
 | An export lost hidden keys. | They were not copied. | They already are copied as rowids. |
 
-**Still open.** An app still finds other rows on other devices if it carries a device's own rowid from one statement to the next, both when it fills the FTS table and when it searches. The number is then an ordinary integer. `INSERT INTO page_search (rowid, body) VALUES (?, ?)` with 1 is right if 1 is the app's own number, and wrong if it came from a rowid, and the library sees the same in both. A test marked as a known issue shows it.
+**Still open.** An app still finds other rows on other devices if it carries a device's own rowid from one statement to the next, both when it stores it and when it looks the row up. The number is then an ordinary integer. `INSERT INTO page_search (rowid, body) VALUES (?, ?)` with 1 is right if 1 is the app's own number, and wrong if it came from a rowid, and the library sees the same in both. A test marked as a known issue shows it.
 
 Three ways to refuse it were weighed, and none was built, since each stops apps that are right:
 

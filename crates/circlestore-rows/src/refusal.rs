@@ -51,12 +51,24 @@ pub enum StatementRefusal {
          put the table's name before it, as in TABLE.{0}, or rename the alias"
     )]
     CapturedName(String),
-    /// It uses the rowid of this FTS table, whose rows are synced, and also one that only this device has.
+    /// It stores a rowid of this table in a synced column, or matches it with one. Each device numbers that table's rows
+    /// by itself.
     #[error(
-        "the statement uses the rowid of {0}, and one that other devices number otherwise; \
-         keep the row's key in a column of {0}, or give the other table an INTEGER PRIMARY KEY"
+        "the statement stores the rowid of {0} or matches it with a synced value, and other devices number those rows \
+         otherwise; use the row's primary key, or give {0} an INTEGER PRIMARY KEY"
     )]
     LocalRowid(String),
+    /// It may fire a trigger that does so.
+    #[error(
+        "the trigger {trigger} stores the rowid of {table} or matches it with a synced value, and other devices number \
+         those rows otherwise; have a migration make it use the row's primary key, or give {table} an INTEGER PRIMARY KEY"
+    )]
+    LocalRowidInTrigger {
+        /// The trigger's name.
+        trigger: String,
+        /// The table whose rowid it uses.
+        table: String,
+    },
     /// It updates several keys of this table, which references itself with an `ON UPDATE` action, and its
     /// `SET` clause depends on that reference, or a trigger could tell the order, or it replaces a row. The transaction has been rolled back.
     #[error(

@@ -641,6 +641,11 @@ impl ActionRunner<'_> {
         }
         let connection = self.tables.connection();
         let total_before = connection.total_changes();
+        // The authorizer judges triggers as a statement is compiled, and only if they are to fire.
+        let sql = match action.cause.is_from_the_store {
+            true => sql,
+            false => &["/*action*/", sql].concat(),
+        };
         self.with_actions(|it| it.running = Some(action))?;
         let outcome = (connection.prepare_cached(sql))
             .and_then(|mut statement| statement.execute(params_from_iter(values)));

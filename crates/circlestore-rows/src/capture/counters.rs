@@ -9,14 +9,17 @@
 use rusqlite::{Connection, ffi, functions::FunctionFlags};
 
 use super::Sandbox;
-use crate::{Result, schema::Schema};
+use crate::{
+    Result,
+    schema::{Schema, TableId},
+};
 
 /// The app's three values.
 pub(crate) struct Counters {
     sqlite: Handle,
     last_insert_rowid: i64,
-    /// Whether that is a rowid beside a table's own key, which other devices number otherwise.
-    is_last_rowid_local: bool,
+    /// Its table, if that is a synced one whose rows other devices number otherwise.
+    table_of_a_local_rowid: Option<TableId>,
     changes: i64,
     total_changes: i64,
     /// Whether the schema mentions `changes`, so that a trigger may call it.
@@ -47,7 +50,7 @@ impl Counters {
         Self {
             sqlite: Handle::of(connection),
             last_insert_rowid: 0,
-            is_last_rowid_local: false,
+            table_of_a_local_rowid: None,
             changes: 0,
             total_changes: 0,
             schema_reads_changes: false,
@@ -65,15 +68,15 @@ impl Counters {
     }
 
     /// The app's statement, or a trigger `depth` levels below it, is inserting a row that has a rowid.
-    pub(super) fn note_insert(&mut self, rowid: i64, is_local: bool, depth: i32) {
+    pub(super) fn note_insert(&mut self, rowid: i64, local_to: Option<TableId>, depth: i32) {
         if let Some(running) = self.running.as_mut().filter(|_| depth == 0) {
             running.inserted = Some(rowid);
-            self.is_last_rowid_local = is_local;
+            self.table_of_a_local_rowid = local_to;
         }
     }
 
-    pub(super) fn is_last_rowid_local(&self) -> bool {
-        self.is_last_rowid_local
+    pub(super) fn table_of_a_local_rowid(&self) -> Option<TableId> {
+        self.table_of_a_local_rowid
     }
 
     /// As in SQLite, the rows that delete actions change are in the total alone.

@@ -80,7 +80,7 @@ impl Recording {
         if let PreUpdateCase::Insert(new) = case
             && self.local.has_rowids(table)
         {
-            counters.note_insert(new.get_new_row_id(), true, new.get_query_depth());
+            counters.note_insert(new.get_new_row_id(), None, new.get_query_depth());
         }
         let catalog = self.catalog.clone();
         let Some(table) = catalog.schema().table_named(table) else {
@@ -102,8 +102,8 @@ impl Recording {
         if let PreUpdateCase::Insert(new) = case
             && table.rowid != Rowid::Without
         {
-            let is_local = table.rowid == Rowid::Local;
-            counters.note_insert(new.get_new_row_id(), is_local, new.get_query_depth());
+            let local_to = (table.rowid == Rowid::Local).then_some(table.id);
+            counters.note_insert(new.get_new_row_id(), local_to, new.get_query_depth());
         }
         let old_row = || {
             old.map(|old| {
@@ -424,6 +424,8 @@ pub(super) fn end_statement(
     if stands && is_capturing(tables.connection(), sandbox) {
         // The statement cannot be taken back by itself any more.
         if let Err(error) = (ActionRunner { tables, sandbox }).run(|| statement.expanded_sql()) {
+            // The next statement would forget why the authorizer has said no.
+            let error = sandbox.blame(error);
             let _entered = sandbox.enter(StatementOrigin::Library);
             if state::in_transaction(tables.connection()) {
                 state::run(tables.connection(), "ROLLBACK")?;

@@ -176,11 +176,11 @@ pub(crate) fn check_query(
     )
 }
 
-/// Refuses statements that would take one of this device's own rowids for a synced search index's.
+/// Refuses statements that would store one of this device's own rowids in a synced column, or match it with one.
 pub(crate) fn check_rowids(tables: Tables<'_>, sandbox: &Sandbox, sql: &str) -> Result<()> {
-    let is_last_local = || sandbox.state().counters.is_last_rowid_local();
-    match (tables.catalog().schema()).index_beside_a_local_rowid(sql, is_last_local) {
-        Some(index) => Err(StatementRefusal::LocalRowid(index).into()),
+    let last_insert = sandbox.state().counters.table_of_a_local_rowid();
+    match tables.catalog().misused_rowid(sql, last_insert) {
+        Some(table) => Err(StatementRefusal::LocalRowid(table.name.clone()).into()),
         None => Ok(()),
     }
 }

@@ -49,6 +49,7 @@ mod problem;
 mod proofreading;
 mod report;
 mod rewrite;
+mod rowids;
 mod scratch;
 pub(crate) mod search;
 mod stars;
@@ -59,6 +60,7 @@ mod write_rules;
 
 pub(crate) use migrate::replaced_views::ReplacedViews;
 pub(crate) use rewrite::as_written;
+pub(crate) use rowids::RowidUses;
 use std::{borrow::Cow, collections::BTreeSet};
 
 pub(crate) use self::check::checker::{SchemaChecker, TextRules};
@@ -208,19 +210,6 @@ impl Schema {
     pub(crate) fn may_name_a_view(&self, sql: &str) -> bool {
         self.views_and_triggers()
             .any(|it| matches!(it, StepKind::View(name) if may_name(sql, name)))
-    }
-
-    /// The definitions of the views that a text may name, and of those that these may name.
-    fn views_behind<'a>(&'a self, sql: &'a str) -> Vec<&'a str> {
-        let steps = self.install.iter().rev().zip(self.views_and_triggers());
-        let (mut unnamed, mut texts) = (Vec::from_iter(steps), vec![sql]);
-        let mut next = 0;
-        while let Some(&text) = texts.get(next) {
-            next += 1;
-            let is_named = |it: &mut (_, &StepKind)| matches!(it.1, StepKind::View(name) if may_name(text, name));
-            texts.extend(unnamed.extract_if(.., is_named).map(|it| it.0.as_str()));
-        }
-        texts.split_off(1)
     }
 
     /// The last steps, among which those are.

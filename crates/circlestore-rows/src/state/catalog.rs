@@ -14,7 +14,7 @@ use crate::{
     key::Key,
     schema::{
         Conversion, Converted, Converter, KeyColumn, Reference, ReferenceId, ReferenceKind,
-        ReplacedViews, Schema, Table, TableId, UnlistedStars,
+        ReplacedViews, RowidUses, Schema, Table, TableId, UnlistedStars,
     },
     value::{Row, pack},
 };
@@ -46,6 +46,7 @@ pub(crate) struct Catalog {
     cleared: Mutex<BTreeSet<[u8; 32]>>,
     unlisted_stars: OnceLock<UnlistedStars>,
     replaced_views: OnceLock<ReplacedViews>,
+    rowid_uses: RowidUses,
 }
 
 struct Derived {
@@ -99,6 +100,7 @@ impl Catalog {
             cleared: Mutex::default(),
             unlisted_stars: OnceLock::new(),
             replaced_views: OnceLock::new(),
+            rowid_uses: RowidUses::default(),
         })
     }
 
@@ -116,6 +118,19 @@ impl Catalog {
     pub(crate) fn replaced_view(&self, sql: &str) -> Option<String> {
         let replaced = (self.replaced_views).get_or_init(|| ReplacedViews::of(&self.schema));
         replaced.named_in(sql)
+    }
+
+    /// A table whose rowids are each device's own, and that an app's statements store in a synced column or match with
+    /// one. `last_insert` is such a table, if `last_insert_rowid()` is one of its rowids.
+    pub(crate) fn misused_rowid(&self, sql: &str, last_insert: Option<TableId>) -> Option<&Table> {
+        let id = (self.rowid_uses).misused_by(&self.schema, sql, last_insert)?;
+        self.schema.table(id)
+    }
+
+    /// The same for the trigger of this name.
+    pub(crate) fn rowid_misused_by_trigger(&self, name: &str) -> Option<&Table> {
+        let id = self.rowid_uses.misused_by_trigger(&self.schema, name)?;
+        self.schema.table(id)
     }
 
     pub(crate) fn installed(&self) -> bool {

@@ -42,6 +42,7 @@ mod replays;
 mod resolving;
 mod retired_keys;
 mod routes;
+mod rowids;
 mod sandbox;
 mod spanning;
 mod storage;

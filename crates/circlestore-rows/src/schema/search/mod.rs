@@ -6,13 +6,11 @@
 //! - `declaration` reads `CREATE VIRTUAL TABLE`.
 //! - `feeds` works out which queries over synced tables give an index its entries.
 //! - `replacements` finds the table and the columns that an app's own index follows after a rebuild.
-//! - `rowids` refuses a statement that would take one device's rowid for a synced entry's.
 //! - `writes` replaces the statements by which the app and its triggers would write to an index.
 
 pub(super) mod declaration;
 pub(super) mod feeds;
 mod replacements;
-mod rowids;
 pub(super) mod writes;
 
 pub(crate) use declaration::declared_columns;

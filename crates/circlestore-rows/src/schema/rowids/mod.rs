@@ -1,0 +1,171 @@
+//! Keeping a device's own rowids apart from synced values.
+//!
+//! Each device numbers the rows of a table that has another key by itself. Such a number stands for another row on the
+//! next device. So no statement may store it in a synced column, or match it with a value from one.
+//!
+//! - `relations` says where the columns of a table, a view or a query come from.
+//! - `tracing` follows values through a statement's syntax tree.
+//!
+//! A parameter has no origin, so this knows nothing of a number that the app reads and then binds. It decides no verdict.
+
+mod relations;
+mod tracing;
+
+use std::{collections::BTreeMap, sync::OnceLock};
+
+use bumpalo::Bump;
+use fallible_iterator::FallibleIterator;
+use sqlite3_parser::{
+    ast::{Cmd, Stmt},
+    lexer::sql::Parser,
+};
+
+use self::{relations::Relation, tracing::Tracer};
+use super::{
+    Rowid, Schema, TableId, install::StepKind, may_name, rewrite::mentions, search::SearchPlan,
+};
+use crate::nesting::is_shallow;
+
+/// What one schema's views, triggers and search indexes do with a device's own rowids. It is worked out on first use.
+#[derive(Default)]
+pub(crate) struct RowidUses {
+    are_in_definitions: OnceLock<bool>,
+    definitions: OnceLock<Definitions>,
+}
+
+/// All names are in lower case.
+#[derive(Default)]
+struct Definitions {
+    /// The views and the search indexes.
+    relations: BTreeMap<String, Relation>,
+    /// The triggers that misuse a rowid, each with that rowid's table.
+    triggers: BTreeMap<String, TableId>,
+}
+
+impl RowidUses {
+    /// A table whose rowid one of these statements misuses, itself or through a view. `last_insert` is the table that
+    /// `last_insert_rowid()` starts out as a device's own rowid of.
+    pub(crate) fn misused_by(
+        &self,
+        schema: &Schema,
+        sql: &str,
+        mut last_insert: Option<TableId>,
+    ) -> Option<TableId> {
+        let reads_a_definition = || {
+            let mut relations = self.definitions(schema).relations.iter();
+            relations.any(|(name, it)| it.passes_a_rowid_on() && may_name(sql, name))
+        };
+        let may_misuse = has_own_rowids(schema)
+            && (names_a_rowid(sql) || self.are_in_definitions(schema) && reads_a_definition());
+        // A text that is too deep or does not parse fails when it is run.
+        if !may_misuse || !is_shallow(sql) {
+            return None;
+        }
+        let (relations, mut misused) = (&self.definitions(schema).relations, None);
+        each_statement(sql, |statement| {
+            let mut tracer = Tracer::new(schema, relations, last_insert);
+            tracer.statement(statement);
+            misused = misused.or(tracer.misused);
+            last_insert = tracer.last_insert;
+        });
+        misused
+    }
+
+    /// A table whose rowid this trigger misuses.
+    pub(crate) fn misused_by_trigger(&self, schema: &Schema, name: &str) -> Option<TableId> {
+        if !self.are_in_definitions(schema) {
+            return None;
+        }
+        let triggers = &self.definitions(schema).triggers;
+        triggers.get(&name.to_ascii_lowercase()).copied()
+    }
+
+    fn are_in_definitions(&self, schema: &Schema) -> bool {
+        *self.are_in_definitions.get_or_init(|| {
+            let feeds = schema.search_plans.iter().flat_map(|it| &it.feeds);
+            let steps = schema.install.iter().rev().zip(schema.views_and_triggers());
+            let mut texts = steps.map(|it| it.0).chain(feeds.map(|it| &it.select));
+            has_own_rowids(schema) && texts.any(|it| names_a_rowid(it))
+        })
+    }
+
+    fn definitions(&self, schema: &Schema) -> &Definitions {
+        self.definitions.get_or_init(|| {
+            let mut definitions = Definitions::default();
+            definitions.add_views(schema);
+            for plan in &schema.search_plans {
+                definitions.add_index(schema, plan);
+            }
+            definitions.add_triggers(schema);
+            definitions
+        })
+    }
+}
+
+impl Definitions {
+    /// A view may read one that is defined after it, and then waits for a later round.
+    fn add_views(&mut self, schema: &Schema) {
+        let mut waiting = BTreeMap::new();
+        for (sql, kind) in schema.install.iter().zip(&schema.installs) {
+            if let StepKind::View(name) = kind {
+                waiting.insert(name.to_ascii_lowercase(), sql);
+            }
+        }
+        let mut count = usize::MAX;
+        while waiting.len() < std::mem::replace(&mut count, waiting.len()) {
+            for (name, sql) in waiting.clone() {
+                let mut tracer = Tracer::new(schema, &self.relations, None);
+                let view = tracer.text(sql);
+                if !tracer.unknown.iter().any(|it| waiting.contains_key(it)) {
+                    waiting.remove(&name);
+                    self.relations.insert(name, view);
+                }
+            }
+        }
+    }
+
+    /// An index's values, and its rowids, come from where its feeds take them.
+    fn add_index(&mut self, schema: &Schema, plan: &SearchPlan) {
+        let mut index = Relation::of_index(&plan.columns);
+        for feed in &plan.feeds {
+            let given = Tracer::new(schema, &self.relations, None).text(&feed.select);
+            for (name, origin) in feed.columns.iter().zip(given.origins()) {
+                index.feed(&name.to_ascii_lowercase(), origin);
+            }
+        }
+        self.relations.insert(plan.name.to_ascii_lowercase(), index);
+    }
+
+    fn add_triggers(&mut self, schema: &Schema) {
+        for (sql, kind) in schema.install.iter().zip(&schema.installs) {
+            if let StepKind::Trigger(name) = kind
+                && let Some(table) = Tracer::new(schema, &self.relations, None).text(sql).misused
+            {
+                self.triggers.insert(name.to_ascii_lowercase(), table);
+            }
+        }
+    }
+}
+
+fn has_own_rowids(schema: &Schema) -> bool {
+    schema.tables.iter().any(|it| it.rowid == Rowid::Local)
+}
+
+/// It saves parsing a text that cannot matter.
+fn names_a_rowid(sql: &str) -> bool {
+    let words = || sql.split(|it: char| !it.is_ascii_alphabetic());
+    mentions(sql, "rowid")
+        || mentions(sql, "docid")
+        || mentions(sql, "oid") && words().any(|it| it.eq_ignore_ascii_case("oid"))
+}
+
+/// It stops at a statement that does not parse.
+fn each_statement(sql: &str, mut visit: impl FnMut(&Stmt<'_>)) {
+    let bump = Bump::new();
+    let mut parser = Parser::new(&bump, sql.as_bytes());
+    while let Ok(Some(command)) = parser.next() {
+        if let Cmd::Stmt(statement) = &command {
+            visit(statement);
+        }
+    }
+}
