@@ -94,6 +94,9 @@ pub struct Additions {
     pub implied: Vec<u32>,
     /// What its conflicts have in their place. An update may set columns of the primary key here.
     pub meant: Vec<(RowChange, Read)>,
+    /// For each row whose key it updates, the indexes of the changes to the old key and to the new one. That row has not
+    /// been deleted, so no undo brings it back.
+    pub rekeyed: Vec<(u32, u32)>,
 }
 
 /// What no new write has touched, of all that a lost part writes. Only the order can have changed that.

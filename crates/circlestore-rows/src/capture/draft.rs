@@ -9,7 +9,7 @@ use super::{
     cascades,
     dependencies::{Assumptions, Fingerprint, InsertedRows},
     meaning::{self, Meaning, Rekeyed},
-    restore::row_of,
+    restore,
 };
 use crate::{
     Error, Loss, OpenedPart, Read, Result, RowChange, Value,
@@ -119,10 +119,10 @@ impl Draft {
         let Meaning { implied, meant } = Meaning::of(catalog, &edits, &deleted, rekeyed);
 
         let mut draft = Self::of_edits(tables, edits, minted, true)?;
+        rekeyed.mark(tables, &mut draft);
         for (&audience, part) in draft.parts.iter_mut().filter(|_| !implied.is_empty()) {
             let is_implied = |(_, change): &(u32, &RowChange)| {
-                let (table, row) = row_of(tables, audience, change);
-                implied.contains(&Key::primary(table, &row))
+                implied.contains(&restore::key_of(tables, audience, change))
             };
             let indexes = (0..).zip(&part.changes).filter(is_implied);
             part.terms.additions.implied = indexes.map(|it| it.0).collect();

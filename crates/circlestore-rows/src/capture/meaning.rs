@@ -6,18 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{departures::Departure, key_updates::KeyUpdate};
+use super::{Draft, departures::Departure, key_updates::KeyUpdate, restore::key_of};
 use crate::{
     OpenedPart, Read, RowChange, Value,
     key::Key,
     schema::{ReferenceId, TableId},
-    state::{catalog::Catalog, edit::RowEdit},
+    state::{catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
 
 /// For each row whose key a write has updated, its first key and its last.
 #[derive(Default)]
-pub(super) struct Rekeyed(Vec<(Key, Key)>);
+pub(super) struct Rekeyed(pub(super) Vec<(Key, Key)>);
 
 impl Rekeyed {
     /// Follows the departures of a write, in order.
@@ -42,6 +42,17 @@ impl Rekeyed {
         let pairs = first_keys.into_iter();
         let pairs = pairs.filter_map(|(last, first)| Some((first?.clone(), last)));
         Self(pairs.filter(|(first, last)| first != last).collect())
+    }
+
+    /// Has each of the draft's parts [say](crate::Additions::rekeyed) which of its changes these are.
+    pub(super) fn mark(&self, tables: Tables<'_>, draft: &mut Draft) {
+        for (&audience, part) in draft.parts.iter_mut().filter(|_| !self.0.is_empty()) {
+            let keys = part.changes.iter().map(|it| key_of(tables, audience, it));
+            let indexes = BTreeMap::from_iter(keys.zip(0..));
+            let pair =
+                |(first, last): &(Key, Key)| Some((*indexes.get(first)?, *indexes.get(last)?));
+            part.terms.additions.rekeyed = self.0.iter().filter_map(pair).collect();
+        }
     }
 }
 

@@ -141,7 +141,8 @@ impl<'a> ConflictResolver<'a> {
         // An insert may take a key that an update gives up.
         let (inserts, others): (Vec<_>, Vec<_>) = kept.into_iter().partition(Kept::is_an_insert);
         others.iter().try_for_each(|it| restoration.redo(it))?;
-        let updates_keys = retried_keys::follow_new_keys(tables, &mut restoration.edits)?;
+        let rekeyed = retried_keys::follow_new_keys(tables, &mut restoration.edits)?;
+        let updates_keys = !rekeyed.0.is_empty();
         inserts.iter().try_for_each(|it| restoration.redo(it))?;
         if updates_keys {
             restoration.nameable.clear();
@@ -213,6 +214,7 @@ impl<'a> ConflictResolver<'a> {
         } else {
             name_all(&draft.parts, false)
         };
+        rekeyed.mark(tables, &mut draft);
         Ok(draft)
     }
 
@@ -351,6 +353,12 @@ fn padded(mut part: OpenedPart, part_count: usize) -> OpenedPart {
         restored.padding = vec![0; bytes];
     }
     part
+}
+
+/// The primary key of the change's row.
+pub(super) fn key_of(tables: Tables<'_>, audience: Audience, change: &RowChange) -> Key {
+    let (table, row) = row_of(tables, audience, change);
+    Key::primary(table, &row)
 }
 
 /// The change's table, and a row with its key. For an insert that is the whole row.

@@ -6,6 +6,7 @@ use super::{
     cascades,
     departures::Departure,
     key_updates::{self, KeyUpdate},
+    meaning::Rekeyed,
 };
 use crate::{
     Error, Loss, Result,
@@ -19,8 +20,8 @@ use crate::{
 pub(super) type Edits = BTreeMap<Key, RowEdit>;
 
 /// Runs the ON UPDATE actions of the edits that give their rows other keys, and makes each of those a delete and an
-/// insert. Returns whether there was one.
-pub(super) fn follow_new_keys(tables: Tables<'_>, edits: &mut Edits) -> Result<bool> {
+/// insert. Returns their keys.
+pub(super) fn follow_new_keys(tables: Tables<'_>, edits: &mut Edits) -> Result<Rekeyed> {
     let (catalog, schema) = (tables.catalog(), tables.catalog().schema());
     let has_a_new_key = |key: &Key, edit: &RowEdit| {
         (edit.new.as_ref()).is_some_and(|new| Key::primary(&schema[edit.table], new) != *key)
@@ -73,16 +74,18 @@ pub(super) fn follow_new_keys(tables: Tables<'_>, edits: &mut Edits) -> Result<b
     let leaving = edits
         .iter_mut()
         .filter(|(key, edit)| has_a_new_key(key, edit));
-    let arrivals = Vec::from_iter(leaving.filter_map(|(_, it)| Some((it.table, it.new.take()?))));
-    let is_any = !arrivals.is_empty();
-    for (table, row) in arrivals {
-        let table = &schema[table];
+    let arrivals =
+        Vec::from_iter(leaving.filter_map(|(key, it)| Some((key.clone(), it.new.take()?))));
+    let mut rekeyed = Rekeyed::default();
+    for (first, row) in arrivals {
+        let table = first.table(schema);
+        rekeyed.0.push((first, Key::primary(table, &row)));
         if (edit_of(tables, edits, table, &row)?.new.replace(row)).is_some() {
             let taken = format!("{} already has a row with the new key", table.name);
             return Err(Loss::DuplicateKey.because(taken));
         }
     }
-    Ok(is_any)
+    Ok(rekeyed)
 }
 
 fn edit_of<'e>(

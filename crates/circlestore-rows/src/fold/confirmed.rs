@@ -101,6 +101,19 @@ impl Folding<'_> {
                 return Ok(None);
             }
         }
+        // A later undo that is on may have set a reference which this write takes out of its record.
+        for Effect {
+            audience, merged, ..
+        } in &undo.effects
+        {
+            let tables = confirmed.fold.tables;
+            if !tables
+                .superseded((*audience, position), &merged.edits, true)?
+                .is_empty()
+            {
+                return Ok(None);
+            }
+        }
         let verdicts = Verdicts::all_applied(parts.keys().copied());
         let mut unseen = parts;
         for mut effect in undo.effects {
@@ -108,7 +121,7 @@ impl Folding<'_> {
             // deletes.
             if let Some(part) = unseen.remove(&effect.audience).flatten() {
                 effect.complete(&confirmed.fold, part)?;
-                confirmed.follow_applied(effect.audience, part, &effect.merged)?;
+                confirmed.follow_applied(effect.audience, part, &mut effect.merged)?;
             }
             confirmed.adopt(effect)?;
         }
@@ -196,8 +209,8 @@ impl Confirmed<'_> {
             (self.fold).apply_as_far_as_it_can(audience, part, store_deaths)
         });
         match verdict(applied)? {
-            Ok((applied, merged)) => {
-                self.follow_applied(audience, &applied, &merged)?;
+            Ok((applied, mut merged)) => {
+                self.follow_applied(audience, &applied, &mut merged)?;
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
             }

@@ -8,7 +8,7 @@ use super::{Folding, confirmed::Confirmed, merge::Merged, verdict};
 use crate::{
     OpenedPart, Result, RowChange, WritePurpose,
     key::Key,
-    schema::{Roles, TableId},
+    schema::{Roles, Table, TableId},
     state::{
         conflicts::Origin,
         deletions::{Deleted, Kind},
@@ -32,6 +32,19 @@ impl Folding<'_> {
     }
 }
 
+impl Merged {
+    fn has_rekeyed(&self, table: &Table, row: &Row) -> bool {
+        !self.former_keys.is_empty() && self.former_keys.contains(&Key::primary(table, row))
+    }
+
+    /// Whether a row that it deletes is still somewhere: in another audience, under another key or in a conflict.
+    fn lives_on(&self, table: &Table, row: &Row) -> bool {
+        self.is_a_move
+            || self.has_rekeyed(table, row)
+            || !self.set_aside.is_empty() && self.set_aside.contains(&Key::primary(table, row))
+    }
+}
+
 impl Confirmed<'_> {
     pub(super) fn file(
         &mut self,
@@ -51,21 +64,24 @@ impl Confirmed<'_> {
 
     /// Files the rows that these edits delete for good, and then the references that they cut.
     pub(super) fn file_deletions(&mut self, audience: Audience, merged: &Merged) -> Result<()> {
+        // An undecided undo of such a record has read its row, and so has been taken off.
+        (self.filing(audience)).supersede(&merged.edits, merged.is_an_edit)?;
         if merged.is_a_move {
             return Ok(());
         }
         let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
         let deleted = merged.edits.iter().filter_map(|edit| {
             let (table, old) = (&schema[edit.table], edit.deleted()?);
-            let is_set_aside = !merged.set_aside.is_empty()
-                && merged.set_aside.contains(&Key::primary(table, old));
-            (!is_set_aside).then(|| (Kind::Delete, Deleted::row(table, at, old)))
+            (!merged.lives_on(table, old)).then(|| (Kind::Delete, Deleted::row(table, at, old)))
         });
+        let is_a_delete = |it: &RowEdit| {
+            it.deleted()
+                .is_some_and(|row| !merged.has_rekeyed(&schema[it.table], row))
+        };
         // A write carries the actions for a parent that it has deleted and inserted again, and ORMs
         // null references themselves before a delete. Those are undone with the rest.
-        let has_cut = merged.has_nulled
-            || merged.removed.is_some()
-            || merged.edits.iter().any(|it| it.new.is_none());
+        let has_cut =
+            merged.has_nulled || merged.removed.is_some() || merged.edits.iter().any(is_a_delete);
         let cut = merged.edits.iter().filter(|_| has_cut).filter_map(|edit| {
             let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
             Some((
@@ -100,7 +116,8 @@ impl Confirmed<'_> {
             }
             let schema = tables.catalog().schema();
             let record = |(table, row)| (Kind::Delete, Deleted::row(&schema[table], at, row));
-            self.file(audience, rows().filter(|_| !merged.is_a_move).map(record))?;
+            let gone = rows().filter(|(table, row)| !merged.lives_on(&schema[*table], row));
+            self.file(audience, gone.map(record))?;
         }
         Ok(())
     }
@@ -121,9 +138,11 @@ impl Confirmed<'_> {
         &mut self,
         audience: Audience,
         part: &OpenedPart,
-        merged: &Merged,
+        merged: &mut Merged,
     ) -> Result<()> {
         let purpose = &part.terms.purpose;
+        merged.is_an_edit = *purpose == WritePurpose::Edit;
+        merged.former_keys = self.former_keys(audience, part);
         match purpose {
             WritePurpose::Undo(undone) => (undone.named.iter())
                 .try_for_each(|it| self.filing(audience).spend(undone.position, it))?,
@@ -135,6 +154,25 @@ impl Confirmed<'_> {
             _ => {}
         }
         self.file_missed_deletes(audience, part, merged)
+    }
+
+    /// The keys that the part deletes, and whose rows it says that it writes under other keys.
+    fn former_keys(&self, audience: Audience, part: &OpenedPart) -> BTreeSet<Key> {
+        let key = |&(from, to): &(u32, u32)| {
+            let [from, to] = [from, to].map(|it| part.changes.get(it as usize));
+            let is_a_delete = |it: &&RowChange| matches!(it, RowChange::Delete { .. });
+            let from = from.filter(is_a_delete)?;
+            to.filter(|it| !is_a_delete(it) && it.table() == from.table())?;
+            let (table, row) =
+                (self.fold.tables).row_changed_by(audience, self.origin.position, from)?;
+            Some(Key::primary(table, &row))
+        };
+        part.terms
+            .additions
+            .rekeyed
+            .iter()
+            .filter_map(key)
+            .collect()
     }
 
     /// Files the keys of a circle's deletes that found no row, if that may have been set aside.

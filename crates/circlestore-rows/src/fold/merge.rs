@@ -108,6 +108,12 @@ pub(super) struct Merged {
     pub(super) set_aside: BTreeSet<Key>,
     /// Whether its deleted rows live on in another audience, which this one's readers may not read.
     pub(super) is_a_move: bool,
+    /// Whether the app's own statements have inserted its rows. It is set only once the log has confirmed it.
+    #[serde(skip)]
+    pub(super) is_an_edit: bool,
+    /// The keys that rows have left for others. It is set likewise.
+    #[serde(skip)]
+    pub(super) former_keys: BTreeSet<Key>,
     /// The keys of the rows that a large delete takes and does not set aside. If there are any, no edit does so.
     #[serde(skip)]
     pub(super) removed_keys: BTreeSet<Key>,

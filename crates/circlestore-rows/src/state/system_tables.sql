@@ -63,6 +63,10 @@ CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_in_order
   ON circlestore__circle_deletions (audience, position, ordinal, changed);
 CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_by_age
   ON circlestore__circle_deletions (audience, kept_from, position, noted_at, write, ordinal) WHERE ordinal = 0;
+CREATE INDEX IF NOT EXISTS circlestore__store_deletions_by_row
+  ON circlestore__store_deletions (audience, content) WHERE change = 'update';
+CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_by_row
+  ON circlestore__circle_deletions (audience, content) WHERE change = 'update';
 CREATE INDEX IF NOT EXISTS circlestore__missed_deletions
   ON circlestore__circle_deletions (audience, position, ordinal) WHERE change = 'missed';
 CREATE INDEX IF NOT EXISTS circlestore__set_aside

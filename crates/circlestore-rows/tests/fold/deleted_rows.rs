@@ -13,7 +13,7 @@ const LISTED: &str =
     "SELECT table_name, change, content FROM circlestore_deletions ORDER BY 1, 2, 3";
 
 /// The first write of an undo in an audience.
-fn first_write(device: &Device, delete: &Entry, audience: Audience, author: UserId) -> Entry {
+pub fn first_write(device: &Device, delete: &Entry, audience: Audience, author: UserId) -> Entry {
     let planner = device.rows.undo_planner();
     let undo = (planner.start_undeleting(delete.id, None, (author, false))).unwrap();
     let mut steps = planner.plan_reinsertion(&undo, audience).unwrap();
@@ -26,7 +26,7 @@ fn first_write(device: &Device, delete: &Entry, audience: Audience, author: User
 }
 
 /// A device with rows that can publish delta checkpoints, and another with the same rows.
-fn publisher_and_loader() -> [Device; 2] {
+pub fn publisher_and_loader() -> [Device; 2] {
     let [mut publisher, mut loader] = [(); 2].map(|()| Device::new(SCHEMA, &[A]));
     for audience in [Audience::Store, A.into()] {
         publisher.rows.track(audience, Position::START).unwrap();
@@ -35,7 +35,7 @@ fn publisher_and_loader() -> [Device; 2] {
     [publisher, loader]
 }
 
-fn catch_up_by_checkpoints(loader: &mut Device, publisher: &mut Device) {
+pub fn catch_up_by_checkpoints(loader: &mut Device, publisher: &mut Device) {
     let from = loader.position;
     for audience in [Audience::Store, A.into()] {
         let checkpoint = publisher.publish(audience, Some(from));

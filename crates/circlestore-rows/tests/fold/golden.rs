@@ -15,7 +15,7 @@ fn parts_conflicts_and_digests_keep_their_form() {
     // It has the deleted row too.
     assert_eq!(
         digest_in(StoreFormat::SEVEN),
-        "1f22b45f2969788d98326e1482e2550a36d4910aac145fb643546f2179198c36"
+        "95c0197cc863530ae1834eb28f21515051cbdf6c28958e7c4a585a6ac8f21868"
     );
 }
 

@@ -48,6 +48,7 @@ mod spanning;
 mod storage;
 mod store_indexes;
 mod undeleting;
+mod undoing_too_much;
 mod upserts;
 mod verdicts;
 mod versions;

@@ -163,7 +163,12 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
                             is.is_some_and(|is| was.is_some() || is_as_it_was(is, &row, references))
                         }
                         Some(remainder) => {
-                            is.is_none_or(|is| is_relinked(is, &row, remainder, references))
+                            let later = position + 1..=world.checker.log.len() as u64;
+                            let since =
+                                Vec::from_iter(later.map(|it| find(&expected.at(it).rows, &row)));
+                            is.is_none_or(|is| {
+                                is_relinked(is, &row, (remainder, &since), references)
+                            })
                         }
                     };
                     ensure!(
@@ -210,15 +215,23 @@ fn is_as_it_was(row: &ModelRow, then: &ModelRow, references: impl Iterator<Item 
 }
 
 /// Whether the references that the delete alone took from the row hold something again. Where the write
-/// changed other columns too, it may have nulled them on purpose.
+/// changed other columns too, it may have nulled them on purpose. So may a later one, if the reference has not been NULL
+/// in each of the row's states `since`.
 fn is_relinked(
     row: &ModelRow,
     then: &ModelRow,
-    nulled: &ModelRow,
+    (nulled, since): (&ModelRow, &[Option<&ModelRow>]),
     references: impl Iterator<Item = bool>,
 ) -> bool {
-    let cells = cells(row)
+    let has_stayed_null = |index: usize| {
+        (since.iter())
+            .all(|it| it.is_some_and(|row| cells(row).get(index).is_none_or(|it| it.is_null())))
+    };
+    let is_missing = cells(row)
         .into_iter()
+        .enumerate()
+        .map(|(index, now)| now.is_null() && has_stayed_null(index));
+    let cells = is_missing
         .zip(cells(then))
         .zip(cells(nulled))
         .zip(references);
@@ -228,5 +241,5 @@ fn is_relinked(
     let is_by_the_delete = changed
         .iter()
         .all(|((_, nulled), is_reference)| *is_reference && nulled.is_null());
-    !is_by_the_delete || changed.iter().all(|(((now, _), _), _)| !now.is_null())
+    !is_by_the_delete || changed.iter().all(|(((is_missing, _), _), _)| !is_missing)
 }

@@ -19,13 +19,15 @@ use crate::{
 };
 
 const SHOWN: &str = "SELECT audience, ordinal, author, kept_from, table_name, change, circlestore_deleted(content),
-      hex(substr(content, 1, 16))
+      hex(substr(content, max(1, length(content) - 15)))
     FROM (SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions)
     WHERE position = ? AND change IN ('delete', 'update')";
 
 /// A record of a deleted row, or of a nulled reference.
 #[derive(Clone)]
 pub struct ShownRecord {
+    /// The delete's position.
+    deleted_at: u64,
     /// How long the log was.
     shown_at: u64,
     deleter: String,
@@ -56,6 +58,8 @@ pub(super) struct ModelRecords {
     /// Each `Forget`: its position and audience, and the position that it names.
     pub(super) forgets: Vec<(u64, Audience, u64)>,
     missed: Vec<Missed>,
+    /// Where an app's own statements have applied.
+    edits: BTreeSet<(u64, Audience)>,
     /// Where any was, even one that a restore has used up.
     has_missed: BTreeSet<(u64, Audience)>,
 }
@@ -71,11 +75,14 @@ fn named_by(part: &OpenedPart) -> impl Iterator<Item = (u64, u32)> {
     })
 }
 
-/// The second number of a record's bytes, which are given in hexadecimal.
-fn second_number(hex: &str) -> u64 {
+/// The last number of a record's bytes, which are given in hexadecimal.
+fn last_number(hex: &str) -> u64 {
     let byte = |at| u64::from_str_radix(&hex[at..at + 2], 16).unwrap_or(0);
     let bytes: Vec<_> = (0..hex.len()).step_by(2).map(byte).collect();
-    let number = bytes.split_inclusive(|it| *it < 128).nth(1).unwrap_or(&[]);
+    let number = bytes
+        .split_inclusive(|it| *it < 128)
+        .next_back()
+        .unwrap_or(&[]);
     number.iter().rfold(0, |sum, it| sum << 7 | it & 127)
 }
 
@@ -96,10 +103,11 @@ impl Checker {
             let audience = audience.parse().unwrap_or(Audience::Store);
             let place = (position, audience, ordinal.parse().unwrap_or_default());
             self.undoing.entry(place).or_default().push(ShownRecord {
+                deleted_at: position,
                 shown_at: self.log.len() as u64,
                 deleter,
                 kept_from: kept_from.parse().unwrap_or_default(),
-                as_of: second_number(&bytes),
+                as_of: last_number(&bytes),
                 table,
                 is_a_row: change == "delete",
                 content,
@@ -213,8 +221,35 @@ impl Expected {
         Some((table, row?))
     }
 
+    /// Those of [`Self::null_at`] that no later write has made NULL, by an update or by inserting another row.
+    fn nulled(
+        &self,
+        (position, audience): (u64, Audience),
+        record: &ShownRecord,
+    ) -> Vec<(usize, String, Value)> {
+        let mut nulled = self.null_at((position, audience), record);
+        let nulls = |at| {
+            self.row_of((at, audience), record)?;
+            Some(Vec::from_iter(
+                self.null_at((at, audience), record).iter().map(|it| it.0),
+            ))
+        };
+        let mut before = nulls(record.deleted_at);
+        for at in record.deleted_at + 1..=position {
+            let (after, is_an_edit) = (nulls(at), self.records.edits.contains(&(at, audience)));
+            nulled.retain(|(number, ..)| {
+                let was_null = before
+                    .as_ref()
+                    .map_or(!is_an_edit, |it| it.contains(number));
+                was_null || !after.as_ref().is_some_and(|it| it.contains(number))
+            });
+            before = after;
+        }
+        nulled
+    }
+
     /// The numbers of the record's columns that are NULL at a position, each with its name there and its former value.
-    fn nulled(&self, place: (u64, Audience), record: &ShownRecord) -> Vec<(usize, String, Value)> {
+    fn null_at(&self, place: (u64, Audience), record: &ShownRecord) -> Vec<(usize, String, Value)> {
         let numbering = |at: u64| self.numberings.range(..=at).next_back().map(|it| it.1);
         let content: serde_json::Value = serde_json::from_str(&record.content).unwrap_or_default();
         let found = || {
@@ -376,6 +411,9 @@ impl Expected {
             let Some(part) = part else { continue };
             let spent = named_by(part).map(|(at, ordinal)| (at, audience, ordinal));
             self.records.spent.extend(spent);
+            if part.terms.purpose == WritePurpose::Edit {
+                self.records.edits.insert((position, audience));
+            }
             for change in &part.changes {
                 if let RowChange::Delete { table, key } = change
                     && audience != Audience::Store

@@ -36,7 +36,7 @@ pub(crate) enum Kind {
     TooLong,
     /// One that an undo has used, or that has expired beside others that last.
     Spent,
-    /// One whose table has been dropped.
+    /// One whose table has been dropped, or whose references are all [superseded](super::superseding).
     Erased,
     /// How far the audience's records have been [forgotten](super::forgetting).
     Forgotten,
@@ -74,14 +74,14 @@ impl Kind {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Deleted {
     pub(crate) table: TableId,
-    /// The position whose schema the values belong to. It is the delete's, unless a migration has converted them.
-    pub(crate) as_of: Position,
     /// A column that has been dropped is left out.
     pub(crate) values: Vec<(ColumnId, Value)>,
     /// For an update: the defaults that the delete left. It left NULL in the other columns.
     pub(crate) defaults: Vec<(ColumnId, Value)>,
     /// For a missed delete: whether its author was an admin, and a manager. `None` if no reader can check that.
     pub(crate) roles: Option<(bool, bool)>,
+    /// The position whose schema the values belong to. It is the delete's, unless a migration has converted them.
+    pub(crate) as_of: Position,
 }
 
 impl Deleted {
@@ -122,6 +122,19 @@ impl Deleted {
         Some(Self {
             defaults: reset.map(|id| (id, new[id].clone())).collect(),
             ..Self::of(table, at, old, table.sent_key().chain(columns()))
+        })
+    }
+
+    /// How the bytes of a record of this row's [references](Self::references) can start. The key comes first among its
+    /// values, but after their number.
+    pub(super) fn starts_of_updates(table: &Table, row: &Row) -> impl Iterator<Item = Vec<u8>> {
+        let most: usize = table.references.iter().map(|it| it.columns.len()).sum();
+        (1..=most).map(|references| {
+            let head = pack(
+                Vec::new(),
+                &(table.id, table.sent_key().count() + references),
+            );
+            (table.sent_key()).fold(head, |bytes, id| pack(bytes, &(id, &row[id])))
         })
     }
 

@@ -10,6 +10,7 @@
 //! | --- | --- |
 //! | `content` | what a record holds, and the change that reverses it |
 //! | `missed` | deletes of rows that were already set aside |
+//! | `superseding` | nulled references that a later write has cleared |
 //! | `erasing` | what a migration's drops do to records |
 //! | `forgetting` | the end of the retention |
 //! | `carrying` | records in checkpoints |
@@ -21,6 +22,7 @@ mod erasing;
 pub(crate) mod forgetting;
 pub(crate) mod legacy;
 pub(crate) mod missed;
+mod superseding;
 
 use std::{collections::BTreeSet, ops::Range};
 

@@ -62,6 +62,10 @@ CREATE INDEX circlestore__circle_deletions_in_order
   ON circlestore__circle_deletions (audience, position, ordinal, changed);
 CREATE INDEX circlestore__circle_deletions_by_age
   ON circlestore__circle_deletions (audience, kept_from, position, noted_at, write, ordinal) WHERE ordinal = 0;
+CREATE INDEX circlestore__store_deletions_by_row
+  ON circlestore__store_deletions (audience, content) WHERE change = 'update';
+CREATE INDEX circlestore__circle_deletions_by_row
+  ON circlestore__circle_deletions (audience, content) WHERE change = 'update';
 CREATE INDEX circlestore__missed_deletions
   ON circlestore__circle_deletions (audience, position, ordinal) WHERE change = 'missed';
 CREATE INDEX circlestore__set_aside
