@@ -104,7 +104,7 @@ struct MissedTables<'a> {
 }
 
 impl<'a> MissedTables<'a> {
-    /// `None` if the table's changes stay as they are.
+    /// `None` if the table's changes stay as they are, and can have either place.
     fn of(&mut self, table: TableId) -> Result<Option<&Missed<'a>>> {
         let schema = self.since.tables.catalog().schema();
         let unknown = || Loss::SchemaChanged.because("it was made under another schema");
@@ -114,7 +114,7 @@ impl<'a> MissedTables<'a> {
                 new.insert((self.since).missed(schema.table(table).ok_or_else(unknown)?)?)
             }
         };
-        Ok(Some(&*missed).filter(|it| !it.is_nothing()))
+        Ok(Some(&*missed).filter(|it| !it.is_nothing() || it.was_looked_at()))
     }
 }
 

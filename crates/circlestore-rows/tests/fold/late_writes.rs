@@ -1137,3 +1137,38 @@ fn a_reader_converts_no_write() {
     let kept = r#"SchemaChanged|price|{"id":"tea","amount":7}"#;
     assert_eq!(member.device.conflicts(), [kept]);
 }
+
+#[test]
+fn a_late_write_is_not_converted_if_a_delete_elsewhere_would_have_read_its_row() {
+    let schema = "CREATE TABLE tag (name TEXT PRIMARY KEY);
+        CREATE TABLE dose (id TEXT PRIMARY KEY, amount INTEGER, name TEXT, shown AS (lower(name)));
+        CREATE TABLE stock (id TEXT PRIMARY KEY, amount INTEGER)";
+    let lost = Some(Loss::SchemaChanged);
+    for unused in [
+        "name NOT IN (SELECT name FROM dose)",
+        "NOT EXISTS (SELECT 1 FROM dose WHERE shown = 'b')",
+        "NOT EXISTS (SELECT 1 FROM dose NATURAL JOIN tag)",
+    ] {
+        for (late, loss) in [
+            ("UPDATE dose SET amount = 6, name = 'b'", lost),
+            ("INSERT INTO dose VALUES ('e', 6, 'b')", lost),
+            ("DELETE FROM dose; INSERT INTO stock VALUES ('s', 1)", lost),
+            // The first counts as made before the migration, and the second as made after it.
+            (
+                "UPDATE dose SET amount = 6",
+                lost.filter(|_| unused.contains("NATURAL")),
+            ),
+            ("UPDATE dose SET name = 'b'", None),
+        ] {
+            let mut member = member_of(schema);
+            member.write(
+                "INSERT INTO tag VALUES ('a'), ('b'); INSERT INTO dose VALUES ('d', 5, 'a')",
+            );
+            let write = member.device.make(late);
+            member.migrate(&format!(
+                "DELETE FROM tag WHERE {unused}; UPDATE dose SET amount = amount * 1000; UPDATE stock SET amount = amount * 1000"
+            ));
+            assert_eq!(member.fold(&write), loss, "{late}, beside {unused}");
+        }
+    }
+}

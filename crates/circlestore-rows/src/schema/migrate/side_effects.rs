@@ -75,6 +75,8 @@ pub(crate) enum SideEffectKind {
     /// It has been renamed, and its former name is that of a view which may select from another table. This is
     /// noted at every migration after which it holds.
     Accompanied,
+    /// A DELETE may have chosen its rows by these columns. No verdict depends on this.
+    Consulted(BTreeSet<ColumnId>),
 }
 
 /// What is known of an assignment to a column.
@@ -104,7 +106,8 @@ impl SideEffectKind {
             | Self::Filled
             | Self::Sifted
             | Self::Displaced
-            | Self::Accompanied => true,
+            | Self::Accompanied
+            | Self::Consulted(_) => true,
         }
     }
 }
@@ -160,14 +163,17 @@ impl StatementReader {
     /// Notes what is read by a statement that does more than any lineage says. Any of its words
     /// counts as a table or a column if there is one of that name.
     pub(super) fn note_reads(&mut self, parts: &RowStatement, target: usize) {
-        if parts.verb == RowVerb::Delete {
-            return;
-        }
         let (position, rest) = (self.draft.position, parts.rest);
         let words =
             [parts.with, rest].map(|text| (0..text.tokens.len()).map(move |at| text.name(at)));
         let words: BTreeSet<_> = words.into_iter().flatten().collect();
-        let has_a_star = parts.with.find(TK_STAR).or(rest.find(TK_STAR)).is_some();
+        let compares_unnamed_columns = || {
+            parts.with.has_in_table()
+                || rest.has_in_table()
+                || words.iter().any(|it| it.eq_ignore_ascii_case("natural"))
+        };
+        let reads_all = parts.with.find(TK_STAR).or(rest.find(TK_STAR)).is_some()
+            || parts.verb == RowVerb::Delete && compares_unnamed_columns();
         let named = words.iter().filter_map(|it| self.draft.position_of(it));
         let updated = (parts.verb == RowVerb::Update).then_some(target);
         for index in named.chain(updated).collect::<BTreeSet<_>>() {
@@ -175,13 +181,22 @@ impl StatementReader {
                 continue;
             };
             let table = &self.draft.tables[index].table;
-            let columns: Vec<_> = match has_a_star {
+            let columns: Vec<_> = match reads_all {
                 true => table.shown_columns().collect(),
                 false => words
                     .iter()
                     .filter_map(|it| table.column_named(it))
                     .collect(),
             };
+            if parts.verb == RowVerb::Delete {
+                let columns = self.draft.tables[index].with_inputs(columns);
+                let inputs = columns.iter().flat_map(|&id| &lineage.flows[id].inputs);
+                self.note_side_effect(
+                    &lineage,
+                    SideEffectKind::Consulted(inputs.copied().collect()),
+                );
+                continue;
+            }
             let reads_a_formula = columns.iter().any(|&id| table.columns[id].generated);
             let inputs = columns.iter().flat_map(|&id| &lineage.flows[id].inputs);
             self.note_side_effect(&lineage, SideEffectKind::Read(inputs.copied().collect()));
@@ -491,6 +506,7 @@ impl StatementReader {
             match (&mut known.kind, &kind) {
                 (SideEffectKind::Read(known), SideEffectKind::Read(more))
                 | (SideEffectKind::ReadIndirectly(known), SideEffectKind::ReadIndirectly(more))
+                | (SideEffectKind::Consulted(known), SideEffectKind::Consulted(more))
                 | (SideEffectKind::Overwritten(known), SideEffectKind::Overwritten(more))
                 | (SideEffectKind::Converted(known), SideEffectKind::Converted(more)) => {
                     return known.extend(more);

@@ -62,6 +62,8 @@ struct Step<'a> {
 struct OtherStatements {
     /// `None` if they have not looked at the table at all.
     read: Option<BTreeSet<ColumnId>>,
+    /// The same for those that have only chosen by it which rows to delete.
+    consulted: Option<BTreeSet<ColumnId>>,
     /// The columns whose values may now mean something else, or be kept somewhere else.
     spoiled: BTreeSet<ColumnId>,
     /// The columns whose NULLs they have filled.
@@ -128,7 +130,7 @@ impl<'a> Since<'a> {
 }
 
 impl Missed<'_> {
-    /// Whether every change to the table stays as it is, and has a place both before and after the migrations.
+    /// Whether every change to the table stays as it is, and has a place after the migrations.
     pub(crate) fn is_nothing(&self) -> bool {
         let others = &self.others;
         self.steps.is_empty()
@@ -138,6 +140,11 @@ impl Missed<'_> {
             && others.filled.is_empty()
             && !others.has_deleted
             && !others.has_replaced_rows
+    }
+
+    /// Whether a statement that cannot be run again has looked at the table's rows.
+    pub(crate) fn was_looked_at(&self) -> bool {
+        self.others.read.is_some() || self.others.consulted.is_some()
     }
 
     /// Whether a migration has made other values out of this column's.
@@ -176,7 +183,7 @@ impl Missed<'_> {
             RowChange::Update { key, values, .. } => {
                 self.convert_update((key, values), (read, expected), seen)
             }
-            RowChange::Delete { .. } => Ok(as_it_is(self.others.read.is_some())),
+            RowChange::Delete { .. } => Ok(as_it_is(self.was_looked_at())),
         }
     }
 
@@ -187,6 +194,9 @@ impl Missed<'_> {
             match effect {
                 SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => {
                     others.read.get_or_insert_default().extend(columns)
+                }
+                SideEffectKind::Consulted(columns) => {
+                    others.consulted.get_or_insert_default().extend(columns)
                 }
                 SideEffectKind::Assigned(Assignment::Fill, columns) => {
                     others.filled.extend(columns)

@@ -81,6 +81,7 @@ impl Missed<'_> {
         // Such a column may have come by its value in a way that the steps do not show.
         self.refuse_spoiled(update.set.union(&update.expected).copied())?;
 
+        update.is_passed_over |= (others.consulted.iter()).any(|it| !it.is_disjoint(&update.set));
         let is_altered = (update.set.iter().filter(|&&id| self.keeps(id)))
             .any(|&id| update.with[id] != with[id] || !written().any(|it| it == id));
         // A value with a rule is sent as it was written, and not as it was merged.

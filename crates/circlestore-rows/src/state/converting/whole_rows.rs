@@ -18,7 +18,7 @@ impl Missed<'_> {
         let mut trail = Trail::of(written.map(|it| *it.0));
         self.refuse_spoiled(trail.own.iter().copied())?;
 
-        let mut is_passed_over = others.read.is_some()
+        let mut is_passed_over = self.was_looked_at()
             || others.has_deleted
             || !others.spoiled.is_empty()
             || !others.filled.is_empty();
