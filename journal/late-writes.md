@@ -27,11 +27,15 @@ The chain's existing barrier would have needed no state at all, but any member c
 Each queued write already stores its undo, which has the row before and after it. So nothing new is stored. A write that is not shown when the schema changes has no undo, and is then converted only if its own values suffice.
 
 **Which row.** The row that the author saw is not enough. Take `flag = a AND b`, with `a` and `b` then dropped. She sets `a`, and a rival clears `b` before the migration. `flag` is 0 with or without the rival, so her expectation holds, and she
-writes 1, which no serial order gives. So a device that folds a migration first shows its writes on the very rows that the migration will meet. After a load it cannot. Then each input that she did not set must have come
-through the migration untouched, so that the present row can vouch for it. An input that was changed and changed back around the migration still passes.
+writes 1, which no serial order gives. So a device that folds a migration first shows its writes on the very rows that the migration will meet. At each further migration of the same
+transaction it notes the confirmed rows that they update, and so knows whether a rival has changed an input between two of them. After a load it knows nothing, and such a write loses.
+
+At first the present row vouched for an input that the migration had left alone. That let more writes apply after a load, but an input that was changed before the migration and changed back after it passed for unchanged.
+Row versions would tell, but only some tables keep them. Applying the write unconverted is a serial order too, but silently leaves the derived column without her change.
 
 **Statements that use other rows.** Losing every late write to a table that a join has read is the simplest rule. It would lose each offline insert across an ordinary backfill. So a write passes such a statement if the statement has not
 changed or moved its columns, and it then counts as made after the migration. A write cannot count as both before and after. That loses it beside a backup table and a conversion, where format 6 converted it.
+A `DELETE` that only reads her table counts too. Its reads are a side effect of their own kind, which no verdict uses, so old logs replay as they did.
 
 **A moved column.** `new = f(old)` with `old` dropped looks like a rename, for which the later write should simply win. But `done = (status = 'given')` has that form too. So it expects the new column to be unchanged.
 

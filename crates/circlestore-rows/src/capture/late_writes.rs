@@ -21,9 +21,41 @@ use crate::{
         kept::Redoing,
         tables::Tables,
     },
+    value::Row,
 };
 
 const NOTHING: &Read = &Vec::new();
+
+/// What a device knows of the rows that migrations have met, since it last showed its undecided writes. After a load it
+/// knows nothing.
+#[derive(Default)]
+pub struct MetRows {
+    /// The migration that met the very rows on which the writes were shown.
+    first: Option<Position>,
+    /// The confirmed rows that they update, as each migration met them.
+    confirmed: BTreeMap<Key, BTreeMap<Position, Option<Row>>>,
+}
+
+impl MetRows {
+    /// For writes that are shown on the rows which the migration at `position` is about to meet.
+    pub fn starting_at(position: Position) -> Self {
+        Self {
+            first: Some(position),
+            ..Self::default()
+        }
+    }
+
+    /// That migration, if there is one.
+    pub fn first(&self) -> Option<Position> {
+        self.first
+    }
+
+    /// Has [`LateWrites::note_rows`] look at the rows that one of the writes updates.
+    pub fn watch(&mut self, late_writes: &LateWrites<'_>, shown: &Undo) {
+        let updates = late_writes.seen_rows(shown).filter(|it| it.1.new.is_some());
+        (self.confirmed).extend(updates.map(|it| (it.0, BTreeMap::new())));
+    }
+}
 
 /// Brings undecided writes to the present schema.
 pub struct LateWrites<'a> {
@@ -49,23 +81,32 @@ impl<'a> LateWrites<'a> {
         schema.rewrites_at(position).next().is_some()
     }
 
-    /// The write as it is to be sent now, or `None` if it must lose. `shown` is what it did when it was last applied. If that
-    /// was on the very rows which a migration then met, `met_by` is the migration's position.
-    pub fn convert(
-        &self,
-        draft: &Draft,
-        shown: &Undo,
-        met_by: Option<Position>,
-    ) -> Result<Option<Draft>> {
+    /// Notes the watched rows as the migration at `position` is about to meet them. No write may be on.
+    pub fn note_rows(&self, met: &mut MetRows, position: Position) -> Result<()> {
         let schema = self.tables.catalog().schema();
-        let seen = shown.edits().filter_map(|edit| {
+        for (key, rows) in &mut met.confirmed {
+            if key.table(schema).past.dropped.is_none() {
+                rows.insert(position, self.tables.row_with(key)?.1);
+            }
+        }
+        Ok(())
+    }
+
+    /// What a write did to each row that was there before it.
+    fn seen_rows<'u>(&self, shown: &'u Undo) -> impl Iterator<Item = (Key, &'u RowEdit)> {
+        let schema = self.tables.catalog().schema();
+        shown.edits().filter_map(|edit| {
             let table = schema.table(edit.table)?;
             Some((Key::primary(table, edit.old.as_ref()?), edit))
-        });
+        })
+    }
+
+    /// The write as it is to be sent now, or `None` if it must lose. `shown` is what it did when it was last applied.
+    pub fn convert(&self, draft: &Draft, shown: &Undo, met: &MetRows) -> Result<Option<Draft>> {
         let mut converting = Converting {
             tables: self.tables,
-            seen: seen.collect(),
-            met_by,
+            seen: self.seen_rows(shown).collect(),
+            met,
             inserted: Vec::new(),
             is_altered: draft.is_altered,
             is_passed_over: false,
@@ -90,7 +131,7 @@ struct Converting<'a> {
     tables: Tables<'a>,
     /// What it did to each row that was there before it.
     seen: BTreeMap<Key, &'a RowEdit>,
-    met_by: Option<Position>,
+    met: &'a MetRows,
     /// The rows that it now inserts into other tables.
     inserted: Vec<Fingerprint>,
     is_altered: bool,
@@ -137,12 +178,14 @@ impl Converting<'_> {
                 continue;
             };
             let (table, row) = row_of(tables, audience, change);
-            let edit = self.seen.get(&Key::primary(table, &row)).copied();
+            let key = Key::primary(table, &row);
+            let edit = self.seen.get(&key).copied();
             let seen = edit.and_then(|it| it.old.as_ref().zip(it.new.as_ref()));
             let seen = seen.map(|(without, with)| SeenRow {
                 without,
                 with,
-                met_by: self.met_by,
+                met_by: self.met.first,
+                confirmed: self.met.confirmed.get(&key),
             });
             let read = terms.reads.get(index).unwrap_or(NOTHING);
             let expected = terms.additions.expected.get(index).unwrap_or(NOTHING);

@@ -37,7 +37,7 @@ pub use dependencies::{Dependencies, InsertedRows};
 pub use draft::Draft;
 pub use guard::GuardRules;
 pub use history::LogDescriber;
-pub use late_writes::LateWrites;
+pub use late_writes::{LateWrites, MetRows};
 pub use loose_rows::{LooseRow, LooseRows, PuttingBack};
 pub use parents::RestorePlanner;
 pub use restore::ConflictResolver;

@@ -7,8 +7,8 @@ use circlestore_protocol::{
     UserId, WriteId,
 };
 use circlestore_rows::{
-    Draft, Entropy, FoldInput, Loss, OpenedPart, Result, RosterView, Rows, Undo, Value, Verdicts,
-    schema::SchemaErrors,
+    Draft, Entropy, FoldInput, Loss, MetRows, OpenedPart, Result, RosterView, Rows, Undo, Value,
+    Verdicts, schema::SchemaErrors,
 };
 use rusqlite::Connection;
 
@@ -197,18 +197,18 @@ impl Device {
 
     /// A write as its device sends it once it has this one's schema, but has not read what came between.
     pub fn converted(&self, entry: &Entry) -> Entry {
-        self.converted_at(entry, None)
+        self.converted_with(entry, &MetRows::default())
     }
 
-    /// The same, where the migration at `met_by` has met the very rows on which the write was made.
-    pub fn converted_at(&self, entry: &Entry, met_by: Option<Position>) -> Entry {
+    /// The same, where it knows which rows the migrations have met.
+    pub fn converted_with(&self, entry: &Entry, met: &MetRows) -> Entry {
         let parts = entry.parts.iter().cloned();
         let draft = Draft::of_parts(parts.filter_map(|(of, part)| Some((of, part?))), []);
         let late_writes = self.rows.late_writes();
         if !late_writes.is_late(&draft) {
             return entry.clone();
         }
-        match late_writes.convert(&draft, &entry.shown, met_by).unwrap() {
+        match late_writes.convert(&draft, &entry.shown, met).unwrap() {
             Some(draft) => Entry {
                 parts: Entry::new(draft.parts).parts,
                 ..entry.clone()

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use circlestore_protocol::{Audience, Position, StoreFormat};
-use circlestore_rows::{Loss, schema::Schema};
+use circlestore_rows::{Loss, MetRows, schema::Schema};
 
 use crate::{
     device::{A, Entry},
@@ -301,8 +301,7 @@ fn a_late_update_of_a_deleted_row_is_not_converted_from_values_that_are_gone() {
         member.migrate("ALTER TABLE dose ADD mg INTEGER; UPDATE dose SET mg = pills * [each]; ALTER TABLE dose DROP pills");
         member.fold(&late);
         let kept = r#"SchemaChanged|dose|{"id":"d","pills (dropped)":2}"#;
-        let converted = r#"SchemaChanged|dose|{"id":"d","mg":100}"#;
-        assert_eq!(member.device.conflicts(), [by_format(kept, converted)]);
+        assert_eq!(member.device.conflicts(), [kept]);
         member.assert_a_newcomer_agrees();
     });
 }
@@ -1080,7 +1079,8 @@ fn dose_after(
         entry = member.device.make(&set(late));
     }
     member.migrate(ddl);
-    let entry = (member.device).converted_at(&entry, is_exact.then_some(member.device.position));
+    let met = is_exact.then(|| MetRows::starting_at(member.device.position));
+    let entry = (member.device).converted_with(&entry, &met.unwrap_or_default());
     if !after.is_empty() {
         member.write(&set(after));
     }
@@ -1111,20 +1111,32 @@ fn a_late_update_is_converted_with_the_rest_of_its_row_unless_that_has_changed()
 
 #[test]
 fn a_late_update_does_not_take_back_a_newer_value_of_a_column_that_was_made_from_its_own() {
-    let ddl = "ALTER TABLE dose ADD is_large INTEGER; UPDATE dose SET is_large = amount > 9 AND unit = 'mg'";
+    let ddl = IS_LARGE;
     let lost = Some(Loss::SchemaChanged);
+    let outcome = |late, after| dose_after(late, ["", ddl, after], true);
+    assert_eq!(outcome("amount = 10", ""), (None, "d|10|mg|null|1".into()));
     for is_exact in [true, false] {
-        let outcome = |late, after| dose_after(late, ["", ddl, after], is_exact);
-        assert_eq!(outcome("amount = 10", ""), (None, "d|10|mg|null|1".into()));
-        assert_eq!(
-            outcome("amount = 6", "is_large = 1"),
-            (lost, "d|5|mg|null|1".into())
-        );
-        assert_eq!(
-            outcome("remark = 'x'", "is_large = 1"),
-            (None, "d|5|mg|x|1".into())
-        );
+        let outcome = |late| dose_after(late, ["", ddl, "is_large = 1"], is_exact);
+        assert_eq!(outcome("amount = 6"), (lost, "d|5|mg|null|1".into()));
+        assert_eq!(outcome("remark = 'x'"), (None, "d|5|mg|x|1".into()));
     }
+}
+
+const IS_LARGE: &str =
+    "ALTER TABLE dose ADD is_large INTEGER; UPDATE dose SET is_large = amount > 9 AND unit = 'mg'";
+
+#[test]
+fn after_a_load_an_input_that_has_been_changed_back_does_not_pass_for_unchanged() {
+    let events = ["unit = 'ml'", IS_LARGE, "unit = 'mg'"];
+    assert_eq!(
+        dose_after("amount = 10", events, false),
+        (Some(Loss::SchemaChanged), "d|5|mg|null|0".into())
+    );
+    // The migration reads nothing else of the row.
+    assert_eq!(
+        dose_after("amount = 10, unit = 'g'", events, false),
+        (None, "d|10|g|null|0".into())
+    );
 }
 
 #[test]

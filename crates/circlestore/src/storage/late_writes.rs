@@ -5,7 +5,7 @@
 //! the rows that this needs.
 
 use circlestore_protocol::{DeviceId, Position, codec::encode};
-use circlestore_rows::Draft;
+use circlestore_rows::{Draft, MetRows};
 
 use super::{Database, Item, Sql, outbox, rebase, stored_undo};
 use crate::Result;
@@ -18,14 +18,29 @@ pub(crate) fn prepare_for_migration(
     position: Position,
 ) -> Result<()> {
     // After an earlier migration of the same transaction they stay off, so that all are judged together.
-    let earlier = database.overlay.last_shown_before;
+    let earlier = database.overlay.met.first();
     let are_late = earlier.is_some_and(|it| database.rows.late_writes().are_made_by(it));
     if !are_late && database.outbox.items().iter().any(|it| it.task.is_write()) {
         rebase::put_writes_back(database, device)?;
         database.outbox.note_change();
-        database.overlay.last_shown_before = Some(position);
+        let mut met = MetRows::starting_at(position);
+        for item in database
+            .outbox
+            .items()
+            .iter()
+            .filter(|it| it.task.is_write())
+        {
+            let shown = stored_undo::load(database.connection(), item.seq)?;
+            met.watch(&database.rows.late_writes(), &shown);
+        }
+        database.overlay.met = met;
     }
     Ok(())
+}
+
+/// Follows that, once they are off.
+pub(crate) fn note_rows_to_be_met(database: &mut Database, position: Position) -> Result<()> {
+    Ok((database.rows.late_writes()).note_rows(&mut database.overlay.met, position)?)
 }
 
 /// Reads a write that is off, and converts it if it is late.
@@ -38,8 +53,7 @@ pub(super) fn converted_draft_of(database: &mut Database, item: &Item) -> Result
         return Ok(draft);
     }
     let shown = stored_undo::load(database.connection(), item.seq)?;
-    let met_by = database.overlay.last_shown_before;
-    let Some(converted) = late_writes.convert(&draft, &shown, met_by)? else {
+    let Some(converted) = late_writes.convert(&draft, &shown, &database.overlay.met)? else {
         tracing::debug!(id = %item.id, "a write cannot be converted to the new schema");
         return Ok(draft);
     };

@@ -23,8 +23,8 @@ pub(super) struct Overlay {
     off: Off,
     /// It is built when a fold first needs it, so a device that only queues writes never has one.
     index: Option<FootprintIndex>,
-    /// The migration just before which the writes were last on, while they are off.
-    pub last_shown_before: Option<circlestore_protocol::Position>,
+    /// The rows that migrations have met while the writes are off.
+    pub met: circlestore_rows::MetRows,
 }
 
 enum Off {

@@ -142,7 +142,7 @@ pub(crate) fn put_writes_back(database: &mut Database, device: DeviceId) -> Resu
             count += 1;
         }
     }
-    database.overlay.last_shown_before = None;
+    database.overlay.met = Default::default();
     if count > 0 {
         let queued = database.outbox.items().len();
         tracing::trace!(count, queued, "applied undecided writes again");

@@ -2,9 +2,10 @@
 //!
 //! Each migration is run on the row with and without it. The new update sets its author's columns, and those that then
 //! differ. Where a migration computes one column from another, that outcome rests on values which she did not set. So
-//! the update expects all the columns concerned to be as they would be without it.
+//! the update expects all the columns concerned to be as they would be without it. And its device must know that the
+//! migration read those very values. The present row cannot show that, since one may have been changed back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::Position;
 
@@ -23,21 +24,20 @@ pub(crate) struct SeenRow<'a> {
     pub(crate) with: &'a Row,
     /// The migration that met just this row, if the device has read the log up to one.
     pub(crate) met_by: Option<Position>,
+    /// The confirmed row under its key, as that migration and each later one met it.
+    pub(crate) confirmed: Option<&'a BTreeMap<Position, Option<Row>>>,
 }
 
 /// An update on its way through the steps.
 struct Update<'a> {
     missed: &'a Missed<'a>,
     read: &'a Read,
-    met_by: Option<Position>,
+    seen: Option<SeenRow<'a>>,
     /// Without a row that was seen, only the key and the columns that it sets mean anything here.
     with: Row,
     without: Option<Row>,
     set: BTreeSet<ColumnId>,
     expected: BTreeSet<ColumnId>,
-    /// The columns that may have had other values when a migration read them. Only if they have come through
-    /// untouched does the present row show whether they had.
-    assumed: BTreeSet<ColumnId>,
     trail: Trail,
     is_passed_over: bool,
 }
@@ -64,20 +64,16 @@ impl Missed<'_> {
         let mut update = Update {
             missed: self,
             read,
-            met_by: seen.and_then(|it| it.met_by),
+            seen,
             with: with.clone(),
             without: seen.map(|it| self.widened(it.without)),
             set: written().collect(),
             expected: expected.iter().map(|it| it.0).collect(),
-            assumed: BTreeSet::new(),
             trail: Trail::of(written()),
             is_passed_over: others.has_deleted
                 || written().any(|id| self.is_read(id) || others.filled.contains(&id)),
         };
         self.steps.iter().try_for_each(|it| update.take(it))?;
-        if let Some(&id) = update.assumed.iter().find(|&&id| !self.keeps(id)) {
-            return Err(self.refusal(id));
-        }
         // Such a column may have come by its value in a way that the steps do not show.
         self.refuse_spoiled(update.set.union(&update.expected).copied())?;
 
@@ -130,9 +126,7 @@ impl Update<'_> {
             }
         }
         let mut computed = step.conversion.outputs.iter().map(|it| it.column);
-        let is_unknown = |id: &ColumnId| {
-            self.assumed.contains(id) || without.is_none() && self.expected.contains(id)
-        };
+        let is_unknown = |id: &ColumnId| without.is_none() && self.expected.contains(id);
         if let Some(id) = computed.find(is_unknown) {
             return Err(missed.refusal(id));
         }
@@ -178,15 +172,36 @@ impl Update<'_> {
         }
         let is_a_lost_amount =
             |&id: &ColumnId| missed.has_a_rule(id) && !missed.keeps(id) && self.set.contains(&id);
-        if self.without.is_none() || taken.iter().any(is_a_lost_amount) {
+        if self.without.is_none()
+            || taken.iter().any(is_a_lost_amount)
+            || !self.were_read_as_seen(step, &taken)?
+        {
             return Err(missed.refusal(output.column));
         }
         self.expected
             .extend(inputs.into_iter().chain([output.column]));
-        if self.met_by != Some(step.position) {
-            self.assumed.extend(taken);
-        }
         Ok(())
+    }
+
+    /// Whether nobody can have changed these columns between the row that was seen and the step.
+    fn were_read_as_seen(&self, step: &Step<'_>, columns: &[ColumnId]) -> Result<bool> {
+        let (missed, met_by) = (self.missed, self.seen.and_then(|it| it.met_by));
+        if columns.is_empty() || met_by == Some(step.position) {
+            return Ok(true);
+        }
+        let confirmed = |at: Position| self.seen?.confirmed?.get(&at);
+        match met_by.and_then(confirmed).zip(confirmed(step.position)) {
+            Some((Some(first), Some(last))) => {
+                let mut earlier = missed.steps.iter().filter(|it| it.position < step.position);
+                let run = |row: Row, it| missed.run(it, &row).map(|it| it.0);
+                let untouched = earlier.try_fold(missed.widened(first), run)?;
+                let last = missed.widened(last);
+                Ok(columns.iter().all(|&id| untouched[id] == last[id]))
+            }
+            // An earlier write of this device inserts it.
+            Some((None, None)) => Ok(true),
+            _ => Ok(false),
+        }
     }
 
     /// Whether it adds to a column in which its author read NULL, and the step puts something other than zero there.

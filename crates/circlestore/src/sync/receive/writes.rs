@@ -338,6 +338,7 @@ fn migrate(
 ) -> Result<()> {
     late_writes::prepare_for_migration(batch.database, batch.identity.id(), position)?;
     batch.take_writes_off()?;
+    late_writes::note_rows_to_be_met(batch.database, position)?;
     let (terms, rows) = (migration.terms, batch.database.rows_mut());
     let head = || {
         let anchors = rows.originals().anchors();
