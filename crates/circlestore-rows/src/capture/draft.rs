@@ -111,10 +111,23 @@ impl Draft {
         let Some(rekeyed) = strict else {
             return Self::new(tables, edits, minted, false);
         };
+        Self::strict(tables, edits, minted, (rekeyed, &BTreeSet::new()))
+    }
+
+    /// A strict write that says what its author did. She has not herself deleted the rows that are `cascaded`.
+    pub(super) fn strict(
+        tables: Tables<'_>,
+        edits: Vec<RowEdit>,
+        minted: &BTreeSet<[u8; 16]>,
+        (rekeyed, cascaded): (&Rekeyed, &BTreeSet<Key>),
+    ) -> Result<Self> {
         let (catalog, edits) = (tables.catalog(), net_edits(tables, edits));
         let key_of = |it: &RowEdit| Some(Key::primary(&catalog.schema()[it.table], it.row()?));
-        let deleted = edits.iter().filter(|it| it.new.is_none());
-        let deleted = deleted.filter_map(key_of).collect();
+        let deleted = edits
+            .iter()
+            .filter(|it| it.new.is_none())
+            .filter_map(key_of);
+        let deleted = deleted.filter(|it| !cascaded.contains(it)).collect();
         let edits = cascades::spell_out(tables, edits)?;
         let Meaning { implied, meant } = Meaning::of(catalog, &edits, &deleted, rekeyed);
 

@@ -3,17 +3,20 @@
 //! Its changes are redone as a restore's are. But its author has been shown no conflict, so what she made it depend on
 //! still counts: a `first` column or a strict write's rows must be as she read them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Draft,
-    restore::{Restoration, row_of},
+    meaning::Rekeyed,
+    restore::{Restoration, key_of, row_of},
 };
 use crate::{
-    Error, Loss, Result, Value,
+    Error, Loss, Result, RowChange, Value,
     key::Key,
-    state::{kept::Kept, tables::Tables},
+    state::{edit::RowEdit, kept::Kept, tables::Tables},
     value::pack,
 };
 
@@ -27,6 +30,50 @@ pub struct RetryTerms {
     claims: Vec<(Hash, WriteId)>,
     /// A hash of all that a strict write has read.
     read: Option<Hash>,
+    /// For a strict write, unless it was made by an earlier library or a conversion has derived its values.
+    meaning: Option<HashedMeaning>,
+}
+
+/// What the content of a strict write does not show of its [meaning](super::meaning), by the hashes of its rows' keys.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct HashedMeaning {
+    rekeyed: Vec<(Hash, Hash)>,
+    /// The deletes that only follow from what its author did.
+    cascaded: Vec<Hash>,
+}
+
+impl HashedMeaning {
+    fn of(tables: Tables<'_>, draft: &Draft) -> Self {
+        let mut meaning = Self::default();
+        for (&audience, part) in &draft.parts {
+            let change = |index: &u32| part.changes.get(*index as usize);
+            let hashed = |it| hash(&key_of(tables, audience, it));
+            let pairs = part.terms.additions.rekeyed.iter();
+            let pairs = pairs.filter_map(|(from, to)| change(from).zip(change(to)));
+            (meaning.rekeyed).extend(pairs.map(|(from, to)| (hashed(from), hashed(to))));
+            let implied = part.terms.additions.implied.iter().filter_map(change);
+            let deletes = implied.filter(|it| matches!(it, RowChange::Delete { .. }));
+            meaning.cascaded.extend(deletes.map(hashed));
+        }
+        meaning
+    }
+
+    /// A write of these edits that has this meaning.
+    fn draft(&self, tables: Tables<'_>, edits: Vec<RowEdit>) -> Result<Draft> {
+        let schema = tables.catalog().schema();
+        let keys = (edits.iter()).filter_map(|it| Some(Key::primary(&schema[it.table], it.row()?)));
+        let keys = BTreeMap::from_iter(keys.map(|it| (hash(&it), it)));
+        let key = |it| keys.get(it).cloned();
+        let rekeyed = self
+            .rekeyed
+            .iter()
+            .filter_map(|(from, to)| key(from).zip(key(to)));
+        let (rekeyed, cascaded) = (
+            Rekeyed(rekeyed.collect()),
+            self.cascaded.iter().filter_map(key).collect(),
+        );
+        Draft::strict(tables, edits, &BTreeSet::new(), (&rekeyed, &cascaded))
+    }
 }
 
 type Hash = [u8; 16];
@@ -52,6 +99,7 @@ impl RetryTerms {
             is_strict: false,
             claims: Vec::new(),
             read: None,
+            meaning: None,
         }
     }
 
@@ -100,12 +148,13 @@ impl Retrier<'_> {
         let converted_to = schema.rewrites().iter().take(seen.unwrap_or(0) as usize);
         let is_strict = draft.parts.values().any(|it| it.terms.strict);
         // A conversion has worked some of its values out from others. No retry has this hash, so none writes them back.
-        let is_derived = !is_strict && draft.parts.values().any(|it| it.expects_values());
+        let is_derived = draft.parts.values().any(|it| it.expects_values());
         RetryTerms {
             position: converted_to.map(|it| it.position).fold(made_at, Ord::max),
             is_strict,
             claims,
             read: (is_strict || is_derived).then(|| hash(&read)),
+            meaning: (is_strict && !is_derived).then(|| HashedMeaning::of(tables, draft)),
         }
     }
 
@@ -163,7 +212,10 @@ impl Retrier<'_> {
         // An update of a key is listed as a delete and an insert. It is strict, so the row is still as that has it.
         changes.iter().try_for_each(|it| restoration.redo(it))?;
         let (edits, assumptions) = restoration.finish()?;
-        let mut draft = Draft::new(self.0, edits, &Default::default(), terms.is_strict)?;
+        let mut draft = match &terms.meaning {
+            Some(meaning) => meaning.draft(self.0, edits)?,
+            None => Draft::new(self.0, edits, &BTreeSet::new(), terms.is_strict)?,
+        };
         draft.assumptions = assumptions;
         Ok(draft)
     }

@@ -269,6 +269,31 @@ fn a_retried_update_of_a_key_takes_the_row_as_it_is_now_or_is_refused() {
 }
 
 #[test]
+fn a_retried_update_of_a_key_that_loses_is_restored_on_the_rows_of_that_time() {
+    let mut team = Team::new();
+    let tasks = "CREATE TABLE task (circle TEXT NOT NULL REFERENCES circlestore_circles, visit TEXT, name TEXT,
+        PRIMARY KEY (circle, visit, name), FOREIGN KEY (circle, visit) REFERENCES visit ON UPDATE CASCADE ON DELETE CASCADE)";
+    team.ada.migrate(tasks).unwrap();
+    team.sync();
+    team.write(&team.ada, "INSERT INTO task VALUES ($, 'monday', 'wash')");
+    team.sync();
+    let [write] = team.reject(["UPDATE visit SET id = 'friday'"], "");
+    let retry = team.ana.retry(write).unwrap();
+    team.write(
+        &team.ada,
+        "UPDATE visit SET room = 'B'; INSERT INTO task VALUES ($, 'monday', 'feed')",
+    );
+    team.sync();
+    assert_eq!(outcome(&team.ana, retry), "lost ChangedSinceRead");
+    let listed = "SELECT error || ' ' || change FROM circlestore_conflicts";
+    assert_eq!(team.ada_sees(listed), texts(["ChangedSinceRead update"]));
+
+    team.ana.restore_conflicts(retry, None).unwrap();
+    let rows = "SELECT id || room || name FROM visit JOIN task ON task.visit = id ORDER BY 1";
+    assert_eq!(team.ada_sees(rows), texts(["fridayBfeed", "fridayBwash"]));
+}
+
+#[test]
 fn a_rejected_move_is_not_retried_as_its_deletes() {
     let mut team = Team::new();
     let other = team.stage.circle(&team.ada, &[&team.ana]);
