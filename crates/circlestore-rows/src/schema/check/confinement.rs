@@ -164,7 +164,9 @@ impl Confinement {
                 after.views.insert(name, footprint);
             }
         }
-        after.columns.check_renames(draft, report);
+        after
+            .columns
+            .check_renames(draft, (position, format.rules()), report);
         after.contested = after.columns.contested(|name| after.shows_circles(name));
         if after.shown.values().any(|it| !it.is_empty()) {
             after.changed = after.columns.changed();
