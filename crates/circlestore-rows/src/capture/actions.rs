@@ -186,7 +186,10 @@ impl DeleteActions {
         is_in_a_trigger: bool,
         rows: impl FnOnce() -> (Row, Row),
     ) {
-        let has_pushed_out = std::mem::take(&mut self.has_just_deleted) && !is_in_a_trigger;
+        // An action's update also comes straight after a delete, but has not caused it.
+        let has_pushed_out = std::mem::take(&mut self.has_just_deleted)
+            && !is_in_a_trigger
+            && self.running.is_none();
         if table.references.is_empty() {
             return;
         }

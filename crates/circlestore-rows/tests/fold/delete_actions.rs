@@ -169,3 +169,19 @@ fn a_replace_of_several_rows_of_a_tree_ends_as_it_does_in_sqlite() {
         }
     }
 }
+
+#[test]
+fn a_delete_reaches_a_row_by_each_of_its_references_to_one_parent() {
+    for (action, rows) in [("SET NULL", &["null|null"][..]), ("CASCADE", &[])] {
+        let mut device = Device::new(
+            &format!(
+                "CREATE TABLE nurse (id TEXT PRIMARY KEY);
+                 CREATE TABLE task (maker TEXT REFERENCES nurse ON DELETE SET NULL, doer TEXT REFERENCES nurse ON DELETE {action})"
+            ),
+            &[],
+        );
+        device.write("INSERT INTO nurse VALUES ('n'); INSERT INTO task VALUES ('n', 'n')");
+        device.write("DELETE FROM nurse");
+        assert_eq!(device.read("SELECT * FROM task"), rows);
+    }
+}
