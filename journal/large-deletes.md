@@ -24,7 +24,22 @@ One album has 200,000 photos of 570 bytes. The writer runs `circlestore sql 'DEL
 | after, a cascade in a circle, with text keys | 94 | 87 | 80 |
 | after, `DELETE FROM photo`, with integer keys | 142 | 119 | 74 |
 
-**Left.** Memory still grows with the keys, most where the write names each row. Freeing the capture's notes on such rows earlier changed nothing (146 MB), and was taken out. Planning the undo of those rows took 318 MB, its sync 69 and a reader 48. A strict delete, and rows that a store's delete sets aside in a circle, are still held whole.
+## A delete that names its rows, and its undo
+
+Three more changes were measured together, in the same way, with `DELETE FROM photo`, integer keys and test builds. Each figure is from one run, in MiB.
+
+| peak | commit | writer's sync | `undo` |
+| --- | --- | --- | --- |
+| before them | 145 | 120 | 289 |
+| after | 125 | 119 | 67 |
+
+- **Keys have no spare room.** `collect` gave each of the 200,000 keys room for four values. Without that, the level while the write is folded fell from 97 to 79.
+- **The outbox's description** of the write is freed before SQLite stores its own copy. That gained next to nothing: the last step still adds 48, where it added 49.
+- **An undo is planned in slices** of 8 MiB. Each gives the rows whose parents are back by then, and a further pass takes their children. What eight passes leave is planned whole: a long chain, a cycle that spans slices,
+  or rows that must do without a parent. Holding only each row's keys and references was not built, since that still grows with the rows.
+
+**Left.** A commit's memory still grows with the keys that it names, and its peak is where the outbox stores their description as JSON. Freeing the capture's notes on such rows earlier changed nothing, and was taken out.
+A strict delete, and rows that a store's delete sets aside in a circle, are still held whole.
 In a browser and on Android, the savepoint's journal stays in memory.
 
 `rows/tests/fold/large_deletes.rs` checks the outcomes, and `costs.rs` that a queued delete does not hold its rows.

@@ -406,7 +406,12 @@ fn columns_to_send(table: &Table, old: &Row, new: &Row) -> BTreeSet<ColumnId> {
 }
 
 fn change(table: &Table, edit: RowEdit) -> Option<RowChange> {
-    let key = |row: &Row| table.sent_key().map(|id| row[id].clone()).collect();
+    // `collect` would leave room for four values in each of a large delete's keys.
+    let key = |row: &Row| {
+        let mut key = Vec::with_capacity(table.sent_key().count());
+        key.extend(table.sent_key().map(|id| row[id].clone()));
+        key
+    };
     Some(match (edit.old, edit.new) {
         (None, None) => return None,
         (None, Some(mut row)) => {

@@ -42,7 +42,7 @@ pub use loose_rows::{LooseRow, LooseRows, PuttingBack};
 pub use parents::RestorePlanner;
 pub use restore::ConflictResolver;
 pub use retrying::{Retrier, RetryTerms};
-pub use undeleting::UndoPlanner;
+pub use undeleting::{UndoPlanner, UndoProgress, UndoStage};
 
 pub use history::{LoggedChange, RowFilter};
 pub use parents::RestoreStep;

@@ -31,12 +31,68 @@ use crate::{
         sql,
         tables::Tables,
     },
-    value::Row,
+    value::{Row, memory_of},
 };
 
 /// What an edit can take in a write beyond its row: the versions of the columns that it sets, or its ordinal
 /// and its padding.
 const BESIDE_A_ROW: usize = 64;
+
+/// How much memory the rows of one slice may take.
+const SLICE_BYTES: usize = 8 << 20;
+/// About what the plan holds for each row, in its keys and its order.
+const BESIDE_A_PLANNED_ROW: usize = 256;
+/// Each pass over the records brings back at least one more generation of children. A longer chain is planned whole.
+const PASSES: u32 = 8;
+
+/// The two stages of an undo in an audience.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UndoStage {
+    /// Its deleted rows are inserted again. One whose parent stays missing is left out.
+    Rows,
+    /// Its nulled references are set again, where they are as the delete left them and their parents are back.
+    References,
+}
+
+/// How far one stage has come.
+///
+/// A delete may have taken more rows than fit in memory. So its records are gone through in slices, and each gives the
+/// rows whose parents are back by then. Whatever is left over is planned whole, as a small undo is.
+#[derive(Debug)]
+pub struct UndoProgress {
+    stage: UndoStage,
+    /// The ordinal at which the next slice begins. `None` once the stage is over.
+    next: Option<u32>,
+    passes_left: u32,
+    has_advanced_in_this_pass: bool,
+}
+
+impl From<UndoStage> for UndoProgress {
+    fn from(stage: UndoStage) -> Self {
+        Self {
+            stage,
+            next: Some(0),
+            passes_left: PASSES,
+            has_advanced_in_this_pass: false,
+        }
+    }
+}
+
+/// Some of a delete's records in an audience.
+#[derive(Clone, Copy)]
+struct Slice {
+    /// `None` for those of both.
+    stage: Option<UndoStage>,
+    first: u32,
+    /// It ends once its edits take so much memory.
+    bytes: usize,
+}
+
+const WHOLE: Slice = Slice {
+    stage: None,
+    first: 0,
+    bytes: usize::MAX,
+};
 
 /// A delete that one user is undoing.
 #[derive(Debug)]
@@ -181,6 +237,8 @@ struct Missing {
     out_of_reach: usize,
     /// That the other rows are back, and that the references are as they are shown.
     assumptions: Assumptions,
+    /// The first record that the slice had no room for.
+    rest: Option<u32>,
 }
 
 /// Plans the writes that bring back what a write deleted.
@@ -216,20 +274,58 @@ impl<'a> UndoPlanner<'a> {
         })
     }
 
-    /// The writes that insert the audience's deleted rows again, to be queued in this order. A row
-    /// whose parent stays missing is left out.
-    pub fn plan_reinsertion(
+    /// The stage's next writes, to be queued in this order before the next call. `None` once it is over.
+    pub fn plan_next(
         &self,
         undo: &Undeleting,
         audience: Audience,
-    ) -> Result<Vec<RestoreStep>> {
+        progress: &mut UndoProgress,
+    ) -> Result<Option<Vec<RestoreStep>>> {
+        let Some(first) = progress.next else {
+            return Ok(None);
+        };
+        let (stage, bytes) = (
+            Some(progress.stage),
+            if progress.passes_left > 0 {
+                SLICE_BYTES
+            } else {
+                usize::MAX
+            },
+        );
+        let missing = self.missing(
+            undo,
+            audience,
+            Slice {
+                stage,
+                first,
+                bytes,
+            },
+        )?;
+        let (rest, is_all) = (missing.rest, first == 0 && missing.rest.is_none());
+        let steps = match progress.stage {
+            UndoStage::Rows => self.reinsertion(missing, is_all)?,
+            UndoStage::References => self.relinking(missing)?,
+        };
+        progress.next = (!is_all).then_some(rest.unwrap_or(0));
+        progress.has_advanced_in_this_pass |= !steps.is_empty();
+        if rest.is_none() {
+            progress.passes_left = match std::mem::take(&mut progress.has_advanced_in_this_pass) {
+                true => progress.passes_left.saturating_sub(1),
+                false => 0,
+            };
+        }
+        Ok(Some(steps))
+    }
+
+    /// Unless this `is_all` that is missing, a row waits even for a parent that it could do without.
+    fn reinsertion(&self, missing: Missing, is_all: bool) -> Result<Vec<RestoreStep>> {
         let catalog = self.tables.catalog();
         let Missing {
             rows,
             recorded,
             mut assumptions,
             ..
-        } = self.missing(undo, audience)?;
+        } = missing;
         let (mut inserts, mut coming) = (Vec::new(), BTreeSet::new());
         for group in in_order(catalog, rows) {
             let rows = || {
@@ -241,7 +337,7 @@ impl<'a> UndoPlanner<'a> {
             let (mut own, mut has_parents) = (BTreeSet::from_iter(own), true);
             for edit in &group {
                 has_parents &=
-                    self.has_parents(edit, |it| own.contains(it) || coming.contains(it))?;
+                    self.has_parents(edit, is_all, |it| own.contains(it) || coming.contains(it))?;
             }
             if has_parents {
                 coming.extend(std::mem::take(&mut own));
@@ -276,16 +372,10 @@ impl<'a> UndoPlanner<'a> {
         }
     }
 
-    /// The writes that set the audience's nulled references again, where they are as the delete left them and their
-    /// parents are back.
-    pub fn plan_relinking(
-        &self,
-        undo: &Undeleting,
-        audience: Audience,
-    ) -> Result<Vec<RestoreStep>> {
-        let (missing, mut updates) = (self.missing(undo, audience)?, Vec::new());
+    fn relinking(&self, missing: Missing) -> Result<Vec<RestoreStep>> {
+        let mut updates = Vec::new();
         for edit in missing.references {
-            if self.has_parents(&edit, |_| false)? {
+            if self.has_parents(&edit, false, |_| false)? {
                 updates.push((Recorded::room_for(&edit), vec![edit]));
             }
         }
@@ -299,7 +389,7 @@ impl<'a> UndoPlanner<'a> {
     /// the undecided writes that have changed that, where no other write of the undo does.
     pub fn draft_reliance(&self, undo: &Undeleting, audience: Audience) -> Result<Draft> {
         let mut draft = Draft {
-            assumptions: self.missing(undo, audience)?.assumptions,
+            assumptions: self.missing(undo, audience, WHOLE)?.assumptions,
             ..Draft::default()
         };
         draft.parts.entry(audience).or_default().terms.purpose = WritePurpose::Restore(None);
@@ -308,7 +398,7 @@ impl<'a> UndoPlanner<'a> {
 
     /// How many of the audience's rows are still gone, or still have a nulled reference.
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
-        let missing = self.missing(undo, audience)?;
+        let missing = self.missing(undo, audience, WHOLE)?;
         let in_conflicts = self.count_conflicts(undo, audience)?.0;
         Ok(missing.rows.len() + missing.references.len() + missing.out_of_reach + in_conflicts)
     }
@@ -324,15 +414,26 @@ impl<'a> UndoPlanner<'a> {
         Ok((set_aside as usize, all as usize))
     }
 
-    fn missing(&self, undo: &Undeleting, audience: Audience) -> Result<Missing> {
+    fn missing(&self, undo: &Undeleting, audience: Audience, slice: Slice) -> Result<Missing> {
         let (tables, mut missing, mut seen) = (self.tables, Missing::default(), BTreeSet::new());
         let back_since = match tables.rules_at(undo.position)?.deleted_rows_are_state {
             true => BTreeSet::new(),
             false => tables.keys_seen_again(audience, undo.position)?,
         };
-        let reversible = "change IN ('delete', 'update', 'too long')";
-        for record in tables.unused_records(audience, undo.position, reversible) {
+        let kinds = match slice.stage {
+            Some(UndoStage::References) => "+change = 'update'",
+            Some(UndoStage::Rows) | None => "change IN ('delete', 'update', 'too long')",
+        };
+        let mut room = slice.bytes;
+        for record in tables
+            .unused_records(audience, undo.position, kinds)
+            .starting_at(slice.first)
+        {
             let record = record?;
+            if room == 0 {
+                missing.rest = Some(record.ordinal);
+                break;
+            }
             let Ok(change) = record.reversal(tables, LATEST)? else {
                 missing.out_of_reach += 1;
                 continue;
@@ -345,6 +446,9 @@ impl<'a> UndoPlanner<'a> {
             }
             if shown.is_some() || record.kind == Kind::Update {
                 missing.assumptions.add_row(audience, &key);
+            }
+            if record.kind == Kind::Update && slice.stage == Some(UndoStage::Rows) {
+                continue;
             }
             let new = match (&change, &shown) {
                 (RowChange::Update { values, .. }, Some(old)) => {
@@ -375,6 +479,13 @@ impl<'a> UndoPlanner<'a> {
                 continue;
             }
             missing.recorded.add(&record, key);
+            room = room.saturating_sub(
+                edit.old
+                    .iter()
+                    .chain(&edit.new)
+                    .map(|it| memory_of(it) + BESIDE_A_PLANNED_ROW)
+                    .sum(),
+            );
             match edit.old {
                 None => missing.rows.push(edit),
                 Some(_) => missing.references.push(edit),
@@ -392,13 +503,18 @@ impl<'a> UndoPlanner<'a> {
         Ok(missing)
     }
 
-    /// Whether each parent that the edit needs is there, or `is_coming`. An inserted row can do without
+    /// Whether each parent that the edit needs is there, or `is_coming`. If it `may_be_nulled`, it can do without
     /// one that it references with SET NULL.
-    fn has_parents(&self, edit: &RowEdit, is_coming: impl Fn(&Key) -> bool) -> Result<bool> {
+    fn has_parents(
+        &self,
+        edit: &RowEdit,
+        may_be_nulled: bool,
+        is_coming: impl Fn(&Key) -> bool,
+    ) -> Result<bool> {
         for (id, reference) in self.tables.catalog().schema()[edit.table].references_with_ids() {
             let is_needed = reference.holds_at(LATEST)
                 && edit.changes_any(&reference.columns)
-                && (edit.old.is_some() || reference.on_delete != OnDelete::SetNull);
+                && !(may_be_nulled && reference.on_delete == OnDelete::SetNull);
             if let Some(values) = edit
                 .new
                 .as_ref()

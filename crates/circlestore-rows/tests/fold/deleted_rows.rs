@@ -1,7 +1,7 @@
 //! Deleted rows are state: an undo uses them up for every reader, and only the log forgets them.
 
 use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
-use circlestore_rows::{ImportMode, Loss, WritePurpose};
+use circlestore_rows::{ImportMode, Loss, UndoStage, WritePurpose};
 
 use crate::{
     device::{A, B, BEN, CLEO, Device, Entry, MAY},
@@ -16,8 +16,14 @@ const LISTED: &str =
 pub fn first_write(device: &Device, delete: &Entry, audience: Audience, author: UserId) -> Entry {
     let planner = device.rows.undo_planner();
     let undo = (planner.start_undeleting(delete.id, None, (author, false))).unwrap();
-    let mut steps = planner.plan_reinsertion(&undo, audience).unwrap();
-    steps.extend(planner.plan_relinking(&undo, audience).unwrap());
+    let plan = |stage: UndoStage| {
+        planner
+            .plan_next(&undo, audience, &mut stage.into())
+            .unwrap()
+            .unwrap()
+    };
+    let mut steps = plan(UndoStage::Rows);
+    steps.extend(plan(UndoStage::References));
     let draft = device.rows.restore_planner().draft_step(steps.remove(0));
     Entry {
         author,

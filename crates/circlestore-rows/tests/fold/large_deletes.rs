@@ -1,7 +1,7 @@
 //! A delete that reaches more rows than the fold holds in memory.
 
 use circlestore_protocol::{Audience, Position};
-use circlestore_rows::{ImportMode, Loss};
+use circlestore_rows::{ImportMode, Loss, UndoStage};
 
 use crate::device::{A, BEN, Device, Entry};
 
@@ -136,4 +136,34 @@ fn a_large_delete_frees_its_unique_values_for_its_own_write() {
     );
     assert_eq!(member.read("SELECT id FROM photo"), ["new"]);
     assert_is_sound(&member);
+}
+
+#[test]
+fn a_large_undo_is_planned_in_slices_whatever_the_order_of_parents_and_children() {
+    // Each row's parent is the first, the last, or the next in a cycle.
+    for parent in ["1", "24", "id % 24 + 1"] {
+        let mut device = Device::new(
+            "CREATE TABLE scan (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES scan ON DELETE SET NULL, pixels BLOB)",
+            &[],
+        );
+        for id in 1..=24 {
+            device.write(&format!(
+                "INSERT INTO scan VALUES ({id}, NULL, zeroblob(1 << 20))"
+            ));
+        }
+        device.write(&format!("UPDATE scan SET parent = {parent}"));
+        let all = "SELECT id, parent, length(pixels) FROM scan";
+        let before = device.read(all);
+        for sql in ["DELETE FROM scan", "DELETE FROM scan WHERE id = 1"] {
+            let delete = device.write(sql);
+            let planner = device.rows.undo_planner();
+            let undo = planner
+                .start_undeleting(delete.id, None, (BEN, false))
+                .unwrap();
+            let first = planner.plan_next(&undo, Audience::Store, &mut UndoStage::Rows.into());
+            assert!(first.unwrap().unwrap().len() <= 8, "it holds every row");
+            assert_eq!(device.undo(&delete, BEN).1, 0);
+            assert_eq!(device.read(all), before, "{sql}, with the parent {parent}");
+        }
+    }
 }

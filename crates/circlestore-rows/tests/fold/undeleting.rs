@@ -1,7 +1,7 @@
 //! Undoing a delete, from the records that the fold files of it.
 
 use circlestore_protocol::{Audience, UserId, limits};
-use circlestore_rows::{Draft, ImportMode};
+use circlestore_rows::{Draft, ImportMode, UndoStage};
 
 use crate::device::{A, BEN, CLEO, Device, Entry, MAY};
 
@@ -41,29 +41,23 @@ impl Device {
             writes += 1;
         };
         for &audience in undo.audiences() {
-            for step in self
-                .rows
-                .undo_planner()
-                .plan_reinsertion(&undo, audience)
-                .unwrap()
-            {
-                fold(self, self.rows.restore_planner().draft_step(step).unwrap());
-            }
-            if let Some(draft) = self
-                .rows
-                .undo_planner()
-                .draft_return_of_set_aside(&undo, audience)
-                .unwrap()
-            {
-                fold(self, draft);
-            }
-            for step in self
-                .rows
-                .undo_planner()
-                .plan_relinking(&undo, audience)
-                .unwrap()
-            {
-                fold(self, self.rows.restore_planner().draft_step(step).unwrap());
+            for stage in [UndoStage::Rows, UndoStage::References] {
+                if stage == UndoStage::References
+                    && let Some(draft) = (self.rows.undo_planner())
+                        .draft_return_of_set_aside(&undo, audience)
+                        .unwrap()
+                {
+                    fold(self, draft);
+                }
+                let mut progress = stage.into();
+                while let Some(steps) = (self.rows.undo_planner())
+                    .plan_next(&undo, audience, &mut progress)
+                    .unwrap()
+                {
+                    for step in steps {
+                        fold(self, self.rows.restore_planner().draft_step(step).unwrap());
+                    }
+                }
             }
             left += self
                 .rows
@@ -186,7 +180,9 @@ fn each_delete_of_a_row_can_be_undone_once_also_after_an_undo_has_lost() {
         let delete = device.write(DELETE);
         let planner = device.rows.undo_planner();
         let undo = planner.start_undeleting(delete.id, None, (CLEO, false));
-        let steps = planner.plan_reinsertion(&undo.unwrap(), Audience::Store);
+        let steps = planner
+            .plan_next(&undo.unwrap(), Audience::Store, &mut UndoStage::Rows.into())
+            .unwrap();
         let lost = (device.rows.restore_planner()).draft_step(steps.unwrap().remove(0));
         device.write("INSERT INTO ward (id) VALUES ('w')");
         assert!(device.loss(&Entry::new(lost.unwrap().parts)).is_some());

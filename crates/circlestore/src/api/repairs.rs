@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Rejection, WriteId};
-use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, Value};
+use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, UndoStage, Value};
 
 use super::transaction;
 use crate::{
@@ -168,20 +168,15 @@ impl UndoQueue<'_> {
             return Ok(());
         }
         // In a circle, a deleted row may reference one that was set aside, or the reverse.
-        self.return_set_aside(undo, audience)?;
-        self.push_all(
-            self.database
-                .rows()
-                .undo_planner()
-                .plan_reinsertion(undo, audience)?,
-        )?;
-        self.return_set_aside(undo, audience)?;
-        self.push_all(
-            self.database
-                .rows()
-                .undo_planner()
-                .plan_relinking(undo, audience)?,
-        )?;
+        for stage in [UndoStage::Rows, UndoStage::References] {
+            self.return_set_aside(undo, audience)?;
+            let mut progress = stage.into();
+            while let Some(steps) =
+                (self.database.rows().undo_planner()).plan_next(undo, audience, &mut progress)?
+            {
+                self.push_all(steps)?;
+            }
+        }
         Ok(())
     }
 

@@ -362,7 +362,7 @@ pub(super) fn push_applied(
     id: WriteId,
     draft: &Draft,
     applied: &Tentative,
-    content: &str,
+    content: String,
 ) -> Result<()> {
     let seq = database.outbox.next_seq();
     let columns = WriteColumns {
@@ -385,7 +385,7 @@ fn push_item(
     task: Task,
     showing: Showing,
     columns: WriteColumns,
-    content: &str,
+    content: impl rusqlite::ToSql,
 ) -> Result<()> {
     let (seq, made_at) = (database.outbox.next_seq(), database.rows_position()?);
     // A copy of the device tells by these times which of its writes no other copy has. With one out

@@ -37,7 +37,7 @@ pub(crate) fn push_write(
         return Err(circlestore_rows::Error::from(failure.clone()).into());
     }
     let content = database.rows.describe(&draft);
-    outbox::push_applied(database, id, &draft, &applied, &content)
+    outbox::push_applied(database, id, &draft, &applied, content)
 }
 
 /// Decides the write at `position`, the next in the log. If it `is_own` and in the outbox, the

@@ -243,6 +243,14 @@ pub(crate) struct Records<'a> {
     last: (i64, i64),
 }
 
+impl Records<'_> {
+    /// Passes over those of the first position that come before this ordinal.
+    pub(crate) fn starting_at(mut self, ordinal: u32) -> Self {
+        self.next.1 = ordinal.into();
+        self
+    }
+}
+
 impl Iterator for Records<'_> {
     type Item = Result<Record>;
 

@@ -370,7 +370,7 @@ fn a_write_keeps_its_reason_when_the_log_confirms_that_a_hidden_one_beneath_it_h
             let write = rebase::tentative(database, ME, id_of(2), &draft)?;
             let applied = database.rows.apply_tentative(&write, &|_| false, None)?;
             let content = database.rows.describe(&draft);
-            outbox::push_applied(database, id_of(2), &draft, &applied, &content)
+            outbox::push_applied(database, id_of(2), &draft, &applied, content)
         };
         phone
             .database
