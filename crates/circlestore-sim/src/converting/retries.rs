@@ -1,7 +1,7 @@
 //! A round in which a strict write loses to a rival's, and is retried. The rows must end as if its statement had been run
 //! again then.
 
-use circlestore::{ItemState, Transaction};
+use circlestore::{ItemState, Transaction, WriteId};
 
 use super::{ADMIN, RIVAL, Story, WRITER, plain_rows};
 use crate::{
@@ -107,5 +107,32 @@ pub fn play(story: &mut Story, round: usize) -> Checked {
             "after a retry of {sql}, {table} has {rows:?}, and plain SQLite has {expected:?}"
         );
     }
+    if sql.starts_with("DELETE") {
+        return undo_after_a_clearing(story, retry, &own("hint#"));
+    }
+    let listed = format!("SELECT content FROM circlestore_deletions WHERE write = '{retry}'");
+    let listed = story.agreed(&listed)?;
+    ensure!(
+        listed.is_empty(),
+        Outcome,
+        "an undo of {sql} would bring back {listed:?}"
+    );
+    Ok(())
+}
+
+/// The hint's reference is set and cleared on purpose, so an undo of the delete must leave it.
+fn undo_after_a_clearing(story: &mut Story, delete: WriteId, hint: &str) -> Checked {
+    for value in ["'b'", "NULL"] {
+        story.write_and_settle(RIVAL, &format!("UPDATE {hint} SET supply = {value}"))?;
+    }
+    for write in story.stage.device(WRITER).undo_delete(delete, None)?.writes {
+        story.require_applied(WRITER, write)?;
+    }
+    let set = story.agreed(&format!("SELECT * FROM {hint} WHERE supply NOT NULL"))?;
+    ensure!(
+        set.is_empty(),
+        Outcome,
+        "an undo has set the cleared reference of {set:?}"
+    );
     Ok(())
 }

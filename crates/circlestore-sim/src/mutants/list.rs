@@ -277,6 +277,12 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "an-undo-forgets-nulled-references", breaks: Outcome, edits: &[
         edit("circlestore-rows/src/fold/filing.rs", "filter(|_| has_cut)", "filter(|_| has_cut && false)"),
     ]},
+    Mutant { name: "an-undo-sets-cleared-references", breaks: Outcome, edits: &[
+        edit("circlestore-rows/src/fold/filing.rs", "supersede(&merged.edits,", "supersede(&[],"),
+    ]},
+    Mutant { name: "a-key-update-is-filed-as-a-delete", breaks: Outcome, edits: &[
+        edit("circlestore-rows/src/fold/filing.rs", "!self.former_keys.is_empty() &&", "false &&"),
+    ]},
     Mutant { name: "an-undo-uses-nothing-up", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/state/deletions/mod.rs", "self.replace(&record, &record.emptied(Kind::Spent))?;", "drop(record);"),
     ]},
