@@ -533,3 +533,17 @@ fn a_delete_from_before_format_7_is_in_no_digest_and_is_undone_once_by_plain_ins
     device.forget_all();
     assert_eq!(device.read(LISTED), [""; 0]);
 }
+
+// Known issue seven-6.
+#[test]
+#[should_panic(expected = "the row is back a second time")]
+fn of_two_crossing_undos_of_a_delete_from_before_format_7_only_one_applies() {
+    let (mut device, delete) = raised_after("DELETE FROM trolley");
+    let [first, late] = [BEN, CLEO].map(|it| first_write(&device, &delete, Audience::Store, it));
+    assert_eq!(device.loss(&first), None);
+    device.write("DELETE FROM trolley");
+    assert!(
+        device.loss(&late).is_some(),
+        "the row is back a second time"
+    );
+}

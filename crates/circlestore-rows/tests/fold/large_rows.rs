@@ -438,3 +438,31 @@ fn a_migration_can_measure_the_widest_table_and_one_with_odd_names() {
     device.migrate(r#"ALTER TABLE "a ""b" DROP COLUMN gone"#);
     device.migrate(r#"UPDATE "a ""b" SET "max(" = twice"#);
 }
+
+// Known issue seven-6.
+#[test]
+#[should_panic(expected = "the parent stays deleted")]
+fn after_the_retention_a_restore_brings_back_a_parent_with_a_value_larger_than_a_write() {
+    let mut device = Device::new(&SCHEMA.replace("KEY);", "KEY, a);"), &[A]);
+    device.write("INSERT INTO patient VALUES (1, hex(zeroblob(800000))); INSERT INTO form (circle, id, patient) VALUES ($A, 1, 1)");
+    migrate_unbounded(&mut device, "UPDATE patient SET a = a || a");
+    let delete = device.write("DELETE FROM patient");
+    device.forget_all();
+    for step in device
+        .rows
+        .restore_planner()
+        .plan_parents(delete.id, None)
+        .unwrap()
+    {
+        let parts = device
+            .rows
+            .restore_planner()
+            .draft_step(step)
+            .unwrap()
+            .parts;
+        let fits =
+            parts[&Audience::Store].encode().len() <= circlestore_protocol::limits::WRITE_BYTES;
+        assert!(fits, "the parent stays deleted");
+        assert_eq!(device.loss(&Entry::new(parts)), None);
+    }
+}
