@@ -49,6 +49,8 @@ Conflicts from before format 7 lack this. Such a pair is retried only if the row
 
 The story `converting` compares each outcome with plain SQLite, over every allowed order of the writes that applied.
 It found that a write which one transaction had converted could pass a later migration's `DELETE` in the next, and so be both before and after. A draft now remembers that it has been converted.
+It also found two writes of one device changing places. The first would have saved a row from a `DELETE`, and so counted as made after it. The second was converted on that saved row.
+Now a write counts as made after the migration if an earlier one to any of its tables does. To hold all later writes to that would lose those in tables that have nothing to do with it.
 Its first oracle was wrong in one respect: it let the later of two writes to a column win only where a migration had rescaled that column.
 
 Of seven mutants, six were caught twice within eight seeds of that story. Dropping the expectations took 66 seeds to be caught twice.

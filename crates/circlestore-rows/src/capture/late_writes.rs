@@ -3,9 +3,9 @@
 //! A write gets one of two places. Either it counts as made just before the migrations, and its values are taken
 //! through them. Or they leave its values as they are, and it counts as made just after. A write that would need both
 //! places, or has a change that [cannot be converted](crate::state::converting), stays as it is. Readers then make it lose
-//! as `SchemaChanged`.
+//! as `SchemaChanged`. A device's writes to one table keep their order, so once one counts as made after, the later ones do too.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use circlestore_protocol::{Audience, Position, limits};
 
@@ -34,6 +34,8 @@ pub struct MetRows {
     first: Option<Position>,
     /// The confirmed rows that they update, as each migration met them.
     confirmed: BTreeMap<Key, BTreeMap<Position, Option<Row>>>,
+    /// The tables of the writes that have so far come to count as made after the migrations.
+    passed_over: BTreeSet<TableId>,
 }
 
 impl MetRows {
@@ -102,14 +104,16 @@ impl<'a> LateWrites<'a> {
     }
 
     /// The write as it is to be sent now, or `None` if it must lose. `shown` is what it did when it was last applied.
-    pub fn convert(&self, draft: &Draft, shown: &Undo, met: &MetRows) -> Result<Option<Draft>> {
+    pub fn convert(&self, draft: &Draft, shown: &Undo, met: &mut MetRows) -> Result<Option<Draft>> {
+        let changes = draft.parts.values().flat_map(|it| &it.changes);
+        let written = BTreeSet::from_iter(changes.map(RowChange::table));
         let mut converting = Converting {
             tables: self.tables,
             seen: self.seen_rows(shown).collect(),
             met,
             inserted: Vec::new(),
             is_altered: draft.is_altered,
-            is_passed_over: false,
+            is_passed_over: !written.is_disjoint(&met.passed_over),
         };
         let mut draft = draft.clone();
         for (&audience, part) in draft.parts.iter_mut().filter(|it| it.1.changes_rows()) {
@@ -122,7 +126,13 @@ impl<'a> LateWrites<'a> {
         draft.is_altered = converting.is_altered;
         let bytes: usize = draft.parts.values().map(|it| it.encode().len()).sum();
         let has_a_place = !(converting.is_altered && converting.is_passed_over);
-        Ok((has_a_place && bytes <= limits::WRITE_BYTES).then_some(draft))
+        if !has_a_place || bytes > limits::WRITE_BYTES {
+            return Ok(None);
+        }
+        if converting.is_passed_over {
+            met.passed_over.extend(written);
+        }
+        Ok(Some(draft))
     }
 }
 

@@ -197,11 +197,11 @@ impl Device {
 
     /// A write as its device sends it once it has this one's schema, but has not read what came between.
     pub fn converted(&self, entry: &Entry) -> Entry {
-        self.converted_with(entry, &MetRows::default())
+        self.converted_with(entry, &mut MetRows::default())
     }
 
     /// The same, where it knows which rows the migrations have met.
-    pub fn converted_with(&self, entry: &Entry, met: &MetRows) -> Entry {
+    pub fn converted_with(&self, entry: &Entry, met: &mut MetRows) -> Entry {
         let parts = entry.parts.iter().cloned();
         let draft = Draft::of_parts(parts.filter_map(|(of, part)| Some((of, part?))), []);
         let late_writes = self.rows.late_writes();

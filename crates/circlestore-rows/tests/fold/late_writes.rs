@@ -1080,7 +1080,7 @@ fn dose_after(
     }
     member.migrate(ddl);
     let met = is_exact.then(|| MetRows::starting_at(member.device.position));
-    let entry = (member.device).converted_with(&entry, &met.unwrap_or_default());
+    let entry = (member.device).converted_with(&entry, &mut met.unwrap_or_default());
     if !after.is_empty() {
         member.write(&set(after));
     }
@@ -1182,5 +1182,31 @@ fn a_late_write_is_not_converted_if_a_delete_elsewhere_would_have_read_its_row()
             ));
             assert_eq!(member.fold(&write), loss, "{late}, beside {unused}");
         }
+    }
+}
+
+#[test]
+fn a_write_is_not_converted_behind_one_to_its_table_that_counts_as_made_after_the_migration() {
+    let mut member = member_of(&format!(
+        "CREATE TABLE dose ({CIRCLE}, id TEXT, amount INTEGER, is_over INTEGER, PRIMARY KEY (circle, id));
+         CREATE TABLE stock (id TEXT PRIMARY KEY, amount INTEGER)"
+    ));
+    member.write("INSERT INTO dose VALUES ($A, 'd', 5, 1)");
+    let mut writes = Vec::new();
+    for sql in [
+        "UPDATE dose SET is_over = 0",
+        "UPDATE dose SET amount = 6",
+        "INSERT INTO stock VALUES ('s', 1)",
+    ] {
+        let write = member.device.make(sql);
+        member.device.show(&write);
+        writes.push(write);
+    }
+    (writes.iter().rev()).for_each(|it| member.device.rows.shown().undo(&it.shown).unwrap());
+    member.migrate("DELETE FROM dose WHERE is_over; UPDATE dose SET amount = amount * 10; UPDATE stock SET amount = amount * 10");
+    let mut met = MetRows::starting_at(member.device.position);
+    for (write, loss) in writes.iter().zip([None, Some(Loss::SchemaChanged), None]) {
+        let write = member.device.converted_with(write, &mut met);
+        assert_eq!(member.device.loss(&write), loss);
     }
 }

@@ -53,7 +53,7 @@ pub(super) fn converted_draft_of(database: &mut Database, item: &Item) -> Result
         return Ok(draft);
     }
     let shown = stored_undo::load(database.connection(), item.seq)?;
-    let Some(converted) = late_writes.convert(&draft, &shown, &database.overlay.met)? else {
+    let Some(converted) = late_writes.convert(&draft, &shown, &mut database.overlay.met)? else {
         tracing::debug!(id = %item.id, "a write cannot be converted to the new schema");
         return Ok(draft);
     };
