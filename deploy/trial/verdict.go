@@ -66,6 +66,8 @@ func (t *Trial) Judge(fleet *Fleet) (Result, error) {
 	}
 	result.Saved, result.Lost = record.count()
 	switch {
+	case t.IsControl && result.Lost == result.Saved:
+		return result, errors.New("none of the control's writes was read back, so its count proves nothing")
 	case t.IsControl && (result.Lost == 0 || result.Violations < result.Lost):
 		return result, errors.New("the control's loss was not noticed, so the other trials prove nothing")
 	case t.IsControl:
