@@ -60,7 +60,7 @@ errors! {
     MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed
     RelayRestored
     // Trouble with the device itself, or with an argument.
-    UnsupportedSqlite KeyChangeUnfinished CommitInDoubt
+    UnsupportedSqlite KeyChangeUnfinished CommitInDoubt StorageCleared
     NoDevice DeviceExists NotJoined NewerFormat OlderFormat WrongKey DatabaseDamaged DiskFull StorageFailed
     Busy Closed Crashed BadArgument BadCertificate BadCode BadName BadRelayUrl InsecureRelay AmbiguousName
     UnknownCircle UnknownItem UnknownTable BadLocalSchema WrongKindOfCode

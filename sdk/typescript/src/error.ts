@@ -102,6 +102,7 @@ export type DeviceErrorName =
   | "UnsupportedSqlite"
   | "DiskFull"
   | "StorageFailed"
+  | "StorageCleared"
   | "CommitInDoubt"
   | "Busy"
   | "Closed"

@@ -141,7 +141,7 @@ export type DeviceEvent =
   | { type: "loading"; audience: string; bytes: number; totalBytes: number; rows: number; share: number }
   /** Checkpoints took the device past the writes in between, for which no `decided` event comes. */
   | { type: "loaded"; from: number; to: number }
-  /** Something is wrong that syncing works around: `BadCheckpoint` or `Diverged`. */
+  /** Something is wrong that syncing works around: `BadCheckpoint` or `Diverged`. In a browser, also `StorageCleared`. */
   | { type: "trouble"; error: CirclestoreError }
   /** A line of the diagnostic log, if `logLevel` asked for that. It never holds a row or a key. */
   | { type: "logged"; level: LogLevel; line: string }

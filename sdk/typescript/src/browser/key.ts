@@ -14,6 +14,15 @@ interface Wrapped {
   sealed: ArrayBuffer;
 }
 
+/** It stays open, since the key is looked for before every commit. */
+let connection: Promise<IDBDatabase> | undefined;
+
+/** Tells the stored key from any other, without decrypting it. */
+export async function keyStamp(name: string): Promise<string | undefined> {
+  const wrapped: Wrapped | undefined = await withKeys("readonly", (keys) => keys.get(name));
+  return wrapped?.iv.join();
+}
+
 export async function storedKey(name: string): Promise<Uint8Array | undefined> {
   const wrapped: Wrapped | undefined = await withKeys("readonly", (keys) => keys.get(name));
   if (!wrapped) return undefined;
@@ -41,16 +50,36 @@ async function withKeys<T>(
   mode: IDBTransactionMode,
   ask: (keys: IDBObjectStore) => IDBRequest<T>,
 ): Promise<T> {
-  const database = await new Promise<IDBDatabase>((resolve, reject) => {
-    const opening = indexedDB.open(DATABASE, 1);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(KEYS);
-    opening.onsuccess = () => resolve(opening.result);
-    opening.onerror = () => reject(opening.error);
-  });
+  const database = await (connection ??= connect());
   return new Promise<T>((resolve, reject) => {
     const transaction = database.transaction(KEYS, mode, { durability: "strict" });
     const request = ask(transaction.objectStore(KEYS));
     transaction.oncomplete = () => resolve(request.result);
     transaction.onabort = () => reject(transaction.error);
-  }).finally(() => database.close());
+  }).catch((error) => {
+    disconnect(database);
+    throw error;
+  });
+}
+
+function connect(): Promise<IDBDatabase> {
+  return new Promise((resolve, reject) => {
+    const opening = indexedDB.open(DATABASE, 1);
+    opening.onupgradeneeded = () => opening.result.createObjectStore(KEYS);
+    opening.onsuccess = () => {
+      const database = opening.result;
+      // An open connection would hold up a script that deletes the database.
+      database.onversionchange = database.onclose = () => disconnect(database);
+      resolve(database);
+    };
+    opening.onerror = () => {
+      connection = undefined;
+      reject(opening.error);
+    };
+  });
+}
+
+function disconnect(database: IDBDatabase): void {
+  database.close();
+  connection = undefined;
 }

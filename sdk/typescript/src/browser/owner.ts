@@ -8,11 +8,13 @@ import { Chunks } from "./chunks.js";
 import type { Core } from "./core/circlestore_wasm.js";
 import { NOTHING, type Request, type Start, type ToTab, WRONG_KEY } from "./messages.js";
 import { callerLock, ownerChannel, requestChannel } from "./names.js";
+import { CLEARED, type PresenceCheck } from "./presence.js";
 import { Reading } from "./reading.js";
 import { Socket } from "./socket.js";
 
 const ROLLBACK = JSON.stringify({ command: "rollback" });
 const CONNECTION_NOTICE = '{"type":"connection"';
+const CLEARED_NOTICE = JSON.stringify({ type: "trouble", failure: CLEARED });
 /** These change nothing, so they need no receipt. */
 const READS = new Set([
   "query",
@@ -27,11 +29,25 @@ const READS = new Set([
   "step",
 ]);
 
+/** These commit nothing either, so they too go on after the storage has been cleared. */
+const NO_COMMITS = new Set([...READS, "rollback", "devices", "hasJoinedDespite"]);
+/** How soon an app that is not writing hears that its storage has been cleared. */
+const PRESENCE_CHECK_MS = 5000;
+
+interface Queued {
+  caller: Caller;
+  request: Request;
+  /** A command that can commit waits for a look at the storage, which begins after the command has arrived. */
+  awaitsCheck?: boolean;
+  /** Why it may not commit. */
+  refusal?: Failure;
+}
+
 export class Owner {
   readonly #start: Start;
   readonly #own: Caller;
   readonly #callers = new Map<string, Caller>();
-  readonly #queue: { caller: Caller; request: Request }[] = [];
+  readonly #queue: Queued[] = [];
   readonly #syncs = new Map<number, (answer: string) => void>();
   readonly #readings = new Set<Reading>();
   readonly #socket: Socket;
@@ -39,6 +55,8 @@ export class Owner {
   /** A message to itself lets waiting events in first, without a timer's least delay. */
   readonly #nudge = new MessageChannel();
   #core?: Core;
+  #checkPresence?: PresenceCheck;
+  #isCleared = false;
   #syncCount = 0;
   #online?: boolean;
   #connection?: string;
@@ -79,9 +97,11 @@ export class Owner {
     };
   }
 
-  begin(core: Core): void {
+  begin(core: Core, checkPresence: PresenceCheck): void {
     const { name, online } = this.#start;
     this.#core = core;
+    this.#checkPresence = checkPresence;
+    setInterval(() => void this.#checkStorage(), PRESENCE_CHECK_MS);
     if (online !== undefined) this.#setOnline(core, online);
     new Channel<Request>(requestChannel(name), this.#start.opening.key).listen(
       (request) => this.#receiveFromAnotherTab(request),
@@ -99,8 +119,25 @@ export class Owner {
   receive(request: Request): void {
     const caller = this.#callers.get(request.caller) ?? this.#meet(request.caller);
     if (!caller.isNew(request)) return;
-    this.#queue.push({ caller, request });
-    this.#work();
+    const awaitsCheck = request.call === "run" && !NO_COMMITS.has(JSON.parse(request.command).command);
+    const queued: Queued = { caller, request, awaitsCheck };
+    this.#queue.push(queued);
+    if (!awaitsCheck) return this.#work();
+    void this.#checkStorage().then((refusal) => {
+      queued.awaitsCheck = false;
+      queued.refusal = refusal;
+      this.#work();
+    });
+  }
+
+  /** A cleared device goes on reading and syncing, since its open files hold the only copy of what was pending. */
+  async #checkStorage(): Promise<Failure | undefined> {
+    const failure = this.#isCleared ? CLEARED : await this.#checkPresence?.();
+    if (failure === CLEARED && !this.#isCleared) {
+      this.#isCleared = true;
+      this.surroundings.tell(undefined, CLEARED_NOTICE);
+    }
+    return failure;
   }
 
   #receiveFromAnotherTab(request: Request): void {
@@ -154,14 +191,16 @@ export class Owner {
 
   /** While one tab has a transaction open, the others' requests wait. */
   #serveNext(): boolean {
-    const mayRun = ({ caller, request }: { caller: Caller; request: Request }) =>
+    const mayRun = ({ caller, request }: Queued) =>
       !this.#transacting || (caller === this.#transacting && request.call === "run");
     const at = this.#queue.findIndex(mayRun);
-    if (!this.#core || at < 0) return false;
-    const { caller, request } = this.#queue.splice(at, 1)[0]!;
+    if (!this.#core || at < 0 || this.#queue[at]!.awaitsCheck) return false;
+    const { caller, request, refusal } = this.#queue.splice(at, 1)[0]!;
     const reply = (answer: string) => caller.tell({ request: request.request, answer });
     try {
-      this.#serve(this.#core, caller, request, reply);
+      if (refusal && request.call === "run")
+        reply(this.#runWithoutCommitting(this.#core, request.command, refusal));
+      else this.#serve(this.#core, caller, request, reply);
     } catch (error) {
       // Left unanswered, the request would go to each later owner, and crash them all.
       const message = `the core crashed in this call (${error}), which may have taken effect; please report it`;
@@ -209,6 +248,7 @@ export class Owner {
     caller.isAttached = true;
     if (this.#online !== undefined) caller.tell({ online: this.#online });
     if (this.#connection) caller.tell({ notice: this.#connection });
+    if (this.#isCleared) caller.tell({ notice: CLEARED_NOTICE });
     return NOTHING;
   }
 
@@ -227,6 +267,17 @@ export class Owner {
     // A tab ends its own idle transaction sooner, unless it is stuck.
     if (this.#transacting) this.#after(2 * IDLE_TRANSACTION_MS, () => this.#abandonTransaction());
     return answer;
+  }
+
+  /** Query builders read through `execute`, so that is tried as a query, which cannot write. */
+  #runWithoutCommitting(core: Core, text: string, failure: Failure): string {
+    const command: Command = JSON.parse(text);
+    if (this.#transacting) this.#abandonTransaction();
+    if (command.command === "execute") {
+      const answer = core.run(JSON.stringify({ ...command, command: "query" }), undefined);
+      if ("value" in JSON.parse(answer)) return answer;
+    }
+    return JSON.stringify({ failure });
   }
 
   /** The core has no sockets, so it cannot tell. */

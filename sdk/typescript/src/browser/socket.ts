@@ -77,9 +77,15 @@ export class Socket {
 
   /** Why it would not dial this URL. */
   refusal(text: string): ErrorName | undefined {
-    const url = URL.canParse(text) ? new URL(text) : undefined;
-    if (url?.protocol === "wss:") return undefined;
-    if (url?.protocol !== "ws:") return "BadRelayUrl";
+    let url: URL;
+    try {
+      // Safari 16 has no `URL.canParse`.
+      url = new URL(text);
+    } catch {
+      return "BadRelayUrl";
+    }
+    if (url.protocol === "wss:") return undefined;
+    if (url.protocol !== "ws:") return "BadRelayUrl";
     return this.#allowPlain || LOOPBACK.test(url.hostname) ? undefined : "InsecureRelay";
   }
 

@@ -8,6 +8,7 @@ import { PAUSES_BEFORE_RELOADING_MS } from "./loading.js";
 import { NOTHING, type Start, type ToTab } from "./messages.js";
 import { directoryOf } from "./names.js";
 import { Owner } from "./owner.js";
+import { presenceCheck } from "./presence.js";
 
 /** The last owner's lock can come free a moment before its files do. */
 const HAND_OVER_MS = 10_000;
@@ -18,7 +19,8 @@ onmessage = async ({ data: start }: MessageEvent<Start>) => {
   try {
     const owner = new Owner(start, tellOwnTab);
     const [key] = await Promise.all([keyFor(start), loadCore()]);
-    owner.begin(await openCore(start.name, { ...start.opening, key }, owner));
+    const core = await openCore(start.name, { ...start.opening, key }, owner);
+    owner.begin(core, await presenceCheck(start.name, !start.opening.key));
     onmessage = ({ data }) => owner.receive(data);
     tellOwnTab({ opened: NOTHING });
   } catch (error) {
@@ -51,7 +53,10 @@ async function keyFor({ name, opening }: Start): Promise<string> {
   if (opening.key) return opening.key;
   const key = await storedKey(name);
   if (!key && exists)
-    throw refusal({ name: "WrongKey", message: `the device ${name} needs its app's key; give it` });
+    throw refusal({
+      name: "WrongKey",
+      message: `this browser has no key for the device ${name}; give the app's, or if the key was cleared, erase the device and join again`,
+    });
   return toBase64(key ?? (await makeKey(name)));
 }
 
