@@ -61,7 +61,7 @@ for (let round = 0; round < ROUNDS; round++) {
   // Nobody can be booked twice at one time, so each claim is given back.
   claim.push(await tap(button("Claim"), ".mine"));
   await page.evaluate(() =>
-    larkspur.execute("UPDATE visit SET carer = NULL WHERE carer = 'Ben Okafor' AND patient LIKE 'p%'"),
+    larkspur.execute("UPDATE visit SET carer = NULL WHERE carer = circlestore_user() AND patient LIKE 'p%'"),
   );
 }
 console.log("| tap | median, ms | longest, ms |\n| --- | ---: | ---: |");

@@ -8,11 +8,19 @@ ALTER TABLE note SET RULES /* write: author(author) */;
 ALTER TABLE dose ADD COLUMN nurse TEXT REFERENCES circlestore_users;
 ALTER TABLE dose SET RULES /* write: append */ /* write: author(nurse) */ /* delete: managers */;
 
+-- A dose says at which visit it was given, and what it was. So it can be read even where its medication is gone.
+ALTER TABLE dose ADD COLUMN visit TEXT;
+ALTER TABLE dose ADD COLUMN what TEXT;
+
+-- The app keeps a user's id in `carer`, since two can share a name. This is who must hear that her shift was taken over.
+ALTER TABLE visit ADD COLUMN taken_from TEXT;
+
 -- Deleting a patient or a visit sets her team's records aside, so only the office may.
 ALTER TABLE patient SET RULES /* delete: admins */;
 ALTER TABLE visit SET RULES /* delete: admins */;
 
 CREATE INDEX visit_by_time ON visit (starts_at);
 CREATE INDEX visit_by_patient ON visit (patient, starts_at);
+CREATE INDEX visit_by_taken_from ON visit (taken_from);
 CREATE INDEX patient_by_name ON patient (name COLLATE NOCASE);
 CREATE INDEX care_team_by_name ON care_team (name COLLATE NOCASE);

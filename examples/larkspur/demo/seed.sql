@@ -8,7 +8,8 @@ WITH plan (patient, time, minutes, carer, status) AS (VALUES
   ('june', '10:30', 45, 'Cleo Park', 'planned'), ('omar', '13:00', 30, NULL, 'planned'),
   ('walt', '15:30', 45, 'Ben Okafor', 'planned'), ('rosa', '18:00', 30, NULL, 'planned'))
 INSERT INTO visit (patient, starts_at, minutes, carer, status)
-SELECT patient, date('now', 'localtime') || ' ' || time, minutes, carer, status FROM plan;
+SELECT patient, date('now', 'localtime') || ' ' || time, minutes,
+       (SELECT id FROM circlestore_users WHERE name = carer), status FROM plan;
 
 INSERT INTO supply (name, quantity) VALUES
   ('Gloves, medium', 24), ('INR test strips', 1), ('Saline, 100 ml', 12), ('Wound dressings', 4);

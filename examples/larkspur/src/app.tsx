@@ -5,13 +5,14 @@ import { useConnection, useQuery } from "circlestore/react";
 import { Building2, CalendarDays, Inbox, Package, Users } from "lucide-react";
 import { useEffect, useState } from "react";
 
-import { Activity, HERS } from "./activity";
+import { Activity, INBOX_SIZE } from "./activity";
 import { Office } from "./office";
 import { Avatar, Progress, shareOf } from "./parts";
 import { Schedule } from "./schedule";
 import { type Session, SessionContext } from "./session";
 import { Supplies } from "./supplies";
 import { Teams } from "./teams";
+import { Cleared, UNSAVED } from "./unsaved";
 import { explain, reason } from "./words";
 
 const SCREENS = [
@@ -23,9 +24,17 @@ const SCREENS = [
 ];
 const NOTICE_MS = 7000;
 const COUNTS = `SELECT (SELECT count(*) FROM circlestore_outbox WHERE state = 'pending') AS pending,
-                       (SELECT count(DISTINCT write) FROM circlestore_conflicts WHERE ${HERS}) AS conflicts`;
+                       (SELECT count(*) FROM circlestore_outbox WHERE ${UNSAVED}) AS unsaved, ${INBOX_SIZE} AS inbox`;
 
-export function App({ device, setOnline }: { device: Device; setOnline(online: boolean): Promise<void> }) {
+interface Props {
+  device: Device;
+  setOnline(online: boolean): Promise<void>;
+  /** Erases this phone's device, so that it can join again. */
+  startOver(): Promise<void>;
+}
+
+export function App({ device, setOnline, startOver }: Props) {
+  const [isCleared, setCleared] = useState(false);
   const [tab, setTab] = useState({ screen: SCREENS[0], visits: 0 });
   const [notice, setNotice] = useState<string>();
   const [shares, setShares] = useState<Record<string, number>>({});
@@ -35,7 +44,7 @@ export function App({ device, setOnline }: { device: Device; setOnline(online: b
     "SELECT name, admin, safety_number FROM circlestore_users WHERE id = ?",
     [device.user],
   );
-  const [counts] = useQuery<{ pending: number; conflicts: number }>(device, COUNTS).rows;
+  const [counts] = useQuery<{ pending: number; unsaved: number; inbox: number }>(device, COUNTS).rows;
   const loading = useQuery<{ id: string; name: string | null }>(
     device,
     "SELECT id, name FROM circlestore_circles WHERE state = 'reloading'",
@@ -49,6 +58,7 @@ export function App({ device, setOnline }: { device: Device; setOnline(online: b
           setShares((shares) => ({ ...shares, [load.audience]: load.share }));
         if (event.type === "outbox" && event.error && !["pending", "saved"].includes(event.state))
           setNotice(`${event.state === "unknown" ? "Unsure" : "Not applied"}. ${reason(event.error)}`);
+        if (event.type === "trouble" && event.error.name === "StorageCleared") setCleared(true);
         if (event.type === "deviceAdded")
           setNotice("Another phone has been linked to you. If it is not yours, tell the office now.");
         if (event.type === "accessLost")
@@ -70,6 +80,16 @@ export function App({ device, setOnline }: { device: Device; setOnline(online: b
         {!user.loading && (
           <p role="alert">{user.error ? explain(user.error) : "The office has signed this phone out."}</p>
         )}
+        {!user.loading && !user.error && (
+          <button
+            onClick={() =>
+              confirm("Erase all that is left of Larkspur on this phone? Ask the office first.") &&
+              startOver()
+            }
+          >
+            Set this phone up again
+          </button>
+        )}
       </main>
     );
 
@@ -80,14 +100,20 @@ export function App({ device, setOnline }: { device: Device; setOnline(online: b
     );
   const standing = counts?.pending
     ? `${counts.pending} on this phone`
-    : { connected: "All saved", connecting: "Connecting…", offline: "Working offline" }[connection];
+    : counts?.unsaved
+      ? `${counts.unsaved} not saved`
+      : { connected: "All saved", connecting: "Connecting…", offline: "Working offline" }[connection];
   return (
     <SessionContext value={{ device, me, attempt }}>
       <header>
         <Avatar name={me.name} />
         <div className="grow">
           <strong>{me.name}</strong>
-          <small className={`standing ${counts?.pending ? "pending" : connection}`}>{standing}</small>
+          <small
+            className={`standing ${counts?.pending ? "pending" : counts?.unsaved ? "unsaved" : connection}`}
+          >
+            {standing}
+          </small>
         </div>
         <label className="switch">
           Offline
@@ -100,6 +126,7 @@ export function App({ device, setOnline }: { device: Device; setOnline(online: b
         </label>
       </header>
       <main>
+        {isCleared && <Cleared startOver={startOver} />}
         {loading.map(({ id, name }) => (
           <Progress
             key={id}
@@ -123,7 +150,7 @@ export function App({ device, setOnline }: { device: Device; setOnline(online: b
           >
             <screen.Icon size={21} />
             {screen.name}
-            {screen.name === "Inbox" && !!counts?.conflicts && <b>{counts.conflicts}</b>}
+            {screen.name === "Inbox" && !!counts?.inbox && <b>{counts.inbox}</b>}
           </button>
         ))}
       </nav>

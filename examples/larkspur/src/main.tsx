@@ -1,10 +1,11 @@
 /** Opens this browser's device, or enrols one from the code in the link. `?device=` keeps several apart. */
 
-import { CirclestoreError, type Device, type DeviceEvent, join, open } from "circlestore";
+import { CirclestoreError, type Device, type DeviceEvent, erase, join, open } from "circlestore";
 import { type FormEvent, useEffect, useState } from "react";
 import { createRoot } from "react-dom/client";
 
 import { App } from "./app";
+import { DRAFTS } from "./draft";
 import { Progress, shareOf } from "./parts";
 import { explain } from "./words";
 
@@ -24,6 +25,12 @@ function Start() {
   const [problem, setProblem] = useState<string>();
   const [doubtfulLink, setDoubtfulLink] = useState<string>();
 
+  function begin(device: Device) {
+    // Calls run in order, so the table is there before any screen reads it. A phone that is signed out needs none.
+    device.declareLocal(DRAFTS).catch(reportError);
+    setDevice(device);
+  }
+
   async function enrol(code: string) {
     setProblem(undefined);
     setShare(0);
@@ -33,7 +40,7 @@ function Start() {
     const isOwnKind = kind === "link" || kind === "paper";
     const expect = isOwnKind && localStorage.getItem(EXPECTS_LINK) !== code ? "invite" : kind;
     try {
-      setDevice(await join(NAME, code, { onEvent, expect }));
+      begin(await join(NAME, code, { onEvent, expect }));
     } catch (error) {
       const isOtherKind = error instanceof CirclestoreError && error.name === "WrongKindOfCode";
       if (isOtherKind && isOwnKind && expect === "invite") setDoubtfulLink(code);
@@ -60,7 +67,7 @@ function Start() {
     if (inLink) sessionStorage.setItem(UNUSED_CODE, inLink);
     const code = sessionStorage.getItem(UNUSED_CODE);
     history.replaceState(null, "", location.pathname + location.search);
-    open(NAME, { online: !localStorage.getItem(SWITCHED_OFF) }).then(setDevice, (error) => {
+    open(NAME, { online: !localStorage.getItem(SWITCHED_OFF) }).then(begin, (error) => {
       setDevice(null);
       const isNew = error instanceof CirclestoreError && ["NoDevice", "NotJoined"].includes(error.name);
       if (!isNew) setProblem(explain(error));
@@ -94,7 +101,15 @@ function Start() {
       localStorage.setItem(SWITCHED_OFF, online ? "" : "yes");
       return device.setOnline(online);
     };
-    return <App device={device} setOnline={setOnline} />;
+    const startOver = async () => {
+      setDevice(undefined);
+      await device.close();
+      await erase(NAME).catch((error) => setProblem(explain(error)));
+      localStorage.removeItem(SWITCHED_OFF);
+      setShare(undefined);
+      setDevice(null);
+    };
+    return <App device={device} setOnline={setOnline} startOver={startOver} />;
   }
   return (
     <main className="welcome">

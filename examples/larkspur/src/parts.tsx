@@ -1,7 +1,7 @@
 /** The small pieces that several screens share. */
 
 import type { DeviceEvent } from "circlestore";
-import type { FormEvent, ReactNode } from "react";
+import { type FormEvent, type ReactNode, useRef } from "react";
 
 export function Avatar({ name }: { name: string }) {
   const hue = [...name].reduce((sum, letter) => sum * 31 + letter.charCodeAt(0), 7) % 360;
@@ -56,11 +56,21 @@ export function Entry(props: {
   action(field: (name: string) => string): Promise<boolean>;
   children: ReactNode;
 }) {
+  const isBusy = useRef(false);
   async function submit(event: FormEvent<HTMLFormElement>) {
     event.preventDefault();
     const form = event.currentTarget;
     const fields = new FormData(form, (event.nativeEvent as SubmitEvent).submitter);
-    if (await props.action((name) => String(fields.get(name) ?? "").trim())) form.reset();
+    // A browser takes spaces for an answer.
+    for (const input of form.querySelectorAll<HTMLInputElement>("input, textarea"))
+      if (!input.value.trim()) input.value = "";
+    if (!form.reportValidity() || isBusy.current) return;
+    isBusy.current = true;
+    try {
+      if (await props.action((name) => String(fields.get(name) ?? "").trim())) form.reset();
+    } finally {
+      isBusy.current = false;
+    }
   }
   return (
     <form className="entry" onSubmit={submit}>

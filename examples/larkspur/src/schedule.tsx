@@ -4,7 +4,7 @@ import { CalendarDays, Lock } from "lucide-react";
 import { useState } from "react";
 
 import { Empty, Search } from "./parts";
-import { afterNamesWith, PAGE, useRows, useSession } from "./session";
+import { afterNamesWith, nameOf, PAGE, useRows, useSession } from "./session";
 import { type VisitRow, Visit } from "./visit";
 
 /** An agency has 30,000 visits a day, so each of these finds a page of them through an index. */
@@ -23,13 +23,14 @@ const BY_NAME = `
 /** The team, and the name above its notes, both come from `care_team`, which only the office can write. */
 const visitsAmong = (ids: string) => `
   SELECT visit.id, visit.patient, coalesce(care_team.name, patient.name) AS name, district,
-         substr(starts_at, 12) AS time, minutes, carer, status,
+         starts_at, substr(starts_at, 12) AS time, minutes, status,
+         carer, coalesce(${nameOf("carer")}, carer) AS carer_name,
          (SELECT id FROM circlestore_circles WHERE id = care_team.circle AND state = 'ready') AS team
   FROM visit CROSS JOIN patient ON patient.id = visit.patient LEFT JOIN care_team ON care_team.patient = visit.patient
   WHERE visit.id IN (${ids}) ORDER BY starts_at, name`;
 
 export function Schedule() {
-  const { device, me, attempt } = useSession();
+  const { device, attempt } = useSession();
   const [opened, setOpened] = useState<string>();
   const [choice, setChoice] = useState<keyof typeof CHOICES>("All");
   const [search, setSearch] = useState("");
@@ -38,14 +39,14 @@ export function Schedule() {
   const visits = useRows<VisitRow>(
     visitsAmong(search ? BY_NAME : CHOICES[choice]),
     today.toLocaleDateString("sv"),
-    me.name,
+    device.user,
     most,
     ...(search ? [search, afterNamesWith(search)] : []),
   );
   // A query of its own, since the visit may leave the list while its note is being typed.
   const [visit] = useRows<VisitRow>(visitsAmong("?"), opened ?? null);
   const claim = (id: string) =>
-    attempt(device.execute("UPDATE visit SET carer = ? WHERE id = ? AND carer IS NULL", [me.name, id]));
+    attempt(device.execute("UPDATE visit SET carer = ? WHERE id = ? AND carer IS NULL", [device.user, id]));
 
   // Anyone can move a visit to another patient. The key keeps a half-typed note from going with it.
   if (visit) return <Visit key={visit.patient} visit={visit} close={() => setOpened(undefined)} />;
@@ -70,10 +71,10 @@ export function Schedule() {
           ))}
         </select>
       </div>
-      {visits.map(({ id, name, district, time, minutes, carer, status, team }) => (
+      {visits.map(({ id, name, district, time, minutes, carer, carer_name, status, team }) => (
         <article
           key={id}
-          className={`card row ${carer === me.name ? "mine" : ""}`}
+          className={`card row ${carer === device.user ? "mine" : ""}`}
           aria-label={`${time} ${name}`}
         >
           <button className="row grow plain" onClick={() => setOpened(id)}>
@@ -90,7 +91,7 @@ export function Schedule() {
           {status !== "planned" ? (
             <span className={`chip ${status}`}>{status === "done" ? "Done" : "Missed"}</span>
           ) : carer ? (
-            <span className="chip">{carer === me.name ? "You" : carer}</span>
+            <span className="chip">{carer === device.user ? "You" : carer_name}</span>
           ) : (
             <button className="primary" onClick={() => claim(id)}>
               Claim

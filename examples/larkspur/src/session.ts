@@ -32,3 +32,9 @@ export const afterNamesWith = (text: string) => `${text}\u{10ffff}`;
 export const nameOf = (column: string) => `coalesce(
   (SELECT name FROM circlestore_users AS present WHERE present.id = ${column}),
   (SELECT name FROM circlestore_former_users AS former WHERE former.id = ${column}))`;
+
+/** SQL for the patient and the time of the visit with this id. Both are the store's, so they outlast a removal. */
+export const visitName = (id: string) => `(
+  SELECT coalesce(care_team.name, patient.name) || ', ' || starts_at
+  FROM visit JOIN patient ON patient.id = visit.patient LEFT JOIN care_team ON care_team.patient = visit.patient
+  WHERE visit.id = ${id})`;

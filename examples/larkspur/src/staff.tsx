@@ -16,10 +16,18 @@ interface Colleague {
   has_phone: number;
 }
 
+type Whom = { users?: string[]; devices?: string[] };
+
 const STAFF = `
   SELECT * FROM (SELECT id, name, admin, 1 AS has_phone FROM circlestore_users
                  UNION ALL SELECT id, name, 0, 0 FROM circlestore_former_users)
   WHERE name COLLATE NOCASE BETWEEN ? AND ? ORDER BY has_phone DESC, name LIMIT ${PAGE}`;
+
+/** The patients whose records nobody else can read. */
+const HERS_ALONE = `
+  SELECT care_team.name FROM circlestore_members AS hers CROSS JOIN care_team ON circle = hers.audience
+  WHERE hers.user = ?1
+    AND NOT EXISTS (SELECT 1 FROM circlestore_members WHERE audience = hers.audience AND user != ?1)`;
 
 export function Staff() {
   const { device, attempt } = useSession();
@@ -63,8 +71,15 @@ function Details({ id, name, admin, has_phone }: Colleague) {
     "SELECT id FROM circlestore_devices WHERE user = ? ORDER BY joined",
     id,
   );
-  const revoke = (question: string, whom: { users?: string[]; devices?: string[] }) =>
-    confirm(question) && attempt(device.revoke(whom));
+  async function askAndRevoke(question: string, whom: Whom) {
+    const takesEveryPhone = whom.users || phones.length === 1;
+    const patients = takesEveryPhone ? await device.query<{ name: string }>(HERS_ALONE, [id]) : [];
+    const warning =
+      `Only ${name} can read the notes of ${patients.map((patient) => patient.name).join(", ")}. ` +
+      `They will be lost to the agency, unless ${name} adds a colleague to each team first. `;
+    if (confirm(patients.length > 0 ? warning + question : question)) await device.revoke(whom);
+  }
+  const revoke = (question: string, whom: Whom) => attempt(askAndRevoke(question, whom));
   return (
     <>
       {phones.map((phone) => (

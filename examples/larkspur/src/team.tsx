@@ -35,6 +35,9 @@ export function Team({ id, name }: { id: string; name: string }) {
   // The office can take anyone off a team, but only the team's own manager can let someone in.
   const mayRemove = (person: Person) =>
     person.role !== "custodian" && (manages || !!me.admin || person.id === device.user);
+  const remove = (person: Person) =>
+    confirm(`Take ${person.id === device.user ? "yourself" : person.name} off the care team of ${name}?`) &&
+    attempt(device.removeMembers(id, [person.id]));
   return (
     <section aria-label={name}>
       <h2>{name}</h2>
@@ -48,9 +51,7 @@ export function Team({ id, name }: { id: string; name: string }) {
             </span>
             {manages && person.role === "invited" && <Pass user={person.id} />}
             {mayRemove(person) && (
-              <button onClick={() => attempt(device.removeMembers(id, [person.id]))}>
-                {person.id === device.user ? "Leave" : "Remove"}
-              </button>
+              <button onClick={() => remove(person)}>{person.id === device.user ? "Leave" : "Remove"}</button>
             )}
           </div>
         ))}

@@ -3,17 +3,20 @@
 import { ChevronLeft, Lock, Pill } from "lucide-react";
 import { useState } from "react";
 
+import { DROP_DRAFT, useDraft } from "./draft";
 import { Empty, Entry } from "./parts";
-import { nameOf, useRows, useSession } from "./session";
+import { nameOf, PAGE, useRows, useSession } from "./session";
 
 export interface VisitRow {
   id: string;
   patient: string;
   name: string;
   district: string;
+  starts_at: string;
   time: string;
   minutes: number;
   carer: string | null;
+  carer_name: string | null;
   status: string;
   team: string | null;
 }
@@ -33,10 +36,12 @@ const MEDICATION = `
 const NOTES = `
   SELECT note.id, body, written_at, author, ${nameOf("author")} AS name
   FROM visit CROSS JOIN note ON visit.id = note.visit
-  WHERE circle = ? AND patient = ? ORDER BY written_at DESC, note.id DESC LIMIT 50`;
+  WHERE circle = ? AND patient = ? ORDER BY written_at DESC, note.id DESC LIMIT ?`;
 
 export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
-  const { name, time, minutes, carer, status, team } = visit;
+  const { device, attempt } = useSession();
+  const { id, name, time, minutes, carer, carer_name, status, team } = visit;
+  const giveBack = () => attempt(device.execute("UPDATE visit SET carer = NULL WHERE id = ?", [id]));
   return (
     <>
       <button className="plain back" onClick={close}>
@@ -45,13 +50,16 @@ export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
       <h1>
         {name}
         <small>
-          {time} · {minutes} min · {carer ?? "Open shift"} · {status}
+          {time} · {minutes} min · {carer_name ?? "Open shift"} · {status}
         </small>
       </h1>
+      {carer === device.user && status === "planned" && (
+        <button onClick={giveBack}>Hand this shift back</button>
+      )}
       {team ? (
         <>
           <Medication visit={visit} team={team} />
-          <Notes visit={visit} team={team} />
+          <Notes key={team} visit={visit} team={team} />
         </>
       ) : (
         <Empty icon={<Lock />}>
@@ -64,16 +72,21 @@ export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
 
 function Medication({ visit, team }: { visit: VisitRow; team: string }) {
   const { device, attempt } = useSession();
-  const due = `${new Date().toLocaleDateString("sv")} ${visit.time}`;
   const list = useRows<{ id: string; drug: string; dosage: string; given: string | null }>(
     MEDICATION,
     team,
     visit.patient,
-    due,
+    visit.starts_at,
   );
-  const give = (id: string) =>
+  const give = (id: string, what: string) =>
     attempt(
-      device.execute("INSERT INTO dose (circle, medication, due_at) VALUES (?, ?, ?)", [team, id, due]),
+      device.execute("INSERT INTO dose (circle, medication, due_at, visit, what) VALUES (?, ?, ?, ?, ?)", [
+        team,
+        id,
+        visit.starts_at,
+        visit.id,
+        what,
+      ]),
     );
   const prescribe = (field: (name: string) => string) =>
     attempt(
@@ -98,7 +111,7 @@ function Medication({ visit, team }: { visit: VisitRow; team: string }) {
             {given ? (
               <span className="chip done">Given by {given.split(" ")[0]}</span>
             ) : (
-              <button onClick={() => give(id)}>Give</button>
+              <button onClick={() => give(id, `${drug} ${dosage}`)}>Give</button>
             )}
           </div>
         ))}
@@ -114,7 +127,9 @@ function Medication({ visit, team }: { visit: VisitRow; team: string }) {
 
 function Notes({ visit, team }: { visit: VisitRow; team: string }) {
   const { device, attempt } = useSession();
-  const notes = useRows<NoteRow>(NOTES, team, visit.patient);
+  const [most, setMost] = useState(PAGE);
+  const notes = useRows<NoteRow>(NOTES, team, visit.patient, most);
+  const draft = useDraft(team, visit.id);
   // One write: everyone sees that the visit is done, and the team sees the note with it.
   const write = (field: (name: string) => string) =>
     attempt(
@@ -124,6 +139,7 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
           visit.id,
           field("body"),
         ]);
+        await transaction.execute(DROP_DRAFT, [team, visit.id]);
         if (field("finish"))
           await transaction.execute("UPDATE visit SET status = 'done' WHERE id = ?", [visit.id]);
       }),
@@ -133,7 +149,7 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
       <h2>Notes</h2>
       <div className="card list">
         <Entry action={write}>
-          <textarea name="body" aria-label="Note" placeholder="How did it go?" rows={2} required />
+          <textarea name="body" aria-label="Note" placeholder="How did it go?" rows={2} required {...draft} />
           <button>Save note</button>
           {visit.status === "planned" && (
             <button className="primary" name="finish" value="yes">
@@ -144,6 +160,7 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
         {notes.map((note) => (
           <Note key={note.id} note={note} team={team} />
         ))}
+        {notes.length >= most && <button onClick={() => setMost(2 * most)}>Show older</button>}
       </div>
     </section>
   );
@@ -165,7 +182,7 @@ function Note({ note, team }: { note: NoteRow; team: string }) {
   const when = new Date(`${note.written_at.replace(" ", "T")}Z`);
   return (
     <div className="row">
-      <p className="grow">
+      <p className="grow note">
         {note.body}
         <small>
           {note.name ?? "Unsigned"} ·{" "}

@@ -27,6 +27,8 @@ const REASONS: Record<string, string> = {
   NeedsConsent: "It waits for a second admin, under Office and Safety.",
   LastAdmin: "The office would be left with nobody.",
   CircleClosed: "That care team has been closed.",
+  BadName: "That name is empty or too long.",
+  StorageCleared: "It was not recorded, since this browser has cleared Larkspur's storage.",
   RelayUnreachable: "There is no connection. Try again when you have one.",
 };
 
@@ -63,13 +65,12 @@ export function explain(error: unknown): string {
 
 /** One row's change. */
 export function describeChange(table: string | null, content: Record<string, any>): string {
-  if (table === "visit" && "carer" in content)
-    return content.carer ? `Shift for ${content.carer}` : "Shift given up";
+  if (table === "visit" && "carer" in content) return content.carer ? "Shift claimed" : "Shift given up";
   if (table === "visit" && content.status) return `Visit marked ${content.status}`;
   if (table === "note") return `Note: “${content.body ?? "removed"}”`;
   if (table === "medication") return ["Medication:", content.drug, content.dosage].filter(Boolean).join(" ");
   if (table === "care_team") return `Care team for ${content.name ?? "a patient"}`;
-  if (table === "dose") return "Dose given";
+  if (table === "dose") return content.what ? `Dose given: ${content.what}` : "Dose given";
   if (table === "supply" && content.quantity?.add)
     return `Stock ${content.quantity.add > 0 ? "+" : ""}${content.quantity.add}`;
   return `Change to a ${table ?? "record"}`;
