@@ -21,5 +21,6 @@ let package = Package(
         .target(name: "Circlestore", dependencies: ["CirclestoreFFI"], linkerSettings: linking),
         .executableTarget(name: "QuickStart", dependencies: ["Circlestore"], path: "examples"),
         .executableTarget(name: "Agent", dependencies: ["Circlestore"], path: "Tests/Agent"),
+        .testTarget(name: "PhoneTests", dependencies: ["Circlestore"]),
     ]
 )

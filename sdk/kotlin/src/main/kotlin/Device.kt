@@ -334,7 +334,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
             user: String,
             token: String? = null,
             options: Options = Options(),
-        ) = opened { Core.create(folder.path, relays, schema, user, token, options) }
+        ) = opened(folder, options) { Core.create(folder.path, relays, schema, user, token, it) }
 
         /** Creates a store with the rows of the SQLite file [database], and its schema unless another is given. */
         suspend fun createFrom(
@@ -345,7 +345,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
             schema: String? = null,
             token: String? = null,
             options: Options = Options(),
-        ) = opened { Core.createFrom(folder.path, relays, database.path, user, schema, token, options) }
+        ) = opened(folder, options) { Core.createFrom(folder.path, relays, database.path, user, schema, token, it) }
 
         /**
          * Enrols a new device with a code, and loads what it may read. If that is cut short, call it again. It refuses
@@ -357,15 +357,21 @@ class Device private constructor(private val core: Core) : AutoCloseable {
             relays: List<String>? = null,
             options: Options = Options(),
             expecting: ExpectedCode = ExpectedCode.INVITE,
-        ) = opened { Core.join(folder.path, code, relays, expecting, options) }
+        ) = opened(folder, options) { Core.join(folder.path, code, relays, expecting, it) }
 
         /** Opens a device that was created or joined before. It needs no network. */
-        suspend fun open(folder: File, options: Options = Options()) = opened { Core.open(folder.path, options) }
+        suspend fun open(folder: File, options: Options = Options()) =
+            opened(folder, options, enrols = false) { Core.open(folder.path, it) }
 
         /** Cancelling the core's call could lose a device that it has just opened. So that goes on, and is then closed. */
-        private suspend fun opened(open: suspend () -> Core): Device {
+        private suspend fun opened(
+            folder: File,
+            options: Options,
+            enrols: Boolean = true,
+            open: suspend (Options) -> Core,
+        ): Device {
             val detached = CoroutineScope(SupervisorJob() + Dispatchers.Default)
-            val opening = detached.async { open() }
+            val opening = detached.async { open(options.withPlatformKey(folder, enrols)) }
             try {
                 return Device(opening.await())
             } catch (cancelled: CancellationException) {

@@ -3,6 +3,7 @@ package circlestore.android
 import android.app.Activity
 import android.util.Log
 import circlestore.*
+import java.io.File
 import java.net.URI
 import kotlin.test.*
 import kotlin.time.Duration.Companion.minutes
@@ -22,6 +23,7 @@ private const val SCHEMA =
 @Config(sdk = [34], manifest = Config.NONE)
 class AndroidTest {
     private val application = RuntimeEnvironment.getApplication()
+    private val keystore = KeystoreInMemory()
 
     /** The test stays on Android's main thread. */
     private fun withDevice(options: Options = Options(), test: suspend CoroutineScope.(Device, Relay) -> Unit) =
@@ -37,6 +39,43 @@ class AndroidTest {
     private suspend fun Relay.awaitDevicesOffScreen(count: Int) {
         val metrics = URI(url.replace("ws:", "http:")).resolve("/metrics").toURL()
         while ("circlestore_resting_devices $count" !in metrics.readText().lines()) delay(20)
+    }
+
+    private fun File.shows(text: String): Boolean = walk().any { it.isFile && text in it.readText(Charsets.ISO_8859_1) }
+
+    private suspend fun Device.code(): String = invite("Bo").also { saved(it.id) }.code
+
+    @Test
+    fun `a folder is encrypted by default, and opens only while the Keystore has its key`() = withDevice { ada, _ ->
+        val folder = application.circlestoreFolder()
+        ada.execute("INSERT INTO note VALUES (?, 1, 'Slept well')", ada.createCircle("Night shift"))
+        Device.join(application.circlestoreFolder("bo"), ada.code()).close()
+        ada.close()
+        assertFalse(application.noBackupFilesDir.shows("Slept well") || application.noBackupFilesDir.shows("CREATE"))
+        Device.open(folder).use { assertEquals(1, it.query("SELECT * FROM note").size) }
+        keystore.secrets.clear()
+        assertFailsWith<CirclestoreException.WrongKey> { Device.open(folder) }
+    }
+
+    @Test
+    fun `a folder that was made in the clear still opens, wherever it is`() = withDevice { _, relay ->
+        val folder = application.filesDir.resolve("old")
+        Core.create(folder.path, listOf(relay.url), SCHEMA, "Cy", null, Options()).shutDown()
+        assertTrue(folder.shows("CREATE"))
+        assertFailsWith<CirclestoreException.DeviceExists> { Device.create(folder, listOf(relay.url), SCHEMA, "Cy") }
+        Device.open(folder).use { it.sync() }
+    }
+
+    @Test
+    fun `no device is made in a folder that is backed up, or while the Keystore fails`() = withDevice { ada, _ ->
+        val code = ada.code()
+        val folder = application.circlestoreFolder("bo")
+        assertFailsWith<CirclestoreException.BadArgument> { Device.join(application.filesDir.resolve("bo"), code) }
+        keystore.isFailing = true
+        assertFailsWith<CirclestoreException.StorageFailed> { Device.join(folder, code) }
+        assertFailsWith<CirclestoreException.NoDevice> { Device.open(folder) }
+        keystore.isFailing = false
+        Device.join(folder, code).close()
     }
 
     @Test
