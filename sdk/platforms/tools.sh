@@ -37,6 +37,13 @@ build_swift() (
   with_swift swift build -Xlinker -L"$PWD/generated" -Xlinker -rpath -Xlinker "$PWD/generated"
 )
 
+# What the Swift SDK does on a phone, with a stand-in for the Keychain.
+test_swift() {
+  # shellcheck disable=SC2016
+  node ../conformance/with-relay.mjs bash -ec 'source tools.sh && cd ../swift
+    RELAY=$0 with_swift swift test -Xlinker -L"$PWD/generated" -Xlinker -rpath -Xlinker "$PWD/generated"'
+}
+
 # The addon for Node on ARM64: with rustup's target if that is installed, or else with Debian's Rust and its sources.
 build_arm64() (
   local triple=aarch64-unknown-linux-gnu cargo=(cargo build)
