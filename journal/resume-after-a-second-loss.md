@@ -55,7 +55,7 @@ Stopping at every start would be safe, and would make each crash wait for an adm
 | A device's cursor passed a circle's writes while a backup lacked them. The next backup had them, and the device accused the relay. | It loads the circle again if it is not level and its cursor is past the cut. |
 | A device was revoked between its report and its reading of the rosters. It erased writes on the word of a source that was then replaced. | Every device is told the cut that holds without that source. |
 | A revoked device was shown only the first of two resumes, and erased what the second had cut. | It lists all after the lowest cut, whatever it is shown. |
-| A revoked device that a snapshot had forgotten never learned that it was out. | It believes a known admin's snapshot, if the resume had kept its enrolment. |
+| A revoked device never ended if it was sent a snapshot in place of its revocation. | It believes a known admin's snapshot. One that has forgotten it counts if the resume had kept its enrolment. |
 | Trimming deleted a key's wraps because the next epoch had opened. That opening had been returned, with no wraps, so the circle could not be read. | A returned opening makes no wrap spare. |
 | Two resumes got the same position, since a device had read the first beyond its cursor. | A resume also skips past every returned change. |
 

@@ -1,6 +1,6 @@
 //! Scenes in which the backup is very old, a source is replaced, or the log is lost again.
 
-use circlestore::Audience;
+use circlestore::{Audience, Invitation};
 
 use super::{ADMIN, ANN, BEA, CY, DAN, EVE, Restore, Scene, Verdict, play, play_on};
 use crate::{stage::Stage, violation::Checked};
@@ -105,4 +105,33 @@ fn a_member_gets_the_writes_that_a_second_backup_has_and_the_first_had_lacked() 
         assert!(it.story.view(CY)?.has(&(note, it.team)));
         it.end_with_applied(note)
     });
+}
+
+#[test]
+fn a_device_that_missed_a_resume_ends_although_a_snapshot_has_passed_or_forgotten_its_revocation() {
+    for is_forgotten in [false, true] {
+        play_on(Stage::trim_soon, |it| {
+            it.write(DAN, Audience::Store, "")?;
+            it.add(ANN, EVE, false)?;
+            it.sync(&[ADMIN, ANN, DAN, EVE])?;
+            it.lose(Restore::Declared)?;
+            it.restart_with(&[ANN, BEA])?;
+            // A circle's roster keeps the store's from forgetting its members.
+            let absent = if is_forgotten { DAN } else { EVE };
+            let id = it.story.stage.device(absent).id();
+            it.put_out(ADMIN, Audience::Store, absent)?;
+            for _ in 0..if is_forgotten { 4 } else { 1 } {
+                for _ in 0..6 {
+                    it.write(ADMIN, Audience::Store, "")?;
+                    (it.story.stage.device(ADMIN)).invite("Nurse", false, Invitation::WEEK)?;
+                }
+                it.sync(&[ADMIN, ANN, BEA])?;
+            }
+            let store = it.story.chronicle.history.rosters.store();
+            assert_eq!(store.principal(id).is_none(), is_forgotten);
+            it.sync(&[absent])?;
+            assert!(it.story.stage.players[absent].is_gone);
+            it.end().map(drop)
+        });
+    }
 }

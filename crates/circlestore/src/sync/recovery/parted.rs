@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Body, Choice, Entry, Position, Resumption, RosterChange, Rosters, Standing,
+    Audience, Body, Choice, DeviceId, Entry, Position, Resumption, RosterChange, Rosters, Standing,
     StoreStanding, Submission, WriteId,
     message::{CloseReason, Mark, PositionedEntry, ToDevice, ToRelay},
 };
@@ -70,6 +70,8 @@ pub(in crate::sync) struct ResumedLog {
     positions: BTreeMap<Audience, BTreeSet<Position>>,
     /// Those of the store's resumes whose own entries have been read.
     signed: BTreeSet<Position>,
+    /// Where the store's roster has the snapshot that it was read from.
+    snapshot_at: Position,
     /// The store's roster has been seen to continue the device's own.
     continues_the_store: bool,
     /// The rosters that have a change where the device's own has its last, and yet another history.
@@ -265,6 +267,7 @@ fn read_rosters(syncer: &mut Syncer, parting: Parting) {
         messages: Vec::new(),
         positions: BTreeMap::new(),
         signed: BTreeSet::new(),
+        snapshot_at: Position::START,
         continues_the_store: false,
         differing: BTreeSet::new(),
     }));
@@ -307,7 +310,12 @@ impl ResumedLog {
                 for (audience, position) in copies.iter().filter_map(|it| it.place()) {
                     self.positions.entry(audience).or_default().insert(position);
                 }
+                let last = |it: &Invited| it.rosters.chain(Audience::Store).map(|it| it.last());
+                let before = last(&self.shown);
                 self.shown.adopt(copies.clone())?;
+                if last(&self.shown) != before {
+                    self.snapshot_at = last(&self.shown).unwrap_or_default();
+                }
                 // What has come before a snapshot says nothing of it.
                 if copies
                     .iter()
@@ -342,6 +350,14 @@ impl ResumedLog {
         logged
             .fold(self.parting.sure, Position::max)
             .min(self.parting.shared)
+    }
+
+    /// Whether an admin whom the device knows has signed a snapshot that has it as revoked.
+    fn is_revoked_by_snapshot(&self, former: &Rosters, me: DeviceId) -> bool {
+        let restored = &self.shown.rosters;
+        let revoked_at = restored.store().principal(me).and_then(|it| it.span.until);
+        revoked_at.is_some_and(|it| it < self.snapshot_at)
+            && (self.shown.signer).is_some_and(|it| trust::is_a_known_admins(former, restored, it))
     }
 
     /// Whether an admin whom the device knows has signed this resume, or the snapshot that tells of it.
@@ -385,6 +401,7 @@ fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
         _ if is_revoked => {
             log.continues_the_store
                 || forgotten.is_some()
+                || log.is_revoked_by_snapshot(former, me)
                 || trust::is_revoked_in(former, restored, log.shown.last_actor, me)
         }
         Some(_) if lost.is_empty() => true,
