@@ -1,6 +1,6 @@
 # seven-4: a write is rejected although its author had queued the circle's reopening
 
-Status: open. 52ec8ed2 does the same.
+Status: fixed. A closing counts only after the reopening that the write was queued behind (`storage/reopenings.rs`). `a_write_follows_the_reopening_that_was_queued_before_it`, in `attacks/lanes.rs`, tests it.
 
 **How it shows.** Offline, a manager runs `circle close team`, `circle reopen team`, and writes to the circle. The commit succeeds. At the next sync both changes apply, and the write is rejected as `CircleClosed`.
 Its content stays in the outbox, and `retry` then applies it.

@@ -32,6 +32,7 @@ mod overlay;
 pub(crate) mod overtaken;
 pub(crate) mod places;
 pub(crate) mod rebase;
+pub(crate) mod reopenings;
 pub(crate) mod restart_records;
 pub(crate) mod retries;
 pub(crate) mod sent_writes;

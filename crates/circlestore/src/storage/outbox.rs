@@ -19,7 +19,7 @@ use super::{
     overlay::{Overlay, stored},
     parsed,
     places::Places,
-    rebase, retries, sent_writes, stored_undo, traces,
+    rebase, reopenings, retries, sent_writes, stored_undo, traces,
     unapplied::Unapplied,
 };
 use crate::{Event, ItemState, OutboxItem, Result};
@@ -831,6 +831,9 @@ fn move_to_finished(
         .latest_item_time
         .max(database.time_of(item));
     sent_writes::keep(database, item, state, error)?;
+    if let Some(position) = item.saved.filter(|_| state == ItemState::Applied) {
+        reopenings::note_applied(database, item, position)?;
+    }
     if state == ItemState::Rejected && retries::is_for_a_right(error) {
         retries::note_rejected(database, item)?;
     }

@@ -290,3 +290,36 @@ fn a_revocation_passes_the_writes_in_flight_on_a_slow_link_and_each_of_those_app
     run(&ada, "DELETE FROM note");
     stage.sync(&[&ada]);
 }
+
+#[test]
+fn a_write_follows_the_reopening_that_was_queued_before_it() {
+    for is_closed_meanwhile in [false, true] {
+        let mut stage = Stage::new();
+        let ada = stage.ada.clone();
+        let circle = stage.circle(&ada, &[]);
+        let laptop = stage.link(&ada);
+        stage.sync(&[&laptop, &ada]);
+        let writes = [(); 2].map(|()| {
+            ada.close_circle(circle).unwrap();
+            ada.reopen_circle(circle).unwrap();
+            write(&ada, circle, 1)
+        });
+        let unaware = write(&laptop, circle, 1);
+        if is_closed_meanwhile {
+            laptop.close_circle(circle).unwrap();
+            stage.sync(&[&laptop]);
+        }
+        stage.sync(&[&ada, &laptop]);
+        let is_open = column(&ada, "SELECT closed FROM circlestore_circles") == [Value::from(0)];
+        assert!(is_open || is_closed_meanwhile);
+        let expected = |applies| {
+            if applies {
+                "applied"
+            } else {
+                "rejected CircleClosed"
+            }
+        };
+        assert_eq!(writes.map(|it| outcome(&ada, it)), [expected(is_open); 2]);
+        assert_eq!(outcome(&laptop, unaware), expected(is_closed_meanwhile));
+    }
+}

@@ -22,7 +22,7 @@ use crate::{
     storage::{
         FirstSchema, Sql, Task,
         cancelled_adds::{self, ShutOut},
-        held_over, outbox, overtaken, rebase, stamped_changes,
+        held_over, outbox, overtaken, rebase, reopenings, stamped_changes,
     },
     sync::{
         connection::phase::EndReason,
@@ -220,8 +220,9 @@ fn read_change(
     {
         batch.finish_item(entry.first_id(), ItemState::Applied, None)?;
     } else if copies::is_by_a_relative(batch.sync_state, &batch.identity, entry.author)
-        && batch.database.outbox().index_of(entry.stamp.id).is_some()
+        && let Some(item) = batch.database.outbox().item(entry.stamp.id)
     {
+        reopenings::note_applied(batch.database, item, position)?;
         batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
     }
     // These can give this device the right to publish a checkpoint that others are waiting for.

@@ -8,7 +8,7 @@ use crate::{
     storage::{
         Item, Sql, Task,
         names::{self, NameOf},
-        outbox, overtaken,
+        outbox, overtaken, reopenings,
     },
 };
 
@@ -41,7 +41,7 @@ impl Planner<'_> {
             Task::Migrate(_) => (outbox::is_passed(self.database, item)
                 || !self.has_stayed_admin(item))
             .then_some(Rejection::NotPermitted),
-            Task::Write(write) => self.cause_to_reject_write(item, write.audiences()),
+            Task::Write(write) => self.cause_to_reject_write(item, write.audiences())?,
         })
     }
 
@@ -74,23 +74,43 @@ impl Planner<'_> {
     ///
     /// A cause counts if it has held at any time since the write was made, even if it has ended. Another
     /// copy of the device may have told its user `rejected` meanwhile, and that leaves no trace in the log.
-    fn cause_to_reject_write(&self, item: &Item, audiences: &[Audience]) -> Option<Rejection> {
+    fn cause_to_reject_write(
+        &self,
+        item: &Item,
+        audiences: &[Audience],
+    ) -> Result<Option<Rejection>> {
         let (rosters, since) = (&self.sync_state.rosters, item.rights_needed_after());
         let user = self.database.progress().user.unwrap_or_default();
         let circles = || (audiences.iter()).filter_map(|it| rosters.circle(it.circle()?));
         let is_read_only = |it: &Audience| rosters.is_read_only(self.identity.id(), *it);
-        if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
-            Some(Rejection::AccessLost)
-        } else if circles().any(|circle| circle.closed_since(since)) {
-            Some(Rejection::CircleClosed)
-        } else if audiences.iter().any(is_read_only)
-            || circles().any(|circle| circle.demoted_since(user, since))
-        {
-            Some(Rejection::NotPermitted)
-        } else {
-            // A later write has passed it, so it was rejected for a cause that the rosters no longer show.
-            outbox::is_passed(self.database, item).then_some(Rejection::AccessLost)
+        Ok(
+            if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
+                Some(Rejection::AccessLost)
+            } else if self.has_met_a_closing(item, audiences)? {
+                Some(Rejection::CircleClosed)
+            } else if audiences.iter().any(is_read_only)
+                || circles().any(|circle| circle.demoted_since(user, since))
+            {
+                Some(Rejection::NotPermitted)
+            } else {
+                // A later write has passed it, so it was rejected for a cause that the rosters no longer show.
+                outbox::is_passed(self.database, item).then_some(Rejection::AccessLost)
+            },
+        )
+    }
+
+    fn has_met_a_closing(&self, item: &Item, audiences: &[Audience]) -> Result<bool> {
+        for id in audiences.iter().filter_map(|it| it.circle()) {
+            let roster = self.sync_state.rosters.circle(id);
+            let was_closed = |since| roster.is_some_and(|circle| circle.closed_since(since));
+            // The first test spares an ordinary write the read from disk.
+            if was_closed(item.rights_needed_after())
+                && was_closed(reopenings::needed_open_after(self.database, item, id)?)
+            {
+                return Ok(true);
+            }
         }
+        Ok(false)
     }
 
     /// A write made before a removal is not sent after it, even if the user has been added again.
