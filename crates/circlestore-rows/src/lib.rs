@@ -64,6 +64,6 @@ pub use state::lost::Losses;
 
 pub use state::originals::Originals;
 
-pub use state::sequences::{LatestWrite, MadeAt, Sequences};
+pub use state::sequences::{MadeAt, Sequences};
 pub use value::Value;
 pub use verdict::{Loss, LossDetail, Verdicts};

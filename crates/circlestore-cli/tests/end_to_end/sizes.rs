@@ -1,8 +1,9 @@
-//! A synced folder takes little more room than plain SQLite's file.
+//! A synced folder takes little more room than plain SQLite's file, once the retention has passed. Until then its
+//! device also keeps its own writes.
 
 use crate::{
     NOTES, many_items,
-    rig::{Device, Site, assert_agree},
+    rig::{Device, Relay, Site, assert_agree},
 };
 
 fn bytes_of(device: &Device) -> f64 {
@@ -10,6 +11,16 @@ fn bytes_of(device: &Device) -> f64 {
     files
         .map(|it| it.unwrap().metadata().unwrap().len() as f64)
         .sum()
+}
+
+fn relay_with_a_short_retention(site: &Site) -> Relay {
+    let relay = Relay::new(site.path("relay"));
+    relay.with(&["--retention", "1s"]).started()
+}
+
+fn wait_out_the_retention(writer: &Device) {
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    writer.sync();
 }
 
 fn plain_bytes(schema: &str, writes: &[String]) -> f64 {
@@ -23,7 +34,7 @@ fn plain_bytes(schema: &str, writes: &[String]) -> f64 {
 #[test]
 fn a_burst_of_offline_writes_leaves_neither_content_nor_free_pages_behind() {
     let site = Site::new();
-    let relay = site.relay();
+    let relay = relay_with_a_short_retention(&site);
     let ada = site.store(&relay.url, NOTES);
     let writes = ["a", "b", "c", "d", "e"].map(|prefix| many_items(prefix, 400, 3000));
     let plain = plain_bytes(NOTES, &writes);
@@ -34,6 +45,7 @@ fn a_burst_of_offline_writes_leaves_neither_content_nor_free_pages_behind() {
     assert_agree(&[&ada, &ben]);
     let contents = "SELECT DISTINCT state || content FROM circlestore_outbox WHERE kind = 'write'";
     assert_eq!(ada.rows(contents), ["applied[]"]);
+    wait_out_the_retention(&ada);
     for device in [&ada, &ben] {
         assert!(
             bytes_of(device) < 1.3 * plain,
@@ -61,7 +73,7 @@ fn assert_long_rows_take_less_than(ratio: f64, writes: usize, rows_a_write: usiz
         "CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id INTEGER, body,
                                      PRIMARY KEY (circle, id))";
     let site = Site::new();
-    let relay = site.relay();
+    let relay = relay_with_a_short_retention(&site);
     let ada = site.store(&relay.url, schema);
     let team = ada.circle("team", &[]);
     let writes = Vec::from_iter((0..writes * rows_a_write).step_by(rows_a_write).map(|first| {
@@ -73,6 +85,7 @@ fn assert_long_rows_take_less_than(ratio: f64, writes: usize, rows_a_write: usiz
     writes.iter().for_each(|write| drop(ada.write(write)));
     let (tablet, plain) = (ada.link("tablet"), plain_bytes(schema, &writes));
     assert_agree(&[&ada, &tablet]);
+    wait_out_the_retention(&ada);
     for device in [&ada, &tablet] {
         assert!(
             bytes_of(device) < ratio * plain,
@@ -87,7 +100,7 @@ fn a_search_index_and_a_key_add_little_to_a_synced_folder() {
     let schema = "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT)";
     let index = "CREATE VIRTUAL TABLE words USING fts5(body, content = note, content_rowid = id)";
     let site = Site::new();
-    let relay = site.relay();
+    let relay = relay_with_a_short_retention(&site);
     let ada = site.store(&relay.url, &format!("{schema}; {index}"));
     ada.encrypt();
     let mut writes = vec![
@@ -102,6 +115,7 @@ fn a_search_index_and_a_key_add_little_to_a_synced_folder() {
     ));
     let (ben, plain) = (ada.invite("ben"), plain_bytes(schema, &writes));
     assert_agree(&[&ada, &ben]);
+    wait_out_the_retention(&ada);
     for device in [&ada, &ben] {
         assert!(
             bytes_of(device) < 1.3 * plain,

@@ -30,22 +30,6 @@ impl MadeAt {
     }
 }
 
-/// When an author's latest write to an audience was made, in the ticks of its device's clock.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct LatestWrite {
-    /// The time in its id.
-    pub time: u64,
-    /// Whether this device has read that id. Otherwise the time may be the word of a checkpoint's publisher.
-    pub is_certain: bool,
-}
-
-impl LatestWrite {
-    /// Whether a write that was made at `time` is certainly none of those up to this one.
-    pub fn is_before(self, time: u64) -> bool {
-        self.is_certain && self.time < time
-    }
-}
-
 /// Each author's latest sequence numbers and count of writes, in each audience.
 pub struct Sequences<'a> {
     connection: &'a Connection,
@@ -110,19 +94,14 @@ impl<'a> Sequences<'a> {
         Ok(select.exists((audience.to_string(), sql(author), sequence, time))?)
     }
 
-    /// When the latest of the author's writes in the audience was made.
-    pub fn latest_write(&self, audience: Audience, author: Position) -> Result<LatestWrite> {
+    /// When the latest of the author's writes in the audience was made, in the ticks of its device's clock. That may be
+    /// the word of a checkpoint's publisher.
+    pub fn latest_write_time(&self, audience: Audience, author: Position) -> Result<u64> {
         let mut select = self.connection.prepare_cached(
-            "SELECT made, made > made_unchecked FROM circlestore__numbers WHERE audience = ? AND author = ?",
+            "SELECT made FROM circlestore__numbers WHERE audience = ? AND author = ?",
         )?;
-        let read = |row: &Row<'_>| {
-            Ok(LatestWrite {
-                time: row.get::<_, i64>(0)?.cast_unsigned(),
-                is_certain: row.get(1)?,
-            })
-        };
-        let found = select.query_row((audience.to_string(), sql(author)), read);
-        Ok(found.optional()?.unwrap_or_default())
+        let found = select.query_row((audience.to_string(), sql(author)), |row| row.get(0));
+        Ok(found.optional()?.map_or(0, i64::cast_unsigned))
     }
 
     /// What the audience has had from the author.

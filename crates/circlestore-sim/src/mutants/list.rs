@@ -468,10 +468,10 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/resumes.rs", "it.position <= decided_at", "it.position <= decided_at || true"),
     ]},
     Mutant { name: "no-lost-write-is-sent-again", breaks: Saved, edits: &[
-        edit("circlestore/src/sync/recovery/own_writes.rs", "numbers.write >= number", "numbers.write >= number || true"),
+        edit("circlestore/src/sync/recovery/own_parts.rs", "return Ok(Part::Missing);", "return Ok([Part::Present, Part::Missing][0]);"),
     ]},
     Mutant { name: "every-write-in-question-is-sent-again", breaks: Liveness, edits: &[
-        edit("circlestore/src/sync/recovery/own_writes.rs", "numbers.write >= number", "numbers.write >= number && false"),
+        edit("circlestore/src/sync/recovery/own_parts.rs", ".write < number", ".write < number || true"),
     ]},
     Mutant { name: "a-copy-that-has-lost-is-erased", breaks: Saved, edits: &[
         edit("circlestore/src/sync/recovery/lists.rs", "if authors.is_empty() {", "if authors.is_empty() || true {"),

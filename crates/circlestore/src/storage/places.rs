@@ -1,6 +1,9 @@
-//! Where in the log each of this device's finished writes is, so that it can tell which of them a reset reaches.
+//! Where in the log each of this device's finished writes is, so that it can tell which of them a reset reaches,
+//! or a resume has dropped.
 //!
 //! The places of consecutive items share a record, which is small since each verdict writes it again.
+
+use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position, WriteId};
 use rusqlite::Connection;
@@ -106,6 +109,27 @@ impl Places<'_> {
             writes.extend((self.0).select(sql, [seq], |row| Ok((position, parsed(row, 0)?)))?);
         }
         Ok(writes)
+    }
+
+    /// Where each part of each write is, by the write's `seq`.
+    pub fn of_each_write(&self) -> Result<BTreeMap<i64, BTreeMap<Audience, Position>>> {
+        let mut writes = BTreeMap::<_, BTreeMap<_, _>>::new();
+        self.edit_each(|it| {
+            let parts = it.audiences.iter().map(|audience| (*audience, it.position));
+            writes.entry(it.seq).or_default().extend(parts);
+        })?;
+        Ok(writes)
+    }
+
+    /// Forgets the places of a write's parts that the log has lost.
+    pub fn forget_parts(&self, seq: i64, is_lost: impl Fn(&Audience) -> bool) -> Result<()> {
+        self.edit(&record_of(seq), |places| {
+            for place in places.iter_mut().filter(|it| it.seq == seq) {
+                place.audiences.retain(|it| !is_lost(it));
+                place.reopened.retain(|it| !is_lost(it));
+            }
+            places.retain(|it| !it.audiences.is_empty());
+        })
     }
 
     /// For a device that leaves its log, where the positions mean other entries.

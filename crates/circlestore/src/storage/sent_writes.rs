@@ -1,5 +1,5 @@
 //! This device's own writes and migrations that have left the outbox for the log. It keeps them for the store's
-//! retention, as far as it has room, so that it can send them again if a relay loses the end of that log.
+//! retention, whatever their size, so that it can send them again if a relay loses the end of that log.
 //!
 //! A write is **in question** from when the device learns of such a loss until it knows whether the log has the write.
 
@@ -11,20 +11,17 @@ use circlestore_protocol::{
 };
 use circlestore_rows::{Access, Draft, Loss, Undo};
 
-use super::{Database, Item, QueuedWrite, Sql, Task, item::Showing, outbox, parsed};
+use super::{
+    Database, Item, QueuedWrite, Sql, Task, item::Showing, outbox, parsed, places::Places,
+};
 use crate::{ItemState, Result};
 
 /// The record of the last item that may go out although a later write is in the log.
 const AGAIN_THROUGH: &str = "may be sent again through";
-/// How many old writes one transaction forgets at most, so that it stays short.
+/// How many old writes are forgotten at most when a new one is kept, so that its transaction stays short.
 const FORGOTTEN_AT_ONCE: i64 = 1024;
 /// Writes are forgotten once the first is older by this share of the retention, so that few commits pay for it.
 const GRACE_SHARE: i64 = 64;
-/// Kept writes may take this share of the database, or else so many bytes.
-const ROOM_SHARE: i64 = 16;
-const LEAST_ROOM_BYTES: i64 = 1 << 20;
-/// How many bytes all writes have taken so far.
-const BYTES_SO_FAR: &str = "coalesce((SELECT bytes_before + length(draft) FROM circlestore__sent_writes ORDER BY seq DESC LIMIT 1), 0)";
 
 /// A kept write, without its rows.
 pub(crate) struct SentWrite {
@@ -35,6 +32,10 @@ pub(crate) struct SentWrite {
     pub write_sequence: u64,
     /// The data cursor when it was made.
     pub made_at: Position,
+    /// Where it was last saved.
+    pub position: Position,
+    /// As in [`Item::losses_seen`].
+    pub losses_seen: Vec<(Audience, u64)>,
     pub task: Task,
     pub has_lost: bool,
     loss: Option<Loss>,
@@ -54,11 +55,11 @@ pub(super) fn keep(
     if is_a_failed_copy(&item.task, state) {
         return forget_one(database, item.seq);
     }
-    let sql = format!("INSERT INTO circlestore__sent_writes
-               SELECT seq, id, write_sequence, ?2, ?3, FALSE, {BYTES_SO_FAR}, ?4, ?5, ?6, made_at, losses_seen, task, draft,
+    let sql = "INSERT INTO circlestore__sent_writes
+               SELECT seq, id, write_sequence, ?2, ?3, FALSE, ?4, ?5, ?6, made_at, losses_seen, task, draft,
                  iif(kind = 'write', NULL, content)
                FROM circlestore__queue WHERE seq = ?1
-               ON CONFLICT DO UPDATE SET position = ?2, noted_at = ?3, error = ?5");
+               ON CONFLICT DO UPDATE SET position = ?2, noted_at = ?3, error = ?5";
     let row = (
         item.seq,
         position.0.cast_signed(),
@@ -67,8 +68,8 @@ pub(super) fn keep(
         error.filter(|_| state == ItemState::Lost),
         names_of(&item.task),
     );
-    database.run(&sql, row)?;
-    forget_old(database)
+    database.run(sql, row)?;
+    forget_some_old(database).map(drop)
 }
 
 /// A move or a restore that has lost has nothing to send again. Its rows may have come from an audience in which it
@@ -88,7 +89,7 @@ pub(crate) fn keep_finished(
     let task = task.unwrap_or_else(|| Task::Write(QueuedWrite::of(draft)));
     let losses_seen = Vec::from_iter(task.written().into_iter().map(|it| (it, 0_u64)));
     let sql = "INSERT OR IGNORE INTO circlestore__sent_writes
-               SELECT seq, id, ?2, ?3, ?4, FALSE, 0, ?5, iif(state = 'lost', error, NULL), ?6, ?7, ?8, ?9, ?10,
+               SELECT seq, id, ?2, ?3, ?4, FALSE, ?5, iif(state = 'lost', error, NULL), ?6, ?7, ?8, ?9, ?10,
                  iif(kind = 'write', NULL, content)
                FROM circlestore__finished WHERE id = ?1 AND state <> 'rejected'";
     let row = (
@@ -131,12 +132,18 @@ pub(super) fn note_verdict(
     database.run(sql, (id.to_string(), loss)).map(drop)
 }
 
-/// Forgets some of the writes that are older than the retention.
+/// Forgets the writes that are older than the retention.
 pub(crate) fn forget_old(database: &Database) -> Result<()> {
+    while forget_some_old(database)? > 0 {}
+    Ok(())
+}
+
+/// Returns how many.
+fn forget_some_old(database: &Database) -> Result<usize> {
     let sql = "SELECT seq, noted_at FROM circlestore__sent_writes WHERE NOT in_question ORDER BY seq LIMIT 1";
     let first: Option<(i64, i64)> = database.select(sql, [], |row| row.try_into())?.pop();
     let Some((seq, noted_at)) = first else {
-        return Ok(());
+        return Ok(0);
     };
     let (now, retention) = (
         database.unix_ms().cast_signed(),
@@ -145,31 +152,11 @@ pub(crate) fn forget_old(database: &Database) -> Result<()> {
     // A write from a day on which the clock was far ahead must not hold up the others.
     let (oldest, newest) = (now - retention, now + retention);
     if (oldest - retention / GRACE_SHARE..=newest).contains(&noted_at) {
-        return Ok(());
+        return Ok(0);
     }
     let sql = "DELETE FROM circlestore__sent_writes
                WHERE seq < ? AND NOT in_question AND noted_at NOT BETWEEN ? AND ?";
-    (database.run(sql, [seq + FORGOTTEN_AT_ONCE, oldest, newest])).map(drop)
-}
-
-/// Forgets the oldest writes if they take more than their room. Should the log lose them, their rows are only listed.
-pub(crate) fn forget_excess(database: &Database) -> Result<()> {
-    let sql = format!(
-        "SELECT bytes_before, {BYTES_SO_FAR} FROM circlestore__sent_writes ORDER BY seq LIMIT 1"
-    );
-    let ends: Option<(i64, i64)> = database.select(&sql, [], |row| row.try_into())?.pop();
-    let Some((first, last)) = ends.filter(|(first, last)| last - first > LEAST_ROOM_BYTES) else {
-        return Ok(());
-    };
-    let sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
-    let size: Option<i64> = database.select(sql, [], |row| row.get(0))?.pop();
-    let room = LEAST_ROOM_BYTES.max((size.unwrap_or(0) - (last - first)) / ROOM_SHARE);
-    if last - first > room {
-        // A little more goes, so that few commits pay for this.
-        let sql = "DELETE FROM circlestore__sent_writes WHERE bytes_before < ? AND NOT in_question";
-        database.run(sql, [last - room + room / 8])?;
-    }
-    Ok(())
+    database.run(sql, [seq + FORGOTTEN_AT_ONCE, oldest, newest])
 }
 
 /// Erases the writes that have a part in an audience, with their other parts: those of a move hold its rows.
@@ -246,25 +233,48 @@ pub(crate) fn latest_places(
 
 /// The writes in question, in the order in which they were made.
 pub(crate) fn in_question(database: &Database) -> Result<Vec<SentWrite>> {
-    let sql = "SELECT seq, id, write_sequence, made_at, former_ids, error, task
+    let sql =
+        "SELECT seq, id, write_sequence, made_at, former_ids, error, task, position, losses_seen
                FROM circlestore__sent_writes WHERE in_question ORDER BY seq";
     let former = database.progress.identity.former();
     let read = database.select(sql, [], |row| {
         let error: Option<String> = row.get(5)?;
         let (seq, id, ids) = (row.get(0)?, parsed(row, 1)?, row.get::<_, u32>(4)?);
-        let [write_sequence, made_at] = [row.get(2)?, row.get(3)?].map(i64::cast_unsigned);
-        Ok(decode(row.get_ref(6)?.as_blob()?).map(|task| SentWrite {
+        let [write_sequence, made_at, position] =
+            [row.get(2)?, row.get(3)?, row.get(7)?].map(i64::cast_unsigned);
+        let task = decode(row.get_ref(6)?.as_blob()?);
+        let seen = decode::<(_, Position)>(row.get_ref(8)?.as_blob()?);
+        let decoded = task.and_then(|task| Ok((task, seen?.0)));
+        Ok(decoded.map(|(task, losses_seen)| SentWrite {
             seq,
             id,
             former_author: former.get(ids as usize).copied(),
             write_sequence,
             made_at: Position(made_at),
+            position: Position(position),
+            losses_seen,
             task,
             has_lost: error.is_some(),
             loss: error.as_deref().and_then(Loss::named),
         }))
     })?;
     Ok(read.into_iter().collect::<Result<_, _>>()?)
+}
+
+/// The ids of the items from the first that is queued or in question.
+pub(crate) fn ids_from_first_unsettled(database: &Database) -> Result<Vec<WriteId>> {
+    let sql = "WITH unsettled AS (SELECT seq, id FROM circlestore__queue
+                 UNION ALL SELECT seq, id FROM circlestore__sent_writes WHERE in_question)
+               SELECT id FROM unsettled
+               UNION ALL SELECT id FROM circlestore__finished WHERE seq > (SELECT min(seq) FROM unsettled)";
+    database.select(sql, [], |row| parsed(row, 0))
+}
+
+/// The id of the item with this `seq`, if the outbox shows it as applied and it is no longer kept.
+pub(crate) fn applied_and_forgotten(database: &Database, seq: i64) -> Result<Option<WriteId>> {
+    let sql = "SELECT id FROM circlestore__finished WHERE seq = ?1 AND state = 'applied'
+               AND NOT EXISTS (SELECT 1 FROM circlestore__sent_writes WHERE seq = ?1)";
+    Ok(database.select(sql, [seq], |row| parsed(row, 0))?.pop())
 }
 
 /// A kept write's changes.
@@ -274,10 +284,12 @@ pub(crate) fn draft_of(database: &Database, seq: i64) -> Result<Draft> {
     Ok(bytes.map_or(Ok(Draft::default()), |it| Draft::decode(&it))?)
 }
 
-/// Notes that a write is no longer in question.
-pub(crate) fn settle(database: &Database, write: &SentWrite) -> Result<()> {
-    let sql = "UPDATE circlestore__sent_writes SET in_question = FALSE WHERE seq = ?";
-    database.run(sql, [write.seq]).map(drop)
+/// Notes that a write is no longer in question, and is not after `position`.
+pub(crate) fn settle(database: &Database, write: &SentWrite, position: Position) -> Result<()> {
+    let sql = "UPDATE circlestore__sent_writes SET in_question = FALSE, position = ? WHERE seq = ?";
+    database
+        .run(sql, [position.0.cast_signed(), write.seq])
+        .map(drop)
 }
 
 /// Forgets a write that can never be sent again.
@@ -338,7 +350,8 @@ pub(crate) fn queue_again(
         let unapplied = "DELETE FROM circlestore__unapplied WHERE id = ?";
         database.run(unapplied, [write.id.to_string()])?;
         database.awaited().stop_awaiting(write.id)?;
-        settle(database, write)?;
+        Places(database.connection()).forget_parts(write.seq, |it| missing.contains(it))?;
+        settle(database, write, write.position)?;
     }
     database.put(outbox::LAST_SEQ, &database.outbox.last_seq())?;
     database.outbox.note_change();

@@ -188,7 +188,6 @@ CREATE TABLE circlestore__sent_writes (
   position       INTEGER NOT NULL,
   noted_at       INTEGER NOT NULL,
   in_question    INTEGER NOT NULL,
-  bytes_before   INTEGER NOT NULL, -- about how many all earlier writes have taken
   former_ids     INTEGER NOT NULL, -- how many ids the device had left behind
   error          TEXT, -- why it lost
   audiences      TEXT NOT NULL,

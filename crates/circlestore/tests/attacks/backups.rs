@@ -75,6 +75,11 @@ impl Ward {
         (ward, ben)
     }
 
+    /// Sets the clock of all the copies back by a day.
+    pub fn set_clock_back(&self) {
+        self.clock.0.fetch_sub(86_400_000, Relaxed);
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

@@ -10,48 +10,60 @@ use crate::{
     stage::{Stage, column, run},
 };
 
-const LEFT: &str = "SELECT count FROM stock WHERE id = 'gloves'";
-const NOTES: &str = "SELECT body FROM note ORDER BY body";
-const VOIDED: &str =
+pub const LEFT: &str = "SELECT count FROM stock WHERE id = 'gloves'";
+pub const NOTES: &str = "SELECT body FROM note ORDER BY body";
+pub const VOIDED: &str =
     "SELECT coalesce(content ->> 'body', content ->> 'id') FROM circlestore_voided_rows ORDER BY 1";
 const MISSING: &str = "SELECT DISTINCT device FROM circlestore_voided_authors";
-const WAITING: &str = "SELECT DISTINCT reason FROM circlestore_restart ORDER BY 1";
+pub const WAITING: &str = "SELECT DISTINCT reason FROM circlestore_restart ORDER BY 1";
 
-fn note(circle: CircleId, body: &str) -> String {
+pub fn note(circle: CircleId, body: &str) -> String {
     format!("INSERT INTO note (audience, body) VALUES ('{circle}', '{body}');")
 }
 
-fn stock(id: &str) -> String {
+pub fn stock(id: &str) -> String {
     format!("INSERT INTO stock VALUES ('{id}', '{id}', 1);")
 }
 
-fn write(device: &Device, sql: &str) -> WriteId {
+pub fn write(device: &Device, sql: &str) -> WriteId {
     device.execute(sql, &[]).unwrap().write.unwrap()
 }
 
-fn texts(device: &Device, sql: &str) -> Vec<String> {
+pub fn texts(device: &Device, sql: &str) -> Vec<String> {
     let values = column(device, sql).into_iter();
     values.map(|it| it.as_text().unwrap().to_owned()).collect()
 }
 
-fn outcome(device: &Device, id: WriteId) -> (ItemState, Option<String>) {
+pub fn outcome(device: &Device, id: WriteId) -> (ItemState, Option<String>) {
     let item = device.outbox_item(id).unwrap().unwrap();
     (item.state, item.error)
 }
 
-fn rejected(error: &str) -> (ItemState, Option<String>) {
+pub fn rejected(error: &str) -> (ItemState, Option<String>) {
     (ItemState::Rejected, Some(error.into()))
 }
 
 /// Syncs each device as far as it gets, which may be to a wait for another.
-fn try_sync(stage: &mut Stage, devices: &[&Device]) {
+pub fn try_sync(stage: &mut Stage, devices: &[&Device]) {
     for device in devices {
         stage.crash_after(device, 150, |_, _| {});
     }
 }
 
+/// The author is killed as soon as the relay has logged an entry of hers. The reader gets that entry.
+pub fn send_without_a_receipt(stage: &mut Stage, author: &Device, reader: &Device) {
+    let length = stage.engine.full_records(author.store()).len();
+    for steps in 1.. {
+        stage.crash_after(author, steps, |_, _| {});
+        stage.sync(&[reader]);
+        if stage.engine.full_records(author.store()).len() > length {
+            break;
+        }
+    }
+}
+
 /// As the command `restore` does. The relay knows that it may lack the end.
-fn restore(stage: &mut Stage, backup: &Memory) {
+pub fn restore(stage: &mut Stage, backup: &Memory) {
     stage.engine = backup.backup();
     let marked = mark_as_restored(stage.ada.store(), &stage.engine).now_or_never();
     marked.unwrap().unwrap();
@@ -59,7 +71,7 @@ fn restore(stage: &mut Stage, backup: &Memory) {
 }
 
 /// Restores a backup, lets these devices report, and has Ada resume the store.
-fn resume(stage: &mut Stage, backup: &Memory, reporting: &[&Device]) {
+pub fn resume(stage: &mut Stage, backup: &Memory, reporting: &[&Device]) {
     let ada = stage.ada.clone();
     restore(stage, backup);
     try_sync(stage, reporting);
@@ -70,7 +82,7 @@ fn resume(stage: &mut Stage, backup: &Memory, reporting: &[&Device]) {
 
 /// Brings the devices level, and checks that they agree and can write.
 #[track_caller]
-fn settle(stage: &mut Stage, devices: &[&Device]) {
+pub fn settle(stage: &mut Stage, devices: &[&Device]) {
     try_sync(stage, devices);
     try_sync(stage, devices);
     for (number, device) in devices.iter().enumerate() {
@@ -209,14 +221,7 @@ fn a_write_whose_receipt_was_lost_with_the_log_applies_once() {
         let (mut stage, [ada, ben, cleo], circle) = with_team();
         let backup = stage.engine.backup();
         let dose = write(&cleo, &(note(circle, "dose") + TAKE));
-        let length = stage.engine.full_records(ada.store()).len();
-        for steps in 1.. {
-            stage.crash_after(&cleo, steps, |_, _| {});
-            stage.sync(&[&ben]);
-            if stage.engine.full_records(ada.store()).len() > length {
-                break;
-            }
-        }
+        send_without_a_receipt(&mut stage, &cleo, &ben);
         assert_eq!(outcome(&cleo, dose).0, ItemState::Pending);
         if source_has_it {
             stage.sync(&[&ada]);

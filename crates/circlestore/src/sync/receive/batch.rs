@@ -267,8 +267,10 @@ impl<'a> ReceiveBatch<'a> {
     /// other copy of the device can have put it in the log, or can yet do so, and no device can give it back.
     pub fn finish_unsent(&mut self, id: WriteId, rejection: Rejection) -> Result<()> {
         let item = self.database.outbox().item(id);
-        let may_come_back =
-            item.is_some_and(|it| legacy_restarts::may_be_given_back(&self.sync_state.rosters, it));
+        let may_come_back = item.is_some_and(|it| {
+            legacy_restarts::may_be_given_back(&self.sync_state.rosters, it)
+                || self.sync_state.recovery.may_have_kept(it)
+        });
         if !may_come_back
             && !item.is_some_and(|item| {
                 copies::is_in_doubt(

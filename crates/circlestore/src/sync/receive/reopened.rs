@@ -90,7 +90,6 @@ pub(super) fn settle(
 
 /// For a device that leaves its log, where the noted positions mean other entries.
 pub(in crate::sync) fn forget(database: &Database) -> Result<()> {
-    Places(database.connection()).forget()?;
     database.forget(REOPENED)
 }
 

@@ -10,7 +10,10 @@ use super::{
 };
 use crate::{
     AudienceState, ItemState, Result,
-    storage::{OwnWrites, held_over, missing_authors, outbox, sent_writes, stamped_changes},
+    storage::{
+        OwnWrites, Sql, held_over, missing_authors, outbox, places::Places, sent_writes,
+        stamped_changes,
+    },
     sync::{
         connection::phase::EndReason,
         load::{first_trim_points, rereading, transfer},
@@ -139,6 +142,7 @@ pub(in crate::sync) fn leave_for_restarted_log(batch: &mut ReceiveBatch<'_>) -> 
     note_what_may_be_lost(batch, parting)?;
     lost_tables::note(batch)?;
     stamped_changes::forget_all(batch.database)?;
+    Places(batch.database.connection()).forget()?;
     sent_writes::forget_positions(batch.database)
 }
 

@@ -10,7 +10,9 @@
 //! | `parted` | talks to a relay that will not welcome the device: it reports, and reads the resumed log's rosters |
 //! | `trust` | decides whether the device may leave its history for that log |
 //! | `following` | keeps or reloads each audience when it resumes |
-//! | `own_writes` | queues the device's own writes again |
+//! | `own_parts` | finds out which of the device's own writes a resumed audience has |
+//! | `own_writes` | queues the others again |
+//! | `forgotten_writes` | takes back the verdicts on those that it no longer keeps |
 //! | `lists` | keeps the rows that the log lacks, until their writes are back |
 //! | `doubts` | stops sealing where the log has lost a removal |
 //! | `lost_tables` | stops writing where another table has the name of a lost one |
@@ -20,9 +22,11 @@
 mod conversion;
 mod doubts;
 mod following;
+mod forgotten_writes;
 mod lists;
 mod live;
 mod lost_tables;
+mod own_parts;
 mod own_writes;
 mod parted;
 mod reports;
@@ -46,7 +50,7 @@ pub(super) use self::{
 };
 use super::receive::batch::ReceiveBatch;
 use crate::{
-    Event, Result,
+    Result,
     storage::{
         Database, Item, Sql, missing_authors,
         restart_records::{self, KnownMembers},
@@ -77,6 +81,7 @@ struct Record {
     /// Those that were answered last. They say which migrations some writes need, which a later loss can take again.
     answered: Option<own_writes::Questions>,
     lost_tables: lost_tables::LostTables,
+    forgotten: forgotten_writes::ForgottenWrites,
 }
 
 impl Recovery {
@@ -178,6 +183,11 @@ impl Recovery {
             || self.record.lost_tables.replaced.is_some()
     }
 
+    /// Whether a source's rows may hold a queued write, for all that the device has found out so far.
+    pub fn may_have_kept(&self, item: &Item) -> bool {
+        item.write_sequence.is_some() && item.may_be_signed && self.is_in_question(item)
+    }
+
     fn is_in_question(&self, item: &Item) -> bool {
         (self.record.questions.as_ref()).is_some_and(|it| it.holds(item))
     }
@@ -226,15 +236,21 @@ pub(super) fn conclude(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     doubts::review(batch)?;
     lost_tables::review(batch)?;
     own_writes::settle(batch)?;
-    let has_outcomes = (batch.events.iter()).any(|it| matches!(it, Event::Outbox { .. }));
-    if has_outcomes && !batch.sync_state.recovery.has_questions() {
-        sent_writes::forget_excess(batch.database)?;
+    // Until the rosters have a resume, they cannot show which places it has dropped.
+    let is_resumed = batch
+        .sync_state
+        .rosters
+        .latest_resume(Audience::Store)
+        .is_some_and(|it| it.position <= batch.sync_state.recovery.record.followed);
+    if is_resumed && !batch.session.are_rosters_incomplete() {
+        forgotten_writes::settle(batch)?;
     }
     lists::review(batch)
 }
 
 /// Part of a revoked device's end. Only the lists stay, which may be the last copy of some writes.
 pub(super) fn forget_everything(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    forgotten_writes::give_up(batch)?;
     own_writes::give_up(batch)?;
     stamped_changes::forget_all(batch.database)?;
     batch.sync_state.recovery.doubts.clear();

@@ -1,16 +1,18 @@
 //! A device sends the parts of its own writes that the log lacks, in order, under their first ids and numbers.
 //!
-//! An audience's sequence numbers say which writes it has, once it has resumed and the device has loaded it. Until
+//! An audience [shows which writes it has](super::own_parts), once it has resumed and the device has loaded it. Until
 //! that is known of a write, the later ones wait behind it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Anchor, Audience, DeviceId, Hash, Position, Rejection, Rosters};
+use circlestore_protocol::{Anchor, Audience, Hash, Position, Rejection};
 use circlestore_rows::{Draft, Loss, WritePurpose};
 use serde::{Deserialize, Serialize};
 
 use super::{
     following::{Parting, forget_own_count},
+    forgotten_writes,
+    own_parts::{OwnParts, Part},
     reports::chain_in_view,
 };
 use crate::{
@@ -67,17 +69,6 @@ impl Questions {
     }
 }
 
-/// Whether an audience has its part of a write.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Part {
-    Present,
-    Missing,
-    /// The audience has yet to resume, or to load.
-    Unknown,
-    /// The user is no longer in it.
-    Left,
-}
-
 /// What is to be done with a write that the log lacks.
 #[derive(PartialEq, Eq)]
 enum Fate {
@@ -95,13 +86,11 @@ pub(super) fn question(
 ) -> Result<()> {
     let mut questions = take_reopened(batch);
     (questions.cut, questions.shared) = (cut, questions.shared.min(parting.shared));
-    sent_writes::question(batch.database, parting.sure.min(parting.cut))?;
+    let sure = parting.sure.min(parting.cut);
+    sent_writes::question(batch.database, sure)?;
+    forgotten_writes::question(batch, parting.shared, |_, at| at > sure)?;
     note_lost_schemas(batch, &mut questions, parting.shared.min(parting.cut))?;
-    let forgotten = outbox::forget_receipts_after(
-        batch.database,
-        parting.sure.min(parting.cut),
-        parting.shared,
-    )?;
+    let forgotten = outbox::forget_receipts_after(batch.database, sure, parting.shared)?;
     batch.events.extend(forgotten.into_iter().map(pending));
     batch.sync_state.recovery.record.questions = Some(questions);
     batch.sync_state.recovery.save(batch.database)
@@ -114,6 +103,9 @@ pub(super) fn question_in_circle(
     audience: Audience,
     dropped: (Position, Position),
 ) -> Result<()> {
+    forgotten_writes::question(batch, Position::HIGHEST, |of, at| {
+        of == audience && dropped.0 < at && at < dropped.1
+    })?;
     if sent_writes::question_in(batch.database, audience, dropped)? {
         batch.sync_state.recovery.record.questions = Some(take_reopened(batch));
         batch.sync_state.recovery.save(batch.database)?;
@@ -208,7 +200,8 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let through = *questions
         .through
         .get_or_insert(batch.database.outbox().last_seq());
-    finish_those_in_the_log(batch, questions.settled, through)?;
+    let own = OwnParts::new(batch, questions.shared)?;
+    finish_those_in_the_log(batch, &own, questions.settled, through)?;
 
     let sent = sent_writes::in_question(batch.database)?;
     let queued = batch.database.outbox().items().iter();
@@ -228,13 +221,13 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
                 let write = &sent[index];
                 settle_sent(
                     batch,
-                    &questions,
+                    (&questions, &own),
                     (write, may_migrate),
                     &mut again,
                     &mut rejected,
                 )?
             }
-            Err(_) => settle_queued(batch, &questions, (seq, may_migrate), &mut rejected)?,
+            Err(_) => settle_queued(batch, (&questions, &own), (seq, may_migrate), &mut rejected)?,
         };
         if !is_settled {
             is_done = false;
@@ -301,7 +294,12 @@ fn has_migration_before(batch: &ReceiveBatch<'_>, seq: i64) -> bool {
 
 /// Takes the queued writes out of the outbox that the resumed rows hold already, whole or in part. They then count as
 /// sent, and stay in question.
-fn finish_those_in_the_log(batch: &mut ReceiveBatch<'_>, after: i64, through: i64) -> Result<()> {
+fn finish_those_in_the_log(
+    batch: &mut ReceiveBatch<'_>,
+    own: &OwnParts,
+    after: i64,
+    through: i64,
+) -> Result<()> {
     let mut found = Vec::new();
     for item in batch
         .database
@@ -310,15 +308,12 @@ fn finish_those_in_the_log(batch: &mut ReceiveBatch<'_>, after: i64, through: i6
         .iter()
         .filter(|it| after < it.seq && it.seq <= through)
     {
-        let Some(number) = item
-            .write_sequence
-            .filter(|_| item.saved.is_none() && item.may_be_signed)
-        else {
+        if item.saved.is_some() || !item.may_be_signed {
             continue;
-        };
+        }
         let mut present = Vec::new();
         for &(audience, losses_seen) in &item.losses_seen {
-            if part_in(batch, audience, batch.identity.id(), number)? == Part::Present {
+            if own.of_queued(batch, item, audience)? == Part::Present {
                 present.push((audience, losses_seen));
             }
         }
@@ -351,25 +346,24 @@ fn finish_those_in_the_log(batch: &mut ReceiveBatch<'_>, after: i64, through: i6
 /// Returns false if that has to wait.
 fn settle_sent<'w>(
     batch: &mut ReceiveBatch<'_>,
-    questions: &Questions,
+    (questions, own): (&Questions, &OwnParts),
     (write, may_migrate): (&'w SentWrite, bool),
     again: &mut Vec<(&'w SentWrite, BTreeSet<Audience>)>,
     rejected: &mut Vec<(circlestore_protocol::WriteId, &'static str)>,
 ) -> Result<bool> {
-    let author = write.former_author.unwrap_or(batch.identity.id());
     let mut parts = BTreeMap::new();
     for audience in write.task.written() {
-        parts.insert(
-            audience,
-            part_in(batch, audience, author, write.write_sequence)?,
-        );
+        parts.insert(audience, own.of_sent(batch, write, audience)?);
     }
     let has = |wanted| parts.values().any(|it| *it == wanted);
     if has(Part::Unknown) {
         return Ok(false);
     }
-    let is_unlisted = |it: &Audience| batch.sync_state.rosters.chain(*it).is_none();
-    if !has(Part::Missing) && !parts.keys().any(is_unlisted) {
+    // The user is also shown no roster of a circle that has forgotten her, but the log has her writes from before that.
+    let is_unlisted = |it: &Audience| {
+        batch.sync_state.rosters.chain(*it).is_none() && write.position > questions.shared
+    };
+    if !has(Part::Missing) && !has(Part::Taken) && !parts.keys().any(is_unlisted) {
         // A circle that the user has left no longer tells whether it has the write.
         if has(Part::Left) {
             batch
@@ -377,11 +371,17 @@ fn settle_sent<'w>(
                 .extend(outbox::withdraw_verdict(batch.database, write.id)?);
             return sent_writes::forget(batch.database, write).map(|()| true);
         }
-        return sent_writes::settle(batch.database, write).map(|()| true);
+        if parts.keys().all(|it| own.is_in_place(batch, write, *it)) {
+            return sent_writes::settle(batch.database, write, write.position).map(|()| true);
+        }
+        // The log has it from an earlier recovery, or from another copy of the device, and perhaps with another verdict.
+        let reached = batch.database.progress().data.position;
+        sent_writes::settle(batch.database, write, reached)?;
+        return verdicts::read_verdict(batch, write.id, reached, &write.losses_seen).map(|()| true);
     }
     let fate = if has(Part::Left) {
         Fate::Reject(Rejection::AccessLost.name())
-    } else if write.former_author.is_some() {
+    } else if has(Part::Taken) || write.former_author.is_some() {
         Fate::Reject(Loss::DeviceCopied.name())
     } else {
         let draft = sent_writes::draft_of(batch.database, write.seq)?;
@@ -405,7 +405,7 @@ fn settle_sent<'w>(
 /// The same for a write of which no part is known to be in the log.
 fn settle_queued(
     batch: &ReceiveBatch<'_>,
-    questions: &Questions,
+    (questions, own): (&Questions, &OwnParts),
     (seq, may_migrate): (i64, bool),
     rejected: &mut Vec<(circlestore_protocol::WriteId, &'static str)>,
 ) -> Result<bool> {
@@ -417,17 +417,23 @@ fn settle_queued(
     else {
         return Ok(true);
     };
+    let mut is_out_of_sight = true;
     for audience in item.task.written() {
-        let number = item.write_sequence.unwrap_or(0);
-        match part_in(batch, audience, batch.identity.id(), number)? {
+        match own.of_queued(batch, item, audience)? {
             Part::Unknown => return Ok(false),
-            // This device has never signed it, so another copy has used its number, for it or for another write.
-            Part::Present => {
+            // If it is there, this copy has never signed it, so another has.
+            Part::Present | Part::Taken => {
                 rejected.push((item.id, Loss::DeviceCopied.name()));
                 return Ok(true);
             }
-            Part::Missing | Part::Left => {}
+            Part::Missing => is_out_of_sight = false,
+            Part::Left => is_out_of_sight &= batch.sync_state.rosters.chain(audience).is_some(),
         }
+    }
+    // A source may have it, and the relay has no receipt to show for that.
+    if is_out_of_sight && item.may_be_signed {
+        rejected.push((item.id, Loss::DeviceCopied.name()));
+        return Ok(true);
     }
     let draft = outbox::draft_of(batch.database, item)?;
     match fate_of(batch, questions, (seq, may_migrate), &draft)? {
@@ -467,32 +473,6 @@ fn fate_of(
     Ok(match names_what_is_gone {
         true => Fate::Reject(Loss::AlreadyResolved.name()),
         false => Fate::Send,
-    })
-}
-
-fn part_in(
-    batch: &ReceiveBatch<'_>,
-    audience: Audience,
-    author: DeviceId,
-    number: u64,
-) -> Result<Part> {
-    let rosters = &batch.sync_state.rosters;
-    if rosters
-        .access(batch.identity.id(), audience, Rosters::NOW)
-        .is_none()
-    {
-        return Ok(Part::Left);
-    }
-    let cut = rosters.latest_resume(audience).map(|it| it.resume.cut);
-    let chain = chain_in_view(batch.database, batch.sync_state, audience);
-    if rosters.awaits_resume(audience) || chain.is_none_or(|it| Some(it.last()) < cut) {
-        return Ok(Part::Unknown);
-    }
-    let sequences = batch.database.rows().sequences();
-    let numbers = sequences.sequence_numbers(audience, rosters.enrolment(author))?;
-    Ok(match numbers.write >= number {
-        true => Part::Present,
-        false => Part::Missing,
     })
 }
 
