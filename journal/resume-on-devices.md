@@ -15,7 +15,7 @@ This page has the device's half.
 | Undo the changes that a roster has lost? | No. It empties all its rosters and reads everything again, while the old rows stay in view. | Keys, circles and rows all rest on the rosters. A reset already has this path. |
 | Which own writes are missing? | Each audience's sequence numbers say, once it has resumed and loaded. Writes are settled in order, and only the missing parts go again. | A position means another entry after the cut. A receipt may be lost with the log. |
 | Keep own writes sealed? | As drafts, for the retention. | They must be sealed again for a new epoch, perhaps converted for a migration, and perhaps split. |
-| Keep all of them? | Only 1 MiB, or a 16th of the database. | After a burst of writes the folder was 1.8 times plain SQLite's file, where 1.3 is promised. The rows of a forgotten write are still listed. |
+| Keep all of them? | Yes. | A limit of 1 MiB came first, and [lost saved writes](own-writes-after-a-resume.md). |
 | Which entry number comes next? | The next multiple of 2^32, plus one. | The device cannot know which of its numbers the log has. Every copy of it reaches the same one. |
 | When may a list clear itself? | When the count and the hash of each missing author's writes are what they were. | Comparing rows cannot tell a lost write from one that came back and was overwritten. Rows that are back only thin the list. |
 | What does a doubt compare? | Members by the position of their add, and their rights. | By name, someone who was removed and added again by a thief would pass. |
@@ -38,5 +38,5 @@ The simulation's story `restores` found all of these but the last.
 - A device that is ahead in the store reloads its circles too, so it can be the source of none. The model allows it. Its rows are listed, and its own writes go again.
 - Readers no longer check the order of an author's writes across audiences once a store has resumed, since a circle's missing part follows her later writes elsewhere.
 - Rows that a folder of version 6 had kept have no hash. They leave the list only as they are found in their tables.
-- A copy of a device learns of its original's writes inside a source's checkpoint only by their numbers. Its writes with those numbers end `unknown`. One that it had already signed can pass for applied.
+- A copy of a device learns of its original's writes inside a source's checkpoint only by their numbers. Its writes with those numbers end `unknown`.
 - Nothing has been timed at scale.

@@ -1,6 +1,6 @@
 # check-8: after a restart, a lost add does not come back if a copy of its user's device returns first
 
-Status: fixed by [resuming](../resume.md), within limit D. Roster changes come back unchanged, at their first positions. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md), within limit D. Roster changes come back unchanged, at their first positions. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** The part of the log that a restore lacks has a user's add to a circle, and later a copy of her device that takes a new id. That copy connects before the add has been given back, and enrols again.
 The add then never comes back, and she is out of the circle with no error on the manager's device. Her pending writes to it are rejected, and her devices' syncs can time out until the restart ends.

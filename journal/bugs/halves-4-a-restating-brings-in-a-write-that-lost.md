@@ -1,6 +1,6 @@
 # halves-4: a manager's restating brings in half of a write that has lost
 
-Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** A write to a circle applied, and its author got no receipt. After a restore she sent it again, and it lost to a new write. A manager who had read it then restated the circle, which brought in those of its rows that nothing was in the way of.
 So the write is `lost` in her outbox and whole in the conflicts, and part of it is in the rows too. That breaks P23 and P26. It is [watch-4](watch-4-a-correction-brings-in-a-write-that-lost.md) with a restating in the place of a correction.

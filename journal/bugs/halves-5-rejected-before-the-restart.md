@@ -1,6 +1,6 @@
 # halves-5: a write is called `rejected` before the restart, and is given back after it
 
-Status: partly fixed. It remains as limit C of [resuming](../resume.md). The rest of this page is about restarts, which are deleted.
+Status: partly fixed. It remains as limit C of [resuming](../resume.md). `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** A member's write applied, and she got no receipt. The relay's folder was copied back. A manager who had not read further removed her, and her device ended the write as `rejected`.
 The store was then restarted, and a member who had read the write gave it back. That breaks P24. It is what is left of [watch-3](watch-3-rejected-and-given-back.md).

@@ -1,6 +1,6 @@
 # keys-3: a restored relay cancelled a code that the lost part had used
 
-Status: fixed by [resuming](../resume.md), within limit D. Roster changes come back unchanged, at their first positions. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md), within limit D. Roster changes come back unchanged, at their first positions. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** A code was made before the backup, used after it, and had expired by the time of the restore. Its maker's device had not read the join, and connected before the restart.
 The device that had joined then stayed at `RelayRolledBack` for good, and the saved writes that only it had never came back.

@@ -1,6 +1,6 @@
 # large-4: after a second restore, the older value is put back
 
-Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** Two lost writes had changed places, and a device had put the newer value back. The relay was restored again, and this time the two came back in their first order.
 A device that had read the second log then put the older value back. Even the device that had mended it did so. Both lost logs had ended with the newer value.

@@ -1,6 +1,6 @@
 # lastcopy-8: a removed member keeps a moved row that the circle has got back
 
-Status: fixed by [resuming](../resume.md), within limit A. A device lists what the log lacks, and hands nothing over. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md), within limit A. A device lists what the log lacks, and hands nothing over. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** An attack on [lastcopy-5](lastcopy-5-another-device-deletes-the-moved-row.md). Ben writes a row in the store, and Cleo moves it to a circle. A restore loses the move, Ben gives it back, and she is removed.
 Her device listed the whole row, although it was now the circle's. That breaks P51, by which a rejected move keeps only keys ([final-1](final-1-a-removed-member-keeps-copied-rows.md)).

@@ -1,6 +1,6 @@
 # ops-2: after a restore, a copied device took its original's write for its own
 
-Status: partly fixed.
+Status: fixed. A write whose number another copy has used ends `unknown`, with its content: see [what an outbox says after a resume](../own-writes-after-a-resume.md). The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was found by random histories on the command line. A device and its relay are both restored from backups. The original device had made a write since, which an admin gives back, and the copy makes a new one.
 That write was `rejected` as `Superseded`. If the copy had already offered it to the closed gate, it ended `saved` with `NoVerdict` and was in no log. A spanning write was even `applied`, with its circle's part alone.

@@ -1,6 +1,6 @@
 # ops-3: after a restore from a backup of over nine days, newcomers were taken for people who had been put out
 
-Status: fixed by [resuming](../resume.md). No device puts anyone out by itself. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md). No device puts anyone out by itself. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was found by random histories on the command line. The backup was older than the rosters remember. A device returned after the restart, and met a link that it had not read, which had been given back.
 It then sent nothing, for good: it waited for an admin to cancel that link, and said so only in its log. A returning manager removed a member whom another had added after the restart.

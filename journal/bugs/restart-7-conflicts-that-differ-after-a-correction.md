@@ -1,6 +1,6 @@
 # restart-7: a circle's conflicts can differ after its correction
 
-Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** About one in a hundred of the generated histories with crashes ended with other conflicts than it would have had without the restore. All members had the same ones.
 A conflict was left that had been restored or dismissed, or a row that had been set aside was there as an insert and its updates. After a second restore, a row could also be set aside again, or be deleted with no conflict to keep it.

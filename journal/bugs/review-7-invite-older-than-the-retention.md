@@ -1,6 +1,6 @@
 # After a restore, a device is stranded if its lost invite is older than the retention
 
-Status: partly fixed. It remains as limit D of [resuming](../resume.md). The rest of this page is about restarts, which are deleted.
+Status: partly fixed. It remains as limit D of [resuming](../resume.md). `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** The backup is older than the retention, and a device joined early in the part that was lost. It stayed at `RelayRolledBack`. A circle that was created there did not come back either.
 

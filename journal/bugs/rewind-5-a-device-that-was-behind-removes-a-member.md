@@ -1,6 +1,6 @@
 # rewind-5: a device that had only been behind removed a member who had been let in meanwhile
 
-Status: fixed by [resuming](../resume.md). No device puts anyone out by itself. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md). No device puts anyone out by itself. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** It was staged in an attack on [ops-1](ops-1-a-device-returns-after-a-restore-and-a-trim.md), since whose fix a device that is away across a restart and a trim rewinds although it has lost nothing.
 A manager's device had read a removal. The member was added again, a snapshot forgot the removal, and the returning device removed her. It also removed a member whom it knew as waiting, and who had since shown her pass. That took no snapshot.

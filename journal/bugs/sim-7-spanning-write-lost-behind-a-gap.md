@@ -1,6 +1,6 @@
 # After a restore, a lost phone's spanning write did not come back
 
-Status: fixed by [resuming](../resume.md), within limit A. Nothing up to the cut is lost. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md), within limit A. Nothing up to the cut is lost. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** Seed 106584 at 394e5ea9. A phone made a write to the store, and then one to the store and a circle. The circle's manager read both, and no admin did.
 The relay was restored and the phone never returned. Both writes were gone.

@@ -1,6 +1,6 @@
 # watch-1: a claim loses because its row has been restated
 
-Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. The rest of this page is about restarts, which are deleted.
+Status: fixed by [resuming](../resume.md). Nothing is given back, restated, corrected or handed over any more. `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it shows.** A write set a `first` column and applied. The relay was then restored, and the admin, who had not read that write, restated the store. When the write was given back it lost as `ChangedSinceRead`,
 although nobody else had touched the row. Its content is kept as a conflict, and its author's outbox ends at `lost`. That breaks P23, and the guide gave no such cause for a write that had applied.

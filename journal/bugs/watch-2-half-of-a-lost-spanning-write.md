@@ -1,6 +1,6 @@
 # watch-2: half of a lost spanning write applies for good
 
-Status: partly fixed. It remains as limit B of [resuming](../resume.md). The rest of this page is about restarts, which are deleted.
+Status: partly fixed. It remains as limit B of [resuming](../resume.md). `attacks/restored_histories.rs` tests it. The rest of this page is about restarts, which are deleted.
 
 **How it showed.** A write to the store and a circle had applied in the lost part of a log. A member who had not read it came back first, with an unsent insert of the same key in the circle.
 The write was then given back. Its store part applied, and its circle's part lost as `DuplicateKey` and became a conflict. Its author's outbox said `lost`, so she might make the store's half again.

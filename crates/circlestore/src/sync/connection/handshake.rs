@@ -124,11 +124,9 @@ pub(in crate::sync) fn enrol(
 }
 
 pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason) -> Result<()> {
-    // A revoked device is sent away right after the rosters, for which it has already ended the session.
-    if close_reason == CloseReason::Revoked
-        && syncer.session.is_over()
-        && !syncer.session.is_welcome()
-    {
+    // A revoked device is sent away right after its greeting. If that has ended the session, as a resume does, the
+    // device is about to connect again, and decides then.
+    if close_reason == CloseReason::Revoked && syncer.session.is_over() {
         return Ok(());
     }
     let is_device = syncer.greeting.is_for_device();
@@ -201,9 +199,6 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
         (CloseReason::InviteEnded, _) => return Err(Rejection::InviteEnded.into()),
         // Only the signed revocation counts. A relay's word hides no row.
         (CloseReason::Revoked, _) if syncer.sync_state.revoked => {}
-        // The device is about to connect again, and may then decide more.
-        (CloseReason::Revoked, _) if syncer.session.began_revoked() && syncer.session.is_over() => {
-        }
         // It has read its revocation, and the relay no longer has what its last verdicts need.
         (CloseReason::Revoked, _) if syncer.session.began_revoked() => {
             syncer.transact(revocation::end_revoked_id)?
