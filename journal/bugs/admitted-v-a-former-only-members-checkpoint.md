@@ -1,6 +1,6 @@
 # admitted-v: a relay and someone who was once a circle's only member can give a loader false rows
 
-Status: partly fixed.
+Status: partly fixed. What a newcomer cannot know is a limit of [the security model](../../docs/internals/security.md#what-no-design-avoids).
 
 **How it shows.** She publishes a false checkpoint while she is alone, when it needs no vouch. Later the relay tells a new member that the log has been trimmed for it. The new member loads it, and has her rows in place of the log's.
 It worked on a member of long standing too, once a reset or the relay had made her device load the circle again. A creator was always alone at first, and can sign such a checkpoint at any later time.

@@ -1,6 +1,6 @@
 # trace-1: a linked device accused an honest relay
 
-Status: partly fixed.
+Status: fixed, except in a circle that was created in format 5. Relays no longer log [an appointment that was on its way](../appointments.md). The rest of this page is from before that.
 
 **How it showed.** A manager was removed from a circle, a member made a link, and the manager was added again and signed a snapshot. The device that used the link failed with `RelayTampered`.
 

@@ -53,6 +53,7 @@ pub struct RosterChange {
     pub store_seen: Position,
     /// For each user whom it lets into a circle or makes an admin: the keys of the first device in
     /// her chain, unless she has yet to join or to show a pass. They let the entry stand in a snapshot's line of signers.
+    /// From format 7, those of each of a new admin's devices and codes follow.
     pub first_keys: Vec<Option<Fingerprint>>,
     /// What changes.
     pub change: Change,

@@ -99,6 +99,8 @@ rules! {
     creators_start_limited: SEVEN,
     /// A user whose last device is revoked is on hold until the device of one of her paper keys is confirmed.
     paper_keys_need_confirming: SEVEN,
+    /// An admin's appointment names her devices and codes. One that had ended by then signs no snapshot.
+    appointments_name_devices: SEVEN,
 
     // Migrations and late writes.
     /// A late write is converted by its writer. A reader follows only renames, added columns and drops.

@@ -46,6 +46,7 @@ impl Rosters {
             let is_stale = self.store.has_new_guest(author, devices, roster.store_seen);
             require(!is_stale, Denial::Stale)?;
         }
+        require(!self.appoints_behind_a_code(author, roster), Denial::Stale)?;
         require(!self.takes_last_keys_unawares(roster), Denial::Stale)
     }
 

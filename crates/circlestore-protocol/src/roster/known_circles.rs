@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{CircleRoster, Rosters, RowKey, StoreRoster, snapshot::appointed_by};
 use crate::{
-    Audience, CircleId, Denial, DeviceId, Hash, Position, Rejection, SignerLink, UserId,
-    VerifiedEntry,
+    Audience, Change, CircleId, Denial, DeviceId, Hash, Invitee, Position, PrincipalKind,
+    Rejection, Right, RosterChange, SignerLink, StoreChange, UserId, VerifiedEntry,
     codec::{digest, prefix},
     denial::require,
 };
@@ -152,6 +152,43 @@ impl Rosters {
         })
     }
 
+    /// Whether a change would pass the right to sign snapshots on without having seen all of a roster that codes can name.
+    ///
+    /// A new device counts only appointments that have seen all that its code's maker had, since any other may be an old
+    /// one that has been undone. A relay therefore has such a change built again.
+    pub(super) fn appoints_behind_a_code(&self, author: DeviceId, roster: &RosterChange) -> bool {
+        let store = &self.store;
+        let is_admins = |id| {
+            store
+                .principal(id)
+                .is_some_and(|it| store.is_admin(it.user))
+        };
+        let enrols_an_admin = |invitee: &Invitee| {
+            matches!(invitee, Invitee::NewUser { admin: true, .. })
+                || invitee.replaced().is_some_and(|it| store.is_admin(it))
+        };
+        let appoints = match &roster.change {
+            Change::Store(StoreChange::Invite { invitee: Invitee::OwnDevice | Invitee::PaperKey, .. }) => is_admins(author),
+            Change::Store(StoreChange::Invite { invitee, .. }) => enrols_an_admin(invitee),
+            Change::Store(StoreChange::Join { invite, .. }) => store.principal(*invite).is_some_and(|code| {
+                matches!(&code.kind, PrincipalKind::Invite { invitee, .. } if enrols_an_admin(invitee))
+            }),
+            Change::Store(StoreChange::Grant { right, granted, .. }) => *right == Right::Admin && *granted,
+            other @ (Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) | Change::Recovery(_)) => !appointed_by(other).is_empty(),
+        };
+        let can_be_named = || match roster.audience.circle() {
+            Some(circle) => self
+                .circle(circle)
+                .is_some_and(CircleRoster::has_had_a_removal),
+            None => store.last_loss.max(store.record.horizon) > Position::START,
+        };
+        appoints
+            && self
+                .chain(roster.audience)
+                .is_some_and(|it| it.head() != roster.seen)
+            && can_be_named()
+    }
+
     /// From now on these rosters take no history that contradicts the link. That is not in their rows.
     pub fn expect(&mut self, expected: ExpectedCircles) {
         self.expected = expected;
@@ -226,8 +263,8 @@ impl Rosters {
     /// A snapshot that passes over that change must be by one of the managers whom the link names, or by someone
     /// whom they have appointed since.
     ///
-    /// A true line may not show that: it can lack the appointment in a circle that lets any member sign, or have one
-    /// that was on its way when the link was made. So the link is called out of date, and nobody is accused.
+    /// A true line can lack the appointment, in a circle that lets any member sign. So the link is called out of date,
+    /// and nobody is accused.
     pub(super) fn check_expected_signer(
         &self,
         circle: CircleId,
@@ -277,12 +314,9 @@ impl Rosters {
 
     /// Whether the code names a device or a code, or one from which that has been linked or copied since.
     fn leads_from_named(&self, known: &KnownCircle, store: &StoreRoster, id: DeviceId) -> bool {
-        let later_sponsor = |id: &DeviceId| {
-            let principal = store.principal(*id).filter(|it| !it.is_for_another())?;
-            let is_later = principal.made_after().is_none_or(|it| it >= known.length);
-            principal.sponsor().filter(|_| is_later)
-        };
-        let mut chain = std::iter::successors(Some(id), later_sponsor).take(MOST_ADMIN_DEVICES);
+        let mut chain = store
+            .sponsors_since(id, known.length)
+            .take(MOST_ADMIN_DEVICES);
         chain.any(|it| known.managers.contains(&self.expected.hash(&it)))
     }
 

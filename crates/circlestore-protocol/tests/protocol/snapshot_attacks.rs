@@ -652,7 +652,7 @@ fn a_linked_device_takes_whatever_truly_follows_what_its_link_says() {
 }
 
 /// Nothing has told this device of the removal.
-// Known issue review-10.
+// A limit of the security model: see review-10.
 #[test]
 #[should_panic(expected = "the new device takes it")]
 fn a_removed_manager_and_a_relay_cannot_sign_for_a_new_device() {
@@ -875,6 +875,8 @@ fn takes_a_thiefs_snapshot(
     between: impl Fn(&mut Log, usize) -> Option<Rosters>,
 ) -> bool {
     let (mut log, [_, cy, _], _) = Log::with_circle_in_format_6();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+        .unwrap();
     let eve = log.enrol(false);
     let code = log.link(eve);
     let stolen = log.join(code).unwrap();
@@ -921,15 +923,82 @@ fn nor_can_a_phone_that_was_replaced_or_that_several_snapshots_have_passed_over(
     }
 }
 
-// Known issue owed-4.
 #[test]
-#[should_panic(expected = "the new device takes it")]
 fn nor_can_a_revoked_phone_whose_user_becomes_an_admin_after_the_code_was_made() {
     let make_the_code = |log: &mut Log, maker| Some(linked_by(log, maker));
     assert!(
         !takes_a_thiefs_snapshot(false, make_the_code),
         "the new device takes it"
     );
+}
+
+/// The thief makes up a roster in which her stolen phone is live, and the relay puts her true appointment in its line.
+#[test]
+fn an_appointment_lets_only_the_devices_that_it_names_and_later_ones_sign() {
+    let (mut log, [_, cy, eve], _) = Log::with_circle_in_format_6();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+        .unwrap();
+    let code = log.link(eve);
+    let stolen = log.join(code).unwrap();
+    let mut fork = log.clone();
+    log.change(eve, log.revoke_device(stolen)).unwrap();
+    log.change(ADA, log.set_admin(eve, true)).unwrap();
+    let appointment = log.entries.last().unwrap().entry.clone();
+
+    fork.change(ADA, fork.set_admin(eve, true)).unwrap();
+    fork.snapshot(stolen, STORE).unwrap();
+    let mut copy = fork.archive.copy(STORE).unwrap();
+    let last = copy.line.len() - 1;
+    copy.line[last - 1].entry = appointment;
+    let adopted = Rosters::new(log.rosters.id()).adopt(&copy, log.id(cy), Position::START);
+    assert_eq!(adopted.map(drop), rejected(Rejection::NotPermitted));
+
+    log.change(eve, open(STORE)).unwrap();
+    let code = log.link(eve);
+    for signer in [eve, log.join(code).unwrap()] {
+        log.change(signer, open(STORE)).unwrap();
+        log.snapshot(signer, STORE).unwrap();
+        log.newcomer(cy).unwrap();
+    }
+}
+
+/// Another change passes the appointment on its way, and a link is made before it arrives.
+#[test]
+fn a_link_takes_the_snapshot_of_someone_whose_appointment_was_on_its_way() {
+    for is_in_the_store in [false, true] {
+        let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
+        log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+            .unwrap();
+        let code = log.link(ADA);
+        let spare = log.join(code).unwrap();
+        log.change(ADA, log.revoke_device(spare)).unwrap();
+        log.change(bob, log.remove(circle, ADA)).unwrap();
+        let (author, audience, intent) = match is_in_the_store {
+            true => (ADA, STORE, log.set_admin(dee, true)),
+            false => (bob, circle.into(), log.add(circle, dee, true)),
+        };
+        let late = log.compose(author, intent.clone()).unwrap();
+        log.change(
+            cy,
+            Intent::AskKey {
+                audience,
+                epoch: Epoch(0),
+            },
+        )
+        .unwrap();
+        let linked = linked_by(&log, cy);
+        let rebuilt = log.compose(author, intent).unwrap();
+
+        let outcomes = [late, rebuilt].map(|submission| {
+            let (mut log, change) = (log.clone(), submission.entry.roster().unwrap());
+            let at_the_relay = log.rosters.check_before_logging(log.id(author), change);
+            log.admit(submission).unwrap();
+            log.snapshot(dee, audience).unwrap();
+            (at_the_relay, log.catch_up(cy, &mut linked.clone()))
+        });
+        let refused = (Err(Denial::Stale), rejected(Rejection::InviteEnded));
+        assert_eq!(outcomes, [refused, (Ok(()), Ok(()))]);
+    }
 }
 
 /// The circle is older than format 6. Its members are added, promoted, removed and given new keys in a drawn order.

@@ -32,6 +32,8 @@ pub(super) struct Signers<'a> {
     is_for_any_member: bool,
     tags: BTreeSet<MemberTag>,
     admins: BTreeSet<UserId>,
+    /// The devices and codes that admins' appointments have named, each with how many changes its appointment had seen.
+    appointed: BTreeMap<Fingerprint, u64>,
     /// Devices whose entries count, whoever their users are.
     devices: BTreeSet<DeviceId>,
     /// The codes whose holders become admins, with the users that they enrol.
@@ -113,6 +115,7 @@ impl<'a> Signers<'a> {
             is_for_any_member,
             tags: BTreeSet::new(),
             admins: BTreeSet::new(),
+            appointed: BTreeMap::new(),
             devices: BTreeSet::new(),
             codes: BTreeMap::new(),
         };
@@ -242,6 +245,17 @@ impl<'a> Signers<'a> {
             if is_in_a_circle && !self.is_for_any_member && !adds_managers(&roster.change) {
                 return Ok(entry);
             }
+            if let ([admin], [_, devices @ ..]) =
+                (users_named(&roster.change), &roster.first_keys[..])
+                && !is_in_a_circle
+                && !devices.is_empty()
+            {
+                self.admins.insert(*admin);
+                let named = devices.iter().flatten();
+                self.appointed
+                    .extend(named.map(|it| (*it, roster.seen.length)));
+                return Ok(entry);
+            }
             self.tags.extend(passes_in(roster));
             self.name_all(users_named(&roster.change), roster, link.position);
             if let Change::Store(StoreChange::Invite { keys, invitee, .. }) = &roster.change {
@@ -284,9 +298,26 @@ impl<'a> Signers<'a> {
         let was_invited = self.audience != Audience::Store && has_joined_once && is_named(None);
         let first_keys = user.first_keys_at(link.position);
         require(
-            first_keys.is_some() && is_named(first_keys) || was_invited,
+            first_keys.is_some() && is_named(first_keys)
+                || was_invited
+                || self.is_appointed(link.entry.author),
             Rejection::NotPermitted,
         )
+    }
+
+    /// Whether an appointment names a device, or one from which it has been linked or copied since.
+    fn is_appointed(&self, device: DeviceId) -> bool {
+        let seen_by_appointment = |id| {
+            self.appointed
+                .get(&self.store.principal(id)?.keys.fingerprint())
+        };
+        self.store.sponsors_since(device, 0).any(|named| {
+            seen_by_appointment(named).is_some_and(|seen| {
+                self.store
+                    .sponsors_since(device, *seen)
+                    .any(|it| it == named)
+            })
+        })
     }
 
     fn name_all(&mut self, users: &[UserId], roster: &RosterChange, position: Position) {

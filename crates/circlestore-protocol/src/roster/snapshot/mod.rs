@@ -186,6 +186,19 @@ impl Rosters {
                 }
             };
             users.iter().map(keys_of).collect()
+        } else if let (Audience::Store, [admin]) = (audience, users_named(change))
+            && self.store.rules_at(position).appointments_name_devices
+        {
+            let ids = self
+                .store
+                .user(*admin)
+                .into_iter()
+                .flat_map(|it| &it.principals);
+            let live = ids
+                .filter_map(|it| self.store.principal(*it))
+                .filter(|it| it.span.holds(position));
+            let devices = live.map(|it| Some(it.keys.fingerprint()));
+            [keys_of(admin)].into_iter().chain(devices).collect()
         } else {
             users_named(change).iter().map(keys_of).collect()
         }

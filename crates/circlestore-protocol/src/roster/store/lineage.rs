@@ -20,6 +20,21 @@ impl StoreRoster {
         std::iter::successors(parent(&id), parent)
     }
 
+    /// A device or a code, and those of its user's that have signed for it in turn. It ends with the first code
+    /// whose maker had seen fewer than `length` of the store's changes.
+    pub(in crate::roster) fn sponsors_since(
+        &self,
+        id: DeviceId,
+        length: u64,
+    ) -> impl Iterator<Item = DeviceId> {
+        std::iter::successors(Some(id), move |id| {
+            let principal = self.principal(*id).filter(|it| !it.is_for_another())?;
+            let sponsor = principal.sponsor()?;
+            let is_older = self.principal(sponsor)?.span.from < principal.span.from;
+            (is_older && principal.made_after().is_none_or(|it| it >= length)).then_some(sponsor)
+        })
+    }
+
     /// What a revocation by `author` must name beside `named`, in order to end all that descends from them.
     ///
     /// It spares those in `keep`, the author, and the devices through which the author came in, each with
