@@ -112,6 +112,11 @@ impl ModelHolds {
                     .or_insert(since);
             }
         }
+        self.withheld.retain(|(audience, user)| {
+            audience
+                .circle()
+                .is_some_and(|it| members.is_member(it, *user))
+        });
         self.waiting.retain(|(audience, user), _| {
             audience.circle().is_none_or(|circle| {
                 let is_company =
@@ -172,15 +177,25 @@ impl ModelHolds {
 }
 
 impl Checker {
-    /// Whether a device's user was on hold anywhere, at a position or later.
-    pub(super) fn was_on_hold_since(&self, phone: usize, position: u64) -> bool {
+    /// Whether a device's user was on hold at a position or later: in the store or this audience, or for `None` in any.
+    pub(super) fn was_on_hold_since(
+        &self,
+        phone: usize,
+        audience: Option<Audience>,
+        position: u64,
+    ) -> bool {
+        let counts = |of: &Audience| *of == Audience::Store || audience.is_none_or(|it| it == *of);
         if self.members.holds.ever_held.is_empty() {
             return false;
         }
         let watched = &self.watched[phone];
         let user = (self.states_since(0).iter()).find_map(|(_, it)| it.owner(watched.ids[0]));
-        (self.states_since(position).iter())
-            .any(|(_, it)| it.holds.waiting.keys().any(|(_, held)| Some(*held) == user))
+        (self.states_since(position).iter()).any(|(_, it)| {
+            it.holds
+                .waiting
+                .keys()
+                .any(|(of, held)| counts(of) && Some(*held) == user)
+        })
     }
 
     /// Checks that the change which has just been followed wraps no key for anyone who is on hold.

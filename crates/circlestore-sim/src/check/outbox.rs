@@ -947,7 +947,7 @@ impl Checker {
         };
         match &item.made {
             _ if error == "AccessLost" && self.is_revoked_since(phone, item.made_at) => true,
-            _ if error == "Unconfirmed" => self.was_on_hold_since(phone, item.made_at),
+            _ if error == "Unconfirmed" => self.was_on_hold_since(phone, None, item.made_at),
             Made::Write { changes, .. } | Made::Repair { audiences: changes } => {
                 let demoted =
                     |audience: &Audience| members.demoted_since(device, *audience, item.made_at);

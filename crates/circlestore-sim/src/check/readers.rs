@@ -90,7 +90,7 @@ impl Checker {
             sight.position,
         );
         // A device that was on hold shows old rows, and reads everything again once it is confirmed.
-        let was_on_hold = self.was_on_hold_since(phone, before.position);
+        let was_on_hold = |audience| self.was_on_hold_since(phone, Some(audience), before.position);
         // Only a bad key, a reset or a reload from a checkpoint takes rows out of view that the
         // device may still read.
         let must_reload = |audience: Audience| {
@@ -105,7 +105,7 @@ impl Checker {
             .ready
             .difference(&sight.ready)
             .filter(|it| !self.may_lack_key(**it) && !self.may_lack_key(Audience::Store))
-            .filter(|it| !was_on_hold && !must_reload(**it));
+            .filter(|it| !was_on_hold(**it) && !must_reload(**it));
         for &audience in before.listed.difference(&sight.listed).chain(hidden) {
             let was_removed = self.members.lost_since(id, audience, before.position)
                 || self.is_revoked_since(phone, before.position)
@@ -116,7 +116,8 @@ impl Checker {
                 "d{phone} hides {audience} with no removal in the log"
             );
         }
-        let goes_back = position < before.position && self.last_reset == 0 && !was_on_hold;
+        let goes_back =
+            position < before.position && self.last_reset == 0 && !was_on_hold(Audience::Store);
         ensure!(
             !goes_back,
             Secrecy,
@@ -144,7 +145,7 @@ impl Checker {
             let is_denied_keys =
                 self.is_revoked_since(phone, 0) && self.watched[phone].was_served_while_revoked;
             ensure!(
-                self.may_lack_key(audience) || is_denied_keys || was_on_hold,
+                self.may_lack_key(audience) || is_denied_keys || was_on_hold(audience),
                 Saved,
                 "d{phone} lacks a key of {audience}, and nobody has lied"
             );
