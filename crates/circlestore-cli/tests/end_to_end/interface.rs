@@ -39,6 +39,7 @@ fn each_command_prints_its_documented_shape() {
             "kind",
             "other_devices",
             "safety_number",
+            "unconfirmed",
             "custodian"
         ]
     );
