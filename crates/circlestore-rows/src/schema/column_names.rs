@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use circlestore_protocol::{Position, Rules};
+use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
 use sqlite3_parser::lexer::sql::TokenType::TK_JOIN_KW;
 
@@ -61,7 +61,7 @@ impl ColumnNames {
         changed.map(|(name, _)| name.clone()).collect()
     }
 
-    /// One for each of these tables that has gained or lost the name, and one for each loss together with the gains.
+    /// One for each of these tables that has gained or lost the name.
     pub fn earlier_names(&self, name: &str, tables: &BTreeSet<String>) -> Vec<EarlierNames> {
         let holders = tables
             .iter()
@@ -77,30 +77,11 @@ impl ColumnNames {
                 having: (!presence.now).then(|| table.clone()),
             }
         };
-        // With only the loss taken back, a name that has passed from one table to another would be ambiguous.
-        let gained = holders
-            .clone()
-            .filter(|(_, it)| it.now && (!it.at_first || it.has_lapsed));
-        let gained = BTreeSet::from_iter(gained.map(|it| it.0.clone()));
-        let lost = holders
-            .clone()
-            .filter(|(_, it)| !it.now && !gained.is_empty());
-        let before_both = lost.map(|(table, _)| EarlierNames {
-            lacking: gained.clone(),
-            having: Some(table.clone()),
-        });
         holders
             .clone()
             .filter(|(_, it)| !it.at_first || it.has_lapsed)
             .map(earlier)
-            .chain(before_both)
             .collect()
-    }
-
-    /// Whether one of these tables has lost the name, and another has gained it.
-    pub fn has_passed_between(&self, name: &str, tables: &BTreeSet<String>) -> bool {
-        let mut earlier = self.earlier_names(name, tables).into_iter();
-        earlier.any(|it| it.having.is_some() && !it.lacking.is_empty())
     }
 
     /// Takes in the columns that a table or a view has after a migration.
@@ -194,15 +175,8 @@ impl ColumnNames {
     }
 
     /// Reports each column of a circle table that was renamed, or filled from others, and has a name
-    /// which another column has given up. If it had the name before this migration, it is enough that the statements
-    /// [which meant the other](Self::captured_in) are refused, as for any column that two tables have.
-    pub fn check_renames(
-        &self,
-        draft: &DeclaredSchema,
-        (position, rules): (Position, Rules),
-        report: &mut ProblemReport,
-    ) {
-        let before = Position(position.0.saturating_sub(1));
+    /// which another column has given up. It makes no difference which of the two came first.
+    pub fn check_renames(&self, draft: &DeclaredSchema, report: &mut ProblemReport) {
         let mut former = BTreeMap::<_, BTreeSet<_>>::new();
         for table in draft.tables.iter().map(|it| &it.table) {
             for (id, column) in table.columns.iter().enumerate() {
@@ -219,11 +193,6 @@ impl ColumnNames {
         for draft in in_circles.filter(|it| it.table.past.dropped.is_none()) {
             for (id, column) in draft.table.columns.iter().enumerate() {
                 let name = column.name.to_ascii_lowercase();
-                let had_the_name =
-                    column.since < position && column.name_at(before).eq_ignore_ascii_case(&name);
-                if had_the_name && rules.columns_give_up_shared_names {
-                    continue;
-                }
                 let first = column.past.former_names().next();
                 let is_renamed = first.is_some_and(|first| !first.eq_ignore_ascii_case(&name));
                 let mut holders = former.get(&name).into_iter().flatten();

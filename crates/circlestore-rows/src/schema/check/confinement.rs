@@ -164,9 +164,7 @@ impl Confinement {
                 after.views.insert(name, footprint);
             }
         }
-        after
-            .columns
-            .check_renames(draft, (position, format.rules()), report);
+        after.columns.check_renames(draft, report);
         after.contested = after.columns.contested(|name| after.shows_circles(name));
         if after.shown.values().any(|it| !it.is_empty()) {
             after.changed = after.columns.changed();
