@@ -889,7 +889,7 @@ class Judge:
 
     def later_removals(self, phone: str, add: dict, name: str) -> list[dict]:
         """What a device has queued after an add, to put its target out again."""
-        return [it for it in self.made[phone] if it["t"] > add["t"] and it.get("words") in (["circle", "remove", add["words"][2], name], ["revoke", name])]
+        return [it for it in self.made[phone] if it["t"] > add["t"] and it.get("words") in (["circle", "remove", add["words"][2], name], ["revoke", name, "--destroy"])]
 
     def check_cause(self, phone, item, state, error, content):
         """A rejection has a cause in the roster, and a change of members that applied without entering the log changed nothing."""

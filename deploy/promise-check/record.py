@@ -605,6 +605,7 @@ class Run:
             self.sleeper = self.phones.pop(self.enrol("sleeper", False).name)
         admin.settle()
         admin.order("grant", "creators", "everyone")
+        admin.order("grant", "consent", "off")
         admin.order("grant", "admin", "add", "deputy")
         for keeper in self.keepers:
             admin.order("keeper", "keeper", "trust", keeper.user)
@@ -805,7 +806,7 @@ class Run:
                 phone.note("rekeyed", keyed=phone.keyed)
         elif what == "revoke":
             with self.office:
-                self.admin.order("revoke", "revoke", phone.user)
+                self.admin.order("revoke", "revoke", phone.user, "--destroy")
             self.write_on(phone, dice)
             return self.enrol(f"u{next(self.numbers)}", phone.keyed, phone.wire, dice), self.retire(backup, "its user was revoked") if backup else None
         else:
@@ -1088,7 +1089,7 @@ class Run:
                 if step % 5 == 0:
                     phone.look()
                 if phone is self.admin and revoked and step == revoked_at:
-                    phone.order("revoke", "revoke", revoked)
+                    phone.order("revoke", "revoke", revoked, "--destroy")
                 elif phone is self.boss and has_churn and dice.random() < 0.4:
                     circle, user = dice.choice(self.first_circles), dice.choice([it.user for it in phones if it.user.startswith("u") and it.user != revoked])
                     if (circle, user) not in asked:

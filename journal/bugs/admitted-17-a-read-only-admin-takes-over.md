@@ -1,6 +1,6 @@
 # An admin who may only read a circle can make herself its manager
 
-Status: partly fixed.
+Status: fixed in format 7, where such a revocation only [suspends](../suspension.md), and so leaves no heir. A store's only admin can still choose `--destroy`, for the reasons below.
 
 **How it showed.** She removed or revoked the other members, and inherited the circle.
 
@@ -9,7 +9,7 @@ Status: partly fixed.
 **Fix.** From format 6 on, a removal is `NotPermitted` if its author is read-only in the circle and would be the heir.
 Where consent is required, a revocation or a replacement code with that effect is `NeedsConsent`, and the revocation becomes a proposal (`roster/before_logging.rs`).
 
-**What is left.** Without consent she can still revoke the others. No refusal can stop that. A manager leaves the firm, the admin revokes her, and the circle must go on with the reader who remains.
+**What was left in format 6.** Without consent she could still revoke the others. No refusal can stop that. A manager leaves the firm, the admin revokes her, and the circle must go on with the reader who remains.
 That history is the same as the attack, entry for entry. Refusing it would keep a stolen phone in. It would not help either: she can invite a second admin who is herself, and revoke from there.
 An heir who may only add members can likewise add a new user who is herself. She could read the circle already, and what she writes there bears her name.
 
@@ -23,7 +23,7 @@ But the honest history above then lost a saved write. The manager writes, the ad
 The circle could also never get another member, so its rows would end with her devices. Any other mark would do the same. That is lost data with nobody dishonest, so it was taken out too.
 
 **Tests.** `a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_others` and `a_read_only_admin_needs_consent_to_inherit_a_circle_by_a_revocation`, in `attacks/shutting_out.rs`.
-The one that ends in `by_revoking_the_others` is expected to fail.
+The one that ends in `by_revoking_the_others` was expected to fail until format 7.
 
 **Cost.** A rule of format 6. Such an admin must have another member made a manager first, or leave the circle. Where consent is required, such a revocation waits for a second admin.
 

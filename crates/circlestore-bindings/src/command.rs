@@ -200,6 +200,8 @@ pub enum Command {
         devices: Vec<String>,
         #[serde(default)]
         keep: Vec<String>,
+        #[serde(default)]
+        destroy: bool,
     },
     TrustKeeper {
         user: String,

@@ -121,6 +121,7 @@ pub struct Status {
     pub pending: u64,
     pub over_budget: bool,
     pub revoked: bool,
+    pub suspended: bool,
     pub audiences: BTreeMap<String, AudienceStatus>,
 }
 
@@ -251,6 +252,7 @@ impl From<circlestore::Status> for Status {
             pending,
             over_budget: status.over_budget,
             revoked: status.revoked,
+            suspended: status.suspended,
             audiences: audiences.collect(),
         }
     }

@@ -326,6 +326,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             users: names,
             devices,
             keep,
+            destroy,
         } => {
             if names.is_empty() && devices.is_empty() {
                 return Err(Failure::bad_argument(
@@ -338,7 +339,12 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
                     .collect::<Result<Vec<_>, _>>()
             };
             device
-                .revoke_keeping(&users(&names)?, &ids(&devices)?, &ids(&keep)?)?
+                .revoke_with(
+                    &users(&names)?,
+                    &ids(&devices)?,
+                    &ids(&keep)?,
+                    Allow { destroy },
+                )?
                 .into()
         }
         Command::TrustKeeper { user, trusted } => device

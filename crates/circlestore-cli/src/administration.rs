@@ -1,7 +1,7 @@
 //! `admin`, `consent` and `creators`: what admins decide about the store itself. Each change is
 //! queued like a write.
 
-use circlestore::{Device, Position};
+use circlestore::{Device, Error, Position};
 
 use crate::{Output, Result, output::printable};
 
@@ -27,7 +27,7 @@ pub enum ConsentCommand {
         #[arg(long, value_name = "USERS")]
         above: u32,
     },
-    /// Stop requiring it, which itself needs consent
+    /// Stop requiring it, which itself needs consent; a store's only admin can do so before she appoints a second
     Off,
     /// List the proposals that wait for a second admin
     List,
@@ -100,6 +100,22 @@ pub fn consent(device: &Device, command: ConsentCommand, output: Output) -> Resu
             format_args!("retract the proposal {proposal}"),
         ),
     }
+}
+
+pub fn reinstate(device: &Device, proposal: u64, output: Output) -> Result<()> {
+    let sql =
+        "SELECT 1 FROM circlestore_proposals WHERE id = ? AND content -> 'suspended' NOT NULL";
+    if device
+        .query(sql, &[proposal.cast_signed().into()])?
+        .rows
+        .is_empty()
+    {
+        return Err(Error::UnknownProposal(Position(proposal)).into());
+    }
+    output.queued(
+        device.retract_proposal(Position(proposal))?,
+        format_args!("reinstate the devices that the proposal {proposal} has suspended"),
+    )
 }
 
 pub fn creators(device: &Device, command: CreatorsCommand, output: Output) -> Result<()> {

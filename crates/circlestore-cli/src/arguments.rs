@@ -116,6 +116,14 @@ pub enum Command {
         /// Spare this descendant, and its own
         #[arg(long, value_name = "ID", requires = "devices")]
         keep: Vec<DeviceId>,
+        /// Erase even the last keys of a circle, and do not only suspend them; where consent is required, that takes a second admin
+        #[arg(long)]
+        destroy: bool,
+    },
+    /// Let the devices that a revocation has suspended back in
+    Reinstate {
+        /// From `consent list`
+        proposal: u64,
     },
     /// Run statements as one transaction, with no network unless --wait is given
     Sql {

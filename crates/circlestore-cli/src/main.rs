@@ -150,7 +150,11 @@ fn run(
             users,
             devices,
             keep,
-        } => membership::revoke(&folder.open()?, &users, &devices, &keep, output),
+            destroy,
+        } => membership::revoke(&folder.open()?, &users, &devices, &keep, destroy, output),
+        Command::Reinstate { proposal } => {
+            administration::reinstate(&folder.open()?, proposal, output)
+        }
         Command::Reset { audience, destroy } => {
             resets::reset(&folder.open()?, &audience, destroy, output)
         }

@@ -146,9 +146,15 @@ pub fn revoke(
     users: &[String],
     devices: &[DeviceId],
     keep: &[DeviceId],
+    destroy: bool,
     output: Output,
 ) -> Result<()> {
-    let id = device.revoke_keeping(&find_users(device, users)?, devices, keep)?;
+    let id = device.revoke_with(
+        &find_users(device, users)?,
+        devices,
+        keep,
+        Allow { destroy },
+    )?;
     let whom = [(users.len(), "user"), (devices.len(), "device")]
         .into_iter()
         .filter(|(count, _)| *count > 0);
@@ -160,7 +166,20 @@ pub fn revoke(
     );
     for circle in &emptied {
         let name = names.get((*circle).into());
-        text += &format!("\nIt empties the circle {name}, which nobody can then read again.");
+        text += &match destroy {
+            true => format!("\nIt empties the circle {name}, which nobody can then read again."),
+            false => format!("\nIt would empty the circle {name}."),
+        };
+    }
+    if !emptied.is_empty() {
+        text += match destroy {
+            true => {
+                "\nWhere consent is required, it only suspends the devices until another admin gives hers."
+            }
+            false => {
+                "\nSo it only suspends the devices: they are shut out, erase nothing, and can be reinstated."
+            }
+        };
     }
     let descendants = device.descendants_revoked_by(id)?;
     let descendants: Vec<_> = descendants.iter().map(ToString::to_string).collect();

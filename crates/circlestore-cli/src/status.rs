@@ -31,6 +31,7 @@ pub fn status(device: &Device, output: Output) -> Result<()> {
             "user": user.map(|user| user.to_string()),
             "device": device.id().to_string(),
             "revoked": status.revoked,
+            "suspended": status.suspended,
             "over_budget": status.over_budget,
         }));
     }
@@ -42,6 +43,12 @@ pub fn status(device: &Device, output: Output) -> Result<()> {
     ))?;
     if status.revoked {
         return output.text("This device has been revoked, and holds no rows.");
+    }
+    if status.suspended {
+        return output.text(format_args!(
+            "Suspended: {}.",
+            circlestore::Error::Suspended
+        ));
     }
     output.text(format_args!(
         "At position {}, with {} pending.",

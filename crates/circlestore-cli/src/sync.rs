@@ -27,6 +27,8 @@ struct Account {
     unknown: ResultSet,
     /// The circles whose last members this device's revocations took.
     emptied: Vec<Audience>,
+    /// The devices and codes that its revocations have only suspended.
+    suspended: Vec<String>,
     /// The paper keys that outlast the devices which those revocations ended.
     spared: ResultSet,
     new_conflicts: usize,
@@ -72,7 +74,14 @@ impl Account {
         let emptied = device.query(emptied, std::slice::from_ref(&first))?.rows;
         let spared = "SELECT value FROM circlestore_outbox, json_each(content, '$.spared')
                       WHERE seq >= ? AND kind = 'revoke' AND value IN (SELECT id FROM circlestore_codes)";
+        let suspended = "SELECT value FROM circlestore_outbox, json_each(content, '$.suspended')
+                         WHERE seq >= ? AND kind = 'revoke'";
+        let suspended = device.query(suspended, std::slice::from_ref(&first))?.rows;
         Ok(Self {
+            suspended: (suspended
+                .iter()
+                .filter_map(|row| Some(row[0].as_text()?.to_owned())))
+            .collect(),
             spared: device.query(spared, std::slice::from_ref(&first))?,
             emptied: emptied
                 .iter()
@@ -112,6 +121,7 @@ impl Account {
             "hidden": ids(only_in(&self.before, &self.after)),
             "new_devices": self.new_devices,
             "emptied": ids(self.emptied.clone()),
+            "suspended": self.suspended,
             "copied": self.copied.map(|(original, device)| json!({ "original": original.to_string(), "device": device.to_string() })),
             "revoked": self.after.revoked,
         })
@@ -153,6 +163,14 @@ impl Account {
             let (word, name) = (style("Emptied:").red().bold(), self.names.get(*circle));
             lines.push(format!(
                 "{word} {name}. A revocation took its last member, and nobody can read it again."
+            ));
+        }
+        if !self.suspended.is_empty() {
+            lines.push(format!(
+                "{} {}, shut out but not erased. `circlestore consent list` has the proposal. `reinstate ID` undoes it, and \
+                 `consent give ID` makes it final: that is for another admin, if the store requires consent.",
+                style("Suspended:").yellow().bold(),
+                counted(self.suspended.len(), "device")
             ));
         }
         for key in self.spared.rows.iter().filter_map(|row| row[0].as_text()) {

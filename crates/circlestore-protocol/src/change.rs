@@ -307,10 +307,17 @@ pub enum Start {
         /// Whether it starts with rows.
         has_rows: bool,
     },
+    /// As `InFormat`, from format 7 on, with a second admin's consent turned off.
+    WithoutConsent {
+        /// Which.
+        format: StoreFormat,
+        /// Whether it starts with rows.
+        has_rows: bool,
+    },
 }
 
 impl Start {
-    /// The only way to say so that a roster accepts.
+    /// The only way to say so that a roster accepts, for a store with default settings.
     pub fn new(format: StoreFormat, has_rows: bool) -> Self {
         match (format > StoreFormat::FIRST, has_rows) {
             (true, _) => Self::InFormat { format, has_rows },
@@ -323,14 +330,19 @@ impl Start {
     pub fn format(self) -> StoreFormat {
         match self {
             Self::Empty | Self::WithRows => StoreFormat::FIRST,
-            Self::InFormat { format, .. } => format,
+            Self::InFormat { format, .. } | Self::WithoutConsent { format, .. } => format,
         }
     }
 
     /// Whether the store starts with the rows of an existing database. No write holds those, so
     /// every other device starts from a checkpoint.
     pub fn has_rows(self) -> bool {
-        matches!(self, Self::WithRows | Self::InFormat { has_rows: true, .. })
+        matches!(
+            self,
+            Self::WithRows
+                | Self::InFormat { has_rows: true, .. }
+                | Self::WithoutConsent { has_rows: true, .. }
+        )
     }
 }
 
@@ -408,8 +420,10 @@ pub enum StoreChange {
     /// Changes one of the store's settings.
     Set(Setting),
     /// Asks for a second admin's consent. She gives it by making the same change herself.
+    /// A proposed revocation may [suspend](crate::StoreRoster::is_suspended) its devices meanwhile.
     Propose(Motion),
-    /// Takes back the author's user's proposal at this position.
+    /// Takes back the author's user's proposal at this position. Any admin may end one that has suspended devices,
+    /// which reinstates them.
     Retract(Position),
     /// Takes a step in going on from a restored backup.
     Restart(RestartStep),
@@ -587,6 +601,18 @@ impl Change {
             Self::Store(change) => Motion::of(change),
             Self::Circle(_) | Self::Key(_) | Self::Snapshot(_) | Self::Recovery(_) => None,
         }
+    }
+
+    /// The users and the devices that it names, if it is a revocation or the proposal of one, which may suspend them.
+    pub fn shuts_out(&self) -> Option<(&[UserId], &[DeviceId])> {
+        if let Self::Store(
+            StoreChange::Revoke { users, devices }
+            | StoreChange::Propose(Motion::Revoke { users, devices }),
+        ) = self
+        {
+            return Some((users, devices));
+        }
+        None
     }
 
     /// The opening, if that is what it is.

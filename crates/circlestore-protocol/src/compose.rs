@@ -130,7 +130,7 @@ pub enum Intent {
     },
     Anchor(Anchor),
     /// A revocation that also names what [descends](crate::StoreRoster::lineage) from its devices and codes
-    /// when it is sent.
+    /// when it is sent. It only suspends them if it needs consent, or would take a circle.
     RevokeLineage {
         users: Vec<UserId>,
         devices: Vec<DeviceId>,
@@ -157,6 +157,12 @@ pub enum Intent {
         user: UserId,
         device: DeviceId,
     },
+    /// As `RevokeLineage`, but an admin who needs no consent takes circles with it.
+    RevokeForGood {
+        users: Vec<UserId>,
+        devices: Vec<DeviceId>,
+        keep: Vec<DeviceId>,
+    },
 }
 
 impl Intent {
@@ -164,6 +170,7 @@ impl Intent {
     pub fn revocation(&self) -> Option<(&[UserId], &[DeviceId])> {
         if let Self::Revoke { users, devices }
         | Self::RevokeLineage { users, devices, .. }
+        | Self::RevokeForGood { users, devices, .. }
         | Self::Consent {
             motion: Motion::Revoke { users, devices },
             ..
@@ -395,7 +402,12 @@ impl Composer<'_> {
         let drawn = drawn.filter(|_| matches!(intent, Intent::Found { .. }));
         let minted = drawn.cloned().unwrap_or_else(|| AudienceKey::generate(rng));
         let (audience, change) = self.word(stamp, intent, &minted, rng)?;
-        let roster = self.on_current_rosters(author, audience, change);
+        let mut roster = self.on_current_rosters(author, audience, change);
+        if matches!(intent, Intent::RevokeLineage { .. })
+            && self.rosters.store().rules().proposals_suspend
+        {
+            roster.spare_circles();
+        }
         self.rosters.decide(author, &roster, Rosters::NOW)?;
         self.rosters.store().check_room(&roster.change)?;
         // Its changes that have come back after a restart can be ahead of its entries.
@@ -632,7 +644,7 @@ impl Composer<'_> {
                 expires,
                 user,
             } => {
-                if self.rosters.relies_on(user) {
+                if self.rosters.takes_a_circle_from(self.user()?, &[user]) {
                     return Err(Denial::from(Rejection::WouldDestroy).into());
                 }
                 match !self.rosters.store().rules().has_safe_replacements {
@@ -675,9 +687,28 @@ impl Composer<'_> {
                 users,
                 mut devices,
                 keep,
+            }
+            | Intent::RevokeForGood {
+                users,
+                mut devices,
+                keep,
             } => {
-                devices.extend((self.rosters.store()).lineage(self.identity.id(), &devices, &keep));
-                self.word(stamp, &Intent::Revoke { users, devices }, minted, rng)?
+                let (roster, author) = (self.rosters.store(), self.identity.id());
+                devices.extend(roster.lineage(author, &devices, &keep));
+                let revocation = StoreChange::Revoke {
+                    users: distinct(users),
+                    devices: distinct(devices),
+                };
+                let is_final = matches!(intent, Intent::RevokeForGood { .. })
+                    && !roster.binds_to_consent(self.user()?);
+                let suspension = match is_final {
+                    true => None,
+                    false => self.rosters.suspension_for(author, &revocation),
+                };
+                (
+                    store,
+                    Change::Store(suspension.map_or(revocation, StoreChange::Propose)),
+                )
             }
             Intent::Confirm {
                 circle,

@@ -102,6 +102,12 @@ rules! {
     /// An admin's appointment names her devices and codes. One that had ended by then signs no snapshot.
     appointments_name_devices: SEVEN,
 
+    // Admins.
+    /// A store that has never chosen otherwise requires consent as soon as it has two admins.
+    consent_is_the_default: SEVEN,
+    /// A proposed revocation can suspend its devices at once, and any admin can reinstate them.
+    proposals_suspend: SEVEN,
+
     // Migrations and late writes.
     /// A late write is converted by its writer. A reader follows only renames, added columns and drops.
     writers_convert_late_writes: SEVEN,

@@ -27,8 +27,8 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, Change, DeviceId, Entry, KeyChange, Rosters, StoreChange, StoreId, Submission,
-    UserId, limits::USER_PRINCIPALS,
+    Audience, Change, DeviceId, Entry, KeyChange, Rosters, StoreId, Submission, UserId,
+    limits::USER_PRINCIPALS,
 };
 use parking_lot::Mutex;
 
@@ -342,7 +342,7 @@ impl UserRate {
         now: Duration,
     ) -> bool {
         let change = submission.entry.roster().map(|roster| &roster.change);
-        let Some(Change::Store(StoreChange::Revoke { users, devices })) = change else {
+        let Some((users, devices)) = change.and_then(Change::shuts_out) else {
             return false;
         };
         let is_small =

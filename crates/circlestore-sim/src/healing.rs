@@ -89,6 +89,7 @@ impl World {
         recovery::use_paper_keys(self)?;
         faults::bring_back_an_admin(self)?;
         self.settle()?;
+        recovery::reinstate_everyone(self)?;
         holds::end_holds(self)?;
         self.restore_chunks()?;
         self.repair()
@@ -182,6 +183,7 @@ impl World {
         let is_done = is_done || self.has_no_second_witness(phone);
         (is_done && self.connection_of(phone).is_some())
             || self.phones[phone].offline_until > self.now()
+            || (self.checker.members.consent).is_suspended(self.phones[phone].device().id())
     }
 
     /// Whether a device's write waits for another user to witness a migration, and none of theirs can

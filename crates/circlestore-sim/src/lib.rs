@@ -16,6 +16,8 @@
 //!   writers. Another seed in three plays that.
 //! - `converting` is a fourth, in which generated migrations meet late writes and retries, and are compared with
 //!   plain SQLite. The last seed in three plays that.
+//! - `suspending` is a fifth, in which an admin tries to erase or inherit circles under default settings. One seed
+//!   in four plays that too.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
 //! ```
@@ -45,6 +47,7 @@ mod remedies;
 mod restoring;
 mod stage;
 mod story;
+mod suspending;
 mod sweep;
 mod theft;
 mod trace;

@@ -37,6 +37,8 @@ pub struct Player {
     pub is_gone: bool,
     /// It has followed the log that the relay has now.
     pub is_welcome: bool,
+    /// The relay has sent it away as suspended, since it was last asked to become current.
+    is_refused: bool,
     disk: Disk,
     dice: Arc<Dice>,
     rules: CheckpointRules,
@@ -59,6 +61,8 @@ pub struct Stage {
     pub is_restored: bool,
     /// One in so many steps of a device ends in an accident. None do with 0.
     pub accident_odds: u32,
+    /// Whether an admin may suspend devices.
+    pub suspends: bool,
     pub publishes: bool,
     /// Whether the retention is so short that the relay trims its log and its rosters.
     pub trims: bool,
@@ -77,6 +81,7 @@ impl Stage {
         Self {
             relay: relay_on(&engine, &mut rng, 0, false),
             trims: false,
+            suspends: false,
             appended: None,
             publishes: rng.bool(),
             rng,
@@ -119,6 +124,7 @@ impl Stage {
             is_online: true,
             is_gone: false,
             is_welcome: false,
+            is_refused: false,
             disk,
             dice,
             rules,
@@ -229,7 +235,16 @@ impl Stage {
         let end_of = |it: &Self| it.log().last().map(|it| it.record.position());
         let mut end = Some(Position(u64::MAX));
         while std::mem::replace(&mut end, end_of(self)) != end {
-            self.players.iter_mut().for_each(|it| it.syncer.confirm());
+            // A refusal that is still on its way may be older than a reinstatement.
+            for index in 0..self.players.len() {
+                if self.players[index].is_refused {
+                    self.hang_up(index);
+                }
+            }
+            for player in &mut self.players {
+                player.syncer.confirm();
+                player.is_refused = false;
+            }
             self.wait_until_current()?;
         }
         self.accident_odds = odds;
@@ -237,7 +252,8 @@ impl Stage {
     }
 
     fn wait_until_current(&mut self) -> Checked {
-        let is_behind = |it: &Player| it.is_online && !it.is_gone && !it.is_current();
+        let is_behind =
+            |it: &Player| it.is_online && !it.is_gone && !it.is_refused && !it.is_current();
         for _ in 0..PATIENCE {
             self.step()?;
             if !self.players.iter().any(is_behind) {
@@ -295,6 +311,10 @@ impl Stage {
                 self.players[index].is_gone = true;
             }
             Ok(SyncStatus::Greeting) => {}
+            Err(Error::Suspended) if self.suspends => {
+                self.hang_up(index);
+                self.players[index].is_refused = true;
+            }
             Ok(_) => self.players[index].is_welcome = true,
             Err(Error::RelayRolledBack | Error::RelayRestored) if self.is_restored => {
                 self.hang_up(index);

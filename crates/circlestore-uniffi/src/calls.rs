@@ -207,20 +207,23 @@ impl Core {
     }
 
     /// Ends users and devices in one change. An admin may end any, and every user their own.
-    /// The outbox item's content lists, under `empties`, the circles that it leaves with no member.
+    /// One that would take a circle's last keys only suspends, and the outbox item's content lists those devices under `suspended`.
+    /// An admin who needs no consent makes it final with `destroy`, and `empties` then lists the circles that have no member left.
     /// It also ends what descends from those devices, other than through those in `keep`, and lists that under `descendants`.
-    #[uniffi::method(default(users = [], devices = [], keep = []))]
+    #[uniffi::method(default(users = [], devices = [], keep = [], destroy = false))]
     pub async fn revoke(
         &self,
         users: Vec<String>,
         devices: Vec<String>,
         keep: Vec<String>,
+        destroy: bool,
     ) -> Result<String> {
         self.queue
             .run(Command::Revoke {
                 users,
                 devices,
                 keep,
+                destroy,
             })
             .await
     }
@@ -306,7 +309,7 @@ impl Core {
         self.queue.run(Command::ConsentTo { proposal }).await
     }
 
-    /// Takes back one of this user's proposals.
+    /// Takes back one of this user's proposals. Any admin may end a suspension so, which reinstates.
     pub async fn retract_proposal(&self, proposal: u64) -> Result<String> {
         self.queue.run(Command::RetractProposal { proposal }).await
     }

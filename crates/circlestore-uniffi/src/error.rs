@@ -57,7 +57,7 @@ errors! {
     OverBudget
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
-    MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed
+    MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed Suspended
     RelayRestored
     // Trouble with the device itself, or with an argument.
     UnsupportedSqlite KeyChangeUnfinished CommitInDoubt StorageCleared

@@ -125,6 +125,7 @@ pub struct Status {
     /// Whether they wait because the user has spent a budget.
     pub over_budget: bool,
     pub revoked: bool,
+    pub suspended: bool,
     /// By circle id, and `store`.
     pub audiences: HashMap<String, AudienceStatus>,
 }
@@ -205,6 +206,7 @@ impl From<bindings::Status> for Status {
             pending,
             over_budget,
             revoked,
+            suspended,
             audiences,
         }: bindings::Status,
     ) -> Self {
@@ -217,6 +219,7 @@ impl From<bindings::Status> for Status {
             pending,
             over_budget,
             revoked,
+            suspended,
             audiences,
         }
     }

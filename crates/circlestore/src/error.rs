@@ -207,6 +207,11 @@ pub enum Error {
         "writes wait until another user's device confirms the latest migration, or an admin revokes the device that has named a false one"
     )]
     SchemaUnconfirmed,
+    /// An admin has suspended this device.
+    #[error(
+        "an admin has suspended this device, so it shows no rows and cannot sync; keep it, since it may have the last copy of a circle, and ask an admin to reinstate it (`circlestore reinstate`)"
+    )]
+    Suspended,
     /// A write stays pending, because the relay's log may have lost a removal or a migration.
     #[error(
         "the relay has lost the end of its log, or may have; writes stay pending until their audience has resumed, \
@@ -365,6 +370,7 @@ impl Error {
             Self::BadCertificate(_) => "BadCertificate",
             Self::RelayUnreachable(_) => "RelayUnreachable",
             Self::SchemaUnconfirmed => "SchemaUnconfirmed",
+            Self::Suspended => "Suspended",
             Self::RelayRestored => "RelayRestored",
             Self::SyncTimeout => "SyncTimeout",
             Self::OverBudget => crate::OutboxItem::OVER_BUDGET,

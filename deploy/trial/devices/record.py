@@ -437,6 +437,7 @@ def found():
         insist(device, "join", insist("ada", "invite", device)["code"])
         insist(device, "relays", *urls[number % len(urls):], *urls[:number % len(urls)])
     insist("ada", "sync")
+    insist("ada", "consent", "off")
     insist("ada", "keeper", "trust", "keeper")
     insist("ada", "circle", "create", "team")
     insist("ada", "circle", "add", "team", *TEAM)

@@ -82,6 +82,8 @@ function AllTeams() {
   );
 }
 
+const suspends = (content: string) => "suspended" in JSON.parse(content);
+
 function Safety() {
   const { device, attempt } = useSession();
   const [paperKey, setPaperKey] = useState<Invitation>();
@@ -94,11 +96,16 @@ function Safety() {
         <article key={id} className="card row conflict" aria-label="Proposal">
           <span className="grow">
             <strong>
-              {name} asks for a second admin's consent ({kind})
+              {name} {suspends(content) ? "has suspended" : `asks for a second admin's consent (${kind})`}
             </strong>
             <Named text={content} />
           </span>
-          {proposer === device.user ? (
+          {suspends(content) ? (
+            <>
+              <button onClick={() => attempt(device.retractProposal(id))}>Reinstate</button>
+              <button onClick={() => attempt(device.consentTo(id))}>Erase for good</button>
+            </>
+          ) : proposer === device.user ? (
             <button onClick={() => attempt(device.retractProposal(id))}>Take back</button>
           ) : (
             <button onClick={() => attempt(device.consentTo(id))}>Consent</button>

@@ -198,13 +198,15 @@ export class Device {
 
   /**
    * Ends users and devices in one change. An admin may end any, and every user their own.
-   * The outbox item's content lists, under `empties`, the circles that it leaves with no member.
+   * One that would take a circle's last keys only suspends, and the outbox item's content lists those devices under `suspended`.
+   * An admin who needs no consent makes it final with `destroy`, and `empties` then lists the circles that have no member left.
    * It also ends what descends from those devices, other than through those in `keep`, and lists that under `descendants`.
    */
   revoke(whom: {
     users?: readonly string[];
     devices?: readonly string[];
     keep?: readonly string[];
+    destroy?: boolean;
   }): Promise<string> {
     return this.#run("revoke", {}, whom);
   }
@@ -263,7 +265,7 @@ export class Device {
     return this.#run("consentTo", { proposal: Number(proposal) });
   }
 
-  /** Takes back one of this user's proposals. */
+  /** Takes back one of this user's proposals. Any admin may end a suspension so, which reinstates. */
   retractProposal(proposal: number | bigint): Promise<string> {
     return this.#run("retractProposal", { proposal: Number(proposal) });
   }

@@ -80,6 +80,7 @@ export type SyncErrorName =
   | "UpdateNeeded"
   | "Diverged"
   | "SchemaUnconfirmed"
+  | "Suspended"
   | "RelayRestored"
   | "StagingCopyDamaged"
   | "SyncTimeout"

@@ -88,6 +88,8 @@ export interface Status {
   /** Whether they wait because the user has spent a budget. */
   overBudget: boolean;
   revoked: boolean;
+  /** An admin has suspended the device. It keeps its rows, but queries of them fail with `Suspended`. */
+  suspended: boolean;
   /** By circle id, and `store`. Readers at the same position have the same digest. */
   audiences: Record<
     string,

@@ -289,8 +289,8 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         ];
       }));
 
-    test("a circle's last member goes only with `destroy`, and a revocation says what it empties", () =>
-      returns(["WouldDestroy", "applied", true], async ({ ada, bo, nameOf }) => {
+    test("a circle's last member goes only with `destroy`, and a revocation without it only suspends", () =>
+      returns(["WouldDestroy", "applied", "Suspended", true, true], async ({ ada, bo, nameOf }) => {
         await ada.createCircle("Solo");
         const refusal = await nameOf(ada.leaveCircle("Solo"));
         const { state } = await ada.verdict(await ada.leaveCircle("Solo", { destroy: true }));
@@ -298,8 +298,10 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         await bo.sync();
         const circle = await bo.createCircle("Own");
         await bo.sync();
-        const { content } = await ada.verdict(await ada.revoke({ users: [bo.user] }));
-        return [refusal, state, JSON.parse(content).empties.join() === circle];
+        await ada.verdict(await ada.revoke({ users: [bo.user] }));
+        const suspension = [await nameOf(bo.sync()), (await bo.status()).suspended];
+        const { content } = await ada.verdict(await ada.revoke({ users: [bo.user], destroy: true }));
+        return [refusal, state, ...suspension, JSON.parse(content).empties.join() === circle];
       }));
 
     test("a person who is added before she joins enters with the manager's pass", () =>

@@ -289,7 +289,7 @@ fn purge_and_search(prepare: fn(&Device)) {
     assert_eq!(ben.rows("SELECT * FROM note ORDER BY id"), rows);
 
     ada.sync();
-    ada.ok(&["revoke", "ben"]);
+    ada.ok(&["revoke", "ben", "--destroy"]);
     ada.sync();
     ben.run(&["sync"]);
     assert_eq!(traces(&ben, "KEPT") + traces(&ben, "Other team"), 0);

@@ -2,7 +2,10 @@
 
 use serde_json::json;
 
-use crate::{NOTES, note, rig::Site};
+use crate::{
+    NOTES, note,
+    rig::{Site, eventually},
+};
 
 #[test]
 fn a_migration_erases_nothing_in_circles_without_destroy() {
@@ -141,7 +144,12 @@ fn a_revocation_succeeds_and_says_which_circles_it_empties() {
     assert_eq!(cleo.change(&["circle", "leave", "left"]), "applied");
 
     // Ada has not heard that Cleo left, and learns the whole answer on syncing.
-    let queued = ada.ok(&["revoke", "--device", &ben.field(&["status"], "device")]);
+    let queued = ada.ok(&[
+        "revoke",
+        "--destroy",
+        "--device",
+        &ben.field(&["status"], "device"),
+    ]);
     assert_eq!(queued["empties"], json!([solo]));
     let mut emptied = [solo, left];
     emptied.sort();
@@ -151,4 +159,41 @@ fn a_revocation_succeeds_and_says_which_circles_it_empties() {
     // Ben has no device left, and keeps no circle alive.
     cleo.sync();
     assert_eq!(cleo.error(&["circle", "leave", "shared"]), "WouldDestroy");
+}
+
+#[test]
+fn a_suspended_follower_hides_its_rows_and_goes_on_by_itself_once_it_is_reinstated() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (ben, dan) = (
+        ada.invite("ben"),
+        ada.enrol(&["invite", "dan", "--admin"], "dan"),
+    );
+    ben.write(&note(&ben.circle("solo", &[]), "the only copy"));
+    ben.sync();
+    let _follower = ben.follow();
+    ada.ok(&["revoke", "ben", "--destroy"]);
+    let account = ada.sync();
+    assert_eq!(account["emptied"], json!([]));
+    assert_eq!(account["suspended"], json!([ben.status()["device"]]));
+    eventually("Ben is suspended", || ben.status()["suspended"] == true);
+    assert_eq!(ben.error(&["sql", "SELECT body FROM note"]), "Suspended");
+
+    relay.kill();
+    relay.start();
+    dan.sync();
+    assert_eq!(dan.error(&["reinstate", "1"]), "UnknownProposal");
+    let proposal = dan.ok(&["consent", "list"])["proposals"][0]["id"].to_string();
+    assert_eq!(dan.change(&["reinstate", &proposal]), "applied");
+    eventually("Ben is back", || ben.status()["suspended"] == false);
+    assert_eq!(ben.rows("SELECT id FROM note"), ["the only copy"]);
+
+    for admin in [&ada, &dan] {
+        admin.sync();
+        assert_eq!(admin.change(&["revoke", "ben"]), "applied");
+    }
+    eventually("Ben's rows are erased", || {
+        !ben.has_on_disk("the only copy")
+    });
 }

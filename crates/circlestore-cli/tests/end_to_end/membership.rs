@@ -39,7 +39,9 @@ fn a_code_works_once_expires_and_dies_with_its_maker() {
 
     let orphaned = ben.field(&["invite", "dan"], "code");
     ada.sync();
-    assert_eq!(ada.change(&["revoke", "ben"]), "applied");
+    assert_eq!(ada.change(&["revoke", "ben"]), "rejected NeedsConsent");
+    ben.ok(&["revoke", "ben"]);
+    ben.sync();
     assert_eq!(late.error(&["join", &orphaned]), "InviteEnded");
     late.ok(&["join", &ada.field(&["invite", "eve"], "code")]);
     assert_eq!(

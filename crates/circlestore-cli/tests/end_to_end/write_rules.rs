@@ -49,6 +49,7 @@ fn a_spanning_delete_loses_whole_if_it_reaches_the_log_after_its_author_is_stood
     let (ben, cleo) = (ada.invite("ben"), ada.invite("cleo"));
     let team = ada.circle("team", &["ben"]);
     ada.write("INSERT INTO patient (id) VALUES ('a'), ('b')");
+    ada.change(&["consent", "off"]);
     ada.change(&["admin", "add", "ben"]);
     ben.sync();
     let note = |id| format!("INSERT INTO note (circle, id) VALUES ('{team}', '{id}')");

@@ -134,7 +134,12 @@ impl Full {
             Change::Remove { circle, users } => self
                 .device
                 .remove_members(id(circle), &directory.user_ids(users)),
-            Change::Revoke { users } => self.device.revoke(&directory.user_ids(users), &[]),
+            Change::Revoke { users } => self.device.revoke_with(
+                &directory.user_ids(users),
+                &[],
+                &[],
+                circlestore::Allow::DESTROY,
+            ),
         };
         told.lock().made(sent, result.map(Some));
     }

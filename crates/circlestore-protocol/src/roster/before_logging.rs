@@ -4,12 +4,10 @@
 //! mistakes, races and a single user, and not against a dishonest relay. Since no reader's verdict depends on
 //! them, they can be tightened without a new format.
 
-use std::collections::BTreeSet;
-
-use super::{CircleRoster, PrincipalKind, Rosters, snapshot};
+use super::{PrincipalKind, Rosters, snapshot};
 use crate::{
-    Change, CircleChange, Denial, DeviceId, Invitee, Motion, Position, Rejection, Role,
-    RosterChange, StoreChange, UserId, denial::require,
+    Change, CircleChange, Denial, DeviceId, Invitee, Position, Rejection, RosterChange,
+    StoreChange, UserId, denial::require,
 };
 
 impl Rosters {
@@ -42,7 +40,7 @@ impl Rosters {
         if let Change::Store(StoreChange::Join { invite, .. }) = roster.change {
             require(!self.would_erase_by_use(invite), Rejection::WouldDestroy)?;
         }
-        if let Change::Store(StoreChange::Revoke { devices, .. }) = &roster.change {
+        if let Some((_, devices)) = roster.change.shuts_out() {
             let is_stale = self.store.has_new_guest(author, devices, roster.store_seen);
             require(!is_stale, Denial::Stale)?;
         }
@@ -121,47 +119,6 @@ impl Rosters {
         let author = self.store.acting_user(author, Self::NOW).ok()?;
         let is_exempt = roster.returned.is_some() || (*destroy && self.store.is_admin(author));
         (!is_exempt).then_some((author, users))
-    }
-
-    /// Where consent is required, an admin may remove anyone and revoke a few users on her own. This says
-    /// whether a change is the last step by which those rights would cost a circle its keys, or make her
-    /// the manager of one that she may only read.
-    fn takes_a_circle_alone(&self, author: DeviceId, roster: &RosterChange) -> bool {
-        let store = &self.store;
-        let is_bound = |it: &UserId| store.is_admin(*it) && store.binds_to_consent(*it);
-        let Some(admin) = store.acting_user(author, Self::NOW).ok().filter(is_bound) else {
-            return false;
-        };
-        if !store.rules().consent_covers_circles_and_keepers {
-            return false;
-        }
-        let is_taken = |circle: &CircleRoster, users: &[UserId], has_removed: bool| {
-            let gone = || [users, &Vec::from_iter(store.being_replaced())].concat();
-            let are_the_last = || match roster.returned {
-                None => circle.relies_on(store, users),
-                Some(_) => circle.relied_on_before_restore(store, users),
-            };
-            circle.role(store, admin, Self::NOW) != Some(Role::Manager)
-                && (has_removed && are_the_last()
-                    || circle.would_pass_to_reader(store, admin, &gone(), Self::NOW))
-        };
-        match &roster.change {
-            Change::Circle(CircleChange::Remove { users, .. }) if users[..] != [admin] => {
-                let circle = roster.audience.circle().and_then(|it| self.circle(it));
-                circle.is_some_and(|it| is_taken(it, users, true))
-            }
-            Change::Store(change) => {
-                let is_seconded = |it: Motion| store.consent.seconder(admin, &it).is_some();
-                let users = store.others_ended_by(admin, change);
-                let circles = users.iter().flat_map(|it| self.circles_of(*it, Self::NOW));
-                let mut circles = BTreeSet::from_iter(circles)
-                    .into_iter()
-                    .map(|it| &self.circles[&it]);
-                !Motion::of(change).is_some_and(is_seconded)
-                    && circles.any(|it| is_taken(it, &users, it.has_lost_a_member_to(store, admin)))
-            }
-            Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) | Change::Recovery(_) => false,
-        }
     }
 
     /// Whether a code was made not to erase a circle, and using it now would.

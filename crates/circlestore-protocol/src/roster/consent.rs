@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Period;
+use super::{Period, store::Suspensions};
 use crate::{DeviceId, Motion, Position, UserId};
 
 /// A change that one admin has asked another to consent to.
@@ -19,7 +19,7 @@ pub struct Proposal {
     pub position: Position,
     /// The admin who asked.
     pub user: UserId,
-    /// The device that she asked on. The proposal ends if that is revoked.
+    /// The device that she asked on. The proposal ends if that is revoked, unless it has suspended anyone.
     pub device: DeviceId,
     /// What she asked for.
     pub motion: Motion,
@@ -28,6 +28,7 @@ pub struct Proposal {
 /// The setting. The first two variants are encoded as an `Option` is, which format 5 has here.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Requirement {
+    /// Nobody has chosen, or it was turned off under the rules of format 5.
     #[default]
     Off,
     Above(u32),
@@ -44,9 +45,28 @@ pub struct Consent {
     /// Whether the change in hand has altered any of this. It is false between changes.
     #[serde(skip)]
     is_touched: bool,
+    /// It is encoded apart, so that a roster of an earlier format keeps its bytes.
+    #[serde(skip)]
+    pub(super) suspensions: Suspensions,
 }
 
 impl Consent {
+    /// The [threshold](Self::threshold) of a store that requires consent by default. No admin can reach it.
+    pub const NO_NUMBER: u32 = u32::MAX;
+
+    /// Whether the store goes by the default, and has had no two admins under it yet.
+    pub(super) fn is_undecided(&self) -> bool {
+        self.requirement == Requirement::Off
+    }
+
+    /// Records that the admins want none, so that a second admin does not turn it on.
+    pub(super) fn decline(&mut self) {
+        if self.is_undecided() {
+            self.requirement = Requirement::WithHistory(None, Vec::new());
+            self.is_touched = true;
+        }
+    }
+
     /// How many users an admin may revoke between consents, if the store requires consent at all.
     pub fn threshold(&self) -> Option<u32> {
         match self.requirement {
@@ -92,7 +112,7 @@ impl Consent {
         // Changing only the number keeps the counts, since one admin may lower it by herself.
         if threshold.is_none() {
             self.revoked_alone.clear();
-            self.proposals.clear();
+            self.end_proposals(|_| true);
         }
         if let Requirement::WithHistory(setting, periods) = &mut self.requirement {
             *setting = threshold;
@@ -123,9 +143,36 @@ impl Consent {
         self.is_touched = true;
     }
 
+    pub(super) fn suspend(&mut self, device: DeviceId, proposal: Position) {
+        self.suspensions.begin(device, proposal);
+        self.is_touched = true;
+    }
+
+    /// Ends a proposal, with its suspensions.
+    pub(super) fn retract(&mut self, proposal: Position, position: Position) {
+        for device in Vec::from_iter(self.suspensions.held_by(proposal)) {
+            self.suspensions.end(device, |it| it == proposal, position);
+        }
+        self.end_proposals(|it| it.position == proposal);
+    }
+
+    /// Ends the proposals of a device that has been revoked, and those that had only it left to suspend.
+    pub(super) fn follow_revocation(&mut self, device: DeviceId, position: Position) {
+        let against_it = self.suspensions.end(device, |_| true, position);
+        self.is_touched |= !against_it.is_empty();
+        self.end_proposals(|it| it.device == device || against_it.contains(&it.position));
+    }
+
+    /// Goes with a snapshot that forgets a device.
+    pub(super) fn forget(&mut self, device: DeviceId) {
+        self.is_touched |= self.suspensions.forget(device);
+    }
+
+    /// It spares those that keep anyone suspended. A stolen phone must not come back because its proposer has gone.
     pub(super) fn end_proposals(&mut self, has_ended: impl Fn(&Proposal) -> bool) {
         let before = self.proposals.len();
-        self.proposals.retain(|proposal| !has_ended(proposal));
+        let suspends = |it: &Proposal| self.suspensions.held_by(it.position).next().is_some();
+        self.proposals.retain(|it| !has_ended(it) || suspends(it));
         self.is_touched |= self.proposals.len() < before;
     }
 

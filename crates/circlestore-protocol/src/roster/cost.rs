@@ -66,7 +66,7 @@ impl Rosters {
                 StoreChange::Keeper { trusted: false, .. }
                 | StoreChange::Grant { granted: false, .. },
             ) => Necessity::Essential,
-            // It stands in for a revocation. An admin has room for only a few, and pays to retract one.
+            // It stands in for a revocation. An admin has room for only a few that suspend nobody new, and pays to retract one.
             Change::Store(StoreChange::Propose(_)) => Necessity::Essential,
             // Names of non-members are kept too, so one true removal must not carry any number of
             // them.

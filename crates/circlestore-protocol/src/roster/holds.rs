@@ -86,12 +86,16 @@ impl StoreRoster {
         hold.confirmed.filter(|_| hold.span.had_ended_by(position))
     }
 
-    /// How many wraps opening the store's next epoch takes: one for each device and unused code that is not on hold.
+    /// How many wraps opening the store's next epoch takes: one for each device and unused code that is neither on hold
+    /// nor suspended.
     pub fn opening_size(&self) -> usize {
         let users = self.record.holds.0.keys();
         let held = users.filter(|it| self.is_on_hold(**it, Rosters::NOW));
-        let left_out = held.map(|it| self.live_principals(*it)).sum();
-        self.live.saturating_sub(left_out)
+        let left_out: usize = held.map(|it| self.live_principals(*it)).sum();
+        let suspended = self
+            .suspended()
+            .filter(|it| it.is_for_another() || !self.is_on_hold(it.user, Rosters::NOW));
+        self.live.saturating_sub(left_out + suspended.count())
     }
 
     /// The [first ids](Self::first_id) of a user's live devices. A device and its copies are confirmed together.
@@ -101,9 +105,13 @@ impl StoreRoster {
         devices.map(|it| self.first_id(*it)).collect()
     }
 
-    /// Whether another user is an admin who is not on hold, and so could confirm this one.
+    /// Whether another user is an admin who is neither on hold nor suspended, and so could confirm this one.
     pub(super) fn has_confirmed_admin_beside(&self, user: UserId) -> bool {
-        (self.current_admins()).any(|it| it != user && !self.is_on_hold(it, Rosters::NOW))
+        (self.current_admins()).any(|it| {
+            it != user
+                && !self.is_on_hold(it, Rosters::NOW)
+                && self.keeps_a_way_in(it, &BTreeSet::new())
+        })
     }
 
     /// Puts on hold those whom `author`'s revocation of these devices and codes has left with only paper keys.

@@ -67,17 +67,10 @@ impl CircleRoster {
     }
 
     /// Whether these users are the last members who have all the circle's keys and can be expected to keep
-    /// them. Someone for whom a replacement code is out has probably lost her devices, so she counts only
-    /// where all do.
+    /// them. Someone who is suspended, or for whom a replacement code is out, has probably lost her devices.
+    /// So she counts only where all do.
     pub fn relies_on(&self, store: &StoreRoster, users: &[UserId]) -> bool {
         are_all_among(store, self.key_holders(store, Rosters::NOW), users)
-    }
-
-    /// As [`Self::relies_on`], for a change that is given back. The adds before it first came with the keys.
-    pub(super) fn relied_on_before_restore(&self, store: &StoreRoster, users: &[UserId]) -> bool {
-        let members = self.members(store, Rosters::NOW);
-        let holders = members.filter(|it| !self.is_known_to_lack_keys(store, *it));
-        are_all_among(store, holders.collect(), users)
     }
 
     /// Where consent is required, refuses to let an admin empty a circle that she does not manage.
@@ -146,7 +139,7 @@ impl CircleRoster {
 
 /// Whether there are holders of keys, and all that count are among `users`.
 fn are_all_among(store: &StoreRoster, mut holders: Vec<UserId>, users: &[UserId]) -> bool {
-    let replaced = store.being_replaced();
+    let replaced = &store.being_replaced() | &store.suspended_users();
     if holders.iter().any(|it| !replaced.contains(it)) {
         holders.retain(|it| !replaced.contains(it));
     }

@@ -25,6 +25,7 @@ mod rows;
 mod snapshot;
 mod sorted;
 mod store;
+mod taking_circles;
 mod user;
 mod visibility;
 mod vouching;
@@ -712,6 +713,7 @@ impl Rosters {
                 if snapshot::covers_migrations(roster) {
                     self.store.consent.cover_migrations(position);
                 }
+                self.store.require_consent_if_due(position);
                 &mut self.store.record
             }
             Audience::Circle(id) => {

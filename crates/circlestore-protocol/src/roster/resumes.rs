@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Rosters;
 use crate::{
-    Audience, Change, CircleChange, CodeKind, Denial, DeviceId, Entry, Hash, Position,
+    Audience, Change, CircleChange, CodeKind, Denial, DeviceId, Entry, Hash, Motion, Position,
     RecoveryChange, Rejection, Resume, Role, Setting, StoreChange, WriteKind, denial::require,
 };
 
@@ -73,6 +73,8 @@ impl Change {
                 StoreChange::Revoke { .. } | StoreChange::Join { .. } => true,
                 // What it revokes is on hold without it.
                 StoreChange::Confirm(_) => false,
+                // It may have suspended devices.
+                StoreChange::Propose(Motion::Revoke { .. }) => true,
                 StoreChange::Keeper { trusted, .. } => !trusted,
                 StoreChange::Grant { granted, .. } => !granted,
                 StoreChange::Found { .. }

@@ -59,6 +59,7 @@ enum Key {
     OwedChanges(CircleId),
     Migrations,
     Holds(Audience),
+    Suspensions,
 }
 
 impl Key {
@@ -106,6 +107,9 @@ impl Rosters {
             Key::Keeper(user) => store.keepers.contains(&user).then(Vec::new),
             Key::Admin(user) => store.admins.contains(&user).then(Vec::new),
             Key::Consent => (store.consent != Consent::default()).then(|| encode(&store.consent)),
+            Key::Suspensions => Some(&store.consent.suspensions)
+                .filter(|it| !it.is_empty())
+                .map(encode),
             Key::Member(circle, user) => self.circle(circle)?.members.get(&user).map(encode),
             Key::Epoch(audience, epoch) => self
                 .epochs(audience)?
@@ -145,6 +149,7 @@ impl Rosters {
         keys.extend(store.keepers.iter().copied().map(Key::Keeper));
         keys.extend(store.admins.iter().copied().map(Key::Admin));
         keys.extend((store.consent != Consent::default()).then_some(Key::Consent));
+        keys.extend((!store.consent.suspensions.is_empty()).then_some(Key::Suspensions));
         keys.into_iter().map(RowKey).collect()
     }
 
@@ -276,7 +281,10 @@ impl Rosters {
 
     /// The rows of the users, devices and members that the change just made has altered.
     pub(super) fn take_touched_rows(&mut self, audience: Audience) -> Vec<RowKey> {
-        let mut keys = Vec::from_iter(self.store.consent.take_touched().then_some(Key::Consent));
+        let mut keys = Vec::new();
+        if self.store.consent.take_touched() {
+            keys.extend([Key::Consent, Key::Suspensions]);
+        }
         for user in self.store.users.take_touched() {
             keys.push(Key::User(user));
             keys.extend(self.store.was_ever_admin(user).then_some(Key::Admin(user)));
@@ -362,6 +370,7 @@ impl RosterLoader {
             Key::Consent => store.consent = decode(value)?,
             Key::Migrations => store.migrations = decode(value)?,
             Key::Holds(audience) => self.record(audience)?.holds = decode(value)?,
+            Key::Suspensions => store.consent.suspensions = decode(value)?,
             Key::Member(id, user) => {
                 let circle = Arc::make_mut(circles.get_mut(&id).ok_or(Undecodable::Misplaced)?);
                 *circle.members.get_or_default(user) = decode(value)?;

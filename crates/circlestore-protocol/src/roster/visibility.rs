@@ -42,6 +42,12 @@ impl Rosters {
         }
     }
 
+    /// Whether a relay serves an audience's data to a device. One that is suspended still belongs to it.
+    pub fn may_fetch(&self, device: DeviceId, audience: Audience) -> bool {
+        self.access(device, audience, Self::NOW).is_some()
+            && !self.store.is_suspended(device, Self::NOW)
+    }
+
     /// The circles that a user is in at a position.
     pub fn circles_of(&self, user: UserId, position: Position) -> impl Iterator<Item = CircleId> {
         self.ever_in(user)

@@ -29,6 +29,7 @@ impl Rosters {
                 .principals()
                 .filter(|(_, principal)| principal.span.holds(position))
                 .filter(|(_, it)| it.is_for_another() || !self.store.is_on_hold(it.user, position))
+                .filter(|(id, _)| !self.store.is_suspended(*id, position))
                 .map(|(id, _)| id)
                 .collect(),
             Audience::Circle(circle) => {
@@ -171,8 +172,7 @@ impl Rosters {
             Change::Store(StoreChange::Confirm(device)) => {
                 let mut ids = self.store.siblings(*device);
                 ids.retain(|it| {
-                    self.store.first_id(*it) == *device
-                        && self.access(*it, audience, Self::NOW).is_some()
+                    self.store.first_id(*it) == *device && self.may_fetch(*it, audience)
                 });
                 ids.sort_unstable();
                 one_key(self.newest(audience), &ids)
@@ -397,6 +397,7 @@ impl Rosters {
                 live.push(DeviceId(user.0));
             }
         }
+        live.retain(|id| !self.store.is_suspended(*id, position));
         live.sort_unstable();
         live.dedup();
         live

@@ -179,3 +179,37 @@ fn consent_that_dates_from_format_5_covers_migrations_once_it_is_set_again() {
         log.rosters.store().consent()
     );
 }
+
+#[test]
+fn raising_a_store_that_has_two_admins_requires_consent_and_keeps_a_number_that_was_set() {
+    for number in [None, Some(2)] {
+        let mut log = Log::new();
+        let (eve, member) = (log.enrol(true), log.enrol(false));
+        if number.is_some() {
+            log.change(ADA, require(number)).unwrap();
+        }
+        assert_eq!(log.rosters.store().consent().threshold(), number);
+        log.change(member, Intent::Set(Setting::Format(StoreFormat::SEVEN)))
+            .unwrap();
+        assert_eq!(
+            log.rosters.store().consent().threshold(),
+            number.or(Some(Consent::NO_NUMBER))
+        );
+        assert_eq!(log.change(ADA, log.revoke(eve)), Err(NeedsConsent.into()));
+    }
+}
+
+#[test]
+fn a_snapshot_keeps_a_suspension_and_readers_refuse_the_suspended_device() {
+    let mut log = Log::new();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::SEVEN)))
+        .unwrap();
+    let ben = log.enrol(false);
+    log.change(ADA, Intent::Propose(revocation(&log, ben)))
+        .unwrap();
+    assert_eq!(log.change(ben, log.revoke(ben)), Err(AccessLost.into()));
+    log.snapshot(ADA, STORE).unwrap();
+    let newcomer = log.newcomer(ADA).unwrap();
+    assert!(newcomer.store().is_suspended(log.id(ben), Rosters::NOW));
+    assert_eq!(newcomer.recipients(STORE, Rosters::NOW), [log.id(ADA)]);
+}

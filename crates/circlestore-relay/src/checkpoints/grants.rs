@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, ChunkGrant, ChunkPath, DeviceId, Hash, Rosters, codec::decode, message::ToDevice,
+    Audience, ChunkGrant, ChunkPath, DeviceId, Hash, codec::decode, message::ToDevice,
 };
 
 use super::chunk_message;
@@ -29,9 +29,9 @@ pub(crate) fn chunk_publisher(
     hash: Hash,
 ) -> Option<DeviceId> {
     let view = log.view();
-    view.state
-        .rosters()
-        .access(device, audience, Rosters::NOW)?;
+    if !view.state.rosters().may_fetch(device, audience) {
+        return None;
+    }
     let listings = &view
         .state
         .catalogue()

@@ -290,7 +290,8 @@ pub(super) fn may_have_rosters(view: &LogView, reader: Reader, after: Position) 
         || circles.may_have_rosters_for(reader.user, view.state.rosters(), after)
 }
 
-/// Where a reader's log ends, if it has been revoked.
+/// Where a reader's log ends, if it has been revoked or is suspended.
 pub(crate) fn revocation(rosters: &Rosters, reader: Reader) -> Option<Position> {
-    rosters.store().principal(reader.id)?.span.until
+    let store = rosters.store();
+    (store.principal(reader.id)?.span.until).or(store.suspended_at(reader.id))
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Change, CircleChange, Entry, Rosters, StoreChange, UserId};
+use circlestore_protocol::{Change, CircleChange, Entry, Motion, Rosters, StoreChange, UserId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -32,7 +32,10 @@ impl Removals {
             // A join with a replacement code revokes the user's other devices.
             Change::Store(StoreChange::Join { .. }) if is_replacement() => (&[][..], &own[..]),
             Change::Circle(CircleChange::Remove { users, .. }) => (&users[..], &[][..]),
-            Change::Store(StoreChange::Revoke { users, devices }) => (&users[..], &devices[..]),
+            Change::Store(
+                StoreChange::Revoke { users, devices }
+                | StoreChange::Propose(Motion::Revoke { users, devices }),
+            ) => (&users[..], &devices[..]),
             Change::Store(
                 StoreChange::Found { .. }
                 | StoreChange::Invite { .. }

@@ -67,6 +67,6 @@ fn may_read(log: &StoreLog, reader: Reader, trail: Trail) -> bool {
             .store()
             .acting_user(reader.id, now)
             .is_ok_and(|user| rosters.sees_roster(user, circle, now)),
-        _ => rosters.access(reader.id, trail.audience(), now).is_some(),
+        _ => rosters.may_fetch(reader.id, trail.audience()),
     }
 }

@@ -214,6 +214,7 @@ fn may_keep(log: &StoreLog, reader: Reader) -> bool {
 struct Identified {
     reader: Reader,
     is_device: bool,
+    /// Or suspended.
     is_revoked: bool,
     /// As far as it may read.
     head: Position,
@@ -239,8 +240,9 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
         .principal(id)
         .filter(|principal| principal.keys == hello.keys)
         .ok_or(CloseReason::UnknownDevice)?;
+    let end = principal.span.until.or(roster.suspended_at(id));
     if !principal.is_device()
-        && (principal.span.until.is_some() || principal.has_expired(log.context().host().unix_ms()))
+        && (end.is_some() || principal.has_expired(log.context().host().unix_ms()))
     {
         return Err(CloseReason::InviteEnded);
     }
@@ -249,11 +251,11 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
         user: principal.user,
         format: hello.versions.store,
     };
-    let head = principal.span.until.unwrap_or(view.state.tip().position);
+    let head = end.unwrap_or(view.state.tip().position);
     Ok(Identified {
         reader,
         is_device: principal.is_device(),
-        is_revoked: principal.span.until.is_some(),
+        is_revoked: end.is_some(),
         head,
     })
 }

@@ -23,6 +23,7 @@ pub(super) async fn history(
         let rosters = view.state.rosters();
         let access = rosters
             .access(reader.id, audience, cursor)
+            .filter(|_| (rosters.store().suspended_at(reader.id)).is_none_or(|at| cursor < at))
             .filter(|_| cursor <= view.state.tip().position);
         // The tail may still hold writes that the circle's roster can no longer check.
         let horizon = rosters.horizon(audience);

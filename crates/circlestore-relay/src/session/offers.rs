@@ -1,7 +1,7 @@
 //! When a device is offered checkpoints.
 
 use circlestore_protocol::{
-    Audience, DeviceId, Offer, OfferTerms, Position, Rosters, UserId, message::Hello,
+    Audience, DeviceId, Offer, OfferTerms, Position, UserId, message::Hello,
 };
 
 use crate::{
@@ -18,12 +18,9 @@ use crate::{
 /// the link's time.
 const PIECES_WORTH_A_LOAD: u64 = 32;
 
-/// Whether a device is now in an audience. A revoked one is in none.
+/// Whether a device is now in an audience. A revoked or suspended one is in none.
 pub(super) fn reads(view: &LogView, device: DeviceId, audience: Audience) -> bool {
-    view.state
-        .rosters()
-        .access(device, audience, Rosters::NOW)
-        .is_some()
+    view.state.rosters().may_fetch(device, audience)
 }
 
 /// Whether the store's writes after this position are all still in the log.

@@ -3,11 +3,13 @@
 //! Whoever has its seed may be a thief, so it gets only what an honest device needs in order to
 //! stop: the proof of its revocation, its receipts, and the writes that decide its own. It gets no
 //! wrap, and none of its requests is read.
+//!
+//! One that is suspended may come back for the rest, so it gets only the proof.
 
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, Position,
+    Audience, Position, Rosters,
     codec::encode,
     message::{Block, Hello, Mark, ToDevice},
 };
@@ -39,6 +41,12 @@ pub(super) async fn serve(
     revocation: Mark,
     outlet: &mut Outlet<'_>,
 ) -> Result<(), End> {
+    // It may even have been reinstated since the greeting began.
+    let access = (log.view().state.rosters()).access(reader.id, Audience::Store, Rosters::NOW);
+    if access.is_some() {
+        let (cursor, head) = (hello.roster.position, revocation.position);
+        return send_changes_alone(log, reader, cursor, head, Position::START, outlet).await;
+    }
     let mut cursor = hello.data.position;
     let last_entry = log.view().state.end_of(RecordStream::Author(reader.id));
     // History is earned by a mark that only someone who has read that far knows, and the greeting

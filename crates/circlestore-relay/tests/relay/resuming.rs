@@ -151,6 +151,10 @@ fn lost_roster_changes_come_back_at_their_first_positions() {
 fn an_admin_who_was_revoked_in_the_lost_part_cannot_resume_the_store() {
     let mut world = World::new();
     let bob = world.user();
+    world.change(
+        ADA,
+        Intent::Set(circlestore_protocol::Setting::Consent(None)),
+    );
     let (user, right) = (world[bob].user(), Right::Admin);
     world.change(
         ADA,

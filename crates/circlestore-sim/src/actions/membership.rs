@@ -443,7 +443,7 @@ pub fn revoke_user(world: &mut World) -> Checked {
         phone,
         &format!("revoke {users:?}"),
         may && spares_admins,
-        |device| device.revoke(&users, &[]),
+        |device| device.revoke_with(&users, &[], &[], Allow::DESTROY),
     )
 }
 
@@ -479,8 +479,9 @@ pub fn revoke_keeping_last_readers(
     device: &Device,
     lost: DeviceId,
 ) -> circlestore::Result<WriteId> {
-    match device.revoke(&[], &[lost]) {
-        Err(Error::DescendantsWouldDestroy(keep)) => device.revoke_keeping(&[], &[lost], &keep),
+    let revoke = |keep: &[DeviceId]| device.revoke_with(&[], &[lost], keep, Allow::DESTROY);
+    match revoke(&[]) {
+        Err(Error::DescendantsWouldDestroy(keep)) => revoke(&keep),
         queued => queued,
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     catalog::select,
     check::{Made, members::Members},
     mix::pick,
-    violation::Checked,
+    violation::{Checked, ensure, violation},
     world::World,
 };
 
@@ -362,6 +362,35 @@ pub fn answer_proposal(world: &mut World) -> Checked {
             }
         },
     )
+}
+
+/// An admin ends every suspension, and those devices must then be as whole as any other.
+pub fn reinstate_everyone(world: &mut World) -> Checked {
+    let suspension = |world: &World| {
+        let mut proposals = world.checker.members.consent.proposals.iter();
+        proposals
+            .find(|it| !it.suspended.is_empty())
+            .map(|it| Position(it.position))
+    };
+    let may = |world: &World, phone: usize| {
+        let (members, id) = (&world.checker.members, world.phones[phone].device().id());
+        world.phones[phone].is_usable() && members.is_admin(id) && !members.consent.is_suspended(id)
+    };
+    while let Some(proposal) = suspension(world) {
+        let admin = (world.any_phone(may))
+            .ok_or_else(|| violation!(Liveness, "no admin is left to reinstate"))?;
+        queue(world, admin, "reinstate", false, |it| {
+            it.retract_proposal(proposal)
+        })?;
+        world.settle()?;
+        use_paper_keys(world)?;
+        ensure!(
+            suspension(world) != Some(proposal),
+            Liveness,
+            "the suspension at {proposal} does not end"
+        );
+    }
+    Ok(())
 }
 
 /// An admin removes all but the custodian from a circle, or the custodian refills one.

@@ -1,6 +1,6 @@
 //! What one admin may not do alone, worked out from the log. It never asks the real rosters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{DeviceId, Invitee, Motion, Right, Setting, StoreChange, UserId};
 
@@ -12,6 +12,8 @@ pub struct ModelProposal {
     pub device: DeviceId,
     pub user: UserId,
     pub motion: Motion,
+    /// The devices and codes that it keeps suspended. While there are any, only a retraction ends it.
+    pub suspended: BTreeSet<DeviceId>,
 }
 
 #[derive(Clone, Default)]
@@ -29,12 +31,16 @@ pub struct ModelConsent {
 impl ModelConsent {
     /// Whether a change needs no consent, or has it.
     pub fn allows(&self, members: &Members, author: UserId, change: &StoreChange) -> bool {
+        !self.is_needed(members, author, change) || self.proposer(author, change).is_some()
+    }
+
+    fn is_needed(&self, members: &Members, author: UserId, change: &StoreChange) -> bool {
         let Some(above) = self.above.filter(|_| members.admins.len() > 1) else {
-            return true;
+            return false;
         };
         let losers = members.others_losing_devices(author, change);
         let spent = self.spent.get(&author).unwrap_or(&0);
-        let is_drastic = losers
+        losers
             .iter()
             .any(|user| members.admins.contains(user) || members.custodian == Some(*user))
             || !losers.is_empty() && spent + losers.len() > above as usize
@@ -47,8 +53,7 @@ impl ModelConsent {
                 }
             )
             || matches!(change, StoreChange::Keeper { trusted: true, .. } if !members.is_format_five)
-            || matches!(change, StoreChange::Set(Setting::Consent(new)) if new.is_none_or(|new| new > above));
-        !is_drastic || self.proposer(author, change).is_some()
+            || matches!(change, StoreChange::Set(Setting::Consent(new)) if new.is_none_or(|new| new > above))
     }
 
     /// Whether consent is required, or has been since a position.
@@ -72,23 +77,44 @@ impl ModelConsent {
                 None => *self.spent.entry(author).or_default() += losers,
             }
         }
-        self.proposals.retain(|it| !is_same(&it.motion, change));
+        self.proposals
+            .retain(|it| !is_same(&it.motion, change) || !it.suspended.is_empty());
     }
 
     pub fn require(&mut self, above: Option<u32>, position: u64) {
         if above.is_none() {
-            *self = Self::default();
+            self.proposals.retain(|it| !it.suspended.is_empty());
+            self.spent.clear();
+            self.covers_migrations = false;
         }
         self.above = above;
         self.changed_at = position;
     }
 
-    pub fn propose(&mut self, position: u64, device: DeviceId, user: UserId, motion: &Motion) {
+    pub fn is_suspended(&self, device: DeviceId) -> bool {
+        self.proposals
+            .iter()
+            .any(|it| it.suspended.contains(&device))
+    }
+
+    /// An admin suspends whom she proposes to revoke within her number.
+    pub fn propose(&mut self, members: &Members, position: u64, device: DeviceId, motion: &Motion) {
+        let (user, mut suspended) = (members.devices[&device], BTreeSet::new());
+        if let Motion::Revoke { users, devices } = motion
+            && !self.is_needed(members, user, &motion.change())
+        {
+            suspended = members.ended_by(users, devices);
+            if self.above.is_some() {
+                *self.spent.entry(user).or_default() +=
+                    members.others_losing_devices(user, &motion.change()).len();
+            }
+        }
         self.proposals.push(ModelProposal {
             position,
             device,
             user,
             motion: motion.clone(),
+            suspended,
         });
     }
 }

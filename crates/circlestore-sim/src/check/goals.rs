@@ -103,14 +103,19 @@ impl Goal {
     pub fn is_met(&self, members: &Members) -> bool {
         match self {
             Self::Revoked { users, devices } => {
-                members
-                    .devices
-                    .iter()
+                // The story's revocations may destroy, so they stop at suspending only for want of consent.
+                let acts = |id: DeviceId| {
+                    !(members.consent.required_since(0) && members.consent.is_suspended(id))
+                };
+                (members.devices.iter().filter(|(device, _)| acts(**device)))
                     .all(|(device, user)| !devices.contains(device) && !users.contains(user))
-                    && !devices.iter().any(|code| members.is_live_code(*code))
-                    && !users
+                    && !devices
                         .iter()
-                        .any(|user| members.has_user(*user) || members.is_invited(*user))
+                        .any(|code| members.is_live_code(*code) && acts(*code))
+                    && !users.iter().any(|user| {
+                        !members.is_suspended(*user)
+                            || members.is_invited(*user) && acts(DeviceId(user.0))
+                    })
             }
             Self::Added {
                 circle,

@@ -1,5 +1,5 @@
 //! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key, or
-//! have a replacement code out while someone who would go has none.
+//! are suspended or have a replacement code out while someone who would go is neither.
 //!
 //! A device judges by its rosters, which may be anywhere from where it made the removal to the head
 //! of the log. So each state of a circle is kept with the position at which it ended.
@@ -113,7 +113,9 @@ impl CircleKeys {
         };
         let (mut waiting, mut holders): (BTreeSet<_>, BTreeSet<_>) =
             listed.into_iter().partition(is_waiting);
-        let replaced = BTreeSet::from_iter(members.unused(CodeKind::Replacement).map(|it| it.2));
+        let mut replaced =
+            BTreeSet::from_iter(members.unused(CodeKind::Replacement).map(|it| it.2));
+        replaced.extend(holders.iter().filter(|it| members.is_suspended(**it)));
         if !holders.is_subset(&replaced) {
             waiting.extend(holders.extract_if(.., |it| replaced.contains(it)));
         }

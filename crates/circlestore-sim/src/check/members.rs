@@ -168,9 +168,13 @@ impl Members {
         self.holds = holds;
         self.update_admin_periods(position);
         let (devices, admins) = (&self.devices, &self.admins);
-        self.consent
-            .proposals
-            .retain(|it| devices.contains_key(&it.device) && admins.contains(&it.user));
+        self.consent.proposals.retain_mut(|it| {
+            if it.suspended.is_empty() {
+                return devices.contains_key(&it.device) && admins.contains(&it.user);
+            }
+            (it.suspended).retain(|id| devices.contains_key(id) || self.codes.contains_key(id));
+            !it.suspended.is_empty()
+        });
         Ok(self.update_periods(position))
     }
 
@@ -314,11 +318,13 @@ impl Members {
             }),
             // What it says is checked against the oracle's schema.
             StoreChange::Anchor(_) => true,
-            StoreChange::Retract(position) => self
-                .consent
-                .proposals
-                .iter()
-                .any(|it| it.position == position.0 && it.user == author),
+            StoreChange::Retract(position) => self.consent.proposals.iter().any(|it| {
+                it.position == position.0
+                    && match it.suspended.is_empty() {
+                        true => it.user == author,
+                        false => is_admin,
+                    }
+            }),
         }
     }
 
@@ -452,8 +458,8 @@ impl Members {
                 self.consent.covers_migrations = above.is_some() && !self.is_format_five;
             }
             StoreChange::Propose(motion) => {
-                self.consent
-                    .propose(position, author, self.devices[&author], motion)
+                let before = self.clone();
+                self.consent.propose(&before, position, author, motion)
             }
             StoreChange::Confirm(device) => {
                 let kept = Vec::from_iter(self.with_first_id(*device));
@@ -486,6 +492,19 @@ impl Members {
             stays(id, &code.user)
                 && (code.kind == CodeKind::PaperKey || self.devices.contains_key(&code.maker))
         });
+    }
+
+    /// The devices and codes that a revocation would end.
+    pub fn ended_by(&self, users: &[UserId], devices: &[DeviceId]) -> BTreeSet<DeviceId> {
+        let mut after = self.clone();
+        after.revoke(users, devices);
+        let all = self.devices.keys().chain(self.codes.keys()).copied();
+        all.filter(|it| after.owner(*it).is_none()).collect()
+    }
+
+    /// Whether a user has nothing left that is not suspended.
+    pub fn is_suspended(&self, user: UserId) -> bool {
+        (self.lasting()).all(|(id, owner)| owner != user || self.consent.is_suspended(id))
     }
 
     /// She keeps her rights in the store, and none of her devices, codes or circles.

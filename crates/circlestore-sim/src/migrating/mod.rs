@@ -73,6 +73,7 @@ impl Story {
         };
         stage.add(|storage, entropy| Device::create_in(storage, entropy, &store))?;
         stage.device(ADMINS[0]).limit_circle_creators(false)?;
+        stage.device(ADMINS[0]).found_without_consent()?;
         stage.settle()?;
         let (circles, items, changes) = Default::default();
         let mut story = Self {

@@ -312,6 +312,15 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "confirming-reopens-the-old-epoch", breaks: Secrecy, edits: &[
         edit(CIRCLE, "if opened.is_some_and(", "if false && opened.is_some_and("),
     ]},
+    Mutant { name: "a-second-admin-leaves-consent-off", breaks: Saved, edits: &[
+        edit("circlestore-protocol/src/roster/store/enact.rs", "self.current_admins().nth(1)", "self.current_admins().nth(2)"),
+    ]},
+    Mutant { name: "a-suspended-device-gets-new-keys", breaks: Secrecy, edits: &[
+        edit("circlestore-protocol/src/roster/wraps.rs", ".filter(|(id, _)| !self.store.is_suspended(*id, position))", ""),
+    ]},
+    Mutant { name: "a-read-only-admin-inherits-by-revoking", breaks: Outcome, edits: &[
+        edit("circlestore-protocol/src/roster/taking_circles.rs", "|| circle.is_read_only(", "|| false && circle.is_read_only("),
+    ]},
     Mutant { name: "an-admin-consents-to-herself", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/consent.rs", "same.find(|it| it.user != admin)", "same.next()"),
     ]},

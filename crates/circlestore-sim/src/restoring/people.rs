@@ -61,6 +61,7 @@ impl Story {
         stage.keep_appended();
         stage.add(|storage, entropy| Device::create_in(storage, entropy, &store))?;
         stage.device(ADMIN).limit_circle_creators(false)?;
+        stage.device(ADMIN).found_without_consent()?;
         stage.settle()?;
         Ok(Self {
             chronicle: Chronicle::new(stage.store(), stage.diary.clone()),
@@ -168,7 +169,7 @@ impl Story {
             by,
             format!("put {user} out of {audience}"),
             |it| match audience {
-                Audience::Store => it.revoke(&[user], &[]),
+                Audience::Store => it.revoke_with(&[user], &[], &[], circlestore::Allow::DESTROY),
                 Audience::Circle(circle) if it.user()? == user => it.leave_circle(circle),
                 Audience::Circle(circle) => it.remove_members(circle, &[user]),
             },

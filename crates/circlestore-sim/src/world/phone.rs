@@ -79,7 +79,7 @@ impl Phone {
             && self
                 .device()
                 .status()
-                .is_ok_and(|status| status.position.0 > 0 && !status.revoked)
+                .is_ok_and(|status| status.position.0 > 0 && !status.revoked && !status.suspended)
     }
 
     /// Starts the app again on a disk with these files.

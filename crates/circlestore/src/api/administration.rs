@@ -4,7 +4,10 @@
 use circlestore_protocol::{Intent, Position, Right, Setting, StoreFormat, UserId, WriteId};
 
 use super::membership;
-use crate::{Device, Error, Result};
+use crate::{
+    Device, Error, Result,
+    storage::{Sql, WITHOUT_CONSENT},
+};
 
 impl Device {
     /// Appoints a user as an admin, or stands her down. Only an admin may, and the store keeps at
@@ -34,7 +37,8 @@ impl Device {
         })
     }
 
-    /// Requires a second admin's consent, or with `None` stops requiring it.
+    /// Requires a second admin's consent, or with `None` stops requiring it. A store that has chosen neither
+    /// requires it once it has two admins, with no number.
     ///
     /// An admin then needs it to appoint or stand down another, to revoke any device of another
     /// admin or of the custodian, to loosen this setting, and to take devices from more than
@@ -42,6 +46,13 @@ impl Device {
     /// as `NeedsConsent`, and is listed in `circlestore_proposals`. A store's only admin needs none.
     pub fn require_consent(&self, above: Option<u32>) -> Result<WriteId> {
         self.queue_change(Intent::Set(Setting::Consent(above)))
+    }
+
+    /// Turns consent off in the store's first entry, so that its log has no time with the default. It has an effect
+    /// only on a founder that has yet to sync. Afterwards use [`Self::require_consent`].
+    #[doc(hidden)]
+    pub fn found_without_consent(&self) -> Result<()> {
+        self.write(|database| database.put(WITHOUT_CONSENT, &true))
     }
 
     /// Makes the change that another admin has proposed. `proposal` is its id in
@@ -59,6 +70,8 @@ impl Device {
     }
 
     /// Takes back one of this user's proposals. It is rejected as `Superseded` if that has ended.
+    ///
+    /// Any admin may retract a proposal that has [suspended](Self::revoke) devices, which reinstates them.
     pub fn retract_proposal(&self, proposal: Position) -> Result<WriteId> {
         self.queue_change(Intent::Retract(proposal))
     }

@@ -31,7 +31,8 @@ impl Allow {
 
 impl Device {
     /// The circles that a revocation leaves with no member: `empties` in its outbox item's content.
-    /// Until the revocation has applied, that is what this device expected when it was made.
+    /// Until the revocation has applied, that is what this device expected when it was made. One that has only
+    /// suspended empties none.
     pub fn circles_emptied_by(&self, revocation: WriteId) -> Result<Vec<CircleId>> {
         self.listed_in(revocation, "empties")
     }
@@ -40,6 +41,11 @@ impl Device {
     /// `descendants` in its outbox item's content. Until it has applied, that too is what this device expected.
     pub fn descendants_revoked_by(&self, revocation: WriteId) -> Result<Vec<DeviceId>> {
         self.listed_in(revocation, "descendants")
+    }
+
+    /// The devices and codes that an applied revocation has only suspended: `suspended` in its outbox item's content.
+    pub fn devices_suspended_by(&self, revocation: WriteId) -> Result<Vec<DeviceId>> {
+        self.listed_in(revocation, "suspended")
     }
 
     fn listed_in<Id: FromStr>(&self, revocation: WriteId, field: &str) -> Result<Vec<Id>> {
@@ -145,6 +151,20 @@ pub(crate) fn note_descendants(
                WHERE id = ?";
     connection
         .run(sql, (json!(ended).to_string(), revocation.to_string()))
+        .map(drop)
+}
+
+/// Records in an applied revocation's content that it has emptied no circle, and what it has suspended.
+pub(crate) fn note_suspended(
+    connection: &Connection,
+    revocation: WriteId,
+    devices: &[DeviceId],
+) -> Result<()> {
+    let devices = Vec::from_iter(devices.iter().map(ToString::to_string));
+    let outcome = json!({ "empties": [], "suspended": Some(devices).filter(|it| !it.is_empty()) });
+    let sql = "UPDATE circlestore__queue SET content = json_patch(content, ?) WHERE id = ? AND kind = 'revoke'";
+    connection
+        .run(sql, (outcome.to_string(), revocation.to_string()))
         .map(drop)
 }
 

@@ -3,7 +3,7 @@
 use circlestore_protocol::Position;
 use rusqlite::Connection;
 
-use crate::{Device, Result};
+use crate::{Device, Result, storage::suspension};
 
 const SYSTEM_TABLES: [&str; 15] = [
     "circlestore_circle_migrations",
@@ -32,6 +32,7 @@ impl Device {
     pub fn export_into(&self, plain: &mut Connection) -> Result<Position> {
         let copy = plain.transaction()?;
         let position = self.lock().read(|database| {
+            suspension::require_none(database)?;
             database.rows().copy_plainly(&SYSTEM_TABLES, &copy)?;
             let (position, undecided) = (database.rows_position()?, database.outbox().items().len());
             copy.execute(

@@ -11,7 +11,9 @@ use circlestore_protocol::{
 use super::destruction;
 use crate::{
     Allow, AudienceState, Device, Error, Result, UserDevice,
-    storage::{CodeHolder, CodeSeed, Database, NewCode, Sql, Task, describe, outbox, parsed},
+    storage::{
+        CodeHolder, CodeSeed, Database, NewCode, Sql, Task, describe, outbox, parsed, suspension,
+    },
 };
 
 /// A one-time code. It works once its outbox item is saved, and its life is counted from then, by
@@ -234,8 +236,12 @@ impl Device {
     /// Ends users, devices and codes in one change. An admin may end any, and every user their own.
     ///
     /// It also ends the devices, paper keys and copies that descend from those devices and codes: see
-    /// [`Self::revoke_keeping`]. It succeeds even if it takes the last member of a circle: see
-    /// [`Self::circles_emptied_by`].
+    /// [`Self::revoke_keeping`].
+    ///
+    /// An admin's revocation only **suspends** the devices if it would take a circle's last keys, make her the manager
+    /// of a circle that she may only read, or end a device of another admin. They are shut out at once, but erase
+    /// nothing. The item then lists them as `suspended`, and `circlestore_proposals` has a proposal, which an admin
+    /// [consents to](Self::consent_to) or [retracts](Self::retract_proposal).
     pub fn revoke(&self, users: &[UserId], devices: &[DeviceId]) -> Result<WriteId> {
         self.revoke_keeping(users, devices, &[])
     }
@@ -251,6 +257,18 @@ impl Device {
         users: &[UserId],
         devices: &[DeviceId],
         keep: &[DeviceId],
+    ) -> Result<WriteId> {
+        self.revoke_with(users, devices, keep, Allow::default())
+    }
+
+    /// As [`Self::revoke_keeping`]. With [`Allow::DESTROY`], an admin who needs no consent does not stop at
+    /// suspending: see [`Self::circles_emptied_by`].
+    pub fn revoke_with(
+        &self,
+        users: &[UserId],
+        devices: &[DeviceId],
+        keep: &[DeviceId],
+        Allow { destroy }: Allow,
     ) -> Result<WriteId> {
         self.enqueue(|database, id| {
             // The device would erase itself, while the checks for a last admin or reader counted on its old id.
@@ -271,10 +289,20 @@ impl Device {
             if !descendants.is_empty() && emptied_by([devices, &descendants].concat())? != emptied {
                 return Err(Error::DescendantsWouldDestroy(descendants));
             }
-            let intent = |devices| Intent::RevokeLineage {
-                users: users.to_vec(),
-                devices,
-                keep: keep.to_vec(),
+            let intent = |devices| {
+                let (users, keep) = (users.to_vec(), keep.to_vec());
+                match destroy {
+                    true => Intent::RevokeForGood {
+                        users,
+                        devices,
+                        keep,
+                    },
+                    false => Intent::RevokeLineage {
+                        users,
+                        devices,
+                        keep,
+                    },
+                }
             };
             // To revoke someone who has yet to join is to cancel her invite, with all that its use brings.
             let sql = "SELECT id FROM circlestore_codes WHERE kind = 'invite' AND admin";
@@ -411,7 +439,7 @@ fn require_enrolled(database: &Database) -> Result<()> {
     if database.progress().revoked {
         return Err(Error::NotAMember(Audience::Store));
     }
-    Ok(())
+    suspension::require_none(database)
 }
 
 fn require_creator(database: &Database) -> Result<()> {

@@ -9,7 +9,7 @@ use circlestore_rows::{ResultSet, Value};
 use super::{receipt, transaction};
 use crate::{
     Device, Error, Result, Ticket,
-    storage::{Database, Durability, LockedDatabase, Sql},
+    storage::{Database, Durability, LockedDatabase, Sql, suspension},
 };
 
 /// A write in the making. It locks the device, for syncing too, until it is committed or dropped,
@@ -65,6 +65,7 @@ impl OpenTransaction {
     pub fn execute(&mut self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
         let rows = self.database.rows();
         if let Some(reads) = self.reads.as_mut().filter(|_| rows.is_read_only(sql)) {
+            suspension::check_query(&self.database.0, sql)?;
             let result = rows.query(sql, parameters)?;
             reads.push(Read {
                 sql: sql.to_owned(),

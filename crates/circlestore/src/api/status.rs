@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, Epoch, Hash, Position, WriteId};
 
 use crate::{
     AudienceState, Device, ItemState, OutboxItem, Result,
-    storage::{Database, Sql, outbox, rebase},
+    storage::{Database, Sql, outbox, rebase, suspension},
 };
 
 /// One audience on one device.
@@ -34,6 +34,8 @@ pub struct Status {
     pub over_budget: bool,
     /// Whether it has been revoked, and so holds no audience.
     pub revoked: bool,
+    /// Whether an admin has suspended it. It then keeps its rows, but shows none.
+    pub suspended: bool,
     /// The store, and the circles that it is in.
     pub audiences: BTreeMap<Audience, AudienceStatus>,
 }
@@ -49,6 +51,7 @@ impl Device {
                 pending: database.outbox().items().len(),
                 over_budget: outbox::is_over_budget(database)?,
                 revoked: progress.revoked,
+                suspended: suspension::is_suspended(database)?,
                 audiences: BTreeMap::new(),
             };
             let has_schema = database.rows().schema().is_some();

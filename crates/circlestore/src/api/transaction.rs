@@ -8,7 +8,7 @@ use circlestore_rows::{Draft, ResultSet, Rows, Value, schema::Schema};
 use super::membership;
 use crate::{
     Allow, AudienceState, Device, Error, Result,
-    storage::{Database, QueuedMigration, Task, outbox, rebase},
+    storage::{Database, QueuedMigration, Task, outbox, rebase, suspension},
 };
 
 /// An open transaction. It sees its own changes and their delete actions. References are checked
@@ -53,7 +53,7 @@ pub struct FullRebase {
 impl Device {
     /// Reads the confirmed rows, with this device's undecided writes on top.
     pub fn query(&self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
-        let query = || self.lock().query(|rows| rows.query(sql, parameters));
+        let query = || self.lock().query(sql, |rows| rows.query(sql, parameters));
         query().or_else(|error| match error.is_for_lack_of_indexing() {
             true => self.complete_indexes_for(sql).and_then(|()| query()),
             false => Err(error),
@@ -66,7 +66,7 @@ impl Device {
     pub fn try_query(&self, sql: &str, parameters: &[Value]) -> Option<ResultSet> {
         let mut database = self.0.database.try_lock()?;
         database
-            .query(|rows| rows.short_query(sql, parameters))
+            .query(sql, |rows| rows.short_query(sql, parameters))
             .ok()
     }
 
@@ -204,6 +204,7 @@ pub(crate) fn commit_write<T>(
 }
 
 pub(crate) fn start_write(database: &mut Database) -> Result<()> {
+    suspension::require_none(database)?;
     if database.is_reading_again()? {
         return Err(circlestore_rows::Error::StoreReloading.into());
     }
@@ -254,6 +255,7 @@ pub(super) fn check_circles(
     if database.progress().revoked {
         return Err(Error::NotAMember(Audience::Store));
     }
+    suspension::require_none(database)?;
     let user = database.progress().user;
     database
         .directory()

@@ -17,7 +17,9 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::ConfirmMembers { .. } => "confirm-members",
         Intent::Rename { .. } => "rename",
         Intent::Close { .. } => "close",
-        Intent::Revoke { .. } | Intent::RevokeLineage { .. } => "revoke",
+        Intent::Revoke { .. } | Intent::RevokeLineage { .. } | Intent::RevokeForGood { .. } => {
+            "revoke"
+        }
         Intent::Consent { motion, .. } => kind_of(&motion.clone().into()),
         Intent::Keeper { .. } => "keeper",
         Intent::Grant { .. } => "grant",
@@ -80,7 +82,9 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
             json!({ "circle": circle.to_string(), "closed": closed })
         }
         Intent::Consent { motion, .. } => describe(&motion.clone().into()),
-        Intent::Revoke { users, devices } | Intent::RevokeLineage { users, devices, .. } => {
+        Intent::Revoke { users, devices }
+        | Intent::RevokeLineage { users, devices, .. }
+        | Intent::RevokeForGood { users, devices, .. } => {
             json!({ "users": texts(users), "devices": texts(devices) })
         }
         Intent::Enter { circle, .. } => json!({ "circle": circle.to_string() }),

@@ -356,11 +356,16 @@ impl<'a> Directory<'a> {
         self.0.run("DELETE FROM circlestore_proposals", [])?;
         for proposal in consent.proposals() {
             let intent = proposal.motion.clone().into();
+            let (mut content, suspended) =
+                (describe(&intent), store.suspended_by(proposal.position));
+            if !suspended.is_empty() {
+                content["suspended"] = suspended.iter().map(ToString::to_string).collect();
+            }
             let row = (
                 proposal.position.0.cast_signed(),
                 proposal.user.to_string(),
                 kind_of(&intent),
-                describe(&intent).to_string(),
+                content.to_string(),
             );
             self.0
                 .run("INSERT INTO circlestore_proposals VALUES (?, ?, ?, ?)", row)?;

@@ -42,6 +42,7 @@ mod sql;
 pub(crate) mod staging;
 pub(crate) mod stamped_changes;
 mod stored_undo;
+pub(crate) mod suspension;
 pub(crate) mod traces;
 mod unapplied;
 mod witnessed;
@@ -134,6 +135,9 @@ impl Seed {
         }
     }
 }
+
+/// A founder keeps under this name that her store starts with consent turned off.
+pub(crate) const WITHOUT_CONSENT: &str = "founded without consent";
 
 /// How far this device has read the log.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -389,6 +393,7 @@ impl Database {
     /// So it looks afterwards, if the query saw a commit that is new to it, and then runs it again.
     pub fn query(
         &mut self,
+        sql: &str,
         query: impl Fn(&mut Rows) -> circlestore_rows::Result<ResultSet>,
     ) -> Result<ResultSet> {
         self.abandon_unfinished();
@@ -398,13 +403,18 @@ impl Database {
             let seen = self.seen_version();
             let has_seen_nothing_new = result.is_ok() && seen.is_some() && seen == self.in_step_at;
             if has_seen_nothing_new
-                || (!in_use::is_replaced(self.connection())? && self.rows.is_schema_current()?)
+                || (!in_use::is_replaced(self.connection())?
+                    && self.rows.is_schema_current()?
+                    && !suspension::is_suspended(self)?)
             {
                 self.in_step_at = seen;
                 return Ok(result?);
             }
         }
-        self.read(|database| Ok(query(&mut database.rows)?))
+        self.read(|database| {
+            suspension::check_query(database, sql)?;
+            Ok(query(&mut database.rows)?)
+        })
     }
 
     pub fn finish<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

@@ -336,7 +336,7 @@ pub(in crate::sync) fn finish_identity_change(batch: &mut ReceiveBatch<'_>) -> R
 /// Whether the roster has the keys that this device is about to take, and has not revoked them.
 pub(in crate::sync) fn has_enrolled_successor(database: &Database, sync_state: &SyncState) -> bool {
     let (roster, history) = (sync_state.rosters.store(), &database.progress().identity);
-    (history.successor()).is_some_and(|it| roster.acting_user(it.id(), Rosters::NOW).is_ok())
+    (history.successor()).is_some_and(|it| roster.is_live_and_lasting(it.id()))
 }
 
 /// Takes the new keys without having read as far as their enrolment, because the old id has been
@@ -539,7 +539,7 @@ fn is_shared_with_another_id(sync_state: &SyncState, identity: &Identity, item: 
     let is_new = |id: &DeviceId| {
         *id != roster.first_id(me) && sync_state.rosters.enrolment(*id) > item.made_at
     };
-    let is_good = |id: &DeviceId| roster.acting_user(*id, Rosters::NOW).is_ok();
+    let is_good = |id: &DeviceId| roster.is_live_and_lasting(*id);
     ids.iter()
         .any(|id| *id != me && is_good(id) && (is_new(id) || is_new(&me)))
 }

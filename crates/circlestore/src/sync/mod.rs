@@ -265,6 +265,7 @@ impl Syncer {
         if let Some(reason) = close_reason {
             return handshake::take_leave(self, reason);
         }
+        self.end_if_suspended()?;
         // A device that is passing over blocks is not where the relay takes it to be.
         let is_following =
             !self.session.is_over() && !self.session.is_passing_over(&self.sync_state);
@@ -272,6 +273,15 @@ impl Syncer {
             self.greet_again()?;
         }
         Ok(())
+    }
+
+    /// Ends the session of a device that has read its suspension, before it gives up what it can no longer send.
+    /// A greeting goes on, since it may bring a reinstatement.
+    fn end_if_suspended(&self) -> Result<()> {
+        match self.session.is_welcome() && self.sync_state.is_suspended(self.identity.id()) {
+            true => Err(crate::Error::Suspended),
+            false => Ok(()),
+        }
     }
 
     /// Whether a removal or a revocation waits for a roster change that would come only behind a backlog
@@ -310,6 +320,7 @@ impl Syncer {
     /// [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
         self.finish_purges(now_ms)?;
+        self.end_if_suspended()?;
         self.end_rest_if_due(now_ms)?;
         continuation::complete_announced_load(self, now_ms)?;
         if self.session.is_open() {

@@ -183,6 +183,11 @@ impl SyncState {
         (self.user_of(device)).is_some_and(|user| self.rosters.store().binds_to_consent(user))
     }
 
+    /// Whether the store's roster, as far as it is known, has a device suspended.
+    pub fn is_suspended(&self, device: DeviceId) -> bool {
+        self.rosters.store().is_suspended(device, Rosters::NOW)
+    }
+
     /// The keys that audiences are waiting for.
     pub fn missing_keys(&self) -> impl Iterator<Item = (Audience, Epoch)> {
         let circles = self

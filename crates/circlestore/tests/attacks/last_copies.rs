@@ -361,7 +361,7 @@ fn a_member_who_is_waiting_for_a_circles_key_does_not_keep_it_alive() {
         assert_eq!(error.as_deref(), Some("WouldDestroy"), "{scene}");
         assert!(ada.invite_replacement(users[0], Invitation::WEEK).is_err());
 
-        let revocation = ada.revoke(&users, &[]).unwrap();
+        let revocation = ada.revoke_with(&users, &[], &[], Allow::DESTROY).unwrap();
         for _ in ["queued", "applied"] {
             assert_eq!(ada.circles_emptied_by(revocation).unwrap(), [circle]);
             stage.sync(&[&ada]);
@@ -592,7 +592,8 @@ fn a_replacement_code_does_not_work_while_it_would_erase_a_circle() {
         if is_a_new_circle {
             circle = stage.circle(&ann, &[]);
         } else {
-            ada.revoke(&[bea.user().unwrap()], &[]).unwrap();
+            ada.revoke_with(&[bea.user().unwrap()], &[], &[], Allow::DESTROY)
+                .unwrap();
             stage.sync(&[&ada]);
         }
         let new = join(&code);

@@ -35,6 +35,7 @@ pub fn restore(stage: &mut Stage, backup: &Memory) {
     stage.restart_relay();
 }
 
+#[track_caller]
 pub fn failure(stage: &mut Stage, device: &Device) -> &'static str {
     stage.sync_with(device, |_, _| {}).unwrap_err().name()
 }

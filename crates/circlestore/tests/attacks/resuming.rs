@@ -392,6 +392,46 @@ fn a_lost_revocation_holds_all_writes_until_an_admin_has_confirmed_the_members()
 }
 
 #[test]
+fn a_lost_suspension_holds_all_writes_too_and_its_devices_keep_their_circle() {
+    for is_made_again in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let (dan, team) = (
+            stage.hire("Dan"),
+            [&ben, &cleo].map(|it| it.user().unwrap()),
+        );
+        ada.set_admin(dan.user().unwrap(), true).unwrap();
+        run(&ben, &note(circle, "kept"));
+        stage.sync(&[&ben, &cleo, &ada, &dan]);
+        let backup = stage.engine.backup();
+        dan.revoke(&team, &[]).unwrap();
+        stage.sync(&[&dan]);
+        assert_eq!(failure(&mut stage, &ben), "Suspended");
+        resume(&mut stage, &backup, &[&cleo]);
+        run(&dan, TAKE);
+        assert_eq!(failure(&mut stage, &dan), "RelayRestored");
+
+        if is_made_again {
+            ada.revoke(&team, &[]).unwrap();
+            try_sync(&mut stage, &[&ada]);
+            assert_eq!(
+                [&ben, &cleo].map(|it| failure(&mut stage, it)),
+                ["Suspended"; 2]
+            );
+            let [Value::Integer(id)] = column(&ada, "SELECT id FROM circlestore_proposals")[..]
+            else {
+                panic!("there is not one proposal");
+            };
+            ada.retract_proposal(circlestore::Position(id as u64))
+                .unwrap();
+        }
+        ada.confirm_members(Audience::Store).unwrap();
+        settle(&mut stage, &[&ada, &dan, &cleo, &ben]);
+        assert_eq!(column(&ben, LEFT), [Value::from(9)]);
+        assert_eq!(texts(&ben, NOTES), ["kept"]);
+    }
+}
+
+#[test]
 fn a_member_who_is_removed_before_her_circle_has_resumed_lists_the_rows_that_only_she_has() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let backup = stage.engine.backup();

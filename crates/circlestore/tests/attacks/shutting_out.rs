@@ -230,14 +230,17 @@ fn one_admin_cannot_drop_circles_rows_where_consent_is_required() {
 
 #[test]
 fn one_admin_cannot_empty_a_circle_by_removing_all_but_one_and_revoking_her() {
-    let (mut stage, [ada, _, dan]) = with_consent(1);
+    let (mut stage, [ada, bea, dan]) = with_consent(1);
     let eve = stage.hire("Eve");
     stage.sync(&[&dan]);
     let circle = stage.circle(&dan, &[&eve]);
     stage.sync(&[&ada]);
     ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
     ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
-    stage.sync(&[&ada]);
+    stage.sync(&[&ada, &bea]);
+    assert!(!is_in(&mut stage, &eve));
+    bea.retract_proposal(only_proposal(&bea)).unwrap();
+    stage.sync(&[&bea]);
     assert!(is_in(&mut stage, &eve), "the circle is gone");
 }
 
@@ -250,11 +253,16 @@ fn one_admin_cannot_empty_a_circle_with_a_relays_help() {
     stage.sync(&[&dan]);
     let circle = stage.circle(&dan, &[&eve]);
     stage.sync(&[&ada]);
-    ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    // Her device signs the revocation while Dan is still there, and the relay logs it after her tablet has removed him.
+    let tablet = linked(&mut stage, &ada);
     stage.sync(&[&ada]);
     ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
     let (script, sent) = Script::begin(&stage, &ada, Vec::new());
     drop(script);
+    tablet
+        .remove_members(circle, &[dan.user().unwrap()])
+        .unwrap();
+    stage.sync(&[&tablet]);
     force(&mut stage, sent[0].clone());
     stage.sync(&[&ada]);
     assert!(is_in(&mut stage, &eve), "the circle is gone");
@@ -271,11 +279,15 @@ fn a_second_admin_can_consent_to_a_revocation_that_empties_a_circle() {
     ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
     let items = [&loner, &eve].map(|it| ada.revoke(&[], &[it.id()]).unwrap());
     stage.sync(&[&ada, &bea]);
-    let errors = items.map(|it| error_of(&ada, it));
-    assert_eq!(errors, [None, Some("NeedsConsent".into())]);
+    let suspended = items.map(|it| ada.devices_suspended_by(it).unwrap());
+    assert_eq!(suspended, [[loner.id()], [eve.id()]]);
+    bea.revoke(&[], &[loner.id()]).unwrap();
+    stage.sync(&[&bea]);
     bea.consent_to(only_proposal(&bea)).unwrap();
     stage.sync(&[&bea]);
-    assert!(!is_in(&mut stage, &eve));
+    for device in [&loner, &eve] {
+        assert!(!is_in(&mut stage, device) && device.status().unwrap().revoked);
+    }
 }
 
 #[test]
@@ -305,13 +317,23 @@ fn one_admin_cannot_empty_a_circle_by_a_removal_and_a_replacement_code() {
 
 #[test]
 fn a_read_only_admin_needs_consent_to_inherit_a_circle_by_a_revocation() {
-    let (mut stage, [ada, _, dan]) = with_consent(5);
+    let (mut stage, [ada, bea, dan]) = with_consent(5);
     let circle = stage.circle(&dan, &[]);
     dan.add_read_only(circle, &[ada.user().unwrap()]).unwrap();
     stage.sync(&[&dan, &ada]);
-    let item = ada.revoke(&[dan.user().unwrap()], &[]).unwrap();
-    stage.sync(&[&ada]);
-    assert_eq!(error_of(&ada, item).as_deref(), Some("NeedsConsent"));
+    let manages = || {
+        column(
+            &ada,
+            "SELECT name FROM circlestore_members WHERE role = 'manager'",
+        )
+    };
+    ada.revoke_with(&[dan.user().unwrap()], &[], &[], Allow::DESTROY)
+        .unwrap();
+    stage.sync(&[&ada, &bea]);
+    assert_eq!(manages(), ["Dan".into()]);
+    bea.consent_to(only_proposal(&bea)).unwrap();
+    stage.sync(&[&bea, &ada]);
+    assert_eq!(manages(), ["Ada".into()]);
 }
 
 #[test]
@@ -516,9 +538,7 @@ fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_other
     assert_eq!(error_of(&ada, item).as_deref(), Some("NotPermitted"));
 }
 
-// Known issue admitted-17.
 #[test]
-#[should_panic(expected = "she manages it")]
 fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_revoking_the_others() {
     let mut stage = Stage::new();
     let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
@@ -527,8 +547,8 @@ fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_revoking_the_other
     stage.sync(&[&ann, &ada]);
     ada.revoke(&[ann.user().unwrap()], &[]).unwrap();
     stage.sync(&[&ada]);
-    let roles = column(&ada, "SELECT role FROM circlestore_members");
-    assert!(!roles.contains(&"manager".into()), "she manages it");
+    let managers = "SELECT name FROM circlestore_members WHERE role = 'manager'";
+    assert_eq!(column(&ada, managers), ["Ann".into()]);
 }
 
 #[test]

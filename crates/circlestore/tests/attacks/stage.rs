@@ -60,10 +60,11 @@ impl Stage {
 
     pub fn founded_by(ada: Device) -> Self {
         ada.limit_circle_creators(false).unwrap();
+        ada.require_consent(None).unwrap();
         Self::with_default_settings(ada)
     }
 
-    /// As [`Self::founded_by`], which also lets everyone create circles.
+    /// As [`Self::founded_by`], which also lets everyone create circles, and each admin act alone.
     pub fn with_default_settings(ada: Device) -> Self {
         let engine = Memory::default();
         let rules = CheckpointRules {

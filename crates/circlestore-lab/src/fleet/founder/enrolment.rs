@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 use circlestore_protocol::{
-    Change, Code, CodeKind, Composer, Identity, Intent, Stamp, Submission, UserId,
+    Change, Code, CodeKind, Composer, Identity, Intent, Setting, Stamp, Submission, UserId,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
@@ -37,6 +37,9 @@ impl Founder<'_> {
             name: format!("user {user}"),
             admin: user == ADMIN,
         };
+        // The founder, the keeper and one user are admins, and each acts alone.
+        self.change(vec![Intent::Set(Setting::Consent(None))])
+            .await?;
         for invite in (0..).zip(codes).map(invite) {
             self.change(vec![invite]).await?;
         }

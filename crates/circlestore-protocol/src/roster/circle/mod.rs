@@ -292,16 +292,6 @@ impl CircleRoster {
         (self.periods(user).first()).is_some_and(|it| it.from == self.record.first_entry.0)
     }
 
-    /// Whether it remembers that `remover` took out another member, who has not come back.
-    pub(super) fn has_lost_a_member_to(&self, store: &StoreRoster, remover: UserId) -> bool {
-        let is_hers = |device| store.principal(device).is_some_and(|it| it.user == remover);
-        self.members.iter().any(|(user, it)| {
-            let left = it.periods.last().and_then(|period| period.until);
-            let ended_it = |&(device, at): &_| Some(at) >= left && is_hers(device);
-            *user != remover && left.is_some() && it.removals.iter().any(ended_it)
-        })
-    }
-
     /// Whether a user has been made read-only after a position.
     pub fn demoted_since(&self, user: UserId, position: Position) -> bool {
         let mut spans = self
@@ -429,11 +419,13 @@ impl CircleRoster {
             };
             let is_recent = |loss: &Position| opened.max(period.from) < *loss && *loss <= position;
             let Some(user) = store.user(*id) else {
-                // An invite that was cancelled may have been given the key.
+                // An invite that was cancelled or suspended may have been given the key.
                 return store
                     .invite_of(*id)
                     .and_then(|code| code.span.until)
-                    .is_some_and(|at| is_recent(&at));
+                    .into_iter()
+                    .chain(store.suspension_changes(DeviceId(id.0)))
+                    .any(|at| is_recent(&at));
             };
             // The devices that she has had since a replacement have never held it.
             let is_of_this_span = |loss: &Position| {

@@ -40,6 +40,7 @@ pub(super) const NO_KEYS: Fingerprint = Fingerprint([0; 16]);
 /// - In a circle's first entry it says that only an appointed manager signs this circle's snapshots. A circle that
 ///   lacks it may have snapshots whose lines show no more than that the signer was a member.
 /// - In a change that requires consent it says that readers hold migrations to that.
+/// - In a revocation it says that relays must refuse it if it takes a circle. That is its author's choice.
 const STRICTER_RULE: Option<Fingerprint> = Some(Fingerprint([0xff; 16]));
 
 /// A roster's latest snapshot.
@@ -211,6 +212,9 @@ impl Rosters {
         roster: &RosterChange,
         position: Position,
     ) -> bool {
+        if spares_circles(roster) {
+            return self.store.rules_at(position).proposals_suspend;
+        }
         let keys = self.first_keys(author, roster.audience, &roster.change, position);
         let may_omit = !self.store.rules_at(position).marks_are_required;
         let without_rule = keys.strip_suffix(&[STRICTER_RULE]).filter(|_| may_omit);
@@ -370,6 +374,21 @@ pub(super) fn requires_consent(change: &Change) -> bool {
 /// Whether it does so for migrations too.
 pub(super) fn covers_migrations(roster: &RosterChange) -> bool {
     requires_consent(&roster.change) && roster.first_keys == [STRICTER_RULE]
+}
+
+/// Whether it is a revocation that must not take a circle.
+pub(super) fn spares_circles(roster: &RosterChange) -> bool {
+    matches!(roster.change, Change::Store(StoreChange::Revoke { .. }))
+        && roster.first_keys == [STRICTER_RULE]
+}
+
+impl RosterChange {
+    /// If it is a revocation, has relays refuse it where it would take a circle.
+    pub(crate) fn spare_circles(&mut self) {
+        if let Change::Store(StoreChange::Revoke { .. }) = self.change {
+            self.first_keys = vec![STRICTER_RULE];
+        }
+    }
 }
 
 fn adds_managers(change: &Change) -> bool {

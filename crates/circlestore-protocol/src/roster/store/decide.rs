@@ -71,6 +71,10 @@ impl StoreRoster {
                     || self.rules().revocations_see_descendants
                         && self.has_new_descendant(devices, seen)
             }
+            Change::Store(StoreChange::Propose(Motion::Revoke { devices, .. })) => {
+                has_author_gained()
+                    || self.rules().proposals_suspend && self.has_new_descendant(devices, seen)
+            }
             Change::Store(
                 StoreChange::Invite { .. }
                 | StoreChange::Grant { granted: false, .. }
@@ -146,7 +150,8 @@ impl StoreRoster {
                 keys, name, start, ..
             } => {
                 require(
-                    *start == Start::new(start.format(), start.has_rows()),
+                    *start == Start::new(start.format(), start.has_rows())
+                        || matches!(start, Start::WithoutConsent { format, .. } if format.rules().consent_is_the_default),
                     Denial::Invalid,
                 )?;
                 let is_founder = keys.store() == store && keys.id() == author;
@@ -161,7 +166,10 @@ impl StoreRoster {
                 self.check_invitee(user, invitee)
             }
             StoreChange::Join { invite, keys, .. } => {
-                require(self.unused.contains(invite), Rejection::InviteEnded)?;
+                require(
+                    self.unused.contains(invite) && !self.is_suspended(*invite, Rosters::NOW),
+                    Rejection::InviteEnded,
+                )?;
                 require(keys.id() == author && is_new(keys), Denial::Invalid)
             }
             StoreChange::Copy { original, keys, .. } => {
@@ -213,6 +221,7 @@ impl StoreRoster {
                             && (threshold.is_none()
                                 || !self.rules().consent_covers_migrations
                                 || self.consent.covering_migrations_at(Rosters::NOW).is_some())
+                            && !(self.rules().consent_is_the_default && self.consent.is_undecided())
                     }
                     Setting::Format(format) => *format <= self.format(),
                 };
@@ -225,15 +234,25 @@ impl StoreRoster {
                     Denial::Invalid,
                 )?;
                 self.check_right(store, author, &change)?;
+                let own = || self.consent.proposals_of(admin);
+                let suspended = self.would_suspend(admin, motion);
+                // A stolen phone waits for no limit.
+                if suspended
+                    .iter()
+                    .any(|it| !self.is_suspended(*it, Rosters::NOW))
+                {
+                    return Ok(());
+                }
                 // Only a relay can tell whether a revocation would cost a circle.
                 let may_take_a_circle = self.rules().consent_covers_circles_and_keepers
                     && self.binds_to_consent(admin)
                     && !self.others_ended_by(admin, &change).is_empty();
                 require(
-                    self.needs_consent(admin, &change) || may_take_a_circle,
+                    self.needs_consent(admin, &change)
+                        || may_take_a_circle
+                        || !suspended.is_empty(),
                     Denial::Stale,
                 )?;
-                let own = || self.consent.proposals_of(admin);
                 require(own().all(|it| it.motion != *motion), Denial::Unchanged)?;
                 require(own().count() < limits::PROPOSALS, Rejection::NeedsConsent)
             }
@@ -247,6 +266,7 @@ impl StoreRoster {
                 self.restarts.decide(*step, self.format())
             }
             // If any admin could end a proposal, the one whom it would remove would always do so.
+            // But any may reinstate, or a suspension would be as final as a revocation.
             StoreChange::Retract(position) => {
                 let user = acting_user()?;
                 let proposal = self
@@ -254,10 +274,11 @@ impl StoreRoster {
                     .proposals()
                     .iter()
                     .find(|it| it.position == *position);
-                require(
-                    proposal.ok_or(Denial::Unchanged)?.user == user,
-                    Rejection::NotPermitted,
-                )
+                let proposer = proposal.ok_or(Denial::Unchanged)?.user;
+                match self.suspended_by(*position).is_empty() {
+                    true => require(proposer == user, Rejection::NotPermitted),
+                    false => acting_admin().map(drop),
+                }
             }
         }
     }
@@ -322,14 +343,12 @@ impl StoreRoster {
         }
         let ending = self.ended_by(users, devices);
         require(!ending.is_empty(), Denial::Unchanged)?;
-        let remains = |id: &DeviceId| self.is_live_and_lasting(*id) && !ending.contains(id);
         // An admin who is on hold needs another to confirm her.
-        let admins = self
+        let mut admins = self
             .current_admins()
             .filter(|it| !self.is_on_hold(*it, Rosters::NOW));
-        let mut admins = admins.filter_map(|admin| self.user(admin));
         require(
-            admins.any(|admin| admin.principals.iter().any(remains)),
+            admins.any(|admin| self.keeps_a_way_in(admin, &ending)),
             Rejection::LastAdmin,
         )
     }
@@ -343,6 +362,11 @@ impl StoreRoster {
 
     fn has_admin_beside(&self, user: UserId) -> bool {
         self.current_admins().any(|admin| admin != user)
+    }
+
+    /// Whether revoking any one device of this user takes consent.
+    pub(super) fn is_protected(&self, user: UserId) -> bool {
+        self.is_admin(user) || self.custodian == Some(user)
     }
 
     pub(super) fn requires_consent(&self) -> bool {
@@ -379,7 +403,7 @@ impl StoreRoster {
     }
 
     /// Whether an admin's valid change needs another's consent. The only admin needs none.
-    pub(super) fn needs_consent(&self, admin: UserId, change: &StoreChange) -> bool {
+    pub(in crate::roster) fn needs_consent(&self, admin: UserId, change: &StoreChange) -> bool {
         if !self.binds_to_consent(admin) {
             return false;
         }
@@ -391,9 +415,8 @@ impl StoreRoster {
             } => true,
             StoreChange::Invite { .. } | StoreChange::Revoke { .. } => {
                 let losers = self.others_losing_devices(admin, change);
-                let is_protected =
-                    |user: &UserId| self.is_admin(*user) || self.custodian == Some(*user);
-                losers.iter().any(is_protected) || !self.consent.has_room(admin, losers.len())
+                losers.iter().any(|it| self.is_protected(*it))
+                    || !self.consent.has_room(admin, losers.len())
             }
             StoreChange::Grant {
                 user,
@@ -452,11 +475,7 @@ impl StoreRoster {
         let mut losers = Vec::from_iter(self.others_losing_devices(author, change));
         if let StoreChange::Revoke { users, devices } = change {
             let ending = self.ended_by(users, devices);
-            let remains = |id: &DeviceId| self.is_live_and_lasting(*id) && !ending.contains(id);
-            losers.retain(|it| {
-                self.user(*it)
-                    .is_some_and(|it| !it.principals.iter().any(remains))
-            });
+            losers.retain(|it| !self.keeps_a_way_in(*it, &ending));
         }
         losers
     }

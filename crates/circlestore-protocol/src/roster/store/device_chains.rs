@@ -166,6 +166,11 @@ impl StoreRoster {
             Some(was) => {
                 (was.keys, was.user, was.span.from) == (now.keys, now.user, now.span.from)
                     && now.span.continues(was.span, known)
+                    && (self.consent.suspensions).continue_from(
+                        &earlier.consent.suspensions,
+                        id,
+                        known,
+                    )
             }
         };
         // Circles find that their epochs have closed only by a loss, so none may be left out.

@@ -3,8 +3,8 @@
 use super::StoreRoster;
 use crate::{
     Change, CodeKind, CodeSignature, DeviceId, Endorsement, Entry, Epoch, Invitee, Motion,
-    Position, PublicKeys, Right, RosterChange, Setting, StoreChange, StoreFormat, UserId,
-    roster::{Origin, Period, Principal, PrincipalKind, Proposal, Rosters, User},
+    Position, PublicKeys, Right, RosterChange, Setting, Start, StoreChange, StoreFormat, UserId,
+    roster::{Consent, Origin, Period, Principal, PrincipalKind, Proposal, Rosters, User},
 };
 
 impl StoreRoster {
@@ -42,6 +42,9 @@ impl StoreRoster {
                     // From the start, so that nobody counts as having lost the right at the first entry.
                     self.creators_limited
                         .push(Period::starting(Position::START));
+                }
+                if let Start::WithoutConsent { .. } = start {
+                    self.consent.decline();
                 }
                 self.record.epochs.open(*commitment, Vec::new(), position);
                 let user = UserId::enrolled_by(author);
@@ -128,19 +131,35 @@ impl StoreRoster {
                 }
             }
             StoreChange::Set(Setting::Consent(threshold)) => {
-                self.consent.set_threshold(*threshold, position)
+                self.consent.set_threshold(*threshold, position);
+                if threshold.is_none() && self.rules().consent_is_the_default {
+                    self.consent.decline();
+                }
             }
             StoreChange::Set(Setting::Format(format)) => self.formats.push((position, *format)),
-            StoreChange::Propose(motion) => self.consent.propose(Proposal {
-                position,
-                user: actor(),
-                device: author,
-                motion: motion.clone(),
-            }),
-            StoreChange::Anchor(anchor) => self.enact_anchor(author, anchor, position),
-            StoreChange::Retract(proposal) => {
-                self.consent.end_proposals(|it| it.position == *proposal)
+            StoreChange::Propose(motion) => {
+                self.suspend(actor(), motion, position);
+                self.consent.propose(Proposal {
+                    position,
+                    user: actor(),
+                    device: author,
+                    motion: motion.clone(),
+                });
             }
+            StoreChange::Anchor(anchor) => self.enact_anchor(author, anchor, position),
+            StoreChange::Retract(proposal) => self.retract(*proposal, position),
+        }
+    }
+
+    /// Follows every change to the store, since an appointment, a join and a raise can each bring this about.
+    pub(in crate::roster) fn require_consent_if_due(&mut self, position: Position) {
+        if self.rules().consent_is_the_default
+            && self.consent.is_undecided()
+            && self.current_admins().nth(1).is_some()
+        {
+            self.consent
+                .set_threshold(Some(Consent::NO_NUMBER), position);
+            self.consent.cover_migrations(position);
         }
     }
 
@@ -266,7 +285,7 @@ impl StoreRoster {
     fn revoke(&mut self, id: DeviceId, position: Position) {
         let principal = self.end_principal(id, position);
         let (user, is_for_another) = (principal.user, principal.is_for_another());
-        self.consent.end_proposals(|it| it.device == id);
+        self.consent.follow_revocation(id, position);
         if is_for_another {
             self.record.epochs.close(position);
             self.last_loss = position;
@@ -283,7 +302,7 @@ impl StoreRoster {
     }
 
     /// Closes the store's epoch, and lets each of the user's circles find that its own has closed.
-    fn close_epochs_of(&mut self, user: UserId, position: Position) {
+    pub(super) fn close_epochs_of(&mut self, user: UserId, position: Position) {
         self.record.epochs.close(position);
         self.last_loss = position;
         self.user_mut(user).losses.push(position);

@@ -21,15 +21,22 @@ impl Serialize for StoreRoster {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if !self.rules().migrations_are_chained {
             (CommonFields(self),).serialize(serializer)
-        } else {
+        } else if !self.rules().proposals_suspend {
             (CommonFields(self), &self.migrations).serialize(serializer)
+        } else {
+            (
+                CommonFields(self),
+                &self.migrations,
+                &self.consent.suspensions,
+            )
+                .serialize(serializer)
         }
     }
 }
 
 impl<'de> Deserialize<'de> for StoreRoster {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Fields)
+        deserializer.deserialize_tuple(3, Fields)
     }
 }
 
@@ -47,6 +54,9 @@ impl<'de> Visitor<'de> for Fields {
         let ReadCommonFields(mut roster) = fields.next_element()?.ok_or_else(|| missing(0))?;
         if roster.rules().migrations_are_chained {
             roster.migrations = fields.next_element()?.ok_or_else(|| missing(1))?;
+        }
+        if roster.rules().proposals_suspend {
+            roster.consent.suspensions = fields.next_element()?.ok_or_else(|| missing(2))?;
         }
         Ok(roster)
     }

@@ -81,6 +81,7 @@ impl StoreRoster {
         for id in &terms.forgets {
             let user = self.principal(*id).map(|principal| principal.user);
             self.principals.remove(*id);
+            self.consent.forget(*id);
             if let Some(user) = user.and_then(|user| self.users.get_mut(user)) {
                 user.principals.retain(|kept| kept != id);
             }

@@ -8,12 +8,14 @@ mod forgetting;
 mod lineage;
 mod migrations;
 mod revocation;
+mod suspension;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::migrations::{MigrationLink, SchemaStanding};
+pub(super) use self::suspension::Suspensions;
 use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
@@ -198,12 +200,13 @@ impl StoreRoster {
         Some(self.principal(code.maker()?)?.user)
     }
 
-    /// The user for whom a device acts at `position`, unless it has been revoked.
+    /// The user for whom a device acts at `position`, unless it has been revoked or is suspended.
     pub fn acting_user(&self, device: DeviceId, position: Position) -> Result<UserId, Rejection> {
         let principal = self
             .principal(device)
             .filter(|principal| principal.is_device() && principal.span.holds(position));
         principal
+            .filter(|_| !self.is_suspended(device, position))
             .map(|principal| principal.user)
             .ok_or(Rejection::AccessLost)
     }

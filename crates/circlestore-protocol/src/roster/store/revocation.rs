@@ -119,7 +119,8 @@ impl StoreRoster {
         ending
     }
 
-    pub(in crate::roster) fn is_live_and_lasting(&self, id: DeviceId) -> bool {
+    /// Whether it is a device or a paper key that has not ended. It may be suspended.
+    pub fn is_live_and_lasting(&self, id: DeviceId) -> bool {
         self.principal(id)
             .is_some_and(|it| it.is_lasting() && it.span.until.is_none())
     }

@@ -4,11 +4,14 @@
 
 use std::sync::{Arc, Weak};
 
-use circlestore_rows::{ResultSet, Rows, TableSet, Value};
+use circlestore_rows::{ResultSet, TableSet, Value};
 use parking_lot::Mutex;
 
 use super::turn::Turn;
-use crate::{Device, Error, Result};
+use crate::{
+    Device, Error, Result,
+    storage::{Database, suspension},
+};
 
 type RowsCallback = dyn Fn(Result<&ResultSet, &Error>) + Send + Sync;
 
@@ -106,7 +109,7 @@ impl Device {
             for query in &queries {
                 news.extend(
                     query
-                        .refresh(database.rows(), &changed)
+                        .refresh(database, &changed)
                         .map(|it| (Arc::downgrade(query), it)),
                 );
             }
@@ -136,7 +139,7 @@ impl Watches {
 
 impl LiveQuery {
     /// Runs it again if it has to, and returns its answer if that is news.
-    fn refresh(&self, rows: &Rows, changed: &TableSet) -> Option<Arc<Result<ResultSet>>> {
+    fn refresh(&self, database: &Database, changed: &TableSet) -> Option<Arc<Result<ResultSet>>> {
         let known = match &*self.latest.lock() {
             Some(run) if !run.reads.is_affected_by(changed) => return None,
             // The schema may have changed with everything else.
@@ -145,7 +148,11 @@ impl LiveQuery {
             }
             _ => None,
         };
-        let answer = Arc::new(rows.query(&self.sql, &self.parameters).map_err(Error::from));
+        let (rows, in_view) = (
+            database.rows(),
+            suspension::check_query(database, &self.sql),
+        );
+        let answer = Arc::new(in_view.and_then(|()| Ok(rows.query(&self.sql, &self.parameters)?)));
         let reads = known.or_else(|| rows.tables_read_by(&self.sql).ok());
         let reads = reads.filter(|_| answer.is_ok()).unwrap_or(TableSet::All);
         self.keep(answer.clone(), reads).then_some(answer)

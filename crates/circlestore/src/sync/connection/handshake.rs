@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, Result, Syncer, Tampering,
-    storage::{Database, Durability, Enrolment, Sql, stamped_changes},
+    storage::{Database, Durability, Enrolment, Sql, WITHOUT_CONSENT, stamped_changes},
     sync::{
         copies::CopyEnrolment,
         legacy_restarts,
@@ -149,7 +149,13 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
             let found = Intent::Found {
                 name,
                 schema,
-                start: Start::new(StoreFormat::NEWEST, has_rows),
+                start: match syncer.device.lock().get(WITHOUT_CONSENT)? {
+                    Some(true) => Start::WithoutConsent {
+                        format: StoreFormat::NEWEST,
+                        has_rows,
+                    },
+                    Some(false) | None => Start::new(StoreFormat::NEWEST, has_rows),
+                },
             };
             let submission = first_entry(syncer, &rosters, &keyring, &found)?;
             enrol(syncer, token, submission, None);
@@ -199,6 +205,9 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
         (CloseReason::InviteEnded, _) => return Err(Rejection::InviteEnded.into()),
         // Only the signed revocation counts. A relay's word hides no row.
         (CloseReason::Revoked, _) if syncer.sync_state.revoked => {}
+        (CloseReason::Revoked, _) if syncer.sync_state.is_suspended(syncer.identity.id()) => {
+            return Err(Error::Suspended);
+        }
         // It has read its revocation, and the relay no longer has what its last verdicts need.
         (CloseReason::Revoked, _) if syncer.session.began_revoked() => {
             syncer.transact(revocation::end_revoked_id)?

@@ -19,7 +19,9 @@ use super::{
 use crate::{
     Device, Error, Event, ItemState, Result,
     entropy::Random,
-    storage::{CheckpointState, Database, Settings, Task, held_over, outbox, rebase, traces},
+    storage::{
+        CheckpointState, Database, Settings, Task, held_over, outbox, rebase, suspension, traces,
+    },
     sync::{
         connection::{handshake, session::Session},
         copies, legacy_restarts,
@@ -166,6 +168,10 @@ impl<'a> ReceiveBatch<'a> {
         }
         *has_traces |= self.unsaved.has_unused_files;
         rosters::save_rosters(self)?;
+        suspension::set(
+            self.database,
+            self.sync_state.is_suspended(self.identity.id()),
+        )?;
         copies::start_timing_ids(self);
         transfer::save_transfers(self.database, self.sync_state, &self.unsaved)?;
         circles::save_circles(self)?;

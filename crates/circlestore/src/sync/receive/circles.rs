@@ -258,12 +258,9 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
     batch.sync_state.unsettled = (cursor < unsettled).then_some(unsettled);
 
     let rosters = &batch.sync_state.rosters;
-    let current: Vec<_> = rosters
-        .store()
-        .acting_user(me, Rosters::NOW)
-        .into_iter()
-        .collect();
-    let current: BTreeSet<_> = current
+    // A suspended device keeps its circles.
+    let access = rosters.access(me, Audience::Store, Rosters::NOW);
+    let current: BTreeSet<_> = (access.and(batch.sync_state.user_of(me)))
         .into_iter()
         .flat_map(|user| rosters.circles_of(user, Rosters::NOW))
         .collect();

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, Denial, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange,
-    Position, PublicKeys, Rejection, Right, RosterChange, Rosters, StoreChange, StoreFormat,
-    UserId, VerifiedEntry, Wrap, WriteId,
+    Motion, Position, PublicKeys, Rejection, Right, RosterChange, Rosters, StoreChange,
+    StoreFormat, UserId, VerifiedEntry, Wrap, WriteId,
     message::{EntryReceipt, Mark, ToDevice},
 };
 
@@ -167,6 +167,12 @@ fn read_change(
             BTreeSet::new()
         }
     };
+    let reinstated = match change {
+        Change::Store(StoreChange::Retract(it)) => {
+            batch.sync_state.rosters.store().suspended_by(*it)
+        }
+        _ => Vec::new(),
+    };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
 
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
@@ -187,7 +193,16 @@ fn read_change(
     note_end_of_consent(batch, was_bound, place)?;
     note_standing_down(batch, change, place)?;
     note_revoked(batch, &revoked);
-    cancel_adds(batch, (position, entry), &revoked)?;
+    let suspended = batch.sync_state.rosters.store().suspended_by(position);
+    note_revoked(
+        batch,
+        &suspended.iter().chain(&reinstated).copied().collect(),
+    );
+    cancel_adds(
+        batch,
+        (position, entry),
+        &revoked.iter().chain(&suspended).copied().collect(),
+    )?;
     note_for_directory(batch, entry, *audience, change);
     // Any change confirms a circle's heir. One that is read behind the store's roster may confirm
     // someone who is no longer the heir there, and so has not been listed as a manager.
@@ -202,13 +217,22 @@ fn read_change(
             stamp: entry.stamp,
             position,
         })?;
-        if let Change::Store(StoreChange::Revoke { users, devices }) = change {
+        if let Some((users, devices)) = change.shuts_out() {
             let rosters = &batch.sync_state.rosters;
             let owners = devices
                 .iter()
                 .filter_map(|device| batch.sync_state.user_of(*device));
             let emptied = rosters.circles_emptied_at(users.iter().copied().chain(owners), position);
-            destruction::note_emptied(batch.database.connection(), entry.stamp.id, emptied)?;
+            match suspended.is_empty() {
+                true => {
+                    destruction::note_emptied(batch.database.connection(), entry.stamp.id, emptied)?
+                }
+                false => destruction::note_suspended(
+                    batch.database.connection(),
+                    entry.stamp.id,
+                    &suspended,
+                )?,
+            }
             destruction::note_descendants(batch.database.connection(), entry.stamp.id, devices)?;
             let spared = rosters.store().paper_keys_made_by(devices);
             destruction::note_spared(batch.database.connection(), entry.stamp.id, &spared)?;
@@ -321,21 +345,30 @@ fn cancel_adds(
 ) -> Result<()> {
     let (rosters, store) = (&batch.sync_state.rosters, batch.sync_state.rosters.store());
     let Some(RosterChange {
-        audience,
-        change:
-            Change::Circle(CircleChange::Remove { users, .. })
-            | Change::Store(StoreChange::Revoke { users, .. }),
-        ..
+        audience, change, ..
     }) = entry.roster()
     else {
         return Ok(());
+    };
+    let users = match change {
+        Change::Circle(CircleChange::Remove { users, .. })
+        | Change::Store(StoreChange::Revoke { users, .. }) => users,
+        Change::Store(StoreChange::Propose(Motion::Revoke { users, .. }))
+            if !revoked.is_empty() =>
+        {
+            users
+        }
+        _ => return Ok(()),
     };
     if store.first_id(entry.author) != store.first_id(batch.identity.id()) {
         return Ok(());
     }
     let owners = revoked.iter().filter_map(|it| store.principal(*it));
+    let suspended = store.suspended_users();
     let is_out = |user: &UserId| {
-        rosters.role(*user, Audience::Store, position).is_none() && !rosters.is_invited(*user)
+        suspended.contains(user)
+            || rosters.role(*user, Audience::Store, position).is_none()
+                && !rosters.is_invited(*user)
     };
     let shut_out = ShutOut {
         audience: *audience,

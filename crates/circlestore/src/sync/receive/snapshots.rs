@@ -296,8 +296,11 @@ fn is_contradicted(rosters: &Rosters, item: &Item, saved: Position) -> bool {
         return users.iter().filter_map(periods).flatten().any(lasts);
     }
     intent.revocation().is_some_and(|(users, devices)| {
-        let users = users.iter().filter_map(|it| Some(&store.user(*it)?.span));
-        let devices = (devices.iter()).filter_map(|it| Some(&store.principal(*it)?.span));
-        users.chain(devices).any(lasts)
+        let was_acting = |id: &&DeviceId| !store.is_suspended(**id, saved);
+        let users = users.iter().filter_map(|it| store.user(*it));
+        let users = users.filter(|it| it.principals.iter().all(|id| was_acting(&id)));
+        let devices =
+            (devices.iter().filter(was_acting)).filter_map(|it| Some(&store.principal(*it)?.span));
+        users.map(|it| &it.span).chain(devices).any(lasts)
     })
 }

@@ -219,7 +219,9 @@ fn places_at(
 ) -> Vec<([u8; 8], UserId, Place)> {
     let store = rosters.store();
     let Audience::Circle(circle) = audience else {
-        let present = store.principals().filter(|(_, it)| it.span.holds(position));
+        let present = store
+            .principals()
+            .filter(|(id, it)| it.span.holds(position) && !store.is_suspended(*id, position));
         let places = present.map(|(id, principal)| {
             let user = store.user(principal.user);
             let has = |right| user.is_some_and(|it| it.has(right, position));

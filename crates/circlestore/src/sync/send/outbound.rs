@@ -270,7 +270,9 @@ fn follow_denial(
 /// Whether the device has read all that was saved before this item was first in doubt. If not, it will.
 fn is_current_for(syncer: &mut Syncer, item: &Planned) -> bool {
     let asked_for = &mut syncer.session.sender.asked_for[item.lane as usize];
-    if std::mem::replace(asked_for, item.seq) != item.seq {
+    // Urgent items take turns, and an answer for a later item covers the earlier ones.
+    if *asked_for < item.seq {
+        *asked_for = item.seq;
         syncer.session.confirm();
     }
     syncer.session.has_reached_head()

@@ -15,7 +15,8 @@ use super::{
 };
 use crate::{
     ItemState, Result,
-    storage::{Database, Durability, Item, Task},
+    api::destruction,
+    storage::{Database, Durability, Item, Sql, Task},
     sync::{Syncer, copies, receive::batch::ReceiveBatch, sync_state::SyncState},
 };
 
@@ -80,6 +81,7 @@ pub(super) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result
     let Some(rejection) = rejection_for(denial) else {
         // What the user asked for is so, and no relay would log the change.
         return syncer.transact_with(Durability::Durable, |batch| {
+            destruction::note_suspended(batch.database.connection(), id, &[])?;
             batch.finish_item(id, ItemState::Applied, None)
         });
     };

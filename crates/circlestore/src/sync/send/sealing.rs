@@ -1,8 +1,8 @@
 //! The steps that seal an entry and put it in flight.
 
 use circlestore_protocol::{
-    Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position, Rejection,
-    Right, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
+    Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Motion, Position,
+    Rejection, Right, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
 };
 
 use super::{
@@ -130,8 +130,17 @@ impl Sender {
             .composer()
             .change(stamp, intent, &mut context.random())?;
         // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
-        if self.pipeline.lacks_consent(id) && is_alone(context, &submission) {
-            return Err(Denial::from(Rejection::NeedsConsent).into());
+        let motion = submission.entry.roster().and_then(|it| it.change.motion());
+        let is_proposal = (submission.entry.roster())
+            .is_some_and(|it| matches!(it.change, Change::Store(StoreChange::Propose(_))));
+        if self.pipeline.lacks_consent(id) && !is_proposal && !is_seconded(context, motion.as_ref())
+        {
+            let (state, me) = (context.sync_state, context.identity.id());
+            if let Some(motion) = motion.filter(|it| state.rosters.can_suspend(me, it)) {
+                return self.send_change(context, basis, id, &Intent::Propose(motion));
+            } else if state.is_bound_to_consent(me) {
+                return Err(Denial::from(Rejection::NeedsConsent).into());
+            }
         }
         if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
             self.note_exposure(id, &submission.wraps)?;
@@ -250,14 +259,12 @@ impl Sender {
     }
 }
 
-/// Whether the store requires consent, and no other admin has proposed this change.
-fn is_alone(context: &SendContext<'_>, Submission { entry, .. }: &Submission) -> bool {
+/// Whether the store requires consent, and another admin has proposed this.
+fn is_seconded(context: &SendContext<'_>, motion: Option<&Motion>) -> bool {
     let (state, me) = (context.sync_state, context.identity.id());
-    let motion = entry.roster().and_then(|it| it.change.motion());
     let mut proposals = state.rosters.store().consent().proposals().iter();
     state.is_bound_to_consent(me)
-        && !proposals
-            .any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion.as_ref())
+        && proposals.any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion)
 }
 
 /// Wrapping the store's key for every device takes seconds. The remover does it before it sends
@@ -275,6 +282,8 @@ fn opening_behind(
                     ..
                 } | StoreChange::Set(_)
                     | StoreChange::Revoke { .. }
+                    | StoreChange::Propose(_)
+                    | StoreChange::Retract(_)
             )
         )
     })?;

@@ -148,14 +148,16 @@ class Device private constructor(private val core: Core) : AutoCloseable {
 
     /**
      * Ends users and devices in one change. An admin may end any, and every user their own.
-     * The outbox item's content lists, under `empties`, the circles that it leaves with no member.
+     * One that would take a circle's last keys only suspends, and the outbox item's content lists those devices under `suspended`.
+     * An admin who needs no consent makes it final with `destroy`, and `empties` then lists the circles that have no member left.
      * It also ends what descends from those devices, other than through those in `keep`, and lists that under `descendants`.
      */
     suspend fun revoke(
         users: List<String> = listOf(),
         devices: List<String> = listOf(),
         keep: List<String> = listOf(),
-    ): String = dispatched { core.revoke(users, devices, keep) }
+        destroy: Boolean = false,
+    ): String = dispatched { core.revoke(users, devices, keep, destroy) }
 
     /**
      * Makes a code for a user who has lost every device. Using it revokes her old ones. Only an admin may.
@@ -195,7 +197,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Makes the change that another admin has proposed, by its id in `circlestore_proposals`. */
     suspend fun consentTo(proposal: Long): String = dispatched { core.consentTo(proposal.toULong()) }
 
-    /** Takes back one of this user's proposals. */
+    /** Takes back one of this user's proposals. Any admin may end a suspension so, which reinstates. */
     suspend fun retractProposal(proposal: Long): String = dispatched { core.retractProposal(proposal.toULong()) }
 
     /** Gives a circle that this user manages another name. */

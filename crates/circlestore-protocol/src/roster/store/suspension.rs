@@ -1,0 +1,196 @@
+//! A **suspension** is a proposed revocation that shuts its devices out at once, and can be undone.
+//!
+//! A suspended device logs nothing, a suspended code enrols nobody, and neither gets a new key.
+//! Its user keeps her places and roles, so no circle
+//! is emptied or passes to an heir. The revocation itself makes it final, and retracting the proposal **reinstates** her.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::StoreRoster;
+use crate::{Consent, DeviceId, Motion, Period, Position, Principal, Rosters, UserId};
+
+/// The periods in which each device or code was suspended. Each begins at its proposal, and they may overlap.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::roster) struct Suspensions(BTreeMap<DeviceId, Vec<Period>>);
+
+impl Suspensions {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn of(&self, device: DeviceId) -> &[Period] {
+        self.0.get(&device).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those whom a proposal still holds.
+    pub fn held_by(&self, proposal: Position) -> impl Iterator<Item = DeviceId> {
+        let is_held = move |periods: &[Period]| periods.contains(&Period::starting(proposal));
+        (self.0.iter()).filter_map(move |(id, periods)| is_held(periods).then_some(*id))
+    }
+
+    pub fn begin(&mut self, device: DeviceId, proposal: Position) {
+        let periods = self.0.entry(device).or_default();
+        periods.push(Period::starting(proposal));
+    }
+
+    /// Ends a device's open periods that began at such proposals, and returns those proposals.
+    pub fn end(
+        &mut self,
+        device: DeviceId,
+        is_such: impl Fn(Position) -> bool,
+        position: Position,
+    ) -> Vec<Position> {
+        let mut proposals = Vec::new();
+        for period in self.0.get_mut(&device).into_iter().flatten() {
+            if period.until.is_none() && is_such(period.from) {
+                period.until = Some(position);
+                proposals.push(period.from);
+            }
+        }
+        proposals
+    }
+
+    /// Returns whether it knew the device.
+    pub fn forget(&mut self, device: DeviceId) -> bool {
+        self.0.remove(&device).is_some()
+    }
+
+    /// Whether changes after the position `known` can have made these of `earlier`, for one device.
+    pub fn continue_from(&self, earlier: &Self, device: DeviceId, known: Position) -> bool {
+        let (now, was) = (self.of(device), earlier.of(device));
+        now.split_at_checked(was.len()).is_some_and(|(old, new)| {
+            old.iter()
+                .zip(was)
+                .all(|(now, was)| now.continues(*was, known))
+                && new.iter().all(|it| it.from > known)
+        })
+    }
+}
+
+impl StoreRoster {
+    /// Whether a device or a code was suspended at a position.
+    pub fn is_suspended(&self, device: DeviceId, position: Position) -> bool {
+        (self.consent.suspensions.of(device).iter()).any(|it| it.holds(position))
+    }
+
+    /// Where a device was suspended, if it still is.
+    pub fn suspended_at(&self, device: DeviceId) -> Option<Position> {
+        let mut periods = self.consent.suspensions.of(device).iter();
+        periods.find(|it| it.until.is_none()).map(|it| it.from)
+    }
+
+    /// Each position at which a device or a code was suspended or reinstated.
+    pub(in crate::roster) fn suspension_changes(
+        &self,
+        device: DeviceId,
+    ) -> impl Iterator<Item = Position> {
+        (self.consent.suspensions.of(device).iter())
+            .flat_map(|it| it.until.into_iter().chain([it.from]))
+    }
+
+    /// The devices and codes that a proposal keeps suspended.
+    pub fn suspended_by(&self, proposal: Position) -> Vec<DeviceId> {
+        self.consent.suspensions.held_by(proposal).collect()
+    }
+
+    /// The devices and codes that are suspended now.
+    pub(in crate::roster) fn suspended(&self) -> impl Iterator<Item = &Principal> {
+        let known = self.consent.suspensions.0.keys().copied();
+        (known.filter(|it| self.is_suspended(*it, Rosters::NOW)))
+            .filter_map(|it| self.principal(it))
+    }
+
+    /// The users who have nothing left but suspended devices and paper keys.
+    pub fn suspended_users(&self) -> BTreeSet<UserId> {
+        let owners = self.suspended().map(|it| it.user);
+        owners
+            .filter(|it| !self.keeps_a_way_in(*it, &BTreeSet::new()))
+            .collect()
+    }
+
+    /// Whether a user has a device or a paper key that is neither suspended nor among `ending`.
+    pub(in crate::roster) fn keeps_a_way_in(
+        &self,
+        user: UserId,
+        ending: &BTreeSet<DeviceId>,
+    ) -> bool {
+        let mut principals = self.user(user).into_iter().flat_map(|it| &it.principals);
+        principals.any(|id| {
+            self.is_live_and_lasting(*id)
+                && !ending.contains(id)
+                && !self.is_suspended(*id, Rosters::NOW)
+        })
+    }
+
+    /// What an admin would suspend by proposing a motion.
+    ///
+    /// Where the admins have set a number, she suspends only within it, and never another admin or the custodian.
+    /// Elsewhere she may also name any single device of theirs, since that can be stolen like any other.
+    pub(in crate::roster) fn would_suspend(
+        &self,
+        admin: UserId,
+        motion: &Motion,
+    ) -> BTreeSet<DeviceId> {
+        let Motion::Revoke { users, devices } = motion else {
+            return BTreeSet::new();
+        };
+        let is_for_stolen_devices = || {
+            self.consent.threshold() == Some(Consent::NO_NUMBER)
+                && !users.iter().any(|it| self.is_protected(*it))
+        };
+        let may = self.rules().proposals_suspend
+            && self.is_admin(admin)
+            && (!self.needs_consent(admin, &motion.change()) || is_for_stolen_devices());
+        match may && self.ends_a_device(users, devices) {
+            true => self.ended_by(users, devices),
+            false => BTreeSet::new(),
+        }
+    }
+
+    /// Suspends what an admin's proposal at `position` does.
+    pub(super) fn suspend(&mut self, admin: UserId, motion: &Motion, position: Position) {
+        let devices = self.would_suspend(admin, motion);
+        if devices.is_empty() {
+            return;
+        }
+        let losers = self.others_losing_devices(admin, &motion.change()).len();
+        self.consent.count(admin, None, losers);
+        for &device in &devices {
+            self.consent.suspend(device, position);
+        }
+        // A paper key that it spares may be the thief's, just as after a revocation.
+        let leaves_a_way_in = |id: &&DeviceId| {
+            (self.principal(**id)).is_some_and(|it| self.keeps_a_way_in(it.user, &BTreeSet::new()))
+        };
+        self.begin_holds(
+            admin,
+            &devices.iter().filter(leaves_a_way_in).copied().collect(),
+            position,
+        );
+        self.close_epochs_of_owners(devices, position);
+    }
+
+    /// Ends a proposal, and reinstates whom it has suspended.
+    pub(super) fn retract(&mut self, proposal: Position, position: Position) {
+        let devices = self.suspended_by(proposal);
+        self.consent.retract(proposal, position);
+        // They lack the keys that were made meanwhile, and a paper key cannot ask. The next ones lead back to those.
+        self.close_epochs_of_owners(devices, position);
+    }
+
+    fn close_epochs_of_owners(
+        &mut self,
+        devices: impl IntoIterator<Item = DeviceId>,
+        position: Position,
+    ) {
+        let owners = (devices.into_iter())
+            .filter_map(|it| self.principal(it))
+            .filter(|it| !it.is_for_another())
+            .map(|it| it.user);
+        for user in BTreeSet::from_iter(owners) {
+            self.close_epochs_of(user, position);
+        }
+    }
+}
