@@ -1,6 +1,6 @@
 # On whose word a relay trims
 
-Disputes have since given way to [vouches](vouching.md). The rule of two bases stands.
+Disputes have since given way to [vouches](vouching.md). The rule of two bases stands. [A lone keeper](lone-keeper.md) now needs a vouch too.
 
 ## The problem
 

@@ -47,7 +47,8 @@ fn keep(folder: &FolderArguments, output: Output) -> Result<()> {
     }
     if device.keeps_alone()? {
         output.hint(
-            "warning: the store has no second keeper, so devices and relays take this one's word for its rows; \
+            "warning: the store has no second keeper, so most devices take this one's word for its rows, \
+             and relays trim only what another admin, if there is one, has synced and vouched for; \
              name another with `circlestore keeper trust`",
         );
     }

@@ -299,7 +299,10 @@ fn fork(
     world.take_offline(victim);
     switch_to(world, other_branch);
     world.phones[witness].offline_until = 0;
-    (0..2).try_for_each(|_| testify(world, witness, audience).map(drop))?;
+    // The victim may have logged more than its one write, and is sent only what lies beyond its position.
+    let victims_head = world.phones[victim].device().status()?.position;
+    testify(world, witness, audience)?;
+    while testify(world, witness, audience)?.position <= victims_head {}
     pretend(world);
     Ok(())
 }

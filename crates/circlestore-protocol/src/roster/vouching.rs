@@ -1,11 +1,48 @@
 //! When a checkpoint needs a second user's vouch, and whose counts. Relays and devices both decide
 //! by these rules.
+//!
+//! Trimming needs one wherever one could be given. Loading needs one too, except that a user who could not give
+//! one herself may load the checkpoints of a store's only keeper.
 
 use super::{Period, Rosters, User};
 use crate::{Audience, Denial, Position, Right, UserId, VerifiedEntry, Vouch, denial::require};
 
 impl Rosters {
-    /// Whether a checkpoint that `publisher` pinned at `pin` counts only with a vouch, judging by
+    /// Whether another user could have vouched for a checkpoint that `publisher` pinned at `pin`, judging by the
+    /// log up to `until`. Nothing is then trimmed for it until one has.
+    pub fn could_be_vouched(
+        &self,
+        audience: Audience,
+        publisher: UserId,
+        pin: Position,
+        until: Position,
+    ) -> bool {
+        let mut users = self.store.admins.iter().chain(&self.store.keepers);
+        self.needs_vouch(audience, publisher, pin, until)
+            || audience == Audience::Store
+                && users.any(|user| self.could_vouch_for_store(*user, publisher, pin, until))
+    }
+
+    /// Whether a user has been an admin or a named keeper at any time from `pin` to `until`, and is not the publisher.
+    fn could_vouch_for_store(
+        &self,
+        user: UserId,
+        publisher: UserId,
+        pin: Position,
+        until: Position,
+    ) -> bool {
+        let is_another = user != publisher && self.store.custodian != Some(user);
+        is_another
+            && self.store.user(user).is_some_and(|user| {
+                let mut rights = user.periods_of(Right::Admin).chain(user.keeper_spans());
+                rights.any(|right| {
+                    user.spans()
+                        .any(|span| overlaps(right.within(span), pin, until))
+                })
+            })
+    }
+
+    /// Whether nobody loads a checkpoint that `publisher` pinned at `pin` without a vouch, judging by
     /// the log up to `until`.
     ///
     /// A circle's needs one if the circle has had any other member in that time, even a read-only
@@ -19,9 +56,7 @@ impl Rosters {
         pin: Position,
         until: Position,
     ) -> bool {
-        let overlaps = |span: Period| {
-            span.from <= until && span.until.is_none_or(|end| end > pin.max(span.from))
-        };
+        let overlaps = |span: Period| overlaps(span, pin, until);
         let Some(circle) = audience.circle() else {
             let was_keeper = |user: &&User| {
                 user.keeper_spans()
@@ -62,7 +97,8 @@ impl Rosters {
     /// Whether a reader who could replay may load a checkpoint that has no vouch.
     ///
     /// No checkpoint waits for the custodian's vouch, since her key is offline. She still takes no
-    /// member's word where she can replay.
+    /// member's word where she can replay. Nor does anyone who may vouch for the store take its only
+    /// keeper's, since her own vouch would then only repeat it.
     pub fn may_load_unvouched(
         &self,
         reader: UserId,
@@ -70,8 +106,11 @@ impl Rosters {
         publisher: UserId,
         pin: Position,
     ) -> bool {
-        let is_custodian = audience != Audience::Store && self.store.custodian == Some(reader);
-        !is_custodian && !self.needs_vouch(audience, publisher, pin, Self::NOW)
+        let must_replay = match audience {
+            Audience::Store => self.could_vouch_for_store(reader, publisher, pin, Self::NOW),
+            Audience::Circle(_) => self.store.custodian == Some(reader),
+        };
+        !must_replay && !self.needs_vouch(audience, publisher, pin, Self::NOW)
     }
 
     /// Whether `publisher` was a circle's only member at some time from `trimmed` to `pin`.
@@ -145,4 +184,9 @@ impl Rosters {
             Denial::Invalid,
         )
     }
+}
+
+/// Whether a period holds any position from `first` to `last`.
+fn overlaps(period: Period, first: Position, last: Position) -> bool {
+    period.from <= last && period.until.is_none_or(|end| end > first.max(period.from))
 }

@@ -211,6 +211,8 @@ struct Choice<'a, 'b> {
     latest: Position,
     roster: Position,
     least_saving: u64,
+    /// The reader takes a lone keeper's word even if she may vouch.
+    takes_keepers_word: bool,
 }
 
 impl<'a, 'b> Choice<'a, 'b> {
@@ -245,6 +247,7 @@ impl<'a, 'b> Choice<'a, 'b> {
             latest,
             roster: asker.roster,
             least_saving,
+            takes_keepers_word: false,
         }
     }
 
@@ -280,7 +283,10 @@ impl<'a, 'b> Choice<'a, 'b> {
                 pin,
                 self.position,
             );
+        let is_keepers_word = self.takes_keepers_word
+            && !(self.rosters()).needs_vouch(audience, listing.user, pin, Rosters::NOW);
         is_only_way
+            || is_keepers_word
             || is_start
             || is_from_source
             || is_vouched
@@ -303,7 +309,23 @@ impl<'a, 'b> Choice<'a, 'b> {
     }
 
     fn best(&self) -> Option<Vec<&'a Listing>> {
-        self.cheapest().or_else(|| Some(vec![self.last_resort()?]))
+        self.cheapest().or_else(|| match self.asker.audience {
+            Audience::Store => self.on_keepers_word(),
+            Audience::Circle(_) => Some(vec![self.last_resort()?]),
+        })
+    }
+
+    /// A lone keeper's checkpoints with no vouch, for an admin who can neither replay nor load any that has one.
+    fn on_keepers_word(&self) -> Option<Vec<&'a Listing>> {
+        // The trim points can stand on a vouch that this relay has yet to read.
+        let has_read_vouches = self.view.trim_points.settled() <= self.view.state.tip().position;
+        let is_stranded =
+            !self.can_replay() && has_read_vouches && self.at_the_head().cheapest().is_none();
+        let choice = Self {
+            takes_keepers_word: true,
+            ..*self
+        };
+        is_stranded.then(|| choice.cheapest())?
     }
 
     /// A full checkpoint on its publisher's word, for a circle that nobody else can have loaded.

@@ -1,7 +1,7 @@
 //! Choosing the checkpoints that a trim point stands on.
 //!
-//! A trim point ends only at a checkpoint that loaders will take: one that has a vouch, or needs
-//! none. But a vouch is for the digest, and nobody may open the chunks within the retention. So a
+//! A trim point ends only at a checkpoint that has a vouch, or for which nobody could have given
+//! one. But a vouch is for the digest, and nobody may open the chunks within the retention. So a
 //! trim point also stands on the full checkpoints of two different users: whichever of them lies,
 //! the other's full checkpoint and the log after it still lead to the true rows. One user's chunks
 //! are enough only where nobody else could publish any.
@@ -34,8 +34,11 @@ impl TrimBasis {
             .circle()
             .and_then(|circle| rosters.circle(circle))
             .is_some_and(|it| it.is_deserted(rosters.store()));
-        let may_end =
-            |it: &Listing| is_deserted || it.is_confirmed(audience, rosters, trim_points.settled());
+        let may_end = |it: &Listing| {
+            is_deserted
+                || it.vouch.is_some_and(|vouch| vouch <= trim_points.settled())
+                || !rosters.could_be_vouched(audience, it.user, it.through.position, Rosters::NOW)
+        };
         let both = [
             Self::unseconded(&settled, rosters, audience, may_end),
             Self::seconded(&settled, may_end),

@@ -107,6 +107,78 @@ fn the_store_takes_one_keepers_word_and_with_two_a_keepers_or_an_admins_vouch() 
     );
 }
 
+/// Bob is the only keeper, and Ada the only admin. Cy has made a write to the store, at the position returned.
+fn with_a_lone_keeper() -> (World, usize, usize, Position) {
+    let mut world = World::with(eager());
+    let (bob, cy) = (world.user(), world.user());
+    let (user, trusted) = (world[bob].user(), true);
+    world.change(ADA, Intent::Keeper { user, trusted });
+    let write = world.write(cy, &[STORE]);
+    (world, bob, cy, write)
+}
+
+#[test]
+fn the_store_is_trimmed_only_with_a_vouch_if_any_other_user_could_give_one() {
+    for is_by_the_admin in [false, true] {
+        let (mut world, bob, cy, write) = with_a_lone_keeper();
+        let (publisher, witness) = if is_by_the_admin {
+            (ADA, bob)
+        } else {
+            (bob, ADA)
+        };
+        let checkpoint = world.full_checkpoint(publisher, STORE);
+        world.outlive_retention();
+        assert!(world.has(write));
+        assert_eq!(positions(&world.survey(cy, STORE)), [checkpoint.position]);
+        assert!(world.survey(witness, STORE).load_plan.is_empty());
+
+        world.vouch(witness, STORE, checkpoint).unwrap();
+        world.outlive_retention();
+        assert!(!world.has(write));
+    }
+}
+
+#[test]
+fn an_admin_gets_no_checkpoint_trimmed_for_by_dismissing_the_user_who_would_not_vouch_for_it() {
+    let (mut world, bob, _, write) = with_a_lone_keeper();
+    world.full_checkpoint(ADA, STORE);
+    let (user, trusted) = (world[bob].user(), false);
+    world.change(ADA, Intent::Keeper { user, trusted });
+    world.outlive_retention();
+    assert!(world.has(write));
+
+    // Nobody could vouch for her next one.
+    world.full_checkpoint(ADA, STORE);
+    world.outlive_retention();
+    assert!(!world.has(write));
+}
+
+#[test]
+fn an_admin_is_offered_a_lone_keepers_word_only_if_she_has_no_other_way_to_the_rows() {
+    let (mut world, bob, cy, write) = with_a_lone_keeper();
+    let vouched = world.vouched_full_checkpoint(bob, ADA, STORE);
+    world.writes(cy, &[STORE], 3);
+    let unvouched = world.full_checkpoint(bob, STORE);
+    let refusing = OfferTerms {
+        refused: vec![vouched.position],
+        ..OfferTerms::default()
+    };
+    assert!(
+        world
+            .survey_on(ADA, STORE, refusing.clone())
+            .load_plan
+            .is_empty()
+    );
+
+    world.outlive_retention();
+    assert!(!world.has(write));
+    assert_eq!(positions(&world.survey(ADA, STORE)), [vouched.position]);
+    assert_eq!(
+        positions(&world.survey_on(ADA, STORE, refusing)),
+        [unvouched.position]
+    );
+}
+
 #[test]
 fn a_manager_gains_nothing_by_being_alone_for_a_while() {
     let (mut world, bob, cy, circle) = World::with_circle(eager());

@@ -1,7 +1,7 @@
 //! The checkpoints in the log, and which are false. Nobody may vouch for a false claim, and one
 //! vouch is enough.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use circlestore::{Audience, DeviceId, Epoch, UserId};
@@ -23,8 +23,10 @@ pub struct PublishedCheckpoint {
     claims_falsely: bool,
     /// Another user has vouched for it, in good faith.
     pub is_vouched: bool,
-    /// At some time between its pin and itself, there was a user who could have vouched.
+    /// At some time between its pin and itself, there was a user whose vouch every loader needs.
     pub had_a_second: bool,
+    /// For the store: the users who could vouch for it when it was logged.
+    pub witnesses: BTreeSet<UserId>,
     pub publisher: UserId,
     pub epoch: Epoch,
     /// At some time since, nobody could have seconded it.
@@ -98,6 +100,10 @@ impl Checker {
                     claims_falsely: self.published.lies.get(&entry.stamp.id) == Some(&true),
                     is_vouched: false,
                     had_a_second: self.published.pins[&manifest.through.0].has_had_a_second,
+                    witnesses: match audience {
+                        Audience::Store => self.members.store_witnesses(user),
+                        Audience::Circle(_) => BTreeSet::new(),
+                    },
                     publisher: user,
                     epoch: part.epoch,
                     stood_alone,
@@ -113,7 +119,10 @@ impl Checker {
             WriteKind::RejectionNotice => self.follow_rejection_notice(entry)?,
             WriteKind::Forget(through) => self.follow_forget(position, audience, through.0)?,
             WriteKind::Vouch(_) | WriteKind::AskFullCheckpoint if is_false => {}
-            WriteKind::Vouch(vouch) => self.follow_vouch(position, user, vouch.manifest.0)?,
+            WriteKind::Vouch(vouch) => {
+                self.check_is_own_word(position, entry.author, vouch.manifest.0)?;
+                self.follow_vouch(position, user, vouch.manifest.0)?
+            }
             WriteKind::AskFullCheckpoint => self.follow_request(entry.author, audience)?,
             // Restarts have a story of their own.
             WriteKind::Handover => {

@@ -777,6 +777,15 @@ impl Members {
             .any(|(user, _)| *user != publisher && Some(*user) != self.custodian)
     }
 
+    /// The other users who may vouch for this user's checkpoints of the store.
+    pub fn store_witnesses(&self, publisher: UserId) -> BTreeSet<UserId> {
+        let admins = self.admins.iter().copied().filter(|it| self.has_user(*it));
+        let users = admins.chain(self.named_keepers());
+        users
+            .filter(|it| *it != publisher && Some(*it) != self.custodian)
+            .collect()
+    }
+
     pub fn named_keepers(&self) -> impl Iterator<Item = UserId> {
         self.keepers
             .iter()

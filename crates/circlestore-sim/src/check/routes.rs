@@ -40,6 +40,10 @@ pub struct Routes {
     pub loading: BTreeSet<Audience>,
     /// It has uploaded a chunk that no manifest names yet.
     pub is_publishing: bool,
+    /// The pin of a checkpoint of the store in its latest offer, if that lacked a vouch which it could have had.
+    offered_unvouched: Option<u64>,
+    /// The same, once it has loaded that.
+    loaded_unvouched: Option<u64>,
 }
 
 impl Checker {
@@ -69,7 +73,12 @@ impl Checker {
     pub fn device_said(&mut self, phone: usize, message: &ToRelay) {
         match message {
             ToRelay::Hello(hello) => {
-                self.watched[phone].routes.is_publishing = false;
+                let routes = &mut self.watched[phone].routes;
+                routes.is_publishing = false;
+                // A crash, a restore or a reset has taken the load back.
+                routes
+                    .loaded_unvouched
+                    .take_if(|pin| hello.data.position.0 < *pin);
                 if hello.woke_to_send {
                     self.diary.count("pocket: woke only to send");
                 }
@@ -121,7 +130,17 @@ impl Checker {
         if offer.ask_again_at.is_some() {
             self.diary.count("offer: ask again");
         }
+        let user = self.members.devices.get(&device);
+        let last = load_plan.last().map(|it| &self.published.manifests[it]);
+        let unvouched = last
+            .filter(|it| {
+                offer.vouch.is_none() && !it.witnesses.is_empty() && Some(&it.publisher) != user
+            })
+            .map(|it| it.manifest.through.0);
         let routes = &mut self.watched[phone].routes;
+        if *audience == Audience::Store {
+            routes.offered_unvouched = unvouched.filter(|pin| *pin > offer.trimmed.0);
+        }
         routes.offered.extend(&load_plan);
         routes.latest_load_plan.insert(*audience, load_plan);
         Ok(())
@@ -141,6 +160,10 @@ impl Checker {
             }
             None if is_newcomer => (
                 "the word of a former only member",
+                !listed.had_a_second && offer.trimmed.0 > 0,
+            ),
+            None if user.is_some_and(|it| listed.witnesses.contains(it)) => (
+                "one user's word, although it may vouch",
                 !listed.had_a_second && offer.trimmed.0 > 0,
             ),
             None => ("one user's word", !listed.had_a_second),
@@ -247,7 +270,41 @@ impl Checker {
         Ok(())
     }
 
+    /// A device that has taken one user's word for the store's rows vouches only once another has, for those
+    /// or for later ones.
+    pub(super) fn check_is_own_word(
+        &self,
+        position: u64,
+        author: DeviceId,
+        manifest: u64,
+    ) -> Checked {
+        let of_store = |it: &&PublishedCheckpoint| it.audience == Audience::Store;
+        let Some(listed) = self.published.manifests.get(&manifest).filter(of_store) else {
+            return Ok(());
+        };
+        let manifests = self.published.manifests.values().filter(of_store);
+        let vouched = manifests
+            .filter(|it| it.is_vouched)
+            .map(|it| it.manifest.through.0)
+            .max();
+        let has_own_word = |phone: usize| {
+            let loaded = self.routes(phone).loaded_unvouched;
+            loaded.is_none_or(|pin| listed.manifest.through.0 < pin || Some(pin) <= vouched)
+        };
+        ensure!(
+            self.phones_of(author)
+                .map(has_own_word)
+                .max()
+                .unwrap_or(true),
+            Detection,
+            "the vouch at {position} is by a device that has loaded rows with no vouch"
+        );
+        Ok(())
+    }
+
     fn count_store_load(&mut self, phone: usize, from: u64, to: u64) {
+        let routes = &mut self.watched[phone].routes;
+        routes.loaded_unvouched = routes.offered_unvouched.filter(|pin| *pin == to);
         self.diary
             .note(|| format!("d{phone} loads from {from} to {to}"));
         self.count_route(

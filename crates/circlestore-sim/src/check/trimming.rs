@@ -98,8 +98,9 @@ impl Checker {
             let is_deserted = audience
                 .circle()
                 .is_some_and(|circle| self.members.circles[&circle].is_empty());
-            let may_end =
-                |it: &PublishedCheckpoint| it.is_vouched || !it.had_a_second || is_deserted;
+            let may_end = |it: &PublishedCheckpoint| {
+                it.is_vouched || !it.had_a_second && it.witnesses.is_empty() || is_deserted
+            };
             let furthest = reach(kept.iter().copied(), may_end);
             ensure!(
                 gone <= furthest,

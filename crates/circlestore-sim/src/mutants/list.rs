@@ -46,7 +46,7 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "abandoned-migrations-apply", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/rows/migration.rs", "true => Err(too_costly()),", "true => Ok(Ok(())),"),
     ]},
-    Mutant { name: "anyone-creates-circles-in-a-new-store", breaks: Soundness, edits: &[
+    Mutant { name: "anyone-creates-circles-in-a-new-store", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/store/enact.rs", ".creators_start_limited {", ".creators_start_limited && false {"),
     ]},
     Mutant { name: "every-add-is-needless", breaks: Saved, edits: &[
@@ -414,6 +414,16 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-witness-vouches-without-comparing", breaks: Detection, edits: &[
         edit("circlestore/src/sync/publish/witness.rs", "own.is_none_or(|own| own == SealedManifest::claim(contents.digest, &contents.chain))",
             "own.is_none_or(|_| contents.rows < u64::MAX)"),
+    ]},
+    Mutant { name: "relays-trim-on-a-lone-keepers-word", breaks: Saved, edits: &[
+        edit("circlestore-relay/src/trimming/trim_basis.rs", "rosters.could_be_vouched(", "rosters.needs_vouch("),
+    ]},
+    Mutant { name: "admins-take-a-lone-keepers-word", breaks: Soundness, edits: &[
+        edit("circlestore-protocol/src/roster/vouching.rs", "Audience::Store => self.could_vouch_for_store(",
+            "Audience::Store => false && self.could_vouch_for_store("),
+    ]},
+    Mutant { name: "a-loader-vouches-for-unvouched-rows", breaks: Detection, edits: &[
+        edit("circlestore/src/sync/publish/vouching.rs", "believed_user(database)?.is_some()", "believed_user(database)?.is_some() && false"),
     ]},
     Mutant { name: "no-checkpoint-needs-a-vouch", breaks: Soundness, edits: &[
         edit("circlestore-protocol/src/roster/vouching.rs", "circle.all_periods().any(is_another_member)",

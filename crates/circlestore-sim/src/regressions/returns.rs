@@ -215,6 +215,7 @@ fn a_device_with_no_copy_sends_a_code_although_a_power_cut_has_left_a_gap_in_its
         stage_with_checkpoints(4, SOON, |world, _| {
             world.keep_two_receipts();
             let (nurse, leaver) = (world.user(NURSE), world.user(LEAVER));
+            world.hire_a_witness()?;
             world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
             world.settle()?;
             // The founder publishes checkpoints, for which she syncs nothing to her disk.
@@ -243,6 +244,7 @@ fn a_device_with_no_copy_sends_a_code_although_a_power_cut_has_left_a_gap_in_its
 fn a_former_admin_enters_a_circle_whose_roster_she_drops_in_the_same_batch_of_messages() {
     stage_with_checkpoints(4, SOON, |world, circle| {
         let nurse = world.user(NURSE);
+        world.hire_a_witness()?;
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         world.settle()?;
         let other = world.phones[LEAVER].device().create_circle("Other")?;
@@ -291,6 +293,7 @@ fn nor_does_it_call_that_change_rejected_once_its_other_ids_have_been_revoked() 
 fn forget_a_change_of_a_new_id_and_restore(revokes_other_ids: bool) {
     stage_with_checkpoints(4, SOON, |world, circle| {
         let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+        world.hire_a_witness()?;
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         world.settle()?;
         world.back_up(NURSE);
@@ -397,6 +400,7 @@ fn forget_a_change_behind_a_write_and_restore(
     stage_with_checkpoints(4, SOON, |world, circle| {
         world.keep_two_receipts();
         let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+        world.hire_a_witness()?;
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         world.settle()?;
         // Nobody else writes to this circle, so it is never trimmed.
@@ -442,6 +446,7 @@ fn restore_behind_an_early_change(
     stage_with_checkpoints(4, SOON, |world, circle| {
         world.keep_two_receipts();
         let (nurse, leaver) = (world.user(NURSE), world.user(LEAVER));
+        world.hire_a_witness()?;
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         let other = world.team(FOUNDER)?;
         world.take_offline(NURSE);
@@ -520,6 +525,7 @@ fn a_backup_shows_as_unknown_an_old_removal_of_someone_who_has_been_in_all_along
     stage_with_checkpoints(4, SOON, |world, circle| {
         world.keep_two_receipts();
         let [nurse, colleague, leaver] = [NURSE, COLLEAGUE, LEAVER].map(|it| world.user(it));
+        world.hire_a_witness()?;
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         let other = world.team(FOUNDER)?;
         world.take_offline(NURSE);
@@ -650,6 +656,7 @@ fn a_backup_does_not_end_the_trust_in_a_keeper_again_who_has_been_named_since() 
 #[test]
 fn nor_does_it_repeat_a_reset_that_went_ahead() {
     stage_with_checkpoints(4, SOON, |world, circle| {
+        world.hire_a_witness()?;
         let other =
             world.send_while_writes_lack_a_key(|it| it.reset_with(Store, Allow::DESTROY))?;
         let state = world.forget_and_restore([circle, other], "reset")?;
@@ -686,6 +693,7 @@ fn an_appointment_that_has_waited_does_not_undo_a_standing_down_behind_a_snapsho
         for (is_stood_down, outcome) in [(true, "rejected Superseded"), (false, "applied")] {
             stage_with_checkpoints(4, SOON, |world, circle| {
                 let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+                world.hire_a_witness()?;
                 world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
                 world.settle()?;
                 world.go_away(circle)?;
@@ -709,6 +717,7 @@ fn a_snapshot_overtakes_no_appointment_that_was_made_in_the_knowledge_of_a_stand
         for is_her_own in [false, true] {
             stage_with_checkpoints(4, SOON, |world, circle| {
                 let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+                world.hire_a_witness()?;
                 world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
                 world.change(FOUNDER, |it| appoint(it, colleague, true))?;
                 if !is_her_own {

@@ -133,6 +133,14 @@ impl World {
         self.settle().map(|()| self.phones.len() - 1)
     }
 
+    /// An admin who only vouches, so that the founder's checkpoints count while another admin is away.
+    pub fn hire_a_witness(&mut self) -> Checked {
+        let witness = self.hire()?;
+        let user = self.user(witness);
+        self.change(FOUNDER, |device| device.set_admin(user, true))?;
+        self.settle()
+    }
+
     /// A circle of all users.
     pub fn team(&mut self, manager: usize) -> Checked<CircleId> {
         let circle = self.phones[manager].device().create_circle("Team")?;

@@ -209,6 +209,7 @@ fn a_revoked_device_whose_user_became_an_admin_while_it_was_away_accuses_nobody(
         world.take_offline(NURSE);
         world.insert(NURSE, &[circle.into()])?;
         world.back_up(NURSE);
+        world.hire_a_witness()?;
         world.change(FOUNDER, |device| device.set_admin(nurse, true))?;
         world.change(FOUNDER, |device| device.remove_members(circle, &[leaver]))?;
         world.let_pass(500)?;

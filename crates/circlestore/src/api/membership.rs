@@ -337,8 +337,8 @@ impl Device {
             .is_some_and(|user| user.may_keep(Rosters::NOW)))
     }
 
-    /// Whether other devices load the store's checkpoints on this user's word alone, as far as it
-    /// has read the roster.
+    /// Whether users who are no admins load the store's checkpoints on this user's word alone, as far as
+    /// it has read the roster.
     pub fn keeps_alone(&self) -> Result<bool> {
         let (rosters, user) = self.lock().read(|database| {
             Ok((

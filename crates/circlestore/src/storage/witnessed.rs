@@ -96,6 +96,12 @@ impl Witnessed {
         self.waiting.iter().rev().copied()
     }
 
+    /// For a device whose rows may have been false before a position.
+    pub fn forget_before(&mut self, position: Position) {
+        self.pins.retain(|_, pin| pin.position >= position);
+        self.waiting.retain(|it| it.pin >= position);
+    }
+
     /// A device that has passed over a part of the log cannot tell which vouches are in it.
     pub fn forget_waiting(&mut self) {
         self.waiting.clear();

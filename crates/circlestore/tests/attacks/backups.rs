@@ -129,6 +129,11 @@ impl Ward {
     /// The relay has only the latest receipt and proof of each listing, and the device passes the
     /// rest by checkpoints.
     pub fn forget_receipts(&mut self) {
+        self.forget_receipts_witnessed_by(&[]);
+    }
+
+    /// The same for an admin's device, which loads only checkpoints that a witness has vouched for.
+    pub fn forget_receipts_witnessed_by(&mut self, witnesses: &[&Device]) {
         let ada = self.stage.ada.clone();
         let length = self.stage.engine.full_records(ada.store()).len();
         (0..20).for_each(|shed| {
@@ -146,6 +151,7 @@ impl Ward {
         );
         self.stage.sync(&[&ada, &ada, &ada]);
         self.stage.rules = lazy;
+        self.stage.sync(witnesses);
         self.stage.lie = Box::new(|message| match message {
             ToDevice::Own(receipts) => drop(receipts.drain(..receipts.len() - 1)),
             ToDevice::OwnProofs(proofs) => drop(proofs.drain(..proofs.len() - 1)),

@@ -533,6 +533,8 @@ fn a_member_who_places_a_migration_wrongly_stops_no_write_and_once_revoked_no_re
 fn replace_a_sole_witness(is_bens_own_migration: bool, is_in_a_checkpoint: bool) {
     let mut stage = Stage::new();
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    // An admin loads the forged checkpoint only if a second user vouches for it.
+    let accomplice = is_bens_own_migration.then(|| Forger::keeper(&mut stage, "Kim"));
     if is_bens_own_migration {
         ada.set_admin(ben.user().unwrap(), true).unwrap();
     }
@@ -578,8 +580,10 @@ fn replace_a_sole_witness(is_bens_own_migration: bool, is_in_a_checkpoint: bool)
     let twin = forger.sign(&[DIARY, SPY].concat());
     let anchor = twin.anchor(Hash::default(), forger.position);
     tries_to_anchor(&mut stage, &mut admin, anchor);
-    forger.pretend(&[twin]);
-    forger.publish(&mut stage);
+    for forger in [forger].into_iter().chain(accomplice) {
+        forger.pretend(std::slice::from_ref(&twin));
+        forger.publish(&mut stage);
+    }
     // A device that is new to the circle starts from its checkpoint.
     let victim = if is_in_a_checkpoint {
         stage.link(&ben)

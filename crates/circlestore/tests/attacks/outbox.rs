@@ -226,6 +226,8 @@ fn a_backup_does_not_send_a_change_whose_author_got_the_right_only_after_its_rej
     for loads_past_the_notice in [false, true] {
         let (mut ward, ben) = Ward::new(false);
         let ada = ward.stage.ada.clone();
+        let laptop = ward.stage.link(&ben);
+        ward.stage.sync(&[&laptop, &ben]);
         let grant = ben.set_admin(ben.user().unwrap(), true).unwrap();
         let backup = ward.copy("ben", "backup");
         ward.stage.sync(&[&ben]);
@@ -233,7 +235,7 @@ fn a_backup_does_not_send_a_change_whose_author_got_the_right_only_after_its_rej
         ada.set_admin(ben.user().unwrap(), true).unwrap();
         ward.stage.sync(&[&ada]);
         if loads_past_the_notice {
-            ward.forget_receipts();
+            ward.forget_receipts_witnessed_by(&[&laptop]);
         }
         ward.stage.sync(&[&backup]);
         assert_eq!(outcome(&backup, grant), "rejected NotPermitted");
@@ -336,11 +338,13 @@ fn rejecting_a_queue_four_times_as_long_changes_four_times_as_many_rows() {
 #[test]
 fn a_wait_for_an_item_to_be_saved_fails_if_it_is_given_up_as_unknown() {
     let (mut ward, ben) = Ward::new(true);
+    let laptop = ward.stage.link(&ben);
+    ward.stage.sync(&[&laptop, &ben]);
     let migration = ben.migrate("ALTER TABLE stock ADD shelf TEXT").unwrap();
     let restored = ward.copy("ben", "restored");
     (0..3).for_each(|_| _ = take(&ben, 10));
     ward.stage.sync(&[&ben]);
-    ward.forget_receipts();
+    ward.forget_receipts_witnessed_by(&[&laptop]);
     ward.stage.sync(&[&restored]);
     let wait = |milestone| restored.wait_for(migration, milestone, Some(Duration::ZERO));
     assert_eq!(wait(Milestone::Verdict).unwrap().state, ItemState::Unknown);

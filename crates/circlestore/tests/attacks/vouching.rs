@@ -68,6 +68,24 @@ impl Plot {
         }
     }
 
+    /// The note is in the store, and Mallory is its only keeper. Ada is still its admin.
+    fn with_a_lone_keeper() -> Self {
+        let mut plot = Self::new(true);
+        let ada = plot.stage.ada.clone();
+        ada.trust_keeper(ada.user().unwrap(), false).unwrap();
+        plot.stage.sync(&[&ada, &plot.mallory.device]);
+        plot
+    }
+
+    /// Makes a write, so that a checkpoint is due, and lets its author publish that.
+    fn write_and_publish(&mut self, publisher: &Device) {
+        run(
+            publisher,
+            "INSERT INTO note (body) VALUES (randomblob(1000))",
+        );
+        self.publish(publisher);
+    }
+
     /// Changes the note on Mallory's disk, behind the log's back. Returns the true digest.
     fn forge_the_note(&mut self) -> Hash {
         let device = std::mem::replace(&mut self.mallory.device, self.stage.ada.clone());
@@ -322,6 +340,94 @@ fn a_false_full_checkpoint_reaches_no_newcomer_although_no_witness_has_seen_it()
         assert_eq!(plot.manifests().len(), 1);
         plot.stage.sync(&[&ben]);
         assert_eq!((dose(&ben), plot.vouches()), (vec!["5 mg".into()], vec![]));
+    }
+}
+
+#[test]
+fn an_admin_replays_the_log_rather_than_take_a_lone_keepers_word() {
+    let mut plot = Plot::with_a_lone_keeper();
+    let laptop = plot.stage.link(&plot.stage.ada.clone());
+    plot.forge_the_note();
+    plot.publish(&plot.mallory.device.clone());
+    let (heard, _listening) = listen(&laptop);
+    plot.stage.sync(&[&laptop]);
+    assert_eq!(*heard.lock().unwrap(), ["Diverged"]);
+    assert_eq!(
+        (dose(&laptop), plot.vouches()),
+        (vec!["5 mg".into()], vec![])
+    );
+}
+
+#[test]
+fn a_phone_that_has_taken_a_lone_keepers_word_is_no_second_user_once_it_is_appointed() {
+    for appoint in [Device::set_admin, Device::trust_keeper] {
+        let mut plot = Plot::with_a_lone_keeper();
+        let (ada, ben) = (plot.stage.ada.clone(), plot.newcomer());
+        plot.forge_the_note();
+        let mallory = plot.mallory.device.clone();
+        plot.publish(&mallory);
+        plot.stage.sync(&[&ben]);
+        assert_eq!(dose(&ben), ["50 mg".into()]);
+
+        appoint(&ada, ben.user().unwrap(), true).unwrap();
+        plot.stage.sync(&[&ada, &ben]);
+        plot.write_and_publish(&mallory);
+        let published = plot.manifests().len();
+        plot.write_and_publish(&ben);
+        plot.stage.sync(&[&mallory, &ben]);
+        assert!(published > 1);
+        assert_eq!(
+            (plot.manifests().len(), plot.vouches()),
+            (published, vec![])
+        );
+
+        ben.reload().unwrap();
+        plot.stage.sync(&[&ben, &ben]);
+        plot.write_and_publish(&ben);
+        assert_eq!(dose(&ben), ["5 mg".into()]);
+        assert_eq!(plot.manifests().last().unwrap().entry.author, ben.id());
+    }
+}
+
+#[test]
+fn a_phone_vouches_once_another_user_has_vouched_for_what_it_loaded_or_for_later_rows() {
+    for is_for_later_rows in [false, true] {
+        let mut plot = Plot::with_a_lone_keeper();
+        let (ada, ben) = (plot.stage.ada.clone(), plot.newcomer());
+        let keeper = plot.mallory.device.clone();
+        plot.publish(&keeper);
+        let (heard, _listening) = listen(&ben);
+        plot.stage.sync(&[&ben]);
+        assert!(heard.lock().unwrap().contains(&"loading"));
+        if is_for_later_rows {
+            // Ada vouches only for the latest full checkpoint.
+            let is_full =
+                |kind: &WriteKind| matches!(kind, WriteKind::Manifest(it) if it.from.is_none());
+            let only_full = CheckpointRules {
+                keeper: true,
+                delta_weight: u64::MAX,
+                ..eager()
+            };
+            let quiet = std::mem::replace(&mut plot.stage.rules, only_full);
+            run(
+                &keeper,
+                "INSERT INTO note (body) VALUES (randomblob(10000))",
+            );
+            plot.stage.sync(&[&keeper]);
+            assert!(plot.entries(is_full).len() > 1);
+            plot.stage.rules = CheckpointRules {
+                load: false,
+                ..quiet
+            };
+        }
+
+        ada.trust_keeper(ben.user().unwrap(), true).unwrap();
+        plot.stage.sync(&[&ada, &ben]);
+        plot.write_and_publish(&keeper);
+        plot.stage.sync(&[&ben]);
+        let mut vouchers = Vec::from_iter(plot.vouches().iter().map(|it| it.entry.author));
+        vouchers.dedup();
+        assert_eq!(vouchers, [ada.id(), ben.id()]);
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{
     storage::{Sql, staging, traces},
     sync::{
         connection::phase::EndReason,
-        publish::witness,
+        publish::{unvouched, witness},
         receive::{batch::ReceiveBatch, circles, verdicts},
         send::hidden_circles,
         sync_state::CircleState,
@@ -117,6 +117,7 @@ fn move_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     progress.missing = None;
     batch.sync_state.retry_states.remove(&Audience::Store);
     transfer::take_transfer(batch, Audience::Store)?;
+    unvouched::finish_load(batch.database)?;
 
     verdicts::learn_loaded_verdicts(batch, target.position)?;
     batch.report_progress(Audience::Store, target.position);

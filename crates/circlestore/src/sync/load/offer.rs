@@ -12,7 +12,7 @@ use crate::{
     storage::{Database, SealedManifest},
     sync::{
         connection::phase::EndReason,
-        publish::witness,
+        publish::{unvouched, witness},
         receive::{batch::ReceiveBatch, circles, inbound::Verified, on_hold},
         recovery,
         sync_state::{CircleLoad, SyncState},
@@ -118,10 +118,11 @@ pub(in crate::sync) fn read_offer(
         start,
     )? {
         Ok(transfer) => {
-            if let (Audience::Store, Some(transfer), Some((_, last))) =
+            if let (Audience::Store, Some(transfer), Some(last)) =
                 (audience, &transfer, load_plan.last())
             {
-                let publisher = batch.sync_state.user_of(last.author);
+                unvouched::begin_load(batch, offer, last, vouch.is_some())?;
+                let publisher = batch.sync_state.user_of(last.1.author);
                 witness::note_horizon(batch, publisher, transfer.schedule.reference_history_after)?;
             }
             begin_transfer(batch, offer, transfer)

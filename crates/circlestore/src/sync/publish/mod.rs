@@ -5,5 +5,6 @@ pub(super) mod forgetting;
 pub(super) mod full_checkpoint_requests;
 pub(super) mod publisher;
 mod rounds;
+pub(super) mod unvouched;
 pub(super) mod vouching;
 pub(super) mod witness;

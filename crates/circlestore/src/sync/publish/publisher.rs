@@ -12,7 +12,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Export;
 
-use super::{full_checkpoint_requests::FullCheckpointRequests, rounds::Rounds};
+use super::{full_checkpoint_requests::FullCheckpointRequests, rounds::Rounds, unvouched};
 use crate::{
     CheckpointRules, Device, Error, Event, Result,
     entropy::Random,
@@ -283,14 +283,17 @@ impl Publisher {
             .store()
             .acting_user(context.device.id(), Rosters::NOW)
             .ok();
-        let may_keep = user
-            .and_then(|user| rosters.store().user(user))
-            .is_some_and(|user| user.may_keep(Rosters::NOW));
+        let may_keep = |user| {
+            rosters
+                .store()
+                .user(user)
+                .is_some_and(|user| user.may_keep(Rosters::NOW))
+        };
         let held = audience
             .circle()
             .and_then(|circle| context.sync_state.held.get(&circle));
         let may_publish = match audience {
-            Audience::Store => rules.keeper && may_keep,
+            Audience::Store => rules.keeper && user.is_some_and(may_keep),
             Audience::Circle(_) => {
                 held.is_some_and(|held| held.load.is_none()) && rules.first_weight < u64::MAX
             }
@@ -306,6 +309,10 @@ impl Publisher {
             return Ok(None);
         }
         context.device.lock().read(|database| {
+            // That user could vouch for her own rows in this device's checkpoint.
+            if held.is_none() && unvouched::believed_user(database)?.is_some_and(may_keep) {
+                return Ok(None);
+            }
             let checkpoint_state = held.map_or(&database.progress().checkpoint_state, |held| {
                 &held.checkpoint_state
             });

@@ -11,6 +11,7 @@ use circlestore_protocol::{Audience, Position, Rosters, Vouch};
 use super::{
     publisher::{PublishContext, Sending},
     rounds::Rounds,
+    unvouched,
 };
 use crate::{Result, storage::Agreed};
 
@@ -122,6 +123,9 @@ fn owed_vouches(context: &PublishContext<'_>, audience: Audience) -> Result<Vec<
             .is_some_and(|user| user.may_keep(Rosters::NOW)) =>
         {
             context.device.lock().read(|database| {
+                if unvouched::believed_user(database)?.is_some() {
+                    return Ok(Vec::new());
+                }
                 Ok(database
                     .progress()
                     .checkpoint_state
@@ -144,7 +148,7 @@ fn owed_vouches(context: &PublishContext<'_>, audience: Audience) -> Result<Vec<
     };
     let is_owed = |it: &Agreed| {
         it.publisher != user
-            && rosters.needs_vouch(audience, it.publisher, it.pin, Rosters::NOW)
+            && rosters.could_be_vouched(audience, it.publisher, it.pin, Rosters::NOW)
             && !sync_state.is_voided(audience, it.vouch.manifest)
     };
     Ok(waiting

@@ -7,7 +7,7 @@ use circlestore_protocol::{
     Audience, DeviceId, Manifest, Position, UserId, VerifiedEntry, Vouch, Write, WriteKind,
 };
 
-use super::{export, forgetting};
+use super::{export, forgetting, unvouched};
 use crate::{
     Error, Event, Result,
     storage::{Agreed, SealedManifest, Sql},
@@ -66,10 +66,7 @@ pub(in crate::sync) fn witness(
         WriteKind::Manifest(manifest) => {
             read_manifest(batch, position, entry, audience, manifest, body)
         }
-        WriteKind::Vouch(vouch) => {
-            read_vouch(batch, entry.author, audience, vouch);
-            Ok(())
-        }
+        WriteKind::Vouch(vouch) => read_vouch(batch, entry.author, audience, vouch),
         WriteKind::AskFullCheckpoint => {
             if let Some((checkpoint_state, _)) = batch.checkpoint_state(audience) {
                 checkpoint_state.full_checkpoint_asked_at = Some(position);
@@ -248,14 +245,24 @@ pub(in crate::sync) fn prune_reference_history(batch: &mut ReceiveBatch<'_>) -> 
         .prune_reference_history(loads.chain(deltas).fold(horizon, Position::min))?)
 }
 
-fn read_vouch(batch: &mut ReceiveBatch<'_>, author: DeviceId, audience: Audience, vouch: &Vouch) {
+fn read_vouch(
+    batch: &mut ReceiveBatch<'_>,
+    author: DeviceId,
+    audience: Audience,
+    vouch: &Vouch,
+) -> Result<()> {
     batch
         .session
         .vouching
         .note_logged(audience, vouch, author == batch.identity.id());
-    if let Some(voucher) = batch.sync_state.user_of(author)
-        && let Some((checkpoint_state, _)) = batch.checkpoint_state(audience)
-    {
+    let Some(voucher) = batch.sync_state.user_of(author) else {
+        return Ok(());
+    };
+    if audience == Audience::Store {
+        unvouched::read_vouch(batch, vouch, voucher)?;
+    }
+    if let Some((checkpoint_state, _)) = batch.checkpoint_state(audience) {
         checkpoint_state.witnessed.note_vouch(vouch, voucher);
     }
+    Ok(())
 }

@@ -17,7 +17,7 @@ use crate::{
         connection::phase::EndReason,
         copies,
         load::{last_verdicts, loader, rereading, transfer},
-        publish::witness,
+        publish::{unvouched, witness},
         revocation,
         sync_state::SyncState,
     },
@@ -480,6 +480,7 @@ pub(in crate::sync) fn rewind_cursors(batch: &mut ReceiveBatch<'_>) -> Result<()
     loader::abandon_staging(batch)?;
     rereading::forget(batch)?;
     super::on_hold::forget(batch)?;
+    unvouched::forget(batch.database)?;
     batch.database.clear(&["_authors"])?;
     transfer::take_transfer(batch, Audience::Store)?;
     let progress = batch.database.progress_mut();
