@@ -38,6 +38,9 @@ That has a cost. A backup used to send an old removal if its target had been a m
 as `unknown`. The removal cannot have applied, but it has its turn before the writes, so the gap may hold the notice of its rejection, and what one copy has rejected no other may send.
 This takes a removal that has been pending for half the retention, on a device whose receipts the relay has forgotten. A new one is sent at once.
 
+One rule was overlooked, and seed 691 showed it. After a gap in its receipts, a device gave up every change that was queued before a logged write, even with no copy.
+A write can now pass a change, so only one that waits for the change shows that it has had its turn.
+
 ## What is left
 
 - A revocation that names both a device and a code that is still pending waits for that code. Make them two calls.

@@ -244,11 +244,12 @@ pub(in crate::sync) fn reject_passed_writes(
     }
     let (database, foreign) = (&*batch.database, batch.session.own_signatures.foreign);
     let items = database.outbox().items();
-    let last_logged = items.iter().rfind(|item| {
+    let logged = items.iter().filter(|item| {
         item.write_sequence.is_some() && (item.saved.is_some() || outbox::is_passed(database, item))
     });
     let may_be_shared = |item: &Item| {
-        last_logged.is_some_and(|later| item.seq < later.seq)
+        // A write in the log shows that the changes which it waits for have had their turn. It may have passed others.
+        logged.clone().any(|write| write.follows(item))
             || match foreign {
                 Some(it) => database.time_of(item) < database.time_of_write(it.id),
                 None => gap.may_hold(database, item),

@@ -80,7 +80,7 @@ impl Ward {
         self.clock.0.fetch_sub(86_400_000, Relaxed);
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 

@@ -5,6 +5,7 @@ use circlestore_protocol::message::{Refusal, ToDevice, ToRelay};
 use circlestore_relay::{Limits, testing::Stepped};
 
 use crate::{
+    backups::{Ward, take},
     script::Script,
     stage::{Stage, column, run},
 };
@@ -322,4 +323,31 @@ fn a_write_follows_the_reopening_that_was_queued_before_it() {
         assert_eq!(writes.map(|it| outcome(&ada, it)), [expected(is_open); 2]);
         assert_eq!(outcome(&laptop, unaware), expected(is_closed_meanwhile));
     }
+}
+
+#[test]
+fn a_change_that_writes_have_passed_is_not_given_up_once_their_receipts_are_forgotten() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let circle = ward.stage.circle(&ben, &[&ada]);
+    // A change that seems needless waits for the answer to a ping, and writes do not.
+    let (mut turns, mut change) = (0.., None);
+    let (file, copy) = (ward.path("ben"), ward.path("backup"));
+    ward.stage.follow(&ben, 40, |_, sent| {
+        if turns.next() == Some(30) {
+            change = Some(ben.add_members(circle, &[user(&ada)], false).unwrap());
+            [1, 10, 100].into_iter().for_each(|it| _ = take(&ben, it));
+            std::fs::copy(&file, &copy).unwrap();
+        }
+        sent.retain(|it| change.is_none() || !matches!(it, ToRelay::Ping { .. }));
+    });
+    let backup = ward.open("backup", |_| {});
+    let change = change.unwrap();
+    assert_eq!(outcome(&ben, change), "pending");
+    assert_eq!(ward.taken(&[]), 111);
+
+    ward.forget_receipts();
+    ward.let_a_year_pass();
+    assert_eq!(ward.taken(&[&backup]), 111);
+    assert_eq!(outcome(&backup, change), "applied");
 }
