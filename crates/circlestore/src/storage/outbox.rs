@@ -701,7 +701,7 @@ pub(crate) fn finish_item(
         None => {
             let sql = format!(
                 "UPDATE circlestore__finished SET state = ?1, error = ?2, content = {KEPT_CONTENT}
-                 WHERE id = ?3 AND ?1 <> 'saved'
+                 WHERE id = ?3 AND (?1 <> 'saved' OR ?4 AND error IS NULL)
                    AND iif(?4, state = 'saved', state <> ?1 OR error IS 'DeviceCopied')"
             );
             let row = (state.name(), error, id.to_string(), is_in_doubt);
@@ -916,6 +916,27 @@ mod tests {
         let next = database.next_id(0, 0);
         assert!(queue(&mut database, next));
         assert_eq!(database.outbox.last_seq(), 2);
+    }
+
+    #[test]
+    fn an_item_that_awaits_its_verdict_can_end_as_unknown_and_one_that_has_it_cannot() {
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        let mut database =
+            Database::open(connection.into(), std::sync::Arc::new(SystemEntropy)).unwrap();
+        for (byte, state) in [(1, ItemState::Saved), (2, ItemState::Applied)] {
+            let (id, task) = (
+                WriteId([byte; 8]),
+                Task::Migrate(QueuedMigration::default()),
+            );
+            push(&mut database, id, task, "").unwrap();
+            finish_item(&mut database, id, state, None).unwrap();
+            let doubt = Some(Loss::DeviceCopied.name());
+            finish_item(&mut database, id, ItemState::Saved, doubt).unwrap();
+            assert_eq!(
+                is_unknown(&database, id).unwrap(),
+                state == ItemState::Saved
+            );
+        }
     }
 
     #[test]
