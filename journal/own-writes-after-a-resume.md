@@ -29,7 +29,8 @@ No attack took a device back to a false history, or let a removed member read a 
 
 ## Wrong guesses
 
-- **That a circle with no roster was created in the lost part.** A snapshot can also have forgotten the author (seeds 96 and 2149). Only a write in a place that the log does not share is known to be gone.
+- **That a circle with no roster was created in the lost part.** A snapshot can also have forgotten the author (seed 2149). Only a write in a place that the log does not share is known to be gone.
+- **That a write is `rejected` if one part is missing and its author has left another circle.** The store can have a third part (seed 96). Such a write ends `unknown`.
 - **That a lost link still works if a copied-back relay has taken another change in its place.** That is limit D, and the join fails with `InviteEnded`.
 
 ## What is left

@@ -114,3 +114,21 @@ fn a_write_that_was_erased_with_a_circle_that_its_author_left_does_not_stay_appl
     // She cannot see that the circle lacks its part too.
     assert_eq!(outcome(&cleo, dose), "lost RelayRolledBack");
 }
+
+#[test]
+fn a_write_is_not_called_rejected_if_the_store_has_its_part() {
+    let (mut stage, [ada, ben, cleo], left) = with_team();
+    let other = stage.circle(&ben, &[&cleo]);
+    stage.sync(&[&cleo, &ada]);
+    let backup = stage.engine.backup();
+    let dose = write(&cleo, &(note(left, "dose") + &note(other, "dose") + TAKE));
+    stage.sync(&[&cleo, &ada]);
+    resume(&mut stage, &backup, &[&ben]);
+    ada.end_restart().unwrap();
+    settle(&mut stage, &[&ada, &ben]);
+    ben.remove_members(left, &[cleo.user().unwrap()]).unwrap();
+
+    settle(&mut stage, &[&ben, &cleo, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(9)]);
+    assert_eq!(outcome(&cleo, dose), "unknown DeviceCopied");
+}

@@ -379,9 +379,13 @@ fn settle_sent<'w>(
         sent_writes::settle(batch.database, write, reached)?;
         return verdicts::read_verdict(batch, write.id, reached, &write.losses_seen).map(|()| true);
     }
-    let fate = if has(Part::Left) {
+    // `rejected` says that no part has applied. In a place that the log shares, a circle that she has left may have one.
+    let is_gone = !has(Part::Present)
+        && !has(Part::Taken)
+        && !parts.keys().any(|it| own.is_in_place(batch, write, *it));
+    let fate = if has(Part::Left) && is_gone {
         Fate::Reject(Rejection::AccessLost.name())
-    } else if has(Part::Taken) || write.former_author.is_some() {
+    } else if has(Part::Left) || has(Part::Taken) || write.former_author.is_some() {
         Fate::Reject(Loss::DeviceCopied.name())
     } else {
         let draft = sent_writes::draft_of(batch.database, write.seq)?;
