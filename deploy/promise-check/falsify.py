@@ -231,6 +231,12 @@ def an_add_lets_in_whom_its_device_has_removed_since(record, judge):
         entry["position"] = judge.roster_ids[removal["id"]] + 1
 
 
+@breaks(123)
+def a_retry_clears_a_column_that_its_write_had_not(record, judge):
+    retries = entries(record, lambda it: "original" in judge.items[it["id"]] and judge.items[it["id"]]["shape"] != "new key")
+    next(it for entry in retries for it in entry["changes"] if it["change"] == "update")["content"]["room"] = None
+
+
 def last_write(judge, shape, wanted):
     """One of the last writes of `--behind` that applied in the end."""
     assert judge.loss

@@ -288,7 +288,7 @@ class Judge:
 
     def replay(self):
         self.model, self.conflicts_seen, self.furthest = Model(), {}, {}
-        self.failed, self.last_migration, self.parents_at = defaultdict(int), 0, {}
+        self.failed, self.last_migration, self.gone_at_migration = defaultdict(int), 0, {}
         for _, table, aud, row in [row for it in self.of["imported"] for row in it["rows"]]:
             self.model.rows[aud][table][row["id"]] = row
         self.find_rejections()
@@ -423,7 +423,7 @@ class Judge:
             due = MUST_LOSE.get(migration["what"], "applied") if self.last_migration <= migration["seen"] else "SchemaChanged"
             self.check((34,) + (97,) * migration["is_raced"] + (89,) * (migration["what"] in MUST_LOSE), verdicts["store"] == due, lambda: f"{where()}, and must be {due}")
             if verdicts["store"] == "applied":
-                self.parents_at[position] = {(table, key) for table in STORE_PARENTS for key in model.rows["store"][table]}
+                self.gone_at_migration[position] = {(table, key): at for (table, key), at in model.deleted_at.items() if key not in model.rows["store"][table]}
                 model.migrate(position, migration)
                 self.last_migration = position
             else:
@@ -433,6 +433,7 @@ class Judge:
             return
         kind, applied = item["kind"], "applied" in verdicts.values()
         if "saw" in item:
+            model.touched, model.cascaded = set(), []
             self.check_changes(item, parts, where)
         read = self.read_rules(item)
         must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.named_by(item))
@@ -496,10 +497,14 @@ class Judge:
         parent = nullable(table)
         if not row.get(parent) or not any(it[:2] == (change, table) and it[2].get("id") == row["id"] and it[2].get(parent, "unset") is None for it in logged):
             return wanted
+        floor = self.floor(item)
         inserts = [at for it in self.made[item["phone"]] if it["t"] < item["t"] and any(own[:2] == ["insert", parent] and own[3]["id"] == row[parent] for own in it.get("changes", []))
                    for at in self.positions.get(it["id"], []) if "applied" in self.log[at]["verdicts"].values()]
-        is_gone = any(at > max([self.floor(item), *inserts]) and (parent, row[parent]) not in there for at, there in self.parents_at.items())
-        return (change, table, {**row, parent: None}) if is_gone else wanted
+        # Its author saw the parent. So that was deleted after she looked, or came from a write of hers that did not apply.
+        migrations = [gone for at, gone in self.gone_at_migration.items() if at > floor]
+        was_deleted = any(gone.get((parent, row[parent]), 0) > max([floor, *inserts]) for gone in migrations)
+        never_came = migrations and self.rests_on_a_loss(item, {"store": [wanted]})
+        return (change, table, {**row, parent: None}) if was_deleted or never_came else wanted
 
     def check_changes(self, item, parts, where):
         """The log has exactly what the app's statements did: no delete or anything else besides, and no less."""
@@ -521,18 +526,18 @@ class Judge:
         rivals = [it["id"] for it in self.of["retry"] if it["original"] == item["original"]
                   and any("DeviceCopied" not in self.log[at]["verdicts"].values() for at in self.positions.get(it["id"], []))]
         self.check(123, len(rivals) <= 1, lambda: f"{where()}, and copies of its device have all these retries of it decided: {rivals}")
-        by_row = lambda changes: {(change, table, table not in ("tick", "note") and row["id"]): {name: it for name, it in filled(row).items() if name != "id"} for change, table, row in changes}
+        by_row = lambda changes: {(change, table, table not in ("tick", "note") and row["id"]): {name: it for name, it in (row if change == "update" else filled(row)).items() if name != "id"}
+                                  for change, table, row in changes}
         ours, theirs = by_row(wanted), by_row(logged)
         follows = lambda change, table: item["strict"] and any(it[:2] == ("delete", reference(table)[0]) for it in ours) and change != "insert"
         for (change, table, key), row in ours.items():
             # As in any write, a SET NULL reference to a row that has gone meanwhile is nulled.
-            if (parent := nullable(table)) in row and parent not in theirs.get((change, table, key), {}):
-                place = "store", parent, row[parent]
-                if row[parent] not in self.model.rows["store"][parent] or self.model.stirred.get(place, 0) > self.floor(self.items[item["original"]]):
-                    del row[parent]
+            if (parent := nullable(table)) in row and theirs.get((change, table, key), {}).get(parent) is None:
+                if row[parent] not in self.model.rows["store"][parent] or self.model.deleted_at.get((parent, row[parent]), 0) > self.floor(self.items[item["original"]]):
+                    ours[change, table, key] = {**row, parent: None} if change == "update" else filled({**row, parent: None})
         added = [(name, row) for name, row in theirs.items() if not follows(*name[:2]) and not (name in ours and all(ours[name].get(column) == it for column, it in row.items()))]
         lacking = [(name, row) for name, row in ours.items() if name[0] != "delete" and not follows(*name[:2]) and theirs.get(name, {}).get("label") != row.get("label")
-                   or name[0] == "insert" and theirs.get(name, {}).keys() != row.keys()]
+                   or name[0] == "insert" and theirs.get(name, {}).keys() != row.keys() or theirs.get(name, {}).get("balance") != row.get("balance")]
         if item["shape"] != "new key":
             self.check(123, not added and not lacking, lambda: f"{where()}; in {aud} the retry lacks {short(lacking)} and adds {short(added)}")
 
@@ -731,7 +736,7 @@ class Judge:
                 seen[id] = state, error
                 self.check_state(phone, id, state, error, where)
                 if id in self.items and look["device"] not in self.revoked:
-                    self.check_cause(phone, self.items[id], state, error, content)
+                    self.check_cause(phone, self.items[id], state, error, content, look["t"])
             item = self.items.get(id)
             if state == "rejected" and item and item["kind"] == "write" and look["final"]:
                 self.check(6, f"-{item['token']};" in content, lambda: f"{where()}: the rejected {item['token']} has the content {content}")
@@ -748,6 +753,11 @@ class Judge:
         return any(it["phone"] == clone and self.floor(item) < at < self.positions[item["id"]][0]
                    for clone in clones for it in self.made[clone] for at in self.positions.get(it["id"], []))
 
+    def is_blind_retry(self, item: dict) -> bool:
+        """Whether it retries a write that its device's folder was copied with, before a sync could tell the device of the copy."""
+        is_inherited = "original" in item and self.items[item["original"]]["phone"] != item["phone"]
+        return is_inherited and not any(it["phone"] == item["phone"] and it["t"] < item["began"] for it in self.of["sync"])
+
     def check_order(self):
         for phone, items in self.made.items():
             last = 0, None
@@ -758,7 +768,7 @@ class Judge:
                     last = places[0], item["id"]
                 if self.holders[item["id"]] == 1 and self.phones[phone]["parent"] and item["phone"] == phone:
                     # With two copies in use, a write that is on its way as the other's arrives may end so. Here the original is gone.
-                    if not places and item["id"] in self.positions and self.holders[item.get("original")] > 1:
+                    if not places and item["id"] in self.positions and self.is_blind_retry(item):
                         self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, and retries a write that another copy has too")
                     elif not places and item["id"] in self.positions and self.met_a_clone(phone, item):
                         self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, while a clone of the device was writing")
@@ -891,7 +901,7 @@ class Judge:
         """What a device has queued after an add, to put its target out again."""
         return [it for it in self.made[phone] if it["t"] > add["t"] and it.get("words") in (["circle", "remove", add["words"][2], name], ["revoke", name, "--destroy"])]
 
-    def check_cause(self, phone, item, state, error, content):
+    def check_cause(self, phone, item, state, error, content, when):
         """A rejection has a cause in the roster, and a change of members that applied without entering the log changed nothing."""
         user, words, floor = self.user_of(phone), item.get("words", []), self.floor(item)
         places = {it[2] for it in item.get("changes", [])} - {"store"}
@@ -899,11 +909,13 @@ class Judge:
             who, cause = {"AccessLost": (user, None), "NotPermitted": (user, "read-only"), "CircleClosed": ("closed", True)}.get(error, (None, "none"))
             self.check((45, 70), any(cause in self.roles_since(it, who, floor) for it in places), lambda: f"{item['token']}, made after position {floor}, is rejected as {error} with no cause in the rosters of {places}")
         elif state == "applied" and words[:2] == ["circle", "add"] and (cancelled := json.loads(content).get("cancelled")):
-            names = [name for name in words[3:] if self.user_id.get(name) in cancelled]
-            self.check((43, 126), all(self.later_removals(phone, item, name) for name in names), lambda: f"{phone}'s {words} has cancelled {names}, and the device has queued no removal since")
+            removed = {self.user_id.get(name) for name in words[3:] for it in self.later_removals(phone, item, name) if it["began"] < when}
+            self.check((43, 126), set(cancelled) <= removed, lambda: f"{phone}'s {words} has cancelled {cancelled}, and the device has since queued only the removal of {removed}")
         elif state == "applied" and words[:2] in (["circle", "add"], ["circle", "remove"]) and item["id"] not in self.roster_ids and words[2] in self.audited and words[3] in self.user_id:
             wanted = None if words[1] == "remove" else {"--manager": "manager", "--read-only": "read-only"}.get(words[-1], "member")
-            had = self.roles_since(words[2], self.user_id[words[3]], self.head_at(item["began"]))
+            # It must hold after its device's earlier changes of that member too, wherever those have reached the log.
+            earlier = [self.roster_ids.get(it["id"], 0) for it in self.made[phone] if it["t"] < item["t"] and set(words[2:4]) <= set(it.get("words", []))]
+            had = self.roles_since(words[2], self.user_id[words[3]], max([self.head_at(item["began"]), *earlier]))
             self.check(43, wanted in had or wanted == "member" and "manager" in had or not self.role(words[2], self.user_id.get("boss"), inf), lambda: f"{phone}'s {words} at {item['t']:.0f} s is applied and not in the roster; that user's roles since were {had}")
 
     def check_digests(self, promises: int | tuple[int, ...], stages: list[dict]) -> None:
@@ -1093,4 +1105,4 @@ class Judge:
         print(f"Seed {settings['seed']}, {'embedded' if settings['embedded'] else 'cluster'}, {settings['seconds']:.0f} s, retention {settings['flags'][1]}: {len(self.of['born']) - len(self.of['reuse'])} devices, "
               f"{len(self.items)} items made, {len(self.log)} writes in the log, {len(self.of['look'])} views, {faults['server']} server faults, {faults['device']} device faults, "
               f"{faults['life']} changes of device, {self.counts['loads']} loads, {self.counts['trimmed writes']} parts trimmed{', the model stopped early' * bool(self.remarks)}. Broken: {', '.join(f'P{it}' for it in broken) or 'none'}.")
-        return bool(broken or failures)
+        return bool(broken or failures or self.remarks)

@@ -58,6 +58,8 @@ class Model:
         self.stirred, self.ever, self.recodings, self.rekeyings = {}, defaultdict(list), 0, 0
         # What can be undone, by audience and then by (position, kind, table, key). An undo takes its rows off.
         self.deletions, self.files_deletions = defaultdict(dict), False
+        # Where each row of the store that others may reference was last deleted, by (table, key).
+        self.deleted_at: dict[tuple[str, str], int] = {}
 
     def put(self, place, key, value):
         self.journal.append((place, key, place.get(key)))
@@ -91,6 +93,7 @@ class Model:
         for place, key, before in self.journal:
             if isinstance(before, dict) and isinstance(key, str) and key not in place:
                 self.ever[key].append(before)
+                self.deleted_at.update({(table, key): position for table in STORE_PARENTS if place is self.rows["store"][table]})
         self.journal.clear()
 
     def children(self, aud, table, key):
