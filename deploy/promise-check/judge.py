@@ -10,6 +10,7 @@ from itertools import accumulate
 from math import inf
 from pathlib import Path
 
+from defaults import ANSWERS
 from loss import Loss
 from model import CODES, STORE_PARENTS, Model, filled, footprint, plain, reference, tidy
 
@@ -101,7 +102,7 @@ class Judge:
         self.admin = next(it["phone"] for it in self.of["born"])
         reports = sorted((it["t"], it["position"]) for it in self.of["sync"] + self.of["look"])
         self.report_times, self.heads = [it[0] for it in reports], [0, *accumulate((it[1] for it in reports), max)]
-        for step in (self.read_orders, self.read_log, self.read_rosters, self.replay, self.check_order, self.check_events, self.check_calls, self.check_secrets, self.check_answers, self.check_end, self.check_ending):
+        for step in (self.read_orders, self.read_log, self.read_rosters, self.replay, self.check_order, self.check_events, self.check_calls, self.check_secrets, self.check_answers, self.check_defaults, self.check_end, self.check_ending):
             step()
 
     def check(self, promises, holds, evidence=lambda: ""):
@@ -699,7 +700,9 @@ class Judge:
         ours = {name: kept(row) for name, row in model.deletions[aud].items() if name[2] not in model.dropped}
         retention = int(settings["flags"][1][:-1]) * {"s": 1, "d": 86400}[settings["flags"][1][-1]]
         is_recent = lambda position: datetime.fromisoformat(self.log[position]["saved_at"]).timestamp() + retention > settings["wall"] + look["t"]
-        lacking = [name for name in ours if name not in theirs and is_recent(name[0])]
+        # A circle has the only copy of a nulled reference to the store, and keeps it for as long as it stays NULL.
+        is_still_null = lambda position, kind, table, key: aud != "store" and kind == "update" and key in model.rows[aud][table] and model.stirred[aud, table, key] == position
+        lacking = [name for name in ours if name not in theirs and (is_recent(name[0]) or is_still_null(*name))]
         wrong = [(name, row, ours.get(name)) for name, row in theirs.items() if ours.get(name) != row]
         self.check((10, 122), not lacking and not wrong, lambda: f"{where()}: the deleted rows of {aud} lack {short(lacking)} and have {short(wrong)}")
 
@@ -842,6 +845,11 @@ class Judge:
             self.check_state(it["phone"], it["id"], it["state"], it["error"], where)
             if item and it["call"] == "saved":
                 self.check(67, not any(outage["began"] < item["began"] and it["t"] < outage["t"] for outage in self.of["outage"]), lambda: f"{where()} returned while nothing could be saved")
+
+    def check_defaults(self) -> None:
+        for it in self.of["default"]:
+            promise, due = ANSWERS[it["step"]]
+            self.check(promise, it["answer"] == due, lambda: f"in {it['founder']}'s store at {it['t']:.0f} s, {it['step']}: {it['answer']}, and not {due}")
 
     def check_calls(self):
         for it in self.of["failover"]:

@@ -17,6 +17,7 @@ import time
 import traceback
 from pathlib import Path
 
+from defaults import DefaultStore
 from disks import Disks
 from model import CODES, STORE_PARENTS, reference
 from servers import Cluster, Embedded
@@ -46,12 +47,13 @@ def quote(value):
 
 class Phone:
     """One life of one folder. A restored backup, a clone and a replacement are each another Phone."""
+    EVENTS = "events"
 
     def __init__(self, run, user, wire, keyed, parent=None):
         self.run, self.user, self.wire, self.keyed = run, user, wire, keyed
         self.name = f"{user}~{next(run.lives)}"
         self.folder, self.follower, self.made, self.is_revoked = run.root / "devices" / self.name, None, 0, False
-        self.events = open(run.root / "events" / self.name, "a")
+        self.events = open(run.root / self.EVENTS / self.name, "a")
         self.view, self.looked, self.second = parent and parent.view, -99, None
         self.has_own_disk = user.startswith("u") and int(user[1:]) % 3 == 0 and run.disks.mount(self.folder)
         self.mode = None
@@ -332,6 +334,15 @@ class Phone:
         return reply
 
 
+class SmallStorePhone(Phone):
+    """A device of a store that the model does not follow. Only its errors are recorded."""
+    EVENTS = "logs"
+
+    def note(self, kind: str, /, **fields: object) -> None:
+        if kind == "error":
+            super().note(kind, **fields)
+
+
 def write_something(phone, dice, may_kill=True):
     """Few keys, so that devices compete for them."""
     view, token = phone.view, phone.token()
@@ -558,6 +569,7 @@ class Run:
             threads += [self.thread(it.name, self.live, it, mode) for it, mode in self.crowd]
             threads += [self.thread(it.name, self.keep, it) for it in self.keepers]
             threads += [self.thread("admin", self.administer), self.thread("boss", self.manage)]
+            threads += [self.thread("defaults", self.use_defaults)] if not self.control else []
             threads += [self.thread("old backup", self.back_up_early)] if self.restores and not self.is_trimmed else []
             for thread in threads:
                 thread.join()
@@ -623,6 +635,16 @@ class Run:
         for phone in [self.boss, *self.phones.values()]:
             phone.settle()
             phone.look()
+
+    def use_defaults(self, dice: random.Random) -> None:
+        """Goes through each story at least once, and on for as long as the faults last."""
+        stories = dice.sample([[DefaultStore.suspend, DefaultStore.act_alone], [DefaultStore.hold]], 2)
+        for number, steps in enumerate(itertools.cycle(stories)):
+            if number >= len(stories) and not self.is_going():
+                return
+            store = DefaultStore(self, dice, SmallStorePhone)
+            for step in steps:
+                step(store)
 
     def audit(self, _):
         """Reads each audience's writes and roster before it is trimmed. The witness is never harmed, and writes nothing."""
