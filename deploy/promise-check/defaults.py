@@ -23,6 +23,8 @@ ANSWERS: dict[str, tuple[int, object]] = {
     "an admin's rows during the suspension": (142, ["meanwhile"]),
     "a reinstated device's rows": (143, ["diary pending", "diary saved", "meanwhile", "store pending"]),
     "an admin's rows after the suspension": (143, ["meanwhile", "store pending"]),
+    "a device whose circle has another member is revoked": (52, True),
+    "it keeps a row": (52, False),
     "a paper key on hold enrols": (144, None),
     "a device on hold makes a link": (144, "Unconfirmed"),
     "later writes that a device on hold has": (144, []),
@@ -135,6 +137,8 @@ class DefaultStore:
             self.write(cleo, aud, label)
         self.sync(cleo)
         self.wait()
+        self.note("a device whose circle has another member is revoked", dan.insist("sync").get("revoked"))
+        self.note("it keeps a row", self.has(dan, "earlier in the team"))
         reply = self.join(new := self.new_phone("dan"), paper, "paper")
         self.note("a paper key on hold enrols", reply.get("error"))
         self.sync(cleo, ada)
