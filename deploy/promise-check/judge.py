@@ -32,6 +32,11 @@ def nullable(table):
     return action == "null" and column
 
 
+def renamed_by(item: dict) -> list[tuple[str, str]]:
+    """The tables and old keys of the rows whose key a write updates."""
+    return [(table, row["id"]) for change, table, _, row in item.get("changes", []) if change == "new key"]
+
+
 def short(value, length=700):
     return str(value)[:length]
 
@@ -437,7 +442,7 @@ class Judge:
             model.touched, model.cascaded = set(), []
             self.check_changes(item, parts, where)
         read = self.read_rules(item)
-        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.named_by(item))
+        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.named_by(item), renamed_by(item))
         if item.get("strict") and any(it[0] in parts for it in model.cascaded if it[0] == next(iter(parts))) and len(parts) == 1:
             read.add("ChangedSinceRead")
         reasons, errors = read.union(*must.values()), set(verdicts.values()) - {"applied", "AnotherPartLost"}
@@ -648,7 +653,7 @@ class Judge:
             length = len(model.journal)
             self.intended(item) if "saw" in item and "reads" not in item else None
             read = self.read_rules(item) - {"DependsOnLostWrite"}
-            must, may = model.attempt(inf, parts, item["kind"], True, self.named_by(item))
+            must, may = model.attempt(inf, parts, item["kind"], True, self.named_by(item), renamed_by(item))
             reasons = read.union(*must.values())
             may |= {"NotPermitted"} if any(it[1] == "price" for it in parts.get("store", [])) else set()
             is_shown = all(ticks) if item["kind"] == "write" else not reasons and not may

@@ -81,7 +81,13 @@ class Model:
     def null(self, aud: str, table: str, row: dict, column: str, former: str | None) -> None:
         self.set_row(aud, table, row["id"], filled({**row, column: None}))
         if former:
+            self.forget_references(aud, table, row["id"])
             self.file(aud, "update", table, {"id": row["id"], column: former})
+
+    def forget_references(self, aud: str, table: str, key: str) -> None:
+        """No undo of an earlier delete may set a reference that a later write has left NULL."""
+        for name in [it for it in self.deletions[aud] if it[1:] == ("update", table, key)]:
+            self.put(self.deletions[aud], name, None)
 
     def roll_back(self, length=0):
         while len(self.journal) > length:
@@ -148,11 +154,11 @@ class Model:
                 changes.append(("update", table, row))
         return changes
 
-    def attempt(self, position, parts, kind, is_admin, named=None):
+    def attempt(self, position, parts, kind, is_admin, named=None, renamed=()):
         """Applies a write, whatever it breaks. Returns the rules that it must lose by in each audience, and those that it may lose by."""
         self.touched, self.cascaded, self.removed, self.left_out = set(), [], [], []
         self.named, self.files_deletions = named or {}, kind != "move"
-        must, may, self.position = {}, set(), position
+        must, may, self.position, self.renamed = {}, set(), position, set(renamed)
         for aud in sorted(parts, key=lambda it: it != "store"):
             must[aud] = set()
             self.fold(position, aud, parts[aud], kind, is_admin, len(parts) > 1, must[aud], may)
@@ -169,6 +175,7 @@ class Model:
                     must.add("AlreadyResolved")
                 self.put(self.conflicts[aud], row["position"], None)
                 if kind != "dismiss":
+                    self.renamed.update((it["table"], it["content"]["id"]["from"]) for it in named or [] if isinstance((it["content"] or {}).get("id"), dict))
                     self.left_out += self.leave_out(aud, row["position"], named or [])
                     changes = changes + [("insert", it["table"], it["content"]) for it in named or []
                                          if it["aside"] and it not in self.left_out and (it["table"], it["content"]["id"]) not in carried and it["table"] not in self.dropped
@@ -191,7 +198,8 @@ class Model:
                     self.set_row(aud, table, key, None)
                     self.removed.append((aud, table, old))
                     deleted.append((table, key))
-                    self.file(aud, "delete", table, old)
+                    if (table, key) not in self.renamed:
+                        self.file(aud, "delete", table, old)
                 elif aud != "store" and any(it["error"] == "ParentDeleted" for its in self.conflicts[aud].values() for it in its):
                     self.file(aud, "missed", table, {"id": key})
                 continue
@@ -235,6 +243,8 @@ class Model:
                     self.delete_actions(aud, aud, table, key, position, must, True)
                 else:
                     must.add("ParentMissing")
+            if action == "null" and kind == "write" and not former and parent not in rows[table][key]:
+                self.forget_references(aud, table, key)
 
     def is_set_aside(self, aud, table, key):
         return any(it["aside"] and (it["table"], it["content"]["id"]) == (table, key) for its in self.conflicts[aud].values() for it in its)
