@@ -200,9 +200,17 @@ def a_deleted_row_is_forgotten_early(record, judge):
 
 @breaks(10)
 def an_undo_applies_after_its_rival(record, judge):
-    position = [position for position, it in judge.log.items() if it["verdicts"] == {"store": "AlreadyResolved"} and judge.items[it["id"]]["kind"] == "undo" and judge.items[it["id"]]["taken"]][-1]
+    position = [position for position, it in judge.log.items() if it["verdicts"] == {"store": "AlreadyResolved"} and judge.items[it["id"]]["kind"] == "undo" and "AlreadyResolved" in it["reasons"]][-1]
     for entry in entries(record, lambda it: it["position"] == position):
         entry["verdict"] = "applied"
+
+
+@breaks(22)
+def an_undo_loses_to_no_rival(record, judge):
+    assert record.of["settings"][0]["flags"][1] == "7d"
+    position = [position for position, it in judge.log.items() if it["verdicts"] == {"store": "applied"} and it["named"]][-1]
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["verdict"] = "AlreadyResolved"
 
 
 @breaks(123)

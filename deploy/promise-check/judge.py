@@ -446,6 +446,7 @@ class Judge:
         if item.get("strict") and any(it[0] in parts for it in model.cascaded if it[0] == next(iter(parts))) and len(parts) == 1:
             read.add("ChangedSinceRead")
         reasons, errors = read.union(*must.values()), set(verdicts.values()) - {"applied", "AnotherPartLost"}
+        entry["reasons"] = reasons
         self.counts["verdict " + "+".join(sorted(errors) or ["applied" if applied else "AnotherPartLost"])] += 1
         self.counts[f"{kind} {'applied' if applied else 'lost'}"] += 1
         if len(parts) > 1:
@@ -475,8 +476,11 @@ class Judge:
             is_justified = self.rests_on_a_loss(item, parts)
         elif errors == {"ChangedSinceRead"} and len(parts) == 1 and kind == "write" and not item["strict"]:
             is_justified = "ChangedSinceRead" in reasons or self.is_contended(item, {aud: [it for it in changes if "carer" in it[2]] for aud, changes in parts.items()}, set())
+        elif errors == {"AlreadyResolved"} and entry["named"] and len(parts) == 1:
+            saved = datetime.fromisoformat(entry["saved_at"]).timestamp()
+            is_justified = "AlreadyResolved" in reasons or not all(self.is_retained(it["position"], saved) for it in entry["named"].values())
         else:
-            is_justified = is_justified or self.has_short_window and errors == {"DependsOnLostWrite"} or reasons or errors & may or not all(parts.values()) or self.is_contended(item, parts) or set(self.intended(item) if "saw" in item else ()) - self.audited
+            is_justified = is_justified or self.has_short_window and errors == {"DependsOnLostWrite"} or reasons or errors & may or not all(parts[aud] or aud in entry["named"] for aud in parts) or self.is_contended(item, parts) or set(self.intended(item) if "saw" in item else ()) - self.audited
         self.check(22, bool(is_justified), lambda: f"{where()}, but by the model it {f'loses as {reasons}' if reasons else 'holds'}: {short(parts)}")
         for promise, names in {21: {"DuplicateKey", "UniqueTaken"}, 29: {"ChangedSinceRead", "CheckFailed"}, 30: {"DependsOnLostWrite"}, 14: {"DeviceCopied"}}.items():
             self.checked[promise] += bool(names & errors)
@@ -541,7 +545,7 @@ class Judge:
             if (parent := nullable(table)) in row and theirs.get((change, table, key), {}).get(parent) is None:
                 if row[parent] not in self.model.rows["store"][parent] or self.model.deleted_at.get((parent, row[parent]), 0) > self.floor(self.items[item["original"]]):
                     ours[change, table, key] = {**row, parent: None} if change == "update" else filled({**row, parent: None})
-        added = [(name, row) for name, row in theirs.items() if not follows(*name[:2]) and not (name in ours and all(ours[name].get(column) == it for column, it in row.items()))]
+        added = [(name, row) for name, row in theirs.items() if not follows(*name[:2]) and not (name in ours and row.items() <= ours[name].items())]
         lacking = [(name, row) for name, row in ours.items() if name[0] != "delete" and not follows(*name[:2]) and theirs.get(name, {}).get("label") != row.get("label")
                    or name[0] == "insert" and theirs.get(name, {}).keys() != row.keys() or theirs.get(name, {}).get("balance") != row.get("balance")]
         if item["shape"] != "new key":
@@ -693,6 +697,11 @@ class Judge:
         ours = Counter(line(position, it["error"], it["table"], it["content"]) for position, its in self.model.conflicts[aud].items() for it in its)
         self.check(5, ours == theirs, lambda: f"{where()}: the conflicts of {aud} lack {short(list(ours - theirs)[:3])} and add {short(list(theirs - ours)[:3])}")
 
+    def is_retained(self, position: int, wall_time: float) -> bool:
+        """Whether the write at that position was then younger than the retention."""
+        retention = self.of["settings"][0]["flags"][1]
+        return datetime.fromisoformat(self.log[position]["saved_at"]).timestamp() + int(retention[:-1]) * {"s": 1, "d": 86400}[retention[-1]] > wall_time
+
     def check_deletions(self, look: dict, view: View, aud: str, where) -> None:
         """Every reader lists the same deleted rows: all that no undo has brought back, for the retention at least, and no others."""
         model, settings = self.model, self.of["settings"][0]
@@ -703,11 +712,9 @@ class Judge:
         kept = lambda row: {name: it for name, it in filled(row).items() if name not in model.dropped}
         theirs = {(position, kind, plain(table), row.get("id")): kept(row) for position, kind, table, content in rows for row in [tidy(json.loads(content or "{}"))] if table and plain(table) not in model.dropped}
         ours = {name: kept(row) for name, row in model.deletions[aud].items() if name[2] not in model.dropped}
-        retention = int(settings["flags"][1][:-1]) * {"s": 1, "d": 86400}[settings["flags"][1][-1]]
-        is_recent = lambda position: datetime.fromisoformat(self.log[position]["saved_at"]).timestamp() + retention > settings["wall"] + look["t"]
         # A circle has the only copy of a nulled reference to the store, and keeps it for as long as it stays NULL.
         is_still_null = lambda position, kind, table, key: aud != "store" and kind == "update" and key in model.rows[aud][table] and model.stirred[aud, table, key] == position
-        lacking = [name for name in ours if name not in theirs and (is_recent(name[0]) or is_still_null(*name))]
+        lacking = [name for name in ours if name not in theirs and (self.is_retained(name[0], settings["wall"] + look["t"]) or is_still_null(*name))]
         wrong = [(name, row, ours.get(name)) for name, row in theirs.items() if ours.get(name) != row]
         self.check((10, 122), not lacking and not wrong, lambda: f"{where()}: the deleted rows of {aud} lack {short(lacking)} and have {short(wrong)}")
 
