@@ -23,7 +23,8 @@ const REASONS: Record<string, string> = {
   WrongKindOfCode: "That code is not what it claims to be. Do not use it, and tell the office.",
   WrongSafetyNumber: "That is not the safety number of their new phone. Ask them to read it again.",
   KeysChanged: "That person has a new phone, which the team's manager must confirm first.",
-  Unconfirmed: "This phone came from a paper key. The office, and then each team's manager, must confirm it first.",
+  Unconfirmed:
+    "This phone came from a paper key. The office, and then each team's manager, must confirm it first.",
   NeedsConsent: "It waits for a second admin, under Office and Safety.",
   LastAdmin: "The office would be left with nobody.",
   CircleClosed: "That care team has been closed.",
