@@ -1210,3 +1210,25 @@ fn a_write_is_not_converted_behind_one_to_its_table_that_counts_as_made_after_th
         assert_eq!(member.device.loss(&write), loss);
     }
 }
+
+#[test]
+fn a_converted_update_keeps_a_reference_whose_parent_was_missing_when_it_was_last_shown() {
+    for (afterwards, ward) in [
+        ("INSERT INTO ward VALUES ('w')", "w"),
+        ("UPDATE bed SET size = 1", "null"),
+    ] {
+        let mut member = member_of(
+            "CREATE TABLE ward (id TEXT PRIMARY KEY);
+             CREATE TABLE bed (id TEXT PRIMARY KEY, size INTEGER, ward TEXT REFERENCES ward ON DELETE SET NULL)",
+        );
+        member.write("INSERT INTO ward VALUES ('v'), ('w'); INSERT INTO bed VALUES ('b', 2, 'v')");
+        let mut late = member.device.make("UPDATE bed SET ward = 'w'");
+        member.write("DELETE FROM ward WHERE id = 'w'");
+        late.shown = member.device.show(&late).1;
+        member.device.rows.shown().undo(&late.shown).unwrap();
+        member.migrate("UPDATE bed SET size = size * 100");
+        member.write(afterwards);
+        assert_eq!(member.fold(&late), None);
+        assert_eq!(member.device.read("SELECT ward FROM bed"), [ward]);
+    }
+}

@@ -61,6 +61,9 @@ impl Missed<'_> {
                 row
             }
         };
+        // It was shown with NULL for a reference whose parent was missing then, and that may yet come back.
+        let plain = values.iter().filter(|it| !self.has_a_rule(it.0));
+        plain.for_each(|(id, value)| with[*id] = value.clone());
         let mut update = Update {
             missed: self,
             read,
