@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{DeviceId, Invitee, Motion, Right, Setting, StoreChange, UserId};
+use circlestore_protocol::{
+    Audience, DeviceId, Invitee, Motion, Right, Setting, StoreChange, UserId,
+};
 
 use super::members::Members;
 
@@ -24,6 +26,8 @@ pub struct ModelConsent {
     /// Whether it has been set in format 6 since it was last off. Readers then hold migrations to it.
     pub covers_migrations: bool,
     pub proposals: Vec<ModelProposal>,
+    /// The audiences that have kept a key from a suspended device.
+    pub withheld: BTreeSet<Audience>,
     /// How many users each admin has taken devices from since another last consented to that.
     spent: BTreeMap<UserId, usize>,
 }

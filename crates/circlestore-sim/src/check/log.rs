@@ -311,6 +311,7 @@ impl Checker {
         self.wrapped
             .extend(wraps.map(|wrap| (wrap.recipient, wrap.audience, wrap.epoch)));
         self.check_withheld_keys(position, roster)?;
+        let mut withheld = Vec::new();
         let newest: BTreeMap<_, _> = self.keys.keys().copied().collect();
         for &(device, audience) in self
             .members
@@ -319,6 +320,17 @@ impl Checker {
             .filter(|(device, it)| self.members.reads(*device, *it))
             .filter(|(device, it)| !self.members.is_on_hold(*device, *it))
         {
+            // It is owed no key from the time of its suspension, and asks for that if it is reinstated.
+            if self.members.consent.is_suspended(device) {
+                let is_withheld = self.wrapped.insert((device, audience, newest[&audience]));
+                let is_new = roster.audience == audience && roster.change.opening().is_some();
+                ensure!(
+                    is_withheld || !is_new,
+                    Secrecy,
+                    "at {position}, {device} is suspended and is given a key of {audience}"
+                );
+                withheld.extend(is_withheld.then_some(audience));
+            }
             let is_given = self
                 .wrapped
                 .contains(&(device, audience, newest[&audience]));
@@ -329,6 +341,7 @@ impl Checker {
                 "at {position}, {device} is in {audience} and has not been given its key"
             );
         }
+        self.members.consent.withheld.extend(withheld);
         let is_asking = matches!(roster.change, Change::Key(KeyChange::AskKey(_)));
         ensure!(
             !is_asking || self.may_lack_key(roster.audience),

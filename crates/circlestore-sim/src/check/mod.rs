@@ -346,6 +346,10 @@ impl Checker {
     /// Among honest members, only someone who was put in a circle before she joined starts without
     /// its key. She may then add others.
     fn may_lack_key(&self, audience: Audience) -> bool {
+        self.members.consent.withheld.contains(&audience) || self.may_never_get_key(audience)
+    }
+
+    fn may_never_get_key(&self, audience: Audience) -> bool {
         self.spoiled_keys.contains(&audience) || self.members.may_await_key(audience)
     }
 
@@ -353,8 +357,8 @@ impl Checker {
     /// it its rows.
     pub fn may_be_ruined(&self, audience: Audience) -> bool {
         let mut manifests = self.published.manifests.values();
-        self.may_lack_key(audience)
-            || self.may_lack_key(Audience::Store)
+        self.may_never_get_key(audience)
+            || self.may_never_get_key(Audience::Store)
             || manifests.any(|it| it.is_false && [audience, Audience::Store].contains(&it.audience))
     }
 
