@@ -33,6 +33,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Late writes are converted by their writer](late-writes.md) | current |
 | [Large deletes](large-deletes.md) | current |
 | [A search is right, or fails by name](search-backlog.md) | current |
+| [A device's own rowids](rowids.md) | current |
 
 ## Syncing
 
@@ -67,6 +68,11 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Large writes on bad links](uploads.md) | current |
 | [Resuming a store that has lost the end of its log](resume.md) | current |
 | [Resuming, on a device](resume-on-devices.md) | current |
+| [Who creates circles in a new store](circle-creators.md) | current |
+| [Suspension, and consent by default](suspension.md) | current |
+| [A paper key that outlasts its user's last device](paper-keys-on-hold.md) | current |
+| [What an appointment must say](appointments.md) | current |
+| [What an outbox says after a resume](own-writes-after-a-resume.md) | current |
 
 ## Catching up and storage
 
@@ -88,6 +94,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Measuring a phone](measuring-a-phone.md) | current |
 | [Where a phone's time and memory went](phone-costs.md) | current |
 | [Two copies of SQLite in one process](two-sqlites.md) | current |
+| [A lone keeper's word](lone-keeper.md) | current |
 
 ## Relays and clusters
 
@@ -108,6 +115,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [One start gate for etcd and PostgreSQL](start-gate.md) | current |
 | [Where recovery spent its time](recovery-times.md) | current |
 | [A mirror, so that a lost disk loses nothing](mirror.md) | current |
+| [Resuming from old backups, copied folders and restarted relays](resume-after-a-second-loss.md) | current |
 
 ## SDKs and the command line
 
@@ -117,6 +125,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Kotlin, Swift and Python](uniffi.md) | partly replaced by [drivers](drivers.md) |
 | [Drivers, and what a read costs](drivers.md) | current |
 | [The command line, and testing it from outside](command-line.md) | current |
+| [A browser that clears its storage, and a phone's key](cleared-storage-and-phone-keys.md) | current |
 
 ## Testing and measuring
 
@@ -143,6 +152,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Attacks on format 7](attacks-on-format-7.md) | current |
 | [Attacks on the mirror](attacks-on-the-mirror.md) | current |
 | [Review of the checkers that format 7 changed](review-of-format-7s-checkers.md) | current |
+| [Realistic workloads](realistic-workloads.md) | current |
+| [Earlier measurements, and the causes of their misses](earlier-measurements.md) | current |
 
 ## The code's shape
 
