@@ -440,7 +440,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(SNAPSHOT, "matches!(role, Some(Role::Admin | Role::Manager))", "matches!(role, Some(Role::Admin | Role::Manager | Role::Member))"),
     ]},
     Mutant { name: "a-line-of-signers-is-believed", breaks: Detection, edits: &[
-        edit("circlestore-protocol/src/roster/snapshot/line.rs", "|| was_invited,", "|| was_invited || true,"),
+        edit("circlestore-protocol/src/roster/snapshot/line.rs", "|| was_invited", "|| was_invited || true"),
     ]},
     Mutant { name: "a-snapshot-forgets-untrimmed-writes", breaks: Saved, edits: &[
         edit("circlestore-relay/src/state/roster_snapshots.rs", "before_writes.min(trim_points.trimmed(Audience::Store))", "before_writes.max(Rosters::NOW).min(trim_points.trimmed(Audience::Store))"),
