@@ -317,6 +317,7 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "a-suspended-device-gets-new-keys", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/wraps.rs", ".filter(|(id, _)| !self.store.is_suspended(*id, position))", ""),
+        edit("circlestore-protocol/src/roster/holds.rs", "suspended.count()", "0 * suspended.count()"),
     ]},
     Mutant { name: "a-read-only-admin-inherits-by-revoking", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/taking_circles.rs", "|| circle.is_read_only(", "|| false && circle.is_read_only("),
