@@ -231,7 +231,8 @@ pub struct Standing {
     /// Where the log had ended before the first loss that the device has not followed. The log has every
     /// entry up to here or to `shared`, whichever is less, that the device takes to be in it.
     pub intact: Position,
-    /// The lowest cut of the store's resumes that it has not followed, or `shared` if that is less.
+    /// The lowest cut of the store's resumes that it has not followed, or `shared` if that is less. It is at
+    /// most `intact` while the store's source has yet to publish.
     pub cut: Position,
     /// The rosters whose changes after these positions it should return.
     pub wanted: Vec<(Audience, Position)>,

@@ -71,8 +71,10 @@ fn a_restored_store_takes_nothing_until_it_has_resumed_and_its_source_has_publis
         assert_eq!(standing.store, StoreStanding::Resumed);
         assert_eq!(
             (standing.shared, standing.intact, standing.cut),
-            (cut, end, cut)
+            (cut, end, end),
+            "the source has yet to publish"
         );
+        let yet_to_follow = world[bob].clone();
 
         world.follow(ADA);
         world.follow(bob);
@@ -112,6 +114,8 @@ fn a_restored_store_takes_nothing_until_it_has_resumed_and_its_source_has_publis
         world.reconnect(ADA);
         assert_eq!(world[ADA].shown(written), [STORE]);
         world.try_to_write(ADA, STORE).unwrap();
+        world[bob] = yet_to_follow;
+        assert_eq!(world.part(bob).cut, cut);
     }
 }
 
