@@ -299,6 +299,7 @@ impl Publisher {
             }
         };
         let may_write = !rosters.is_read_only(context.device.id(), audience)
+            && !rosters.is_on_hold(context.device.id(), audience, Rosters::NOW)
             && context.sync_state.recovery.is_open(rosters, audience);
         if !may_publish
             || !may_write
