@@ -61,7 +61,10 @@ class DefaultStore:
         return phone.insist("join", code, "--expect", kind, "--relay", ",".join(self.wire.urls))
 
     def enrol(self, user: str) -> "Phone":
-        reply = self.join(phone := self.new_phone(user), self.ada.insist("invite", user)["code"], "invite")
+        code = self.ada.insist("invite", user)["code"]
+        # An invite that is made in an outage works only once its device has synced.
+        self.ada.insist("sync")
+        reply = self.join(phone := self.new_phone(user), code, "invite")
         assert "error" not in reply, reply
         return phone
 
@@ -130,6 +133,7 @@ class DefaultStore:
         self.write(cleo, self.circle, "earlier in the team")
         self.sync(cleo, dan)
         paper = dan.insist("paper-key")["code"]
+        dan.insist("sync")
         self.sync(ada)
         self.decide(ada, "revoke", "--device", dan.call("status")["device"])
         later = {"store": "later in the store", self.circle: "later in the team"}
