@@ -40,6 +40,8 @@ To repeat one, give `deploy/promise-check/check.py` its seed, seconds and flags.
 | 74bbba04 | 9026 | 60 `--mirror` | 1,158 | Holds. |
 | 74bbba04 | 9027 | 60 `--embedded --storm` | 1,121 | Holds. |
 | 74bbba04 | 9028 | 60 `--embedded` | 1,419 | Holds. |
+| 048561fc | 9101 | 45 `--embedded --storm` | not noted | Holds. Run by the integrator, and not independently. |
+| 048561fc | 9102 | 45 `--mirror` | not noted | The same. |
 
 Until change f, a run with a short retention could skip its last views: 9003 to 9008, 9011 and 9013. `--sdk` was not run. "Holds" allows the documents' exceptions, of which P45's arose in most runs.
 
@@ -66,7 +68,7 @@ a stored rowid, a stranger's circle, a revoked phone's paper key, and one of two
 ## What changed in the check
 
 The model now keeps deleted rows, as [the guide](../docs/guide/undoing.md) says, and compares them with every view. The load retries rejected writes. Six new lies cover undos, retries and cancelled adds.
-Nobody but their author has read these changes yet.
+[A second reading](#a-second-reading-of-changes-a-to-h) narrowed several of them.
 
 | | the check had assumed | the rule now |
 | --- | --- | --- |
@@ -90,3 +92,88 @@ It had 121 promises, of which 64 had an exception. It now has 139, of which 67 h
 - Four exceptions went: P89, P92, P97 and P106. P25, P40 and P52 gained one.
 - **P79 is no longer kept.** Old and new programs do not work together.
 - The documents promise less than those of version 6 in P40, P52, P81, P82, P83 and P103, and the page marks each. The exceptions of P14, P23, P24 and P45 are wider too.
+
+## The runs after the defaults changed
+
+A second person, who wrote none of the product either, made these, with the test build on the same busy machine. "A draft" is 07281e93 before it was merged.
+
+| commit | seed | seconds, flags | writes in the log | result |
+| --- | --- | --- | --- | --- |
+| a draft | 9201 | 45 `--embedded --storm` | 636 | Holds. |
+| a draft | 9202 | 45 `--storm` | 503 | Holds. |
+| addc5793 | 9203 | 60 `--mirror` | 871 | Holds. |
+| addc5793 | 9204 | 60 `--behind` | 1,016 | Holds, with P81's exception. Finding 8. |
+| addc5793 | 9205 | 60 `--restore` | 1,100 | Holds. |
+| addc5793 | 9206 | 60 | none | Did not start: its copy of the check lacked the cluster's programs. |
+| 1a49db68 | 9207 | 60 `--embedded` | 862 | Holds. |
+| 1a49db68 | 9208 | 60 `--embedded --storm` | 820 | Holds. |
+| 1a49db68 | 9209 | 60 `--mirror` | 896 | Holds, with P26's exception. |
+| 1a49db68 | 9210 | 60 `--behind` | 894 | **Failed:** finding 6 (P81). |
+| 1a49db68 | 9211 | 45 `--control` | 577 | The loss was noticed, as it must be. |
+| a4618c3c | 9212 | 60 | 968 | Holds. |
+| a4618c3c | 9213 | 40 `--behind` | 570 | Holds. |
+| a4618c3c | 9214 | 45 `--restore` | 742 | Holds. |
+| 07281e93 | 9215 | 60 `--storm` | 435 | Holds. |
+| 07281e93 | 9216 | 60 `--mirror` | 672 | **Failed:** the recorder used an invite that had been made in an outage, before its device had synced. It now syncs. No promise was broken. |
+| 07281e93 | 9217 | 45 `--embedded --reset` | 617 | Holds. |
+| 33db9997 | 9218 | 45 `--storm` | 701 | Holds. |
+| 33db9997 | 9219 | 45 `--behind` | 809 | Holds. |
+| 33db9997 | 9220 | 45 `--mirror` | 886 | Holds. |
+| 33db9997 | 9221 | 45 `--embedded --storm` | 801 | Holds. |
+| 33db9997 | 9222 | 45 | 774 | Holds. |
+| 33db9997 | 9223 | 45 `--restore` | 734 | Holds. |
+| 33db9997 | 9224 | 45 `--embedded` | 667 | Holds. |
+| 0d74b403 | 9225 | 45 `--embedded --storm` | 578 | Holds. |
+| 0d74b403 | 9226 | 45 | 769 | Holds. |
+
+The large store must turn the new defaults off, or its load would stop. So `defaults.py` runs small stores beside it, which change no setting. Seeds 9203 to 9205 had none, and 9207 to 9214 had no consent or suspension.
+No build with one of those rules broken on purpose was tried. The model also has two new rules: an update of a key files no deleted row, and a later write that leaves a reference NULL erases its earlier records.
+
+All 77 comparisons of stored data held at 33db9997 and at 0d74b403. `--sdk`, `--trimmed` and `--keys` were not run.
+Five restores were tried by hand on the draft, and no row was lost. One kept a suspension. The others lost a suspension, a reinstatement, a hold and a confirmation.
+
+### What they found
+
+6. **A member who has read past the store's cut cannot be a circle's source. Open.** In 9210 the store resumed at 1415. Three members had read one more write to the store, at 1416, and reported in time.
+   Two circles resumed from other members, at 1400 and 1401. The saved writes at 1403 and 1413 were then only listed as voided, since one author was lost and the other removed. Nothing was erased.
+   That fits limit A, but P102 promises the best-informed member's rows. The check was left as it is, so `--behind` can fail again.
+7. **59475f7b let a circle's value into the store.** It allowed dropping a store's column whose name a circle table had taken, and refused only the statements whose meaning changed. It missed a stored view,
+   `SELECT * FROM visit JOIN note USING (id)`, whose `status` became the note's. Thirteen other statements were refused. Found by hand, and reverted in 91f60b89.
+8. **A sync can fail as `BadCheckpoint`** between a circle's resume and its source's checkpoint, although nothing is damaged. The next sync works. **Open.** It also arose in 9210.
+
+Findings 3, 4 and 5 have since had fixes.
+
+## A second reading of changes a to h
+
+| | what it let through | now |
+| --- | --- | --- |
+| a | An undo has no changes in the log, and a part with none could lose for any reason. | One loses as `AlreadyResolved` only to a rival, or after the retention. Any other loss needs a reason, like a write's. |
+| b, c | Nothing. | Unchanged. |
+| d | A circle could forget a nulled reference after the retention, although nothing else has it. | It must stay listed while its row is untouched. |
+| e | An add could cancel users whom it did not name, or by a removal that came after the view. A removal that did nothing could be overtaken by its device's earlier add. | Each is reported. |
+| f | A run whose last views were skipped still exited with 0. | It fails. |
+| g | A retry could null a reference if its parent had only been edited, could null any column, and could leave out a sum. A conversion could null one whose parent was inserted after the migration. | The parent must have been deleted since its author looked, or have come from a write that lost. |
+| h | Any retry could end as `DeviceCopied` if some backup had its write, even an unused one. | Only on the copy, and before its first sync. |
+
+`--falsify` on 9207 noticed 25 of the first 26 lies that had an occasion. The other had picked an undo that lost to the retention, and not to a rival. A new lie, a retry that nulls a column, was missed too,
+because the first repair of g took a missing column for NULL. Both are noticed now. So is another new one, an undo that loses to no rival. No lie covers the changes to d, e and h.
+
+## A second reading of other checkers
+
+These were read, and not run.
+
+| change | verdict |
+| --- | --- |
+| 7578f139, the lab reads a stopped store | As strict. The control would also have passed on an empty log, which 1a49db68 ends. |
+| 47ba368a, the test command's schedule | It drops and loosens no test. |
+| The simulation's creators and vouches, and its seeds 849 and 924 | Stricter. |
+| Its cautions and ledger after a restore, its undos, and its forked relay | As strict, under the new rules. |
+| Its holds | Looser at first: a hold excused a missing key in any audience, and for good. 54edd9d3 narrows both. |
+| Its suspensions | Looser at first: a suspension passed for any revocation. It still does once consent has been set. Its main stories run with consent off. |
+| `end_to_end/disks.rs` passes `--nothing-lost` | As strict. A new test covers the default. |
+| `schema/confinement.rs` in 59475f7b | Looser: finding 7. |
+| `end_to_end/sizes.rs` | **Looser.** It measures after the retention, so nothing bounds a writer's folder before then. |
+| b2c2f58a, keys of suspended devices | Stricter on secrecy. **Looser** otherwise: once an audience has withheld a key, any of its devices may lack one for a while. |
+| 564bf752, the cut that a relay states before the source has published | As strict: it expects the cut itself afterwards. |
+
+The list now has 147 promises, of which 69 have an exception. P13's went, and those of P62, P101 and P112 are narrower. P45's is wider. P55 gained one, since a paper key can be on hold, and two of the eight new promises have one.
