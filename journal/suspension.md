@@ -43,6 +43,11 @@ can never again do what needs consent. A store that sets a number keeps the earl
 Its queries fail with `Suspended`. Empty results would need the rows moved out of their tables and back, and an app could take them for the truth. The outbox and the
 directory stay readable, since apps and the command line read them before they sync.
 
+## What the first version got wrong
+
+It took a reinstated member for a holder of keys that she had missed ([defaults-1](bugs/defaults-1-a-reinstated-member-lacks-keys.md)). It also met the holds on paper keys badly
+([defaults-2](bugs/defaults-2-a-confirmation-needs-consent.md), [defaults-3](bugs/defaults-3-reinstating-ignores-holds.md)). Its story found none of these: it has no paper keys, and lets everyone sync after a reinstatement.
+
 ## The simulation
 
 The main story's founder declines consent, since its remedies rely on one admin. She does so in the store's first entry: an entry of its own changed the course of every seed. Its runs that set a number do meet suspensions, and end by reinstating everyone.

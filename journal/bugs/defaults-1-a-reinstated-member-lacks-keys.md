@@ -1,6 +1,6 @@
 # defaults-1: a revocation erases a circle's last key after a reinstatement
 
-Status: open. Reproduced on the command line at ac38a5f5, with two admins and default settings.
+Status: fixed. Reproduced on the command line at ac38a5f5, with two admins and default settings.
 
 **What happens.** Saved rows are lost for good. One admin does it alone, and gets no warning. That breaks P13 and P142.
 
@@ -15,6 +15,4 @@ The same steps work with the custodian's paper key in Cleo's place. A circle tha
 
 **Cause.** A suspended device gets no new key, and reinstating it sends none. But `is_known_to_lack_keys` in `roster/last_member.rs` counts its user as a holder of all keys at once.
 
-**Smallest fix.** A member lacks keys if the circle's newest epoch opened while all her devices and paper keys were suspended, until one of them has been given that key. This is untried.
-
-**Meanwhile.** Nothing was lost when Cleo, Ben and Cleo again synced before the second revocation.
+**Fix.** A member who was shut out when the circle's newest key was due to her lacks it, until she has asked for it and been answered. The tests are in `attacks/suspension.rs`.

@@ -1,6 +1,6 @@
 # defaults-2: a user on hold cannot be confirmed if she is alone in a circle
 
-Status: open. Reproduced on the command line at ac38a5f5, with two admins and default settings.
+Status: fixed. Reproduced on the command line at ac38a5f5, with two admins and default settings.
 
 **What happens.** The guide's steps for a stolen phone lock one of two admins out for good, although he has a paper key. Nothing that needs consent can be done again.
 
@@ -15,5 +15,4 @@ Ben cannot consent to anything, since he is on hold. A plain user with two paper
 **Cause.** A confirmation revokes the user's other devices and paper keys. `others_ended_by` in `roster/store/decide.rs` asks whether a user keeps a way in only for `Revoke`.
 So for `Confirm` it reports that she has nothing left, and `takes_a_circle` refuses.
 
-**Smallest fix.** A confirmation ends no user, since the confirmed device stays. This is untried.
-Fix [defaults-3](defaults-3-reinstating-ignores-holds.md) with it: only this refusal keeps the erasure described there from reaching a circle's last copy.
+**Fix.** A confirmation ends no user, since the confirmed device stays. The tests are in `attacks/suspension.rs`.

@@ -1,6 +1,6 @@
 # defaults-3: reinstating neither ends nor begins a hold
 
-Status: open. All three cases were reproduced on the command line at ac38a5f5, with default settings.
+Status: fixed. All three cases were reproduced on the command line at ac38a5f5, with default settings.
 
 **A thief's paper key reads on.** Cleo has a phone, a paper key and a circle of her own. Ada runs `revoke cleo`, which suspends both. To let only the paper key back, she revokes
 the phone again and reinstates the first proposal. The command says that whoever uses the key must be confirmed. Yet a device that joins with it reads a shared circle's later rows, and its write is saved.
@@ -13,5 +13,5 @@ His phone erases its rows, and his paper key ends. Nobody has consented.
 
 **Cause.** `suspend` in `roster/store/suspension.rs` begins a hold only if it spares a paper key. `retract` does not look at holds.
 
-**Smallest fix.** Decide the hold again at each reinstatement. A user who gets back only a paper key is put on hold. A hold that the proposal began ends with it,
-unless a paper key has been used meanwhile. This is untried.
+**Fix.** Each reinstatement decides the hold again. A user who gets back only a paper key is put on hold. One who gets back a device is taken off a hold that began during its suspension.
+That also frees a device that has used her paper key meanwhile, which her own device then announces. The tests are in `attacks/suspension.rs`.

@@ -161,6 +161,20 @@ impl StoreRoster {
             .collect()
     }
 
+    /// Ends a hold that began while this device was suspended, if it has now been reinstated. Nobody need confirm her.
+    pub(super) fn lift_hold(&mut self, device: DeviceId, position: Position) {
+        let Ok(user) = self.acting_user(device, position) else {
+            return;
+        };
+        let is_its_cause =
+            |it: &Hold| it.span.until.is_none() && self.is_suspended(device, it.span.from);
+        if self.latest_hold(user, position).is_some_and(is_its_cause)
+            && let Some(hold) = (self.record.holds.0.get_mut(&user)).and_then(|it| it.last_mut())
+        {
+            hold.span.until = Some(position);
+        }
+    }
+
     /// Ends the hold of this device's user.
     pub(super) fn end_hold(&mut self, device: DeviceId, position: Position) {
         let device = self.principal(device);
@@ -176,7 +190,9 @@ impl StoreRoster {
 impl CircleRoster {
     /// Where the hold began that the store has ended for a member, and that this circle has no record of ending.
     fn unsettled_hold(&self, store: &StoreRoster, user: UserId, at: Position) -> Option<Position> {
-        let Period { from, until } = store.latest_hold(user, at)?.span;
+        let Period { from, until } = (store.latest_hold(user, at))
+            .filter(|it| it.confirmed.is_some())?
+            .span;
         let confirmed = until.filter(|it| *it <= at)?;
         let ends_it = |it: &Hold| it.span.from == from && it.span.had_ended_by(at);
         let is_unsettled = self.period_at(user, at)?.from < confirmed

@@ -41,7 +41,29 @@ impl CircleRoster {
         };
         asks.any(|(epoch, asker)| asker == user || came_after_a_break(epoch))
             || periods.iter().any(has_yet_to_ask)
+            || self.has_missed_a_key_while_suspended(store, user, since)
             || self.has_withheld_a_key(store, user)
+    }
+
+    /// Whether a member was shut out by a suspension when the newest key was due to her, and has yet to ask for it.
+    fn has_missed_a_key_while_suspended(
+        &self,
+        store: &StoreRoster,
+        user: UserId,
+        since: Position,
+    ) -> bool {
+        let Some(newest) = self.record.epochs.iter().next_back() else {
+            return false;
+        };
+        let due = newest.span.from.max(since);
+        let hers = store.user(user).map_or(&[][..], |it| &it.principals);
+        let was_there = |id: &&DeviceId| {
+            (store.principal(**id)).is_some_and(|it| it.is_lasting() && it.span.holds(due))
+        };
+        hers.iter().any(|id| store.is_suspended(*id, due))
+            && (store.is_on_hold(user, due)
+                || (hers.iter().filter(was_there)).all(|id| store.is_suspended(*id, due)))
+            && !newest.asked.is_some_and(|(_, asker)| hers.contains(&asker))
     }
 
     /// Whether a member was let in during a restart, after the latest epoch had begun.

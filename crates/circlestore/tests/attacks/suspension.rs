@@ -272,6 +272,82 @@ fn a_suspension_outlasts_its_admin_and_the_need_for_consent() {
 }
 
 #[test]
+fn a_reinstated_member_keeps_a_circle_alive_only_once_she_has_its_newest_key() {
+    let (mut office, [ada, ben, cleo, dan]) = office(2);
+    office.stage.circle(&cleo, &[]);
+    office.revoke(&ada, &[&cleo], Allow::default());
+    office.write(&ben, "later");
+    office.stage.sync(&[&ben]);
+    office.answer(&dan, Device::retract_proposal);
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "Suspended");
+
+    office.answer(&dan, Device::retract_proposal);
+    assert_eq!(
+        [&cleo, &ben, &cleo].map(|it| office.standing(it)),
+        ["waiting", "in", "in"]
+    );
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "revoked");
+    assert_eq!(notes(&cleo), ["first".into(), "later".into()]);
+}
+
+#[test]
+fn one_of_two_admins_can_confirm_the_only_member_of_a_circle() {
+    let (mut office, [ada, _, cleo, _]) = office(2);
+    let papers = [(); 2].map(|()| cleo.paper_key().unwrap().code);
+    office.stage.circle(&cleo, &[]);
+    ada.revoke(&[], &[cleo.id()]).unwrap();
+    office.stage.sync(&[&ada]);
+    let new = with_code(&papers[0]);
+    office.standing(&new);
+    office.stage.sync(&[&ada]);
+    let confirmations = ada.confirm_user_unverified(user(&cleo)).unwrap();
+    office.stage.sync(&[&ada]);
+    assert_eq!(error_of(&ada, confirmations[0].id), None);
+}
+
+#[test]
+fn a_paper_key_that_is_reinstated_without_its_phone_is_on_hold() {
+    let (mut office, [ada, _, cleo, _]) = office(2);
+    let paper = cleo.paper_key().unwrap().code;
+    office.stage.circle(&cleo, &[]);
+    office.revoke(&ada, &[&cleo], Allow::default());
+    ada.revoke(&[], &[cleo.id()]).unwrap();
+    office.stage.sync(&[&ada]);
+    let first = column(&ada, "SELECT '' || min(id) FROM circlestore_proposals");
+    ada.retract_proposal(Position(first[0].as_text().unwrap().parse().unwrap()))
+        .unwrap();
+    office.stage.sync(&[&ada]);
+    run(&ada, "INSERT INTO notice VALUES ('later', NULL)");
+    office.stage.sync(&[&ada]);
+    let thief = with_code(&paper);
+    assert_eq!(office.standing(&thief), "waiting");
+    assert_eq!(column(&thief, "SELECT id FROM notice"), []);
+}
+
+#[test]
+fn reinstating_a_phone_ends_the_hold_that_its_suspension_began() {
+    let (mut office, [ada, ben, _, dan]) = office(2);
+    ben.add_members(office.team, &[user(&dan)], false).unwrap();
+    dan.paper_key().unwrap();
+    office.stage.sync(&[&ben, &dan]);
+    office.write(&dan, "pending");
+    ada.revoke(&[], &[dan.id()]).unwrap();
+    office.write(&ben, "meanwhile");
+    office.stage.sync(&[&ada, &ben]);
+    assert_eq!(office.standing(&dan), "Suspended");
+    office.answer(&ada, Device::retract_proposal);
+    office.standing(&dan);
+    office.stage.sync(&[&ben, &dan, &ben]);
+    assert_eq!(
+        notes(&dan),
+        ["first".into(), "meanwhile".into(), "pending".into()]
+    );
+    assert_eq!(notes(&ben), notes(&dan));
+}
+
+#[test]
 fn only_an_admin_reinstates() {
     let (mut office, [ada, ben, cleo, dan]) = office(1);
     office.revoke(&ada, &[&ben, &cleo], Allow::default());

@@ -476,6 +476,9 @@ impl StoreRoster {
         if let StoreChange::Revoke { users, devices } = change {
             let ending = self.ended_by(users, devices);
             losers.retain(|it| !self.keeps_a_way_in(*it, &ending));
+        } else if let StoreChange::Confirm(_) = change {
+            // She keeps the device that is confirmed.
+            losers.clear();
         }
         losers
     }

@@ -147,7 +147,7 @@ impl StoreRoster {
                 });
             }
             StoreChange::Anchor(anchor) => self.enact_anchor(author, anchor, position),
-            StoreChange::Retract(proposal) => self.retract(*proposal, position),
+            StoreChange::Retract(proposal) => self.retract(actor(), *proposal, position),
         }
     }
 

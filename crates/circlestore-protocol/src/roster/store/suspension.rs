@@ -160,24 +160,41 @@ impl StoreRoster {
         for &device in &devices {
             self.consent.suspend(device, position);
         }
-        // A paper key that it spares may be the thief's, just as after a revocation.
+        self.hold_spared_paper_keys(admin, &devices, position);
+        self.close_epochs_of_owners(devices, position);
+    }
+
+    /// Ends a proposal, and reinstates whom it has suspended.
+    pub(super) fn retract(&mut self, admin: UserId, proposal: Position, position: Position) {
+        let devices = self.suspended_by(proposal);
+        self.consent.retract(proposal, position);
+        for &device in &devices {
+            self.lift_hold(device, position);
+        }
+        let siblings = devices.iter().flat_map(|it| self.siblings(*it));
+        let still_out = siblings
+            .filter(|it| self.is_suspended(*it, position))
+            .collect();
+        self.hold_spared_paper_keys(admin, &still_out, position);
+        // They lack the keys that were made meanwhile, and a paper key cannot ask. The next ones lead back to those.
+        self.close_epochs_of_owners(devices, position);
+    }
+
+    /// A paper key that works while its user's devices are suspended may be the thief's, just as after a revocation.
+    fn hold_spared_paper_keys(
+        &mut self,
+        admin: UserId,
+        suspended: &BTreeSet<DeviceId>,
+        position: Position,
+    ) {
         let leaves_a_way_in = |id: &&DeviceId| {
             (self.principal(**id)).is_some_and(|it| self.keeps_a_way_in(it.user, &BTreeSet::new()))
         };
         self.begin_holds(
             admin,
-            &devices.iter().filter(leaves_a_way_in).copied().collect(),
+            &suspended.iter().filter(leaves_a_way_in).copied().collect(),
             position,
         );
-        self.close_epochs_of_owners(devices, position);
-    }
-
-    /// Ends a proposal, and reinstates whom it has suspended.
-    pub(super) fn retract(&mut self, proposal: Position, position: Position) {
-        let devices = self.suspended_by(proposal);
-        self.consent.retract(proposal, position);
-        // They lack the keys that were made meanwhile, and a paper key cannot ask. The next ones lead back to those.
-        self.close_epochs_of_owners(devices, position);
     }
 
     fn close_epochs_of_owners(
