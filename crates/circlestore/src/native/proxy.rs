@@ -24,12 +24,14 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The names that a report can carry.
-const FAILURES: [&str; 15] = [
+const FAILURES: [&str; 17] = [
     "RelayUnreachable",
     "RelayTampered",
     "RelayRolledBack",
     "BadKey",
     "Unconfirmed",
+    "SchemaUnconfirmed",
+    "Suspended",
     "BadCheckpoint",
     "OverBudget",
     "UpdateNeeded",
