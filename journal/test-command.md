@@ -48,3 +48,6 @@ a relay to trim ran out of patience. On a busier machine PostgreSQL did not star
 
 At 048561fc that took 1,793 s in CI. The build for browsers ended last, at 944 s, though it needs few cores: it had to share them equally with a hundred other processes. And the app's tests waited 186 s for the SDKs', only because
 they built the TypeScript SDK again. That build now has priority, the SDK is built once, and CI writes no line tables.
+
+With the app's tests no longer waiting, eleven stages with servers ran at once. On a host that took back a third of the processor time, the load reached 250: five of the TypeScript SDK's files ran out of their 300 s, and two tests of clusters failed.
+That run was stopped before they had said why, and both passed alone. Those stages now get six cores each, and no limit has changed.
