@@ -211,8 +211,10 @@ test("an app can salvage the whole commits of its damaged encrypted folder", asy
   context.after(() => relay.kill());
   const [options, file] = [{ key: new Uint8Array(32), online: false }, join(folder, "circlestore.db.pages")];
   await (await inThisProcess.create(folder, newStore(relay), options)).close();
-  let lastCommit;
-  for (const nurse of ["whole", "damaged"]) {
+  let [lastCommit, commits] = [0, 0];
+  // A commit that is followed by a block of parity would be rebuilt, so the last must have none.
+  while (commits < 2 || readFileSync(file).length - lastCommit > 4096) {
+    const nurse = `nurse ${commits++}`;
     const device = await inThisProcess.open(folder, options);
     lastCommit = readFileSync(file).length;
     await device.execute("INSERT INTO claim (shift, nurse) VALUES (uuid7(), ?)", [nurse]);
@@ -224,5 +226,6 @@ test("an app can salvage the whole commits of its damaged encrypted folder", asy
   await assert.rejects(inThisProcess.open(folder, options), { name: "DatabaseDamaged" });
   const salvaged = await inThisProcess.open(folder, { ...options, salvage: true });
   context.after(() => salvaged.close());
-  assert.deepEqual(await salvaged.query("SELECT nurse FROM claim"), [{ nurse: "whole" }]);
+  const whole = Array.from({ length: commits - 1 }, (_, index) => ({ nurse: `nurse ${index}` }));
+  assert.deepEqual(await salvaged.query("SELECT nurse FROM claim ORDER BY nurse"), whole);
 });

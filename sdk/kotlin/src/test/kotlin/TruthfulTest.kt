@@ -91,13 +91,21 @@ class TruthfulTest {
         withDevice(options) { it.execute(ADD, "whole", 1) }
         val file = folder.resolve("ada/circlestore.db.pages")
         runBlocking {
-            val lastCommit =
-                Device.open(file.parentFile, options).use { ada ->
-                    file.length().toInt().also { ada.execute(ADD, "damaged", 1) }
-                }
+            val names = mutableListOf("whole")
+            var lastCommit: Int
+            // A commit that is followed by a block of parity would be rebuilt, so the last must have none.
+            do {
+                names += "whole ${names.size}"
+                lastCommit =
+                    Device.open(file.parentFile, options).use { ada ->
+                        file.length().toInt().also { ada.execute(ADD, names.last(), 1) }
+                    }
+            } while (file.length() - lastCommit > 4096)
             file.writeBytes(file.readBytes().also { it[lastCommit] = it[lastCommit].inc() })
             assertFailsWith<CirclestoreException.DatabaseDamaged> { Device.open(file.parentFile, options) }
-            Device.open(file.parentFile, options.copy(salvage = true)).use { assertEquals(listOf("whole"), it.names()) }
+            Device.open(file.parentFile, options.copy(salvage = true)).use {
+                assertEquals(names.dropLast(1), it.names())
+            }
         }
     }
 }
