@@ -23,6 +23,8 @@ ANSWERS: dict[str, tuple[int, object]] = {
     "an admin's rows during the suspension": (142, ["meanwhile"]),
     "a reinstated device's rows": (143, ["diary pending", "diary saved", "meanwhile", "store pending"]),
     "an admin's rows after the suspension": (143, ["meanwhile", "store pending"]),
+    "the only device with a circle's newest key syncs after its revocation": (142, "Suspended"),
+    "a reinstated member's rows of that circle": (143, ["while she was out"]),
     "a device whose circle has another member is revoked": (52, True),
     "it keeps a row": (52, False),
     "a paper key on hold enrols": (144, None),
@@ -96,6 +98,9 @@ class DefaultStore:
         """At times for longer than a short retention."""
         time.sleep(self.dice.choice([0, 2, 12]))
 
+    def reinstate(self, admin: "Phone") -> None:
+        self.decide(admin, "reinstate", admin.rows("SELECT max(id) FROM circlestore_proposals")[0][0])
+
     def act_alone(self) -> None:
         ada = self.ada
         self.note("an admin stands the other down", self.decide(ada, "admin", "remove", "ben"))
@@ -120,10 +125,31 @@ class DefaultStore:
         self.note("a suspended device's files have a later write", self.has(cleo, "meanwhile"))
         self.sync(admin := self.dice.choice([ada, self.ben]))
         self.note("an admin's rows during the suspension", self.labels(admin))
-        self.decide(admin, "reinstate", admin.rows("SELECT max(id) FROM circlestore_proposals")[0][0])
+        self.reinstate(admin)
         self.sync(cleo, ada)
         self.note("a reinstated device's rows", self.labels(cleo))
         self.note("an admin's rows after the suspension", self.labels(ada))
+
+    def suspend_in_turn(self) -> None:
+        """A circle gets a new key while one of its two members is suspended. The other is revoked before she has that."""
+        ada, cleo, dan = self.ada, self.cleo, self.enrol("dan")
+        self.sync(cleo)
+        shared = cleo.call("circle", "create", "shared")["id"]
+        self.decide(cleo, "circle", "add", shared, "dan")
+        self.sync(ada)
+        self.decide(ada, "revoke", "cleo")
+        self.sync(dan)
+        self.write(dan, shared, "while she was out")
+        self.sync(dan)
+        self.wait()
+        self.reinstate(ada)
+        self.decide(ada, "revoke", "dan")
+        self.note("the only device with a circle's newest key syncs after its revocation", dan.insist("sync").get("error"))
+        self.reinstate(ada)
+        # She asks for the key, and he answers.
+        cleo.insist("sync")
+        self.sync(dan, cleo)
+        self.note("a reinstated member's rows of that circle", self.labels(cleo))
 
     def hold(self) -> None:
         """A user's last device is revoked, and her paper key is used after others have written."""

@@ -638,7 +638,7 @@ class Run:
 
     def use_defaults(self, dice: random.Random) -> None:
         """Goes through each story at least once, and on for as long as the faults last."""
-        stories = dice.sample([[DefaultStore.suspend, DefaultStore.act_alone], [DefaultStore.hold]], 2)
+        stories = dice.sample([[DefaultStore.suspend, DefaultStore.act_alone], [DefaultStore.suspend_in_turn], [DefaultStore.hold]], 3)
         for number, steps in enumerate(itertools.cycle(stories)):
             if number >= len(stories) and not self.is_going():
                 return
