@@ -125,11 +125,19 @@ A second person, who wrote none of the product either, made these, with the test
 | 33db9997 | 9224 | 45 `--embedded` | 667 | Holds. |
 | 0d74b403 | 9225 | 45 `--embedded --storm` | 578 | Holds. |
 | 0d74b403 | 9226 | 45 | 769 | Holds. |
+| 7992ed7a | 9227 | 60 `--storm` | 782 | Holds. |
+| 7992ed7a | 9228 | 60 `--embedded --storm` | 897 | **Failed:** finding 9 (reported under P7, P8 and P42). |
+| 7992ed7a | 9229 | 45 `--mirror` | 786 | Holds. |
+| 7992ed7a | 9230 | 45 `--behind` | 1,016 | Holds, with the exception of P81. |
+| 7992ed7a | 9231 | 45 `--restore` | 867 | Holds. |
+| 7992ed7a | 9232 | 45 | 597 | Holds. |
+| 7992ed7a | 9233 | 45 `--embedded` | 678 | Holds. |
 
 The large store must turn the new defaults off, or its load would stop. So `defaults.py` runs small stores beside it, which change no setting. Seeds 9203 to 9205 had none, and 9207 to 9214 had no consent or suspension.
-No build with one of those rules broken on purpose was tried. The model also has two new rules: an update of a key files no deleted row, and a later write that leaves a reference NULL erases its earlier records.
+They missed the four faults that 7992ed7a mends, which someone else found by hand. From 9227 on they have the one that lost a circle's key. That story fails on 0d74b403.
+No build with a rule broken on purpose was tried. The model also has two new rules: an update of a key files no deleted row, and a later write that leaves a reference NULL erases its earlier records.
 
-All 77 comparisons of stored data held at 33db9997 and at 0d74b403. `--sdk`, `--trimmed` and `--keys` were not run.
+All 77 comparisons of stored data held at 33db9997, 0d74b403 and 7992ed7a. `--sdk`, `--trimmed` and `--keys` were not run.
 Five restores were tried by hand on the draft, and no row was lost. One kept a suspension. The others lost a suspension, a reinstatement, a hold and a confirmation.
 
 ### What they found
@@ -140,6 +148,9 @@ Five restores were tried by hand on the draft, and no row was lost. One kept a s
 7. **59475f7b let a circle's value into the store.** It allowed dropping a store's column whose name a circle table had taken, and refused only the statements whose meaning changed. It missed a stored view,
    `SELECT * FROM visit JOIN note USING (id)`, whose `status` became the note's. Thirteen other statements were refused. Found by hand, and reverted in 91f60b89.
 8. **A sync can fail as `BadCheckpoint`** between a circle's resume and its source's checkpoint, although nothing is damaged. The next sync works. **Open.** It also arose in 9210.
+9. **A killed commit can be absent, and take effect later. Open.** In 9228 a command was killed while a follower had its plain folder open. The next read lacked its write, which appeared once the follower was killed too.
+   A kill at the commit's last `fsync` repeats that, on 52ec8ed2 as well. The likely cause is that SQLite's log has the commit, and its shared index lacks it until a recovery.
+   Another commit in between discards it, so a write that the app makes again does not apply twice. The check was left as it is.
 
 Findings 3, 4 and 5 have since had fixes.
 
@@ -175,5 +186,7 @@ These were read, and not run.
 | `end_to_end/sizes.rs` | **Looser.** It measures after the retention, so nothing bounds a writer's folder before then. |
 | b2c2f58a, keys of suspended devices | Stricter on secrecy. **Looser** otherwise: once an audience has withheld a key, any of its devices may lack one for a while. |
 | 564bf752, the cut that a relay states before the source has published | As strict: it expects the cut itself afterwards. |
+| 65908702, the SDKs' salvage tests | As strict. They would not end if every commit came to take more than one block. |
+| 6810adc3 and f1362b93, the app's tests in three files, and fewer stages at once | No test or assertion changed. Each of the three files now has the 600 s that the one had. |
 
 The list now has 147 promises, of which 69 have an exception. P13's went, and those of P62, P101 and P112 are narrower. P45's is wider. P55 gained one, since a paper key can be on hold, and two of the eight new promises have one.
