@@ -57,6 +57,21 @@ fn a_burst_of_offline_writes_leaves_neither_content_nor_free_pages_behind() {
 }
 
 #[test]
+fn within_the_retention_only_the_writer_keeps_one_more_copy() {
+    let site = Site::new();
+    let relay = Relay::new(site.path("relay")).started();
+    let ada = site.store(&relay.url, NOTES);
+    let writes = ["a", "b", "c", "d", "e"].map(|prefix| many_items(prefix, 400, 3000));
+    writes.iter().for_each(|write| drop(ada.write(write)));
+    let (ben, plain) = (ada.invite("ben"), plain_bytes(NOTES, &writes));
+    assert_agree(&[&ada, &ben]);
+    for (device, ratio) in [(&ada, 2.3), (&ben, 1.3)] {
+        let bytes = bytes_of(device);
+        assert!(bytes < ratio * plain, "{bytes} of {plain}");
+    }
+}
+
+#[test]
 fn a_circles_table_packs_long_rows_as_plain_sqlite_does() {
     // It can miss the aim of 1.3 by a few pages.
     assert_long_rows_take_less_than(1.31, 3, 1000);
