@@ -359,6 +359,8 @@ pub fn start_new_relay(folder: &Path, plan: &Plan) -> Result<RelayProcess> {
 
 fn start_relay(folder: &Path, data: &Path, plan: &Plan) -> Result<RelayProcess> {
     let mut flags = relay_flags(plan);
+    // Each case has a copy of the stopped relay's folder.
+    flags.push("--nothing-lost".into());
     for file in ["tls-cert", "tls-key"] {
         flags.push(format!("--{file}={}", folder.join(file).display()));
     }
