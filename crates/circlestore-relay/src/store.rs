@@ -1,5 +1,4 @@
-//! An open store: its log, its fan-out, the way to its sequencer, and its devices' counts of
-//! sessions.
+//! An open store: its log, its fan-out, the way to its sequencer, and its devices' sessions.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,7 +14,7 @@ use crate::{
     Unserved,
     context::RelayContext,
     fanout::FanOut,
-    limits::SessionCount,
+    limits::{DeviceSessions, SessionPlace},
     log::{LogFollower, StoreLog},
     metrics::Counted,
     sequencer::{Local, PendingAnswer, Request, Sequencer},
@@ -27,7 +26,7 @@ pub(crate) struct Store {
     pub fan_out: Arc<FanOut>,
     pub sequencer: Arc<dyn Sequencer>,
     local: Arc<Local>,
-    sessions: Mutex<BTreeMap<DeviceId, Arc<SessionCount>>>,
+    sessions: Mutex<BTreeMap<DeviceId, DeviceSessions>>,
     tasks: Vec<AbortHandle>,
     _counted: Counted,
 }
@@ -65,9 +64,10 @@ impl Store {
         }))
     }
 
-    /// The count of sessions of a device in the roster.
-    pub fn sessions_of(&self, device: DeviceId) -> Arc<SessionCount> {
-        self.sessions.lock().entry(device).or_default().clone()
+    /// A place for a new session of a device in the roster.
+    pub fn place_session(&self, device: DeviceId) -> SessionPlace {
+        let mut sessions = self.sessions.lock();
+        (sessions.entry(device).or_default()).connect(self.log.context().limits())
     }
 }
 

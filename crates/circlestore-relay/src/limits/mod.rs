@@ -24,7 +24,7 @@ pub(crate) use self::{
     downloads::DownloadQuota,
     read_queue::{ReadLane, ReadQueue, ReadTurn},
     row_rates::RowRates,
-    sessions::SessionCount,
+    sessions::{DeviceSessions, SessionPlace},
     throttled::{Limit, ThrottledUsers},
     uploads::UploadQuota,
 };

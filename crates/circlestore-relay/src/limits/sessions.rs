@@ -1,30 +1,35 @@
 //! Bounds the sessions of one device.
 
+use std::collections::VecDeque;
+
 use tokio::sync::watch;
 
 use crate::Limits;
 
-/// How many sessions a device has opened on this relay.
+/// The sessions that a device has open on this relay, the oldest first.
 #[derive(Debug, Default)]
-pub(crate) struct SessionCount(watch::Sender<u64>);
+pub(crate) struct DeviceSessions(VecDeque<watch::Sender<()>>);
 
-impl SessionCount {
-    /// Counts a new session, and returns the count at which it must end. The newest wins, as the
-    /// oldest is often a dead socket.
-    pub fn connect(&self, limits: &Limits) -> u64 {
-        let mut last = 0;
-        self.0.send_modify(|count| {
-            *count += 1;
-            last = count.saturating_add(limits.device_sessions.max(1));
-        });
-        last
+/// One session's place among them, which is free again once this is dropped.
+#[derive(Debug, Clone)]
+pub(crate) struct SessionPlace(watch::Receiver<()>);
+
+impl DeviceSessions {
+    /// One session too many ends the oldest, which is often a dead socket.
+    pub fn connect(&mut self, limits: &Limits) -> SessionPlace {
+        self.0.retain(|session| !session.is_closed());
+        if self.0.len() as u64 >= limits.device_sessions {
+            self.0.pop_front();
+        }
+        let (session, place) = watch::channel(());
+        self.0.push_back(session);
+        SessionPlace(place)
     }
+}
 
-    pub async fn count_to(&self, sessions: u64) {
-        let _ = self
-            .0
-            .subscribe()
-            .wait_for(|count| *count >= sessions)
-            .await;
+impl SessionPlace {
+    /// Waits until a newer session has taken the place.
+    pub async fn lost(&mut self) {
+        let _ = self.0.changed().await;
     }
 }

@@ -29,7 +29,7 @@ use crate::{
         Subscription, revocation,
     },
     host::millis,
-    limits::{ReadLane, SessionCount},
+    limits::{ReadLane, SessionPlace},
     log::{Progress, StoreLog},
     store::Store,
 };
@@ -64,9 +64,7 @@ pub(super) struct Feed {
     log: Arc<StoreLog>,
     fan_out: Arc<FanOut>,
     reader: Reader,
-    sessions: Arc<SessionCount>,
-    /// It ends when its device has opened so many sessions.
-    replaced_at: u64,
+    place: SessionPlace,
     stream: Stream,
     standing: Standing,
     /// The device has been sent every roster change up to here.
@@ -97,7 +95,6 @@ impl Feed {
         stream: Stream,
         head: Position,
     ) -> Self {
-        let sessions = store.sessions_of(reader.id);
         let (start, terms): (_, Option<&OfferTerms>) = match stream {
             Stream::Writes => (hello.data.position, hello.terms.as_ref()),
             Stream::RostersOnly | Stream::Heartbeats => (head, None),
@@ -106,8 +103,7 @@ impl Feed {
             log: store.log.clone(),
             fan_out: store.fan_out.clone(),
             reader,
-            replaced_at: sessions.connect(store.log.context().limits()),
-            sessions,
+            place: store.place_session(reader.id),
             stream,
             standing: Standing::Arriving,
             roster: head,
@@ -142,14 +138,13 @@ impl Feed {
             chunk: None,
         };
         let awaited = Awaited::new(self.roster);
-        let (log, sessions) = (self.log.clone(), self.sessions.clone());
-        let replaced_at = self.replaced_at;
+        let (log, mut place) = (self.log.clone(), self.place.clone());
         // When the socket has room for one message, the branch that is polled first gets it.
         tokio::select! {
             biased;
             end = answers.run(&awaited) => return end,
             () = log.dismissed() => {}
-            () = sessions.count_to(replaced_at) => {}
+            () = place.lost() => {}
             sent = self.send_data(requests, &awaited, outlet) => if let Err(end) = sent {
                 return end;
             },

@@ -44,8 +44,7 @@ impl RestingDevice {
     ) -> Result<(Box<Hello>, Bytes), End> {
         let (log, context) = (&self.store.log, &self.store.log.context());
         let user = self.user().ok_or(CloseReason::UnknownDevice)?;
-        let sessions = self.store.sessions_of(self.device);
-        let replaced_at = sessions.connect(context.limits());
+        let mut place = self.store.place_session(self.device);
         let _counted = Counted::new(&context.metrics().resting_devices);
         // This comes before the first look at the rosters, so that no removal falls in between.
         let mut removals = log.removals().watch(user);
@@ -80,7 +79,7 @@ impl RestingDevice {
                         _ => return Err(CloseReason::BadMessage.into()),
                     }
                 }
-                () = sessions.count_to(replaced_at) => return Err(CloseReason::Unavailable.into()),
+                () = place.lost() => return Err(CloseReason::Unavailable.into()),
                 _ = removals.changed() => {}
                 () = context.host().sleep_until(heartbeat_at) => {}
             }

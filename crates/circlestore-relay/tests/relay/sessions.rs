@@ -450,6 +450,23 @@ fn one_session_too_many_ends_the_devices_oldest() {
 }
 
 #[test]
+fn sessions_that_have_ended_end_no_other() {
+    let mut world = World::with(Limits {
+        device_sessions: 2,
+        ..Limits::default()
+    });
+    let mut duplicate = world[ADA].clone();
+    let lasting = world.greet(&mut duplicate);
+    for _ in 0..5 {
+        let brief = world.greet(&mut duplicate);
+        world.relay.disconnect(brief);
+        world.pass(250);
+    }
+    while world.receive(lasting).is_some() {}
+    assert!(world.relay.is_open(lasting));
+}
+
+#[test]
 fn an_unused_store_is_closed_to_make_room_or_after_a_while() {
     let mut world = World::with(Limits {
         open_stores: 1,
