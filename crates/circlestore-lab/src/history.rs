@@ -204,6 +204,11 @@ pub struct Sent {
     /// `None` for a membership change.
     pub class: Option<Class>,
     pub scopes: Vec<Scope>,
+    /// The users whom a membership change adds, and those whom it removes or revokes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub adds: Vec<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removes: Vec<u32>,
     /// Whether it is a spanning write that cannot be sent from behind.
     pub needs_current_device: bool,
     /// The rows that it inserts and that nothing in the workload can delete.
@@ -223,6 +228,8 @@ pub enum Outcome {
     Applied,
     Lost(String),
     Rejected(String),
+    /// An add has applied with no receipt, and its outbox lists all its users as cancelled.
+    Cancelled,
     /// A light device has read the log up to its entry. It has no rows to reach a verdict with.
     Read,
 }

@@ -2,7 +2,7 @@
 //! real reason.
 
 use super::{Access, Findings, Log, require};
-use crate::history::{Device, History, Outcome, Scope};
+use crate::history::{Device, History, Outcome, Scope, Sent};
 
 /// What an app's own statements can run into at commit, whatever its memberships.
 const BROKEN_RULES: [&str; 5] = [
@@ -38,7 +38,7 @@ pub fn check(history: &History, log: &Log, access: &Access, findings: &mut Findi
 }
 
 fn check_sent(device: &Device, log: &Log, access: &Access, findings: &mut Findings) {
-    for sent in &device.sent {
+    for (place, sent) in device.sent.iter().enumerate() {
         let at = log.position_of(device, sent);
         let is_sound = match sent.ended.as_ref().map(|(_, outcome)| outcome) {
             None => false,
@@ -49,6 +49,9 @@ fn check_sent(device: &Device, log: &Log, access: &Access, findings: &mut Findin
             Some(Outcome::Rejected(reason)) => {
                 reason == "AccessLost" && was_ever_outside(device, &sent.scopes, access)
             }
+            Some(Outcome::Cancelled) => {
+                at.is_none() && is_overtaken(sent, &device.sent[place + 1..], device, log)
+            }
             Some(_) => at.is_some(),
         };
         require!(
@@ -58,6 +61,19 @@ fn check_sent(device: &Device, log: &Log, access: &Access, findings: &mut Findin
             "the log has at {at:?} {device}'s {sent:?}"
         );
     }
+}
+
+/// Whether it is an add, and the log has a removal of each of its users that the device made later.
+fn is_overtaken(add: &Sent, later: &[Sent], device: &Device, log: &Log) -> bool {
+    let is_removed = |user| {
+        later.iter().any(|it| {
+            it.removes.contains(user)
+                && (it.scopes == add.scopes || it.scopes == [Scope::STORE])
+                && log.position_of(device, it).is_some()
+                && add.ended.as_ref().is_some_and(|(at, _)| it.made <= *at)
+        })
+    };
+    !add.adds.is_empty() && add.adds.iter().all(is_removed)
 }
 
 fn check_refused(device: &Device, access: &Access, findings: &mut Findings) {

@@ -406,6 +406,37 @@ fn whatever_hangs_or_fails_without_cause_is_caught() {
 }
 
 #[test]
+fn an_add_stays_out_of_the_log_only_if_its_device_has_since_removed_its_users() {
+    let with_cancelled_add = |it: &mut History| {
+        it.devices[ANN].sent[1].removes = vec![CAL as u32];
+        let add = Sent {
+            adds: vec![CAL as u32],
+            ..unsaved(None, Some((2, Outcome::Cancelled)))
+        };
+        it.devices[ANN].sent.insert(1, add);
+    };
+    let mut history = sound();
+    with_cancelled_add(&mut history);
+    assert_eq!(check(&history).count(), 0);
+
+    let doctors: [fn(&mut Vec<Sent>); 7] = [
+        |sent| sent[1].adds.push(BEA as u32),
+        |sent| sent[1].adds.clear(),
+        |sent| sent[1].scopes = vec![Scope(1)],
+        |sent| sent[1].id = 14,
+        |sent| sent[2].made = 3,
+        |sent| sent[2].removes.clear(),
+        |sent| sent.swap(1, 2),
+    ];
+    for doctor in doctors {
+        assert_breaks(OutcomesAreVisible, |it| {
+            with_cancelled_add(it);
+            doctor(&mut it.devices[ANN].sent);
+        });
+    }
+}
+
+#[test]
 fn writes_out_of_order_or_twice_are_caught() {
     assert_breaks(OrderedAndWhole, |it| it.devices[ANN].sent.swap(0, 2));
     assert_breaks(OrderedAndWhole, |it| it.devices[BEA].deliveries.swap(2, 3));

@@ -152,12 +152,18 @@ impl Full {
             mut ended,
             ..
         } = told;
+        let cancelled = self.cancelled_users()?;
         for sent in &mut record.sent {
             sent.ended = ended.remove(&sent.id);
-            let in_the_log = sent
-                .ended
-                .as_ref()
-                .filter(|(_, outcome)| !matches!(outcome, Outcome::Rejected(_)));
+            if let Some((_, outcome @ Outcome::Applied)) = &mut sent.ended
+                && cancelled.get(&sent.id) == Some(&sent.adds.len())
+                && !saved.contains_key(&sent.id)
+            {
+                *outcome = Outcome::Cancelled;
+            }
+            let in_the_log = sent.ended.as_ref().filter(|(_, outcome)| {
+                !matches!(outcome, Outcome::Rejected(_) | Outcome::Cancelled)
+            });
             sent.saved = saved
                 .get(&sent.id)
                 .copied()
@@ -186,6 +192,17 @@ impl Full {
             new_rows,
             ..History::default()
         })
+    }
+
+    /// How many users the outbox says were taken out of each add.
+    fn cancelled_users(&self) -> Result<HashMap<u64, usize>> {
+        let sql = "SELECT item.id FROM circlestore_outbox AS item, json_each(item.content, '$.cancelled')";
+        let mut counts = HashMap::new();
+        for row in self.device.select(sql, &[])? {
+            let id = row[0].as_text().unwrap_or_default().parse()?;
+            *counts.entry(number_of(id)).or_default() += 1;
+        }
+        Ok(counts)
     }
 
     /// Each audience's rows and conflicts, and the keys of those rows that the run made.

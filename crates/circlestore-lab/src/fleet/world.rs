@@ -104,10 +104,18 @@ impl World {
 
     pub fn sent_change(&self, due: Micros, change: &Change) -> Sent {
         match change {
-            Change::Add { circle, .. } | Change::Remove { circle, .. } => {
-                self.sent(due, vec![Scope(*circle)])
-            }
-            Change::Revoke { .. } => self.sent(due, vec![Scope::STORE]),
+            Change::Add { circle, users } => Sent {
+                adds: users.clone(),
+                ..self.sent(due, vec![Scope(*circle)])
+            },
+            Change::Remove { circle, users } => Sent {
+                removes: users.clone(),
+                ..self.sent(due, vec![Scope(*circle)])
+            },
+            Change::Revoke { users } => Sent {
+                removes: users.clone(),
+                ..self.sent(due, vec![Scope::STORE])
+            },
         }
     }
 

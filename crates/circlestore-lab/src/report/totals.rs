@@ -147,6 +147,7 @@ fn count_outcomes(
         let outcome = match &sent.ended {
             None => "unfinished".into(),
             Some((_, Outcome::Applied)) => "applied".into(),
+            Some((_, Outcome::Cancelled)) => "cancelled".into(),
             Some((_, Outcome::Read)) => "saved_by_light".into(),
             Some((_, Outcome::Lost(loss))) => format!("lost_{loss}"),
             Some((_, Outcome::Rejected(reason))) => format!("rejected_{reason}"),
