@@ -3,6 +3,7 @@
 //! - [`mod@bench`] times the main job on a few devices, beside plain SQLite.
 //! - [`fleet`] runs thousands of devices and records a [`history`], which [`check`] tests against
 //!   the five promises and [`report`] turns into figures.
+//! - [`stores`] runs thousands of stores of uneven size on the same relays.
 //! - [`phone`] measures what one phone pays to be current, over a mobile link.
 //! - [`model`] works out with plain SQLite which rows and verdicts that history must lead to.
 //! - [`data`] draws the rows and writes of a [`workload`] file from its seed.
@@ -22,6 +23,7 @@ mod moving_in;
 mod phone;
 mod relay_process;
 mod report;
+mod stores;
 mod usage;
 mod workload;
 
@@ -38,6 +40,8 @@ enum Command {
     Bench(bench::Arguments),
     /// Runs a fleet of devices under a workload, and checks the five promises
     Run(fleet::Arguments),
+    /// Runs many stores of uneven size on the same relays, and checks every answer
+    Stores(stores::Arguments),
     /// Measures what a phone pays to be current, over a mobile link
     Phone(phone::Arguments),
     /// The app on that phone
@@ -77,6 +81,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bench(arguments) => bench::run(&arguments)?,
         Command::Control(arguments) => return control::run(&arguments),
         Command::Run(arguments) => return fleet::run(arguments),
+        Command::Stores(arguments) => return stores::run(&arguments),
         Command::Relay(arguments) => relay_process::serve(*arguments)?,
         Command::Phone(arguments) => phone::run(&arguments)?,
         Command::PhoneApp { order } => phone::app::run(&order)?,

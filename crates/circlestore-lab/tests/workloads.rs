@@ -70,6 +70,16 @@ fn the_smoke_workload_keeps_every_promise_across_two_processes() {
 }
 
 #[test]
+fn many_stores_get_every_write_although_their_relay_is_killed() {
+    let (succeeded, report) = lab("stores", "stores.toml", &["--size", "smoke"]);
+    assert!(succeeded, "{report}");
+    assert!(report["current"] == 40 && report["writes"] == 250);
+    for phase in ["steady", "burst", "relay_dies"] {
+        assert!(report["phases"][phase]["visible_ms"]["longest"].as_f64() > Some(0.0));
+    }
+}
+
+#[test]
 fn a_relay_that_is_killed_under_load_loses_nothing_and_shows_as_a_stall() {
     let (succeeded, report) = lab(
         "run",
