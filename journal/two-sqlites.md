@@ -13,5 +13,15 @@ An app that read its open device's file once lost 10 of 20 commits: its SQLite t
 **Chosen.** `native/file_locks.rs` replaces four of SQLite's system calls, for the databases that the library opens and no others. Each connection locks by its open file description, and reports a device number
 of its own, so that SQLite treats it as another process. A descriptor is kept for reuse while anyone has a lock on its file.
 
-**What remains.** It is built only for 64-bit Linux and Android. Apple's ARM passes `fcntl`'s third argument on the stack, and no such machine was at hand to try that on.
-A lock that the other copy takes between our check and our `close` is still dropped.
+**Other systems.** At first this was built only for 64-bit Linux and Android. Stable Rust cannot define a variadic function, and Apple's ARM passes `fcntl`'s third argument on the stack. On 32-bit systems SQLite's `struct stat`,
+`struct flock` and lock commands are not those of Rust's `libc`. So the two calls that depend on that are now in C (`file_locks.c`), with SQLite's own macros, and every system runs the same code.
+A Rust function with six unused arguments would have found Apple's, but nothing here could have tested that.
+
+| target | what was done with `file_locks.rs` and its three tests, taken out of the crate |
+| --- | --- |
+| x86-64 Linux | Run, in the crate too. |
+| 32-bit ARM Linux | Run under QEMU. |
+| macOS on ARM | The C was compiled against Apple's headers, and the Rust type-checked. Never run. |
+| iOS, 32-bit Android | The Rust was type-checked. The C was not compiled. |
+
+**What remains.** A kernel or a file system without such locks, as Linux before 3.15, gets SQLite's ordinary ones. A lock that the other copy takes between our check and our `close` is still dropped.

@@ -67,33 +67,36 @@ impl Files {
     }
 }
 
-/// Runs a lock command on the whole file. It fails where the system has no such locks.
-fn on_the_whole_file(descriptor: c_int, command: c_int, kind: c_int) -> Option<c_int> {
-    let mut lock = libc::flock {
-        l_type: kind as _,
-        l_whence: libc::SEEK_SET as _,
-        l_start: 0,
-        l_len: 0,
-        l_pid: 0,
-    };
-    // SAFETY: the lock commands take a pointer to a `flock`.
-    (unsafe { libc::fcntl(descriptor, command, &raw mut lock) } == 0).then_some(lock.l_type.into())
+// These are in `file_locks.c`.
+unsafe extern "C" {
+    fn circlestore_locks_start(is_isolated: extern "C" fn(c_int) -> bool);
+    fn circlestore_locks_fcntl(descriptor: c_int, command: c_int, ...) -> c_int;
+    fn circlestore_locks_fstat(descriptor: c_int, status: *mut c_void) -> c_int;
+    safe fn circlestore_locks_is_locked(descriptor: c_int) -> c_int;
+    safe fn circlestore_locks_unlock(descriptor: c_int);
 }
 
+extern "C" fn is_isolated(descriptor: c_int) -> bool {
+    FILES.lock().in_use.contains(&descriptor)
+}
+
+/// Whether anyone else has a lock on the file. `None` where only processes can have locks.
 fn is_locked(descriptor: c_int) -> Option<bool> {
-    on_the_whole_file(descriptor, libc::F_OFD_GETLK, libc::F_WRLCK).map(|it| it != libc::F_UNLCK)
+    let answer = circlestore_locks_is_locked(descriptor);
+    (answer >= 0).then_some(answer > 0)
 }
 
 fn replace_system_calls() {
     // `open` is last, since the others must be there for what it returns.
     let calls: [(&CStr, *const ()); 4] = [
         (c"close", close as _),
-        (c"fcntl", fcntl as _),
-        (c"fstat", fstat as _),
+        (c"fcntl", circlestore_locks_fcntl as _),
+        (c"fstat", circlestore_locks_fstat as _),
         (c"open", open as _),
     ];
     // SAFETY: SQLite's VFS lasts as long as the process, and casts each pointer back to its call's type.
     unsafe {
+        circlestore_locks_start(is_isolated);
         let vfs = ffi::sqlite3_vfs_find(c"unix".as_ptr());
         if let Some(replace) = vfs.as_ref().and_then(|vfs| vfs.xSetSystemCall) {
             for (name, call) in calls {
@@ -127,7 +130,7 @@ unsafe extern "C" fn close(descriptor: c_int) -> c_int {
         // SAFETY: SQLite owns the descriptor, and has finished with it.
         return unsafe { libc::close(descriptor) };
     }
-    on_the_whole_file(descriptor, libc::F_OFD_SETLK, libc::F_UNLCK);
+    circlestore_locks_unlock(descriptor);
     // SAFETY: as above.
     files.spare.push(unsafe { File::from_raw_fd(descriptor) });
     let is_free = |file: &mut File| {
@@ -137,35 +140,6 @@ unsafe extern "C" fn close(descriptor: c_int) -> c_int {
     // Closing a deleted file can take long.
     drop((files, free));
     0
-}
-
-/// SQLite calls this as a variadic function. On these targets a third argument is passed alike.
-unsafe extern "C" fn fcntl(descriptor: c_int, command: c_int, argument: *mut c_void) -> c_int {
-    let own = match command {
-        libc::F_GETLK => Some(libc::F_OFD_GETLK),
-        libc::F_SETLK => Some(libc::F_OFD_SETLK),
-        libc::F_SETLKW => Some(libc::F_OFD_SETLKW),
-        _ => None,
-    };
-    let own = own.filter(|_| FILES.lock().in_use.contains(&descriptor));
-    // SAFETY: a lock command's argument is a `flock`. Any other is passed on as it came.
-    unsafe {
-        if own.is_some() {
-            (*argument.cast::<libc::flock>()).l_pid = 0;
-        }
-        libc::fcntl(descriptor, own.unwrap_or(command), argument)
-    }
-}
-
-unsafe extern "C" fn fstat(descriptor: c_int, status: *mut libc::stat) -> c_int {
-    // SAFETY: SQLite passes a `stat`, which a call that succeeds has filled.
-    unsafe {
-        let outcome = libc::fstat(descriptor, status);
-        if outcome == 0 && FILES.lock().in_use.contains(&descriptor) {
-            (*status).st_dev = !(descriptor as libc::dev_t);
-        }
-        outcome
-    }
 }
 
 #[cfg(test)]
@@ -178,9 +152,9 @@ mod tests {
     const SHARED_BYTES: libc::off_t = 0x4000_0002;
 
     /// Locks as another copy of SQLite would, in this process's name.
-    fn lock_as_the_process(file: &File, kind: c_int) -> bool {
+    fn lock_as_the_process(file: &File, kind: impl Into<c_int>) -> bool {
         let mut lock = libc::flock {
-            l_type: kind as _,
+            l_type: kind.into() as _,
             l_whence: libc::SEEK_SET as _,
             l_start: SHARED_BYTES,
             l_len: 510,

@@ -11,20 +11,8 @@ mod device;
 mod driver;
 mod erase;
 mod export;
-#[cfg(all(
-    any(target_os = "linux", target_os = "android"),
-    target_pointer_width = "64"
-))]
 #[allow(unsafe_code)]
 mod file_locks;
-/// Here an app must keep its own SQLite away from the databases that this library has open.
-#[cfg(not(all(
-    any(target_os = "linux", target_os = "android"),
-    target_pointer_width = "64"
-)))]
-mod file_locks {
-    pub(super) fn isolate(_database: &std::path::Path) {}
-}
 mod files;
 mod flusher;
 mod folder;
