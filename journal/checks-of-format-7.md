@@ -148,7 +148,7 @@ Five restores were tried by hand on the draft, and no row was lost. One kept a s
 7. **59475f7b let a circle's value into the store.** It allowed dropping a store's column whose name a circle table had taken, and refused only the statements whose meaning changed. It missed a stored view,
    `SELECT * FROM visit JOIN note USING (id)`, whose `status` became the note's. Thirteen other statements were refused. Found by hand, and reverted in 91f60b89.
 8. **A sync can fail as `BadCheckpoint`** between a circle's resume and its source's checkpoint, although nothing is damaged. The next sync works. **Open.** It also arose in 9210.
-9. **A killed commit can be absent, and take effect later. Open.** In 9228 a command was killed while a follower had its plain folder open. The next read lacked its write, which appeared once the follower was killed too.
+9. **A killed commit can be absent, and take effect later. [Fixed](killed-commits.md).** In 9228 a command was killed while a follower had its plain folder open. The next read lacked its write, which appeared once the follower was killed too.
    A kill at the commit's last `fsync` repeats that, on 52ec8ed2 as well. The likely cause is that SQLite's log has the commit, and its shared index lacks it until a recovery.
    Another commit in between discards it, so a write that the app makes again does not apply twice. The check was left as it is.
 

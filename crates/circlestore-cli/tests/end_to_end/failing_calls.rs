@@ -337,6 +337,67 @@ fn a_commit_whose_sync_has_failed_is_not_recovered_from_the_write_ahead_log() {
     assert_eq!(fail_each_sync_and_recover("ONLY"), "StorageFailed");
 }
 
+/// Kills a write in each of its syncs, while this process has the folder open. What `count` then finds must
+/// still be so once this process has been killed too, which leaves what a copy of the folder has.
+fn kill_in_each_sync(is_encrypted: bool, count: impl Fn(&Device, &circlestore::Device) -> usize) {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (disk, copy) = (FailingDisk::new(&site), site.device("copy"));
+    if is_encrypted {
+        ada.encrypt();
+        fs::copy(ada.key_file(), copy.key_file()).unwrap();
+    }
+    let options = circlestore::Options {
+        key: is_encrypted.then(|| Device::KEY.into()),
+        ..Default::default()
+    };
+    let bystander = circlestore::Device::open(&ada.folder, options).unwrap();
+    disk.set_failing(true);
+    for number in 1.. {
+        ada.write(&item(&format!("before {number}")));
+        count(&ada, &bystander);
+        let only = number.to_string();
+        let settings = [
+            ("CALL", "sync"),
+            ("PATH", "circlestore.db"),
+            ("ONLY", &only),
+            ("HANGS", ""),
+        ];
+        let mut writing = disk.spawn(&ada, &["sql", &item(&only)], &settings);
+        eventually("the write hangs or ends", || {
+            disk.has_struck() || writing.has_ended()
+        });
+        if !disk.has_struck() {
+            assert!(writing.wait().status.success() && number > 1);
+            break;
+        }
+        // A commit that is still under way holds up no reader.
+        count(&ada, &bystander);
+        writing.kill();
+        let rows = count(&ada, &bystander);
+        copy_folder(&ada.folder, &copy.folder);
+        assert_eq!(copy.count("item"), rows, "sync {number}");
+    }
+}
+
+#[test]
+fn a_killed_commit_that_a_new_process_has_not_seen_never_takes_effect() {
+    for is_encrypted in [false, true] {
+        kill_in_each_sync(is_encrypted, |ada, _| ada.count("item"));
+    }
+}
+
+#[test]
+fn a_killed_commit_that_a_running_process_has_not_seen_never_takes_effect() {
+    let select = "SELECT * FROM item";
+    for is_encrypted in [false, true] {
+        kill_in_each_sync(is_encrypted, |_, it| {
+            it.query(select, &[]).unwrap().rows.len()
+        });
+    }
+}
+
 #[test]
 fn a_failed_commit_is_in_doubt_if_the_disk_does_not_confirm_that_it_is_gone() {
     assert_eq!(fail_each_sync_and_recover("FROM"), "CommitInDoubt");

@@ -22,6 +22,7 @@ mod item;
 pub(crate) mod late_writes;
 
 mod keys;
+mod killed_commits;
 mod lanes;
 pub(crate) mod merges;
 pub(crate) mod missing_authors;
@@ -200,6 +201,7 @@ pub(crate) struct Database {
     files: Option<Arc<dyn DatabaseFiles>>,
     number: u64,
     access: Access,
+    has_log_index: bool,
     entropy: Arc<dyn Entropy>,
     stored_progress: ReadProgress,
     /// SQLite's `data_version` when the copies above were read. Another process's commit changes
@@ -254,6 +256,8 @@ impl Database {
         conversions::convert(&connection, FORMAT)?;
         match format(&connection)? {
             FORMAT => Ok(Self {
+                has_log_index: access == Access::ReadAndWrite
+                    && killed_commits::has_log_index(&connection)?,
                 rows: Rows::open(connection, entropy.clone())?,
                 may_use_temporary_files,
                 files,
@@ -293,8 +297,16 @@ impl Database {
     pub fn begin_write(&mut self, durability: Durability) -> Result<()> {
         self.begin(|database| {
             database.require_room()?;
-            database.set_durability(durability)?;
-            Ok(database.rows.begin()?)
+            let mut can_discard = true;
+            loop {
+                database.set_durability(durability)?;
+                database.rows.begin()?;
+                if !(can_discard && database.has_open_commit()) {
+                    return Ok(());
+                }
+                database.abandon();
+                can_discard = database.discard_killed_commit();
+            }
         })
     }
 
@@ -361,15 +373,20 @@ impl Database {
     pub fn leave_write_ahead_log(&mut self) -> Result<bool> {
         let mode = |pragma| self.select(pragma, [], |row| row.get::<_, String>(0));
         // A platform that lets SQLite make no files of its own may have no place for a journal either.
-        Ok(self.may_use_temporary_files
+        let has_left = self.may_use_temporary_files
             && mode("PRAGMA journal_mode")? == ["wal"]
-            && mode("PRAGMA journal_mode = DELETE").is_ok_and(|it| it == ["delete"]))
+            && mode("PRAGMA journal_mode = DELETE").is_ok_and(|it| it == ["delete"]);
+        self.has_log_index &= !has_left;
+        Ok(has_left)
     }
 
     /// Changes back. The next opening does so too.
     pub fn use_write_ahead_log(&mut self) -> Result<()> {
-        self.select("PRAGMA journal_mode = WAL", [], |_| Ok(()))
-            .map(drop)
+        self.select("PRAGMA journal_mode = WAL", [], |_| Ok(()))?;
+        // SQLite opens the log at its next read.
+        self.select("PRAGMA user_version", [], |_| Ok(()))?;
+        self.has_log_index = killed_commits::has_log_index(self.connection())?;
+        Ok(())
     }
 
     /// Runs `work` on one snapshot, without the write lock.
@@ -379,7 +396,10 @@ impl Database {
     }
 
     pub fn begin_read(&mut self) -> Result<()> {
-        self.begin(|database| Ok(database.rows.begin_read()?))
+        self.begin(|database| {
+            database.discard_killed_commit();
+            Ok(database.rows.begin_read()?)
+        })
     }
 
     /// Differs after any commit that this connection has made or seen.
@@ -399,6 +419,7 @@ impl Database {
         self.abandon_unfinished();
         // A device gets its user once, so one that has been read stays true.
         if self.version.is_some() && self.progress.user.is_some() && !self.rows.is_outdated() {
+            self.discard_killed_commit();
             let result = query(&mut self.rows);
             let seen = self.seen_version();
             let has_seen_nothing_new = result.is_ok() && seen.is_some() && seen == self.in_step_at;
@@ -447,11 +468,11 @@ impl Database {
     fn commit(&mut self) -> Result<()> {
         let state = self.rows.connection().transaction_state(None::<&str>)?;
         let has_written = state == rusqlite::TransactionState::Write;
-        let _committing = self
-            .commit_news
-            .as_ref()
-            .filter(|_| has_written)
-            .map(|news| news.begin_commit());
+        let news = self.commit_news.clone().filter(|_| has_written);
+        let _committing = news.as_ref().map(|news| news.begin_commit());
+        if has_written && self.durability == Some(Durability::Durable) {
+            return self.commit_with_mark();
+        }
         Ok(self.rows.commit()?)
     }
 
@@ -626,6 +647,7 @@ impl Database {
     fn exchange_connections(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.rows, &mut other.rows);
         std::mem::swap(&mut self.access, &mut other.access);
+        std::mem::swap(&mut self.has_log_index, &mut other.has_log_index);
         std::mem::swap(&mut self.version, &mut other.version);
         std::mem::swap(&mut self.durability, &mut other.durability);
         std::mem::swap(&mut self.is_loading, &mut other.is_loading);

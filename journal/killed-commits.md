@@ -1,0 +1,20 @@
+# A commit that is killed during its sync
+
+**Problem.** In [seed 9228 of the promise check](checks-of-format-7.md) a write was killed while a follower had its folder open. The next read lacked the write, which appeared once the follower was killed too.
+SQLite adds a commit to the shared index of its log only after the sync. Living processes go by the index, and a recovery goes by the log. Page files were not affected.
+
+| option | why not |
+| --- | --- |
+| Show the commit first, and sync afterwards | A syncer could send a write that a power cut then takes back. |
+| Have the recovery go by the old index | After a power cut the index proves nothing. |
+| Make an empty commit at each opening | It costs every command a sync, and misses the processes that are already running. |
+| Note each commit in a file of our own | Two more writes for each commit, and one more read for each query. |
+| A flag in the index, which the writer clears afterwards | SQLite frees the write lock before that, so a busy reader would take sound commits for killed ones. |
+
+**Chosen.** `storage/killed_commits.rs` keeps a mark in the eight bytes of the index that SQLite reserves for locks. It names the count of commits that is about to be reached, so showing the commit outdates it.
+Whoever finds an open mark, and gets the write lock, overwrites the killed commit durably before reading. The mark lasts exactly as long as the index, and looking at it takes no system call.
+
+**What remains.** If the disk refuses the overwriting, reads go on, and the commit stays in doubt until any commit works. The same holds for a read that meets a second process which has the write lock,
+and which is then killed or suspended before its own first write. The only alternative is to have reads wait for writers.
+
+The simulation has one process for each folder, and cannot show this. `end_to_end/failing_calls.rs` kills a real write in each of its syncs.
