@@ -4,7 +4,8 @@
 //! undoes the same delete. It names only what is still missing and what its author may bring back, so it can be
 //! repeated, and each person can do her share. A large one takes several writes, parents first.
 //!
-//! The records of a delete from before format 7 are not the same on all readers, so those rows are spelled out.
+//! The records of a delete from before format 7 are not the same on all readers, so those rows are
+//! [spelled out](crate::state::deletions::spelled_out).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -126,6 +127,8 @@ pub(super) struct Recorded {
     place: Option<(Audience, Position)>,
     /// By their rows' primary keys, and by whether they insert those.
     ordinals: BTreeMap<(Key, bool), u32>,
+    /// Whether this is for the undo of a delete from before format 7, which names that delete and none of its records.
+    is_legacy: bool,
 }
 
 impl Recorded {
@@ -207,7 +210,7 @@ impl Recorded {
                 None => spelled_out.push((change.clone(), read.clone())),
             }
         }
-        if ordinals.is_empty() {
+        if ordinals.is_empty() && !self.is_legacy {
             return;
         }
         let mut named = Vec::<Range<u32>>::new();
@@ -416,10 +419,13 @@ impl<'a> UndoPlanner<'a> {
 
     fn missing(&self, undo: &Undeleting, audience: Audience, slice: Slice) -> Result<Missing> {
         let (tables, mut missing, mut seen) = (self.tables, Missing::default(), BTreeSet::new());
-        let back_since = match tables.rules_at(undo.position)?.deleted_rows_are_state {
-            true => BTreeSet::new(),
-            false => tables.keys_seen_again(audience, undo.position)?,
-        };
+        let (mut back_since, mut brought_back) = Default::default();
+        if !tables.rules_at(undo.position)?.deleted_rows_are_state {
+            back_since = tables.keys_seen_again(audience, undo.position)?;
+            brought_back = tables.brought_back(audience, LATEST)?;
+            missing.recorded.place = Some((audience, undo.position));
+            missing.recorded.is_legacy = true;
+        }
         let kinds = match slice.stage {
             Some(UndoStage::References) => "+change = 'update'",
             Some(UndoStage::Rows) | None => "change IN ('delete', 'update', 'too long')",
@@ -469,7 +475,8 @@ impl<'a> UndoPlanner<'a> {
             };
             let format = tables.format_at(LATEST)?;
             let is_unsendable = |row: &Row| !record.is_state && is_too_large(table, row, format);
-            if edit.old == edit.new {
+            if edit.old == edit.new || !back_since.contains(&key) && brought_back.has(&key, &change)
+            {
                 continue;
             } else if !undo.may_make(table, &record, &edit)
                 || back_since.contains(&key)

@@ -143,6 +143,9 @@ impl Confirmed<'_> {
         let purpose = &part.terms.purpose;
         merged.is_an_edit = *purpose == WritePurpose::Edit;
         merged.former_keys = self.former_keys(audience, part);
+        if self.fold.tables.legacy_delete_undone_by(part)?.is_some() {
+            self.file_spelled_out(audience, &merged.edits)?;
+        }
         match purpose {
             WritePurpose::Undo(undone) => (undone.named.iter())
                 .try_for_each(|it| self.filing(audience).spend(undone.position, it))?,
@@ -154,6 +157,14 @@ impl Confirmed<'_> {
             _ => {}
         }
         self.file_missed_deletes(audience, part, merged)
+    }
+
+    /// Follows the undo of a delete from before format 7.
+    fn file_spelled_out(&mut self, audience: Audience, edits: &[RowEdit]) -> Result<()> {
+        self.filing(audience).spend_legacy(edits)?;
+        let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
+        let back = (edits.iter()).filter_map(|it| Deleted::brought_back(&schema[it.table], at, it));
+        self.file(audience, back.map(|it| (Kind::Undone, it)))
     }
 
     /// The keys that the part deletes, and whose rows it says that it writes under other keys.

@@ -5,7 +5,7 @@ use circlestore_protocol::Audience;
 
 use super::{Fold, permission::Source};
 use crate::{
-    Loss, OpenedPart, Read, Result, RowChange, Undone, WritePurpose,
+    Error, Loss, OpenedPart, Read, Result, RowChange, Undone, WritePurpose,
     key::Key,
     state::deletions::{Kind, Record},
 };
@@ -15,6 +15,11 @@ pub(super) struct Reversed {
     pub(super) change: RowChange,
     pub(super) source: Source,
     pub(super) read: Read,
+}
+
+fn already_undone() -> Error {
+    Loss::AlreadyResolved
+        .because("another undo has brought back what it names, or the retention has passed")
 }
 
 impl Fold<'_> {
@@ -31,6 +36,7 @@ impl Fold<'_> {
             return Ok(Vec::new());
         };
         self.note_conflicts(audience, *position);
+        self.check_spelled_out(audience, part)?;
         let (mut changes, mut next) = (Vec::new(), 0);
         for ordinals in named {
             // Each record is read once at most, so the work is bounded by what the audience holds.
@@ -44,12 +50,33 @@ impl Fold<'_> {
                 found += 1;
             }
             if found < ordinals.len() {
-                return Err(Loss::AlreadyResolved.because(
-                    "another undo has brought back what it names, or the retention has passed",
-                ));
+                return Err(already_undone());
             }
         }
         Ok(changes)
+    }
+
+    /// Refuses the undo of a delete from before format 7, if one of its rows or references has been back since.
+    fn check_spelled_out(&self, audience: Audience, part: &OpenedPart) -> Result<()> {
+        let Some(position) = self.tables.legacy_delete_undone_by(part)? else {
+            return Ok(());
+        };
+        if self.tables.has_forgotten(audience, position)? {
+            return Err(already_undone());
+        }
+        let back = self.tables.brought_back(audience, self.position)?;
+        for change in &part.changes {
+            let Some((table, row)) = self.tables.row_changed_by(audience, self.position, change)
+            else {
+                continue;
+            };
+            let key = Key::primary(table, &row);
+            self.note_row(&key);
+            if back.has(&key, change) {
+                return Err(already_undone());
+            }
+        }
+        Ok(())
     }
 
     /// `None` if there is nothing left to do for the record.

@@ -522,10 +522,8 @@ fn a_delete_from_before_format_7_is_in_no_digest_and_is_undone_once_by_plain_ins
 
     let undo = first_write(&device, &delete, Audience::Store, BEN);
     let part = undo.parts[0].1.as_ref().unwrap();
-    assert_eq!(
-        (&part.terms.purpose, part.changes.len()),
-        (&WritePurpose::Restore(None), 2)
-    );
+    assert!(matches!(&part.terms.purpose, WritePurpose::Undo(it) if it.named.is_empty()));
+    assert_eq!(part.changes.len(), 2);
     assert_eq!(device.undo(&delete, BEN).1, 0);
     assert_eq!(device.all_rows(), with_rows().all_rows());
     device.write("DELETE FROM chart; DELETE FROM bed; UPDATE trolley SET ward = NULL");
@@ -534,16 +532,59 @@ fn a_delete_from_before_format_7_is_in_no_digest_and_is_undone_once_by_plain_ins
     assert_eq!(device.read(LISTED), [""; 0]);
 }
 
-// Known issue seven-6.
 #[test]
-#[should_panic(expected = "the row is back a second time")]
 fn of_two_crossing_undos_of_a_delete_from_before_format_7_only_one_applies() {
-    let (mut device, delete) = raised_after("DELETE FROM trolley");
-    let [first, late] = [BEN, CLEO].map(|it| first_write(&device, &delete, Audience::Store, it));
+    for gone_again in ["DELETE FROM trolley", "UPDATE trolley SET id = id || '2'"] {
+        let (mut device, delete) = raised_after("DELETE FROM trolley");
+        let (mut loader, _) = raised_after("DELETE FROM trolley");
+        let [first, late] =
+            [BEN, CLEO].map(|it| first_write(&device, &delete, Audience::Store, it));
+        assert_eq!(device.loss(&first), None);
+        device.write(gone_again);
+
+        let checkpoint = device.publish(Audience::Store, None);
+        loader.load(&checkpoint, ImportMode::Install).unwrap();
+        loader.position = device.position;
+        for device in [&mut device, &mut loader] {
+            assert_eq!(
+                device.loss(&late),
+                Some(Loss::AlreadyResolved),
+                "{gone_again}"
+            );
+            device.forget_all();
+            assert_eq!(
+                device.loss(&late),
+                Some(Loss::AlreadyResolved),
+                "{gone_again}"
+            );
+        }
+        device.assert_agrees(&loader, Audience::Store);
+    }
+}
+
+#[test]
+fn a_reference_that_was_nulled_before_format_7_is_set_again_only_once() {
+    let (mut device, delete) = raised_after(DELETE);
+    let rows = first_write(&device, &delete, Audience::Store, BEN);
+    assert_eq!(device.loss(&rows), None);
+    let relinking = |device: &Device| {
+        let planner = device.rows.undo_planner();
+        let undo = planner
+            .start_undeleting(delete.id, None, (BEN, false))
+            .unwrap();
+        let steps = planner.plan_next(&undo, Audience::Store, &mut UndoStage::References.into());
+        let step = steps.unwrap().unwrap().remove(0);
+        Entry::new(
+            device
+                .rows
+                .restore_planner()
+                .draft_step(step)
+                .unwrap()
+                .parts,
+        )
+    };
+    let (first, late) = (relinking(&device), relinking(&device));
     assert_eq!(device.loss(&first), None);
-    device.write("DELETE FROM trolley");
-    assert!(
-        device.loss(&late).is_some(),
-        "the row is back a second time"
-    );
+    device.write("UPDATE trolley SET ward = NULL");
+    assert_eq!(device.loss(&late), Some(Loss::AlreadyResolved));
 }

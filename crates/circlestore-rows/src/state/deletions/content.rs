@@ -42,10 +42,12 @@ pub(crate) enum Kind {
     Forgotten,
     /// What an undo had brought back [before format 7](super::legacy).
     Returned,
+    /// The key of a row that an undo has [spelled out](super::spelled_out).
+    Undone,
 }
 
 impl Kind {
-    const NAMES: [(Self, &str); 9] = [
+    const NAMES: [(Self, &str); 10] = [
         (Self::Delete, "delete"),
         (Self::Update, "update"),
         (Self::Missed, "missed"),
@@ -55,6 +57,7 @@ impl Kind {
         (Self::Erased, "erased"),
         (Self::Forgotten, "forgotten"),
         (Self::Returned, "returned"),
+        (Self::Undone, "undone"),
     ];
 
     pub(crate) fn name(self) -> &'static str {
@@ -76,7 +79,8 @@ pub(crate) struct Deleted {
     pub(crate) table: TableId,
     /// A column that has been dropped is left out.
     pub(crate) values: Vec<(ColumnId, Value)>,
-    /// For an update: the defaults that the delete left. It left NULL in the other columns.
+    /// For an update: the defaults that the delete left. It left NULL in the other columns. For what an undo has
+    /// spelled out: the columns that it has set, unless it has inserted the row.
     pub(crate) defaults: Vec<(ColumnId, Value)>,
     /// For a missed delete: whether its author was an admin, and a manager. `None` if no reader can check that.
     pub(crate) roles: Option<(bool, bool)>,
@@ -85,7 +89,12 @@ pub(crate) struct Deleted {
 }
 
 impl Deleted {
-    fn of(table: &Table, at: Position, row: &Row, columns: impl Iterator<Item = ColumnId>) -> Self {
+    pub(super) fn of(
+        table: &Table,
+        at: Position,
+        row: &Row,
+        columns: impl Iterator<Item = ColumnId>,
+    ) -> Self {
         let kept = columns.filter(|&id| table.keeps(id, at));
         Self {
             table: table.id,

@@ -15,6 +15,7 @@
 //! | `forgetting` | the end of the retention |
 //! | `carrying` | records in checkpoints |
 //! | `legacy` | deletes from before format 7, whose records are no state |
+//! | `spelled_out` | what keeps those from being undone twice |
 
 pub(crate) mod carrying;
 pub(crate) mod content;
@@ -22,6 +23,7 @@ mod erasing;
 pub(crate) mod forgetting;
 pub(crate) mod legacy;
 pub(crate) mod missed;
+pub(crate) mod spelled_out;
 mod superseding;
 
 use std::{collections::BTreeSet, ops::Range};
