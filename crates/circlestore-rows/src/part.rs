@@ -179,6 +179,9 @@ pub enum WritePurpose {
     Refill,
     /// From format 7: it brings back what a write has deleted, and loses if another has done so.
     Undo(Undone),
+    /// From format 7: its one update continues a value that a refill has begun, and that no write can carry whole. It
+    /// loses unless the value so far is this one, as a [`Read`] would hold it.
+    Append(Value),
 }
 
 /// The records of [deleted rows](crate::UndoPlanner) that a part uses up.
@@ -235,9 +238,12 @@ impl WritePurpose {
         match self {
             Self::Dismiss(positions) => positions.clone(),
             Self::Restore(Some(restored)) => [self.restored(), &restored.repeats].concat(),
-            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill | Self::Undo(_) => {
-                Vec::new()
-            }
+            Self::Restore(None)
+            | Self::Edit
+            | Self::Move
+            | Self::Refill
+            | Self::Undo(_)
+            | Self::Append(_) => Vec::new(),
         }
     }
 
@@ -250,9 +256,12 @@ impl WritePurpose {
                 .into_iter()
                 .chain(&mut it.repeats)
                 .collect(),
-            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill | Self::Undo(_) => {
-                Vec::new()
-            }
+            Self::Restore(None)
+            | Self::Edit
+            | Self::Move
+            | Self::Refill
+            | Self::Undo(_)
+            | Self::Append(_) => Vec::new(),
         };
         for (index, place) in places.into_iter().enumerate() {
             *place = positions.get(index).copied().unwrap_or_default();

@@ -21,8 +21,13 @@ use crate::{
 /// The most bytes of rows that are inserted together. The rest of a write is for its header.
 const GROUP_BYTES: usize = limits::WRITE_BYTES - (4 << 10);
 
+/// A value goes in one write if it takes no more than this with its row's key. A constraint may refuse a part of it.
+const WHOLE_BYTES: u64 = limits::WRITE_BYTES as u64 - 256;
+/// A longer one goes in pieces of this size.
+const PIECE_BYTES: usize = 1 << 20;
+
 /// A value that a row is inserted without.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(super) struct Deferred {
     pub table: TableId,
     /// A row with its key, and with what takes the value's place until it is filled in.
@@ -31,7 +36,53 @@ pub(super) struct Deferred {
     pub value: Value,
 }
 
-/// Whether no writes could bring the row back: one of its values is larger than a write, as only a migration
+impl Deferred {
+    /// Cuts the value down to what one write can carry, and returns the rest in pieces of that size.
+    pub(super) fn split_off_pieces(&mut self) -> Vec<Value> {
+        let mut pieces: Vec<Value> = match &self.value {
+            _ if bytes_in(self.inserted.iter().chain([&self.value])) <= WHOLE_BYTES => {
+                return Vec::new();
+            }
+            Value::Text(text) => {
+                let mut rest = text.as_str();
+                let next = || {
+                    let piece;
+                    (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+                    (!piece.is_empty()).then(|| piece.into())
+                };
+                std::iter::from_fn(next).collect()
+            }
+            Value::Blob(blob) => blob.chunks(PIECE_BYTES).map(Value::from).collect(),
+            Value::Null | Value::Integer(_) | Value::Real(_) => Vec::new(),
+        };
+        if !pieces.is_empty() {
+            self.value = pieces.remove(0);
+        }
+        pieces
+    }
+
+    /// How many of the `pieces` that follow its value an earlier try has appended, if the column has `held` from that.
+    pub(super) fn pieces_in(&self, held: &Value, pieces: &[Value]) -> Option<usize> {
+        let mut rest = content(held)?.strip_prefix(content(&self.value)?)?;
+        for (count, piece) in pieces.iter().enumerate() {
+            if rest.is_empty() {
+                return Some(count);
+            }
+            rest = rest.strip_prefix(content(piece)?)?;
+        }
+        None
+    }
+}
+
+fn content(value: &Value) -> Option<&[u8]> {
+    match value {
+        Value::Text(text) => Some(text.as_bytes()),
+        Value::Blob(blob) => Some(blob),
+        Value::Null | Value::Integer(_) | Value::Real(_) => None,
+    }
+}
+
+/// Whether no undo could spell the row out: one of its values is larger than a write, as only a migration
 /// can make it, or the fold would refuse to fill it in.
 pub(super) fn is_too_large(table: &Table, row: &Row, format: StoreFormat) -> bool {
     let mut columns = table.sent_columns(LATEST);

@@ -187,6 +187,9 @@ impl Converting<'_> {
             let Some(missed) = all_missed.of(change.table())? else {
                 continue;
             };
+            if let WritePurpose::Append(_) = terms.purpose {
+                return Err(Loss::SchemaChanged.because("a piece of a value cannot be converted"));
+            }
             let (table, row) = row_of(tables, audience, change);
             let key = Key::primary(table, &row);
             let edit = self.seen.get(&key).copied();

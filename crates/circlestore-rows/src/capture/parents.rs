@@ -23,6 +23,7 @@ use super::{
 use crate::{
     Error, Result, WritePurpose,
     key::Key,
+    part::brief,
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
     value::{Row, pack},
 };
@@ -66,6 +67,8 @@ enum Step {
     Edits(Vec<RowEdit>),
     /// Values that were left out of them.
     Fill(Vec<Deferred>),
+    /// The next piece of one that is longer than a write.
+    Append(Deferred),
 }
 
 /// Plans and drafts the steps of a restore that is too large for one write.
@@ -105,24 +108,39 @@ impl<'a> RestorePlanner<'a> {
                 inserts.push(edit);
             }
         }
-        for it in deferred {
-            let is_unfilled = |row: Row| row[it.column] == it.inserted[it.column];
-            if present(it.table, &it.inserted)?.is_none_or(is_unfilled) {
-                fills.push(it);
-            }
+        let mut appends = Vec::new();
+        for mut it in deferred {
+            let pieces = it.split_off_pieces();
+            let held = present(it.table, &it.inserted)?.map(|mut row| row.swap_remove(it.column));
+            let appended = match held.filter(|held| *held != it.inserted[it.column]) {
+                Some(held) => it.pieces_in(&held, &pieces).unwrap_or(pieces.len()),
+                None => {
+                    fills.push(it.clone());
+                    0
+                }
+            };
+            let step = |value| {
+                Step::Append(Deferred {
+                    value,
+                    inserted: it.inserted.clone(),
+                    ..it
+                })
+            };
+            appends.extend(pieces.into_iter().skip(appended).map(step));
         }
         // A part that restores the store's own conflicts cannot also name deleted rows.
         let must_go_ahead = audiences.contains(&Audience::Store)
             && inserts.iter().any(|it| recorded.has(tables, it));
-        if fills.is_empty() && fits_in_one_write(&inserts) && !must_go_ahead {
+        if fills.is_empty() && appends.is_empty() && fits_in_one_write(&inserts) && !must_go_ahead {
             return Ok(Vec::new());
         }
-        Ok(steps_to_insert(
-            self.tables.catalog(),
-            inserts,
-            fills,
-            (assumptions, recorded),
-        ))
+        let appends = sharing(
+            appends.into_iter(),
+            (assumptions.clone(), Recorded::default()),
+        );
+        let mut steps = steps_to_insert(tables.catalog(), inserts, fills, (assumptions, recorded));
+        steps.extend(appends);
+        Ok(steps)
     }
 
     /// The write for a step. Those before them must be shown already.
@@ -134,6 +152,19 @@ impl<'a> RestorePlanner<'a> {
                 let edits = self.filling(deferred)?;
                 // The values may be another user's, so they must not pass for an edit of this one's.
                 (edits, WritePurpose::Refill)
+            }
+            Step::Append(piece) => {
+                let column = piece.column;
+                let mut edits = self.filling(vec![piece])?;
+                // The change must be sent even if the piece is the same as the value so far.
+                let so_far = edits[0]
+                    .old
+                    .as_mut()
+                    .map(|row| std::mem::take(&mut row[column]));
+                (
+                    edits,
+                    WritePurpose::Append(brief(&so_far.unwrap_or_default()).into_owned()),
+                )
             }
         };
         let tables = self.tables;

@@ -17,11 +17,10 @@ use std::{
 use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
-use super::{
-    Draft, deferring::is_too_large, dependencies::Assumptions, retried_keys, undeleting::Recorded,
-};
+use super::{Draft, dependencies::Assumptions, retried_keys, undeleting::Recorded};
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
+    fold::is_beyond_a_refill,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
@@ -531,8 +530,7 @@ impl<'a> Restoration<'a> {
         if large.is_empty() {
             return Ok(());
         }
-        let format = tables.format_at(LATEST)?;
-        large.retain(|(table, row)| !is_too_large(table, row, format));
+        large.retain(|(table, row)| !is_beyond_a_refill(table, LATEST, row));
         let mut wanted = BTreeMap::new();
         for (table, row) in listed {
             wanted.extend(parents_in_view(tables, table, row)?);

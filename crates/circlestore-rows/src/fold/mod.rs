@@ -16,6 +16,7 @@
 //! did. A migration is a step of the fold too, in `rewriting` and `erasure`.
 
 mod agenda;
+mod appending;
 mod confirmed;
 mod dropped;
 mod erasure;
@@ -220,10 +221,14 @@ impl<'a> Fold<'a> {
         let is_unknown = is_a_refill && !self.rules()?.rows_are_bounded
             || part.is_some_and(OpenedPart::has_additions)
                 && !self.tables.rules_at(self.position)?.parts_have_additions;
-        let is_an_undo =
-            part.is_some_and(|it| matches!(it.terms.purpose, crate::WritePurpose::Undo(_)));
+        let is_of_format_7 = part.is_some_and(|it| {
+            matches!(
+                it.terms.purpose,
+                crate::WritePurpose::Undo(_) | crate::WritePurpose::Append(_)
+            )
+        });
         let is_unknown = is_unknown
-            || is_an_undo && !self.tables.rules_at(self.position)?.deleted_rows_are_state;
+            || is_of_format_7 && !self.tables.rules_at(self.position)?.deleted_rows_are_state;
         Ok(part.filter(|_| !is_unknown))
     }
 
@@ -317,6 +322,7 @@ impl<'a> Fold<'a> {
         store_deaths: &[Gone],
         reach: &Reach,
     ) -> Result<Merged> {
+        let part = &*self.whole_changes(audience, part)?;
         let named = self.named_changes(audience, part)?;
         let undone = self.undone_changes(audience, part)?;
         let mut merge = RowMerge::new(*self, audience, &part.terms, reach)?;

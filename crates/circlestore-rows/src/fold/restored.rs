@@ -28,6 +28,7 @@ pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> 
         | WritePurpose::Edit
         | WritePurpose::Dismiss(_)
         | WritePurpose::Refill
+        | WritePurpose::Append(_)
         | WritePurpose::Move => Ok(()),
     }
 }

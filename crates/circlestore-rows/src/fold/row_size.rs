@@ -131,7 +131,8 @@ impl Fold<'_> {
             return Ok(());
         }
         let as_json = |row: &Row| json_weight(table, self.position, row);
-        let bound = if size(new) > size(old) && *purpose != WritePurpose::Refill {
+        let refills = matches!(purpose, WritePurpose::Refill | WritePurpose::Append(_));
+        let bound = if size(new) > size(old) && !refills {
             "8 MiB"
         } else if as_json(new) > JSON_BYTES.max(as_json(old)) {
             "48 MiB as JSON"

@@ -439,30 +439,58 @@ fn a_migration_can_measure_the_widest_table_and_one_with_odd_names() {
     device.migrate(r#"UPDATE "a ""b" SET "max(" = twice"#);
 }
 
-// Known issue seven-6.
-#[test]
-#[should_panic(expected = "the parent stays deleted")]
-fn after_the_retention_a_restore_brings_back_a_parent_with_a_value_larger_than_a_write() {
+/// A delete that has been forgotten, of a parent whose value a migration has made 3.2 MB long. Also that value.
+fn with_a_long_parent_forgotten(half: &str, whole: &str) -> (Device, Entry, Vec<String>) {
     let mut device = Device::new(&SCHEMA.replace("KEY);", "KEY, a);"), &[A]);
-    device.write("INSERT INTO patient VALUES (1, hex(zeroblob(800000))); INSERT INTO form (circle, id, patient) VALUES ($A, 1, 1)");
-    migrate_unbounded(&mut device, "UPDATE patient SET a = a || a");
+    device.write(&format!("INSERT INTO patient VALUES (1, {half}); INSERT INTO form (circle, id, patient) VALUES ($A, 1, 1)"));
+    migrate_unbounded(&mut device, &format!("UPDATE patient SET a = {whole}"));
+    let value = device.read("SELECT a FROM patient");
     let delete = device.write("DELETE FROM patient");
     device.forget_all();
-    for step in device
-        .rows
-        .restore_planner()
-        .plan_parents(delete.id, None)
-        .unwrap()
-    {
+    (device, delete, value)
+}
+
+/// Folds at most so many of the writes that go ahead of the restore, and returns them.
+fn bring_back_parents(device: &mut Device, delete: &Entry, most: usize) -> Vec<Entry> {
+    let steps = device.rows.restore_planner().plan_parents(delete.id, None);
+    let fold = |step| {
         let parts = device
             .rows
             .restore_planner()
             .draft_step(step)
             .unwrap()
             .parts;
-        let fits =
-            parts[&Audience::Store].encode().len() <= circlestore_protocol::limits::WRITE_BYTES;
-        assert!(fits, "the parent stays deleted");
-        assert_eq!(device.loss(&Entry::new(parts)), None);
+        assert!(
+            parts[&Audience::Store].encode().len() <= circlestore_protocol::limits::WRITE_BYTES
+        );
+        let entry = Entry::new(parts);
+        assert_eq!(device.loss(&entry), None);
+        entry
+    };
+    steps.unwrap().into_iter().take(most).map(fold).collect()
+}
+
+#[test]
+fn after_the_retention_a_restore_brings_back_a_parent_with_a_value_larger_than_a_write() {
+    let text = ("replace(hex(zeroblob(270000)), '0', '€')", "a || a");
+    let blob = ("zeroblob(1600000)", "CAST(a || a AS BLOB)");
+    for ((half, whole), first_try) in [(text, 0), (blob, 2), (text, 3)] {
+        let (mut device, delete, value) = with_a_long_parent_forgotten(half, whole);
+        bring_back_parents(&mut device, &delete, first_try);
+        bring_back_parents(&mut device, &delete, usize::MAX);
+        let restore = device.rows.resolver().draft_restoration(delete.id, None);
+        assert_eq!(device.loss(&Entry::new(restore.unwrap().parts)), None);
+        assert!(device.read("SELECT a FROM patient") == value);
+        assert_eq!(device.read("SELECT patient FROM form"), ["1"]);
     }
+}
+
+#[test]
+fn a_piece_of_a_long_value_is_appended_only_to_the_pieces_before_it() {
+    let (mut device, delete, _) = with_a_long_parent_forgotten("hex(zeroblob(800000))", "a || a");
+    let append = bring_back_parents(&mut device, &delete, 3).remove(2);
+    assert_eq!(device.loss(&append), Some(Loss::ChangedSinceRead));
+    device.write("UPDATE patient SET a = '00'");
+    assert_eq!(device.loss(&append), Some(Loss::ChangedSinceRead));
+    assert!(bring_back_parents(&mut device, &delete, usize::MAX).is_empty());
 }
