@@ -24,7 +24,20 @@ A comparison passes none on. A statement is refused if a rowid reaches a synced 
 
 The second half is there for numbers that were stored earlier, imported, or bound by the app. Their join is refused, where it would give another row.
 
-A trigger is judged once for each schema. The authorizer then names it whenever SQLite compiles it into a statement, so nothing here has to work out which triggers a statement fires.
-No definition is refused, since that would change the verdicts of migrations in old logs.
+A trigger is judged once for each schema. The device replaces the body of its own copy with a call that fails, so only a write that fires it is refused. At first the authorizer refused
+every statement that SQLite compiled it into, which [stopped sound writes](bugs/defaults-6-sound-uses-of-rowids-are-refused.md). No definition is refused, since that would change the verdicts of migrations in old logs.
 
-**Left.** An app that binds the number both when it stores it and when it looks it up still [finds another row](bugs/rows-15-smaller-wrong-answers.md).
+## A number that the app binds
+
+An app reads a rowid, binds it into a synced column, and on another device binds that value to look the row up. It finds another row. There are three places at which to stop that.
+
+**Refuse the store.** An app that binds its own number 1 makes exactly the calls of one that binds the rowid 1, since drivers fetch the last rowid after every insert. No check can refuse one and accept the other.
+The two could be told apart if each device's rowids came from a range of its own. But an import must keep the rowids that it finds, since the file's other tables may hold them.
+
+**Refuse the read, or the lookup.** Picking a row by a rowid that the same device has read is documented, right and common. It was built once, and [stopped ordinary reads](bugs/records-1-an-entry-stops-other-tables-reads.md).
+
+**Make the rowid the same everywhere.** Two offline devices must then choose different numbers, and each number must travel with its row. That is the hidden key, which a table with no primary key has.
+Giving one to every table would do nothing for existing rows, whose devices have no common numbers. It would add up to 8 bytes to each insert, each index entry and each row of a checkpoint, for all the apps that never store a rowid.
+
+So one design does avoid it, for new rows, and a schema can choose that design table by table. We did not make it the only one. SQLite itself does not keep such rowids through a dump or a `VACUUM`.
+The [limits](../docs/reference/limits.md#a-devices-own-rowids) say so.

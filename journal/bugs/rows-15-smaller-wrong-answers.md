@@ -1,6 +1,6 @@
 # rows-15: smaller wrong answers
 
-Status: partly fixed.
+Status: fixed, but for one case that is a [limit](../rowids.md#a-number-that-the-app-binds).
 
 The tests are in `plain_answers.rs`, `rowids.rs` and `kept_writes.rs`, in `crates/circlestore-rows/tests/fold/`. That of the import is in `crates/circlestore/tests/attacks/imports.rs`.
 
@@ -20,7 +20,7 @@ The tests are in `plain_answers.rs`, `rowids.rs` and `kept_writes.rs`, in `crate
 | The audit called a migration that lost `Malformed`. | See [check-1](check-1-lost-migration-called-malformed.md). | It has its true name. |
 | An export lost hidden keys. | They were not copied. | They already are copied as rowids. |
 
-**Still open.** An app still finds other rows on other devices if it carries a device's own rowid from one statement to the next, both when it stores it and when it looks the row up. The number is then an ordinary integer. `INSERT INTO page_search (rowid, body) VALUES (?, ?)` with 1 is right if 1 is the app's own number, and wrong if it came from a rowid, and the library sees the same in both. A test marked as a known issue shows it.
+**The limit.** An app still finds other rows on other devices if it carries a device's own rowid from one statement to the next, both when it stores it and when it looks the row up. The number is then an ordinary integer. `INSERT INTO page_search (rowid, body) VALUES (?, ?)` with 1 is right if 1 is the app's own number, and wrong if it came from a rowid, and the library sees the same in both.
 
 Three ways to refuse it were weighed, and none was built, since each stops apps that are right:
 

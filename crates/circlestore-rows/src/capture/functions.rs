@@ -7,8 +7,8 @@ use uuid::{Builder, Uuid};
 
 use super::{Sandbox, authorizer::StatementOrigin, recorder::WriteStage};
 use crate::{
-    Entropy,
-    schema::{TableId, USER_FUNCTION, new_keys::FUNCTION},
+    Entropy, StatementRefusal,
+    schema::{REFUSING_FUNCTION, TableId, USER_FUNCTION, new_keys::FUNCTION},
     state::deletions::content,
 };
 
@@ -23,6 +23,22 @@ pub(super) fn register(
     let shared = sandbox.clone();
     connection.create_scalar_function("circlestore_in_app", 0, flags, move |_| {
         Ok(shared.state().fires_triggers())
+    })?;
+
+    let shared = sandbox.clone();
+    connection.create_scalar_function(REFUSING_FUNCTION, 2, flags, move |call| {
+        let (trigger, table, mut state) = (call.get(0)?, TableId(call.get(1)?), shared.state());
+        let table = state
+            .catalog
+            .schema()
+            .table(table)
+            .map(|it| it.name.clone());
+        let refusal = StatementRefusal::LocalRowidInTrigger {
+            trigger,
+            table: table.unwrap_or_default(),
+        };
+        state.refusal = Some(refusal.clone());
+        Err::<bool, _>(rusqlite::Error::UserFunctionError(refusal.into()))
     })?;
 
     // A migration's statements run on every device, and must give the same rows on all.

@@ -111,19 +111,6 @@ impl SandboxState {
         self.take_rowids();
     }
 
-    /// Refuses a statement that is compiled with a trigger which misuses one of this device's own rowids.
-    fn authorize_trigger(&self, context: &AuthContext<'_>) -> Result<(), StatementRefusal> {
-        if let Some(trigger) = context.accessor.filter(|_| self.fires_triggers())
-            && let Some(table) = self.catalog.rowid_misused_by_trigger(trigger)
-        {
-            return Err(StatementRefusal::LocalRowidInTrigger {
-                trigger: trigger.into(),
-                table: table.name.clone(),
-            });
-        }
-        Ok(())
-    }
-
     /// Whether the statement that is running fires the app's triggers.
     pub(super) fn fires_triggers(&self) -> bool {
         self.recording.as_ref().is_some_and(|recording| {
@@ -241,9 +228,7 @@ impl Sandbox {
         {
             recording.note_assignment(table_name, column_name, context.accessor.is_some());
         }
-        match authorize(state.caller, context.action)
-            .and_then(|()| state.authorize_trigger(context))
-        {
+        match authorize(state.caller, context.action) {
             Ok(()) if reads_dropped_column(state.caller, context.action) => Authorization::Ignore,
             Ok(()) => Authorization::Allow,
             Err(refusal) => {

@@ -224,6 +224,7 @@ impl Rows {
     /// Begins one write, inside a transaction. Its statements go through
     /// [`execute`](Self::execute).
     pub fn start_capture(&mut self) -> Result<()> {
+        self.replace_refused_triggers()?;
         recorder::start_capture(
             &self.connection,
             &self.catalog,

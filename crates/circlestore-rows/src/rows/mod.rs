@@ -28,6 +28,7 @@ mod install;
 mod local;
 mod migration;
 mod purge;
+mod refused_triggers;
 mod scrub;
 mod soundness;
 

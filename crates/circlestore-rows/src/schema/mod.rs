@@ -60,7 +60,7 @@ mod write_rules;
 
 pub(crate) use migrate::replaced_views::ReplacedViews;
 pub(crate) use rewrite::as_written;
-pub(crate) use rowids::RowidUses;
+pub(crate) use rowids::{REFUSING_FUNCTION, RowidUses};
 use std::{borrow::Cow, collections::BTreeSet};
 
 pub(crate) use self::check::checker::{SchemaChecker, TextRules};

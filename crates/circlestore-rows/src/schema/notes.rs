@@ -15,6 +15,7 @@ use super::{
     dump,
     parse::{reader::StatementReader, source::SchemaSource},
     report::printable,
+    rowids::{RowidUses, names_a_rowid},
     search::{feeds, writes},
 };
 
@@ -44,6 +45,7 @@ pub enum Difference {
     ReplacedCollation,
     IgnoredPragma,
     RulesAndDeletedParents,
+    TriggerMisusesRowid,
 }
 
 impl Difference {
@@ -64,6 +66,10 @@ impl Difference {
             Self::LocalRowid => {
                 "The table has a key that is not its rowid, so each device numbers its rowids by itself, and may \
                  do so again when it loads a checkpoint. Do not store a rowid, or sort by it."
+            }
+            Self::TriggerMisusesRowid => {
+                "The trigger stores one of a device's own rowids, or matches it with a synced value. A write that \
+                 fires it fails with SqlNotAllowed. Have it use the row's primary key."
             }
             Self::KeyUpdateIsStrict => {
                 "A write that updates the primary key of an existing row is strict, and other devices see a delete \
@@ -172,6 +178,12 @@ pub(super) fn of(sql: &str) -> Vec<SchemaNote> {
 
     let collations = dump::replaced_collations(sql).into_iter();
     found.extend(collations.map(|name| (Difference::ReplacedCollation, name)));
+
+    if let Some(Ok(schema)) = names_a_rowid(&flat).then(|| Schema::check(&flat)) {
+        let uses = RowidUses::default();
+        let refused = uses.refused_triggers(&schema).keys();
+        found.extend(refused.map(|name| (Difference::TriggerMisusesRowid, name.clone())));
+    }
 
     let mut by_kind = BTreeMap::<_, BTreeSet<_>>::new();
     for (difference, subject) in found {

@@ -3,7 +3,11 @@
 use circlestore_protocol::Position;
 use sqlite3_parser::lexer::sql::TokenType::{self, *};
 
-use super::{draft::Trigger, parse::statement::Statement, problem::Problem};
+use super::{
+    draft::Trigger,
+    parse::{source::SchemaSource, statement::Statement},
+    problem::Problem,
+};
 
 /// Reads a CREATE TRIGGER that SQLite has accepted.
 pub(super) fn read(
@@ -69,6 +73,19 @@ pub(super) fn condition_and_body(
     let ends = (start..trigger.tokens.len()).filter(|&index| trigger.is(index, TK_SEMI));
     let body = ends.map(|end| trigger.slice(std::mem::replace(&mut start, end + 1)..end));
     Some((condition, body.collect()))
+}
+
+/// A trigger that [`read`] has written, with another statement for its body.
+pub(super) fn with_body(sql: &str, body: &str, keeps_condition: bool) -> Option<String> {
+    let source = SchemaSource::new(sql);
+    let trigger = source.whole();
+    let when = trigger.find(TK_WHEN)?;
+    let condition = match keeps_condition {
+        true => trigger.slice(when + 1..body_start(trigger, when)?).text(),
+        false => "circlestore_in_app()",
+    };
+    let header = trigger.slice(0..when).text();
+    Some(format!("{header} WHEN {condition} BEGIN {body}; END"))
 }
 
 /// The index of the BEGIN that opens the body, at or after `from`.

@@ -127,10 +127,9 @@ impl Catalog {
         self.schema.table(id)
     }
 
-    /// The same for the trigger of this name.
-    pub(crate) fn rowid_misused_by_trigger(&self, name: &str) -> Option<&Table> {
-        let id = self.rowid_uses.misused_by_trigger(&self.schema, name)?;
-        self.schema.table(id)
+    /// Every trigger's name and definition, in order, if any does the same. Such a one then fails when it fires.
+    pub(crate) fn triggers_with_refusals(&self) -> Option<Vec<(&str, &str)>> {
+        self.rowid_uses.triggers_with_refusals(&self.schema)
     }
 
     pub(crate) fn installed(&self) -> bool {

@@ -124,7 +124,15 @@ fn a_deleted_row_beyond_the_bound_comes_back_by_an_undo_or_a_restore() {
     let sizes = format!("{sizes} patient WHERE id = 1 UNION ALL {sizes} form");
     for (table, is_undone) in [("patient", true), ("form", true), ("patient", false)] {
         let mut device = with_rows_beyond_the_bound();
+        let six = device.position;
         let delete = device.write(&format!("DELETE FROM {table}"));
+        // A store is raised before anything more is written to it.
+        let formats = [
+            (Position::START, StoreFormat::FIRST),
+            (six, StoreFormat::SIX),
+            (device.position.next(), StoreFormat::SEVEN),
+        ];
+        device.rows.set_formats(&formats).unwrap();
         if is_undone {
             device.undo(&delete, BEN);
             assert_eq!(device.read("SELECT id FROM patient"), ["1", "2"]);

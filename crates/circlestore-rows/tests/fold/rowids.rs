@@ -1,5 +1,7 @@
 //! A device's own rowid is never stored in a synced column, or matched with one.
 
+use circlestore_rows::schema::{Difference, Schema};
+
 use crate::device::{A, Device};
 
 const SCHEMA: &str = "
@@ -89,6 +91,8 @@ fn a_statement_that_matches_a_devices_own_rowid_with_a_synced_value_is_refused()
         "SELECT slug FROM page, log, json_each(what) WHERE page.rowid = value",
         "SELECT body FROM found JOIN starred ON found.rowid = page_row",
         "SELECT * FROM favourites",
+        "SELECT slug FROM page, log WHERE slug || page.rowid = what",
+        "SELECT slug FROM page, log WHERE concat(slug, page.rowid) = what",
     ] {
         assert_eq!(
             device.rows.query(sql, &[]).expect_err(sql).name(),
@@ -158,11 +162,70 @@ fn a_write_is_refused_if_its_trigger_would_store_a_devices_own_rowid() {
     }
 }
 
-// Known issue rows-15.
 #[test]
-#[should_panic(expected = "finds another row")]
-fn a_search_index_that_the_app_fills_by_a_devices_own_rowids_finds_the_same_row_on_every_device() {
-    let schema = "CREATE TABLE page (slug TEXT PRIMARY KEY); CREATE VIRTUAL TABLE page_search USING fts5(body)";
+fn a_trigger_that_would_store_a_devices_own_rowid_stops_only_the_writes_that_fire_it() {
+    let schema = "CREATE TABLE todo (id TEXT PRIMARY KEY, pos INTEGER); CREATE TABLE log (id INTEGER PRIMARY KEY, what);
+         CREATE TRIGGER one AFTER INSERT ON todo BEGIN INSERT INTO log (what) VALUES (1); END;
+         CREATE TRIGGER \"it's last\" AFTER INSERT ON todo WHEN new.pos IS NULL BEGIN
+           UPDATE todo SET pos = new.rowid WHERE id = new.id;
+         END;
+         CREATE TRIGGER two AFTER INSERT ON todo BEGIN INSERT INTO log (what) VALUES (2); END;
+         CREATE TRIGGER unmoved AFTER DELETE ON todo WHEN old.pos = old.rowid BEGIN DELETE FROM log; END";
+    let notes = Schema::notes(schema);
+    let note = (notes.iter()).find(|it| it.difference == Difference::TriggerMisusesRowid);
+    assert_eq!(note.unwrap().subjects, ["it's last", "unmoved"]);
+
+    let mut device = Device::new(schema, &[]);
+    let fires = "INSERT INTO todo VALUES ('y', 1), ('z', NULL)";
+    assert_refused(&mut device, fires, "the trigger it's last");
+    device.rows.rollback().unwrap();
+    device.rows.begin().unwrap();
+    device.rows.start_capture().unwrap();
+    device.rows.execute(fires, &[]).unwrap_err();
+    assert!(device.rows.finish_capture().unwrap().parts.is_empty());
+
+    device.write("INSERT INTO todo VALUES ('a', 7)");
+    assert_eq!(device.read("SELECT what FROM log ORDER BY id"), ["2", "1"]);
+    device.migrate("ALTER TABLE log ADD COLUMN at");
+    device.commit();
+    device.write("INSERT INTO todo VALUES ('b', 8)");
+    assert_refused(&mut device, fires, "the trigger it's last");
+    assert_refused(&mut device, "DELETE FROM todo", "the trigger unmoved");
+}
+
+#[test]
+fn a_column_that_has_both_own_rowids_and_keys_can_be_matched_with_either() {
+    let mut device = Device::new(
+        "CREATE TABLE page (slug TEXT PRIMARY KEY, body); CREATE TABLE item (id INTEGER PRIMARY KEY, body);
+         CREATE VIRTUAL TABLE every USING fts5(kind UNINDEXED, ref UNINDEXED, body);
+         CREATE TRIGGER p AFTER INSERT ON page BEGIN INSERT INTO every VALUES ('page', new.rowid, new.body); END;
+         CREATE TRIGGER i AFTER INSERT ON item BEGIN INSERT INTO every VALUES ('item', new.rowid, new.body); END;
+         CREATE VIEW either (kind, ref) AS SELECT 'page', rowid FROM page UNION ALL SELECT 'item', rowid FROM item",
+        &[],
+    );
+    device.write(
+        "INSERT INTO page VALUES ('a', 'milk page'); INSERT INTO item VALUES (1, 'milk item')",
+    );
+    device.commit();
+    for source in ["every('milk')", "either"] {
+        for kind in ["page", "item"] {
+            let sql = format!(
+                "SELECT it.body FROM {source} JOIN {kind} it ON kind = '{kind}' AND it.rowid = ref"
+            );
+            assert_eq!(device.read(&sql), [format!("milk {kind}")]);
+        }
+    }
+    assert_refused(
+        &mut device,
+        "INSERT INTO item (body) SELECT ref FROM either",
+        "the rowid of page",
+    );
+}
+
+#[test]
+fn a_rowid_that_the_app_reads_and_binds_is_the_same_on_every_device_if_it_is_the_tables_key() {
+    let schema =
+        "CREATE TABLE page (slug TEXT UNIQUE); CREATE VIRTUAL TABLE page_search USING fts5(body)";
     let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
     writer.rows.start_capture().unwrap();
     for slug in ["warfarin", "aspirin"] {
@@ -178,7 +241,7 @@ fn a_search_index_that_the_app_fills_by_a_devices_own_rowids_finds_the_same_row_
         .read("SELECT rowid FROM page_search('warfarin')")
         .concat();
     let found = reader.read(&format!("SELECT slug FROM page WHERE rowid = {rowid}"));
-    assert_eq!(found, ["warfarin"], "the reader finds another row");
+    assert_eq!(found, ["warfarin"]);
 }
 
 #[test]

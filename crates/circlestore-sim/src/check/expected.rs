@@ -468,9 +468,10 @@ impl Expected {
             }
             let is_kept = |part: &OpenedPart| match part.terms.purpose {
                 WritePurpose::Edit | WritePurpose::Refill => true,
-                WritePurpose::Move | WritePurpose::Restore(None) | WritePurpose::Undo(_) | WritePurpose::Append(_) => {
-                    is_spared
-                }
+                WritePurpose::Move
+                | WritePurpose::Restore(None)
+                | WritePurpose::Undo(_)
+                | WritePurpose::Append(_) => is_spared,
                 WritePurpose::Dismiss(_) | WritePurpose::Restore(Some(_)) => false,
             };
             if !part.as_ref().is_none_or(is_kept) {

@@ -23,8 +23,12 @@ use sqlite3_parser::{
 use self::{relations::Relation, tracing::Tracer};
 use super::{
     Rowid, Schema, TableId, install::StepKind, may_name, rewrite::mentions, search::SearchPlan,
+    trigger,
 };
 use crate::nesting::is_shallow;
+
+/// The SQL function that a refused trigger calls, with its name and the number of the rowid's table.
+pub(crate) const REFUSING_FUNCTION: &str = "circlestore_misused_rowid";
 
 /// What one schema's views, triggers and search indexes do with a device's own rowids. It is worked out on first use.
 #[derive(Default)]
@@ -38,8 +42,8 @@ pub(crate) struct RowidUses {
 struct Definitions {
     /// The views and the search indexes.
     relations: BTreeMap<String, Relation>,
-    /// The triggers that misuse a rowid, each with that rowid's table.
-    triggers: BTreeMap<String, TableId>,
+    /// The triggers that misuse a rowid, each with the definition that takes its place.
+    triggers: BTreeMap<String, String>,
 }
 
 impl RowidUses {
@@ -71,13 +75,30 @@ impl RowidUses {
         misused
     }
 
-    /// A table whose rowid this trigger misuses.
-    pub(crate) fn misused_by_trigger(&self, schema: &Schema, name: &str) -> Option<TableId> {
-        if !self.are_in_definitions(schema) {
-            return None;
+    /// The triggers that misuse a rowid, by their names in lower case. Each comes with a definition that fails instead.
+    pub(crate) fn refused_triggers(&self, schema: &Schema) -> &BTreeMap<String, String> {
+        const NONE: &BTreeMap<String, String> = &BTreeMap::new();
+        match self.are_in_definitions(schema) {
+            true => &self.definitions(schema).triggers,
+            false => NONE,
         }
-        let triggers = &self.definitions(schema).triggers;
-        triggers.get(&name.to_ascii_lowercase()).copied()
+    }
+
+    /// Every trigger's name and definition, in order, if any is [refused](Self::refused_triggers).
+    pub(crate) fn triggers_with_refusals<'s>(
+        &'s self,
+        schema: &'s Schema,
+    ) -> Option<Vec<(&'s str, &'s str)>> {
+        let refused = Some(self.refused_triggers(schema)).filter(|it| !it.is_empty())?;
+        let replaced = |(name, sql): (&'s str, &'s str)| {
+            (
+                name,
+                refused
+                    .get(&name.to_ascii_lowercase())
+                    .map_or(sql, String::as_str),
+            )
+        };
+        Some(triggers(schema).map(replaced).collect())
     }
 
     fn are_in_definitions(&self, schema: &Schema) -> bool {
@@ -137,14 +158,29 @@ impl Definitions {
     }
 
     fn add_triggers(&mut self, schema: &Schema) {
-        for (sql, kind) in schema.install.iter().zip(&schema.installs) {
-            if let StepKind::Trigger(name) = kind
-                && let Some(table) = Tracer::new(schema, &self.relations, None).text(sql).misused
-            {
-                self.triggers.insert(name.to_ascii_lowercase(), table);
-            }
+        let misused = |sql: &str| Tracer::new(schema, &self.relations, None).text(sql).misused;
+        for (name, sql) in triggers(schema) {
+            let Some(table) = misused(sql) else { continue };
+            let refusal = format!(
+                "SELECT {REFUSING_FUNCTION}('{}', {})",
+                name.replace('\'', "''"),
+                table.0
+            );
+            // If the misuse is in its condition, nobody can tell whether it should fire.
+            let replacement = trigger::with_body(sql, &refusal, true)
+                .filter(|it| misused(it).is_none())
+                .or_else(|| trigger::with_body(sql, &refusal, false));
+            (self.triggers).extend(replacement.map(|it| (name.to_ascii_lowercase(), it)));
         }
     }
+}
+
+fn triggers(schema: &Schema) -> impl Iterator<Item = (&str, &str)> {
+    let steps = schema.install.iter().zip(&schema.installs);
+    steps.filter_map(|(sql, kind)| match kind {
+        StepKind::Trigger(name) => Some((name.as_str(), sql.as_str())),
+        _ => None,
+    })
 }
 
 fn has_own_rowids(schema: &Schema) -> bool {
@@ -152,7 +188,7 @@ fn has_own_rowids(schema: &Schema) -> bool {
 }
 
 /// It saves parsing a text that cannot matter.
-fn names_a_rowid(sql: &str) -> bool {
+pub(super) fn names_a_rowid(sql: &str) -> bool {
     let words = || sql.split(|it: char| !it.is_ascii_alphabetic());
     mentions(sql, "rowid")
         || mentions(sql, "docid")

@@ -26,7 +26,19 @@ impl Origin {
         }
     }
 
-    /// The table whose rowid would be misused if this value were stored in `other`, or matched with it.
+    /// That of a value which is computed from these two. If one is always a rowid, the result is never a synced value.
+    pub fn computed_with(self, other: Self) -> Self {
+        let mut both = [self, other].into_iter();
+        (both.find(|it| it.rowid.is_some() && !it.is_synced)).unwrap_or(self | other)
+    }
+
+    /// The table whose rowid would be misused if this value were matched with `other`. One that is a rowid in some rows
+    /// and synced in others can be matched with either, since the statement may pick the right rows.
+    pub fn mismatched_with(self, other: Self) -> Option<TableId> {
+        self.misused_with(other).filter(|_| !self.is_synced)
+    }
+
+    /// The table whose rowid would be misused if this value were stored in `other`.
     pub fn misused_with(self, other: Self) -> Option<TableId> {
         self.rowid
             .filter(|_| other.is_synced && other.rowid.is_none())

@@ -251,7 +251,7 @@ impl<'s> Tracer<'s> {
 
     fn equate(&mut self, left: &[Origin], right: &[Origin]) {
         for (&left, &right) in left.iter().zip(right) {
-            let misused = left.misused_with(right).or(right.misused_with(left));
+            let misused = left.mismatched_with(right).or(right.mismatched_with(left));
             self.misused = self.misused.or(misused);
         }
     }
@@ -486,7 +486,7 @@ impl Tracer<'_> {
             Expr::Binary(left, operator, right)
                 if !matches!(operator, Equals | NotEquals | Is | IsNot) =>
             {
-                self.value(left) | self.value(right)
+                self.value(left).computed_with(self.value(right))
             }
             Expr::Case {
                 base,
@@ -557,6 +557,10 @@ impl Tracer<'_> {
             "count" | "typeof" | "iif" | "if" => 1,
             _ => 0,
         };
-        (given.into_iter().skip(only_tested)).fold(Origin::default(), |sum, it| sum | it)
+        let combine = match name(function).as_str() {
+            "coalesce" | "ifnull" | "iif" | "if" => |sum, it| sum | it,
+            _ => Origin::computed_with,
+        };
+        (given.into_iter().skip(only_tested)).fold(Origin::default(), combine)
     }
 }
