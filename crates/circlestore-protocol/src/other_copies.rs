@@ -11,9 +11,12 @@
 //!
 //! A write that is withdrawn for any other reason is shown as lost, and can be restored. So it is bound
 //! in the same way. It marks that by naming something in every part, if only the hash of no writes.
+//! It changes no row, so if it has a part in the store, that part is checked for all: every reader sees it.
+//! A copy can therefore withdraw such a write although it cannot read the write's circles.
 
 use crate::{
-    Denial, DeviceId, Entry, MovedWrites, Part, Position, Rosters, WritesHash, denial::require,
+    Audience, Denial, DeviceId, Entry, MovedWrites, Part, Position, Rosters, Write, WritesHash,
+    denial::require,
 };
 
 /// The other ids of a write's device, any of which may have logged the same write.
@@ -61,6 +64,14 @@ impl OtherCopies {
     pub fn of_entry(rosters: &Rosters, entry: &Entry, position: Position) -> Option<Self> {
         let write = entry.write().filter(|it| it.excludes_other_copies())?;
         Self::of(rosters, entry.author, write.write_sequence, position)
+    }
+
+    /// Whether a part of a write is [checked](Self::check).
+    pub fn binds(write: &Write, part: &Part) -> bool {
+        let is_left_to_the_store = write.is_withdrawn()
+            && write.in_store
+            && write.format.rules().the_store_speaks_for_a_withdrawal;
+        !is_left_to_the_store || part.audience == Audience::Store
     }
 
     /// Their ids.

@@ -91,6 +91,8 @@ rules! {
     new_parents_need_the_right_to_delete: SEVEN,
     /// A migration cannot reorder the columns of a table with circles' rows.
     circle_columns_keep_their_order: SEVEN,
+    /// A withdrawn write with a part in the store must name its device's other copies' writes only there.
+    the_store_speaks_for_a_withdrawal: SEVEN,
 
     // Rosters.
     /// A store that has lost the end of its log goes on in a new term.

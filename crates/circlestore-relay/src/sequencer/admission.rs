@@ -315,7 +315,7 @@ impl Admission {
             require(self.state.catalogue().has_room_for(&devices), Denial::Stale)?;
         }
         if let Some(others) = OtherCopies::of_entry(self.rosters(), entry, self.next()) {
-            for part in write.parts() {
+            for part in write.parts().filter(|it| OtherCopies::binds(write, it)) {
                 let hash = |at: &Position| {
                     self.state
                         .catalogue()

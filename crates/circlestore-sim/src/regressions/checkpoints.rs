@@ -371,9 +371,7 @@ fn the_custodian_keeps_the_rows_of_a_circle_that_her_new_device_cannot_load() {
     });
 }
 
-// Known issue seeds-3.
 #[test]
-#[should_panic(expected = "which no other copy had")]
 fn a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint() {
     play_freely(with_checkpoints(SOON), |world| {
         let circle = world.phones[FOUNDER].device().create_circle("Own")?;

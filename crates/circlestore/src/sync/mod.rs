@@ -521,6 +521,10 @@ impl Syncer {
             .find(|circle| sync_state.is_stuck((**circle).into()))
         {
             SyncStatus::BadCheckpoint((*circle).into())
+        } else if session.outbox_waits()
+            && let Some((audience, epoch)) = sync_state.missing_keys().next()
+        {
+            SyncStatus::BadKey(audience, epoch)
         } else if session.has_work()
             || self.shrinker == Shrinker::Shrinking
             || (self.owes_its_share_now() && session.publisher.is_busy())

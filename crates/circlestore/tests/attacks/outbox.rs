@@ -513,15 +513,17 @@ fn so_does_a_backup_whose_original_had_rejected_one_of_the_earlier_writes() {
     assert_eq!(outcome(&backup, last), "applied");
 }
 
-/// The original logs so many spanning writes, and then rejects one. Returns how the backup ends a later write.
-fn outcome_behind_a_rejection(logged: usize) -> String {
+/// The original logs so many spanning writes, and then rejects one. It rejects so many `more` after
+/// that, each behind one that it logs. Returns how the backup ends a later write.
+fn outcome_behind_a_rejection(logged: usize, more: usize) -> String {
     let (mut ward, ben) = Ward::new(false);
     let (ada, user) = (ward.stage.ada.clone(), ben.user().unwrap());
     let [kept, left] = [(); 2].map(|()| ward.stage.circle(&ada, &[&ben]));
     ward.stage.sync(&[&ben]);
     let ben = ward.open("ben", |_| {});
     take(&ben, 1);
-    for (id, circle) in std::iter::repeat_n(kept, logged).chain([left]).enumerate() {
+    let circles = [vec![kept; logged], vec![left], [kept, left].repeat(more)].concat();
+    for (id, circle) in circles.into_iter().enumerate() {
         let sql = format!("INSERT INTO stock VALUES ('{circle}', {id}, 1), ('store', {id}, 1)");
         run(&ben, &sql);
     }
@@ -536,14 +538,17 @@ fn outcome_behind_a_rejection(logged: usize) -> String {
 
 #[test]
 fn so_it_does_if_that_was_the_last_of_eight() {
-    assert_eq!(outcome_behind_a_rejection(7), "applied");
+    assert_eq!(outcome_behind_a_rejection(7, 0), "applied");
 }
 
-// Known issue sweep-3.
 #[test]
-#[should_panic(expected = "saved NoVerdict")]
 fn so_it_does_if_that_was_the_last_of_nine() {
-    assert_eq!(outcome_behind_a_rejection(8), "applied");
+    assert_eq!(outcome_behind_a_rejection(8, 0), "applied");
+}
+
+#[test]
+fn so_it_does_if_many_rejected_writes_lie_among_the_logged_ones() {
+    assert_eq!(outcome_behind_a_rejection(12, 12), "applied");
 }
 
 #[test]

@@ -149,10 +149,11 @@ fn a_copy_withdraws_a_shared_write_that_only_the_numbers_in_a_checkpoint_show() 
     );
 }
 
-// Known issue seeds-3.
-#[test]
-#[should_panic(expected = "the copy gives up its new write")]
-fn a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_that_it_can_read() {
+/// A restored backup writes to the circle, whose log is trimmed and whose checkpoints need the missing key. It then
+/// does what follows, and syncs.
+fn write_with_no_numbers_to_name<T>(
+    follow: impl FnOnce(&Device) -> T,
+) -> (Team, Device, WriteId, T) {
     let mut team = Team::new();
     let (ben, copy) = (team.ben.clone(), team.ward.copy("ben", "backup"));
     take_gloves(&ben, 10);
@@ -162,11 +163,26 @@ fn a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_tha
     team.publish();
 
     let write = take_gloves(&copy, 100);
+    let followed = follow(&copy);
     team.sync_without_the_key(&copy, move |message| trim(message, logged_at));
-    team.gloves(&copy);
+    (team, copy, write, followed)
+}
+
+#[test]
+fn a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_that_it_can_read() {
+    let (mut team, copy, write, ()) = write_with_no_numbers_to_name(|_| {});
+    assert_eq!(outcome(&copy, write), "pending");
+    assert_eq!(team.gloves(&copy), Value::from(111));
+    assert_eq!(outcome(&copy, write), "applied");
+}
+
+#[test]
+fn a_write_that_waits_for_such_a_circle_holds_up_none_to_the_store() {
+    let (mut team, copy, write, later) = write_with_no_numbers_to_name(|copy| take(copy, 1));
+    assert_eq!(outcome(&copy, later), "applied");
+    assert_eq!(team.gloves(&copy), Value::from(11));
     assert_eq!(
-        outcome(&copy, write),
-        "applied",
-        "the copy gives up its new write"
+        [write, later].map(|id| outcome(&copy, id)),
+        ["unknown DeviceCopied", "applied"]
     );
 }

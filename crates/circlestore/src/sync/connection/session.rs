@@ -21,7 +21,7 @@ use crate::{
         publish::{forgetting::Forgetting, publisher::Publisher, vouching::Vouching},
         receive::inbound::{InboundAction, InboundMessage, RosterExtras, merge},
         recovery::{Parted, Reporter},
-        send::Sender,
+        send::{Sender, hidden_circles},
         sync_state::SyncState,
     },
 };
@@ -64,6 +64,8 @@ pub(in crate::sync) struct Session {
 
     /// Whether the outbox had undecided items at the latest poll.
     has_work: bool,
+    /// Whether all of them were [waiting for a circle](hidden_circles::outbox_waits).
+    outbox_waits: bool,
     /// Whether the store's first rows were then still to be published. The outbox waits for that.
     owes_first_rows: bool,
     /// Roster changes have come whose block has not, so the rosters may be half way through a step.
@@ -151,6 +153,10 @@ impl Session {
         self.has_work
     }
 
+    pub fn outbox_waits(&self) -> bool {
+        self.outbox_waits
+    }
+
     pub fn owes_first_rows(&self) -> bool {
         self.owes_first_rows
     }
@@ -191,6 +197,7 @@ impl Session {
     /// Notes what the device has yet to send, until the next poll.
     pub fn note_work(&mut self, database: &Database, sync_state: &SyncState) {
         self.owes_first_rows = database.progress().unpublished_rows.is_some();
+        self.outbox_waits = hidden_circles::outbox_waits(database, sync_state);
         self.has_work = !database.outbox().items().is_empty()
             || sync_state.is_changing_identity
             || self.owes_first_rows;

@@ -8,13 +8,15 @@
 //! never have been logged. A device that knows of another copy expects more writes than it has counted. If it finds
 //! more, it cannot check, until it has an id of its own and has settled the writes that it made before.
 
-use circlestore_protocol::{Audience, Position, StoreFormat, WriteId, WritesHash};
+use circlestore_protocol::{
+    Audience, CircleId, Position, Rosters, StoreFormat, WriteId, WritesHash,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{batch::ReceiveBatch, verdicts::shows_past};
 use crate::{
     Result,
-    storage::{Database, Sql},
+    storage::{Database, Item, Sql},
 };
 
 /// How the name of each audience's record starts.
@@ -30,6 +32,16 @@ const MOST_OTHER_TOTALS: usize = 255;
 
 /// How many writes an audience has had from this device, and their hash.
 type Total = (u64, WritesHash);
+
+/// What another copy has done with a write, as far as this one can tell.
+#[derive(Clone, Copy)]
+enum Fate {
+    Logged,
+    /// The rosters show no cause to reject it, but may have forgotten one.
+    LikelyLogged,
+    /// There has been a cause to reject it, unless it was logged first.
+    LikelyRejected,
+}
 
 /// An earlier expected hash, and the writes that have been counted since. All that may be in format 5 are among them.
 type Listed = (WritesHash, Vec<WriteId>);
@@ -106,10 +118,10 @@ fn name_of_other_totals(audience: Audience) -> String {
 /// Counts an item that is said to be in the log, after the saved ones before it. A load may finish them
 /// in another order than the log's.
 pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
-    count(batch, id, false)
+    count(batch, id, Fate::Logged)
 }
 
-fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, may_be_rejected: bool) -> Result<()> {
+fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, fate: Fate) -> Result<()> {
     let Some(item) = batch.database.outbox().item(id) else {
         return Ok(());
     };
@@ -139,16 +151,9 @@ fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, may_be_rejected: bool) -> Re
                     expected.restarts = None;
                 }
                 ids.push(item.id);
-                let with_it =
-                    |(count, hash): Total| (count + 1, hash.followed_by(WritesHash(item.id.0)));
-                let without_it = match may_be_rejected && item.id == id {
-                    true => [&others[..], &[expected.total()]].concat(),
-                    false => Vec::new(),
-                };
-                // The first lacks all such writes, and is never dropped.
-                let totals = (without_it.into_iter()).chain(others.into_iter().map(with_it));
-                others = totals.take(MOST_OTHER_TOTALS).collect();
-                (expected.count, expected.hash) = with_it(expected.total());
+                let fate = if item.id == id { fate } else { Fate::Logged };
+                others = other_totals_after(others, expected.total(), item.id, fate);
+                (expected.count, expected.hash) = with(expected.total(), item.id);
             }
         }
         expected.through = last;
@@ -166,6 +171,48 @@ fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, may_be_rejected: bool) -> Re
     Ok(())
 }
 
+fn with((count, hash): Total, id: WriteId) -> Total {
+    (count + 1, hash.followed_by(WritesHash(id.0)))
+}
+
+/// Takes the other totals past a write, the likeliest first. `all` is the total if nothing has been rejected.
+///
+/// A cause that rejects one write rejects all the later ones that it touches. So the list begins with one total for each
+/// write from which on that may have happened, and only then has the mixed cases.
+fn other_totals_after(others: Vec<Total>, all: Total, id: WriteId, fate: Fate) -> Vec<Total> {
+    let with_it = Vec::from_iter(others.iter().map(|it| with(*it, id)));
+    let mut without_it = others;
+    let unmixed = without_it.first().map_or(0, |first| all.0 - first.0);
+    without_it.insert(without_it.len().min(unmixed as usize), all);
+    let mut totals = match fate {
+        Fate::Logged => with_it,
+        Fate::LikelyLogged => [with_it, without_it].concat(),
+        Fate::LikelyRejected => [without_it, with_it].concat(),
+    };
+    totals.truncate(MOST_OTHER_TOTALS);
+    totals
+}
+
+/// No copy rejects a write to the store alone.
+fn fate_of(batch: &ReceiveBatch<'_>, item: &Item) -> Fate {
+    let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
+    let (audiences, since) = (item.task.written(), item.made_at);
+    let user = batch.database.progress().user.unwrap_or_default();
+    let has_cause = |circle: CircleId| {
+        let period = rosters.access(me, circle.into(), Rosters::NOW);
+        period.is_none_or(|it| it.from > since)
+            || (rosters.circle(circle))
+                .is_none_or(|it| it.demoted_since(user, since) || it.closed_since(since))
+    };
+    if !item.task.is_write() || audiences.iter().filter_map(|it| it.circle()).any(has_cause) {
+        Fate::LikelyRejected
+    } else if audiences == [Audience::Store] {
+        Fate::Logged
+    } else {
+        Fate::LikelyLogged
+    }
+}
+
 /// Counts a write whose receipt is forgotten. Its position is not known, but it is before that of the next
 /// saved write. No earlier state may be taken to have all the counted writes.
 pub(in crate::sync) fn count_without_receipt(
@@ -173,21 +220,19 @@ pub(in crate::sync) fn count_without_receipt(
     id: WriteId,
 ) -> Result<()> {
     let mut items = (batch.database.outbox().items().iter()).skip_while(|it| it.id != id);
-    let Some(task) = items.next().map(|it| &it.task) else {
+    let Some(item) = items.next() else {
         return Ok(());
     };
-    let (audiences, is_write) = (task.written(), task.is_write());
+    let (audiences, fate) = (item.task.written(), fate_of(batch, item));
     let before = items
         .filter(|it| !it.task.is_roster_change())
         .find_map(|it| it.saved);
-    // No copy rejects a write to the store alone.
-    let may_be_rejected = !is_write || audiences != [Audience::Store];
     for audience in audiences {
         if let Some((state, _)) = batch.checkpoint_state(audience) {
             state.own.through = state.own.through.max(before.unwrap_or_default());
         }
     }
-    count(batch, id, may_be_rejected)
+    count(batch, id, fate)
 }
 
 /// What an audience's state shows of the counted writes, from the most to the least.

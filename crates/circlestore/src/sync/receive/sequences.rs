@@ -26,7 +26,9 @@ pub(in crate::sync) fn count_write(
     entry: &VerifiedEntry,
 ) -> Result<()> {
     let audience = part.audience;
-    if let Some(others) = OtherCopies::of_entry(&sync_state.rosters, entry, position) {
+    if let Some(others) = OtherCopies::of_entry(&sync_state.rosters, entry, position)
+        && (entry.write()).is_some_and(|write| OtherCopies::binds(write, part))
+    {
         OtherCopies::check(part, identity::hashes_of(database, &others, audience)?)
             .map_err(|denial| Tampering::Entry(position, denial))?;
     }

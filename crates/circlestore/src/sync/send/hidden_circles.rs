@@ -6,6 +6,8 @@
 //! numbers in a checkpoint, which it can read although it cannot bring the rows up to date.
 //!
 //! Numbers that lack an entry do no harm. The write then names too little, and is refused.
+//!
+//! If there are no such numbers, the write waits for the circle, for as long as that holds up nothing else.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
@@ -22,6 +24,7 @@ use crate::{
         Syncer,
         load::transfer::Transfer,
         receive::{batch::ReceiveBatch, circles, inbound::Verified, writes::writes_between},
+        sync_state::SyncState,
     },
 };
 
@@ -110,6 +113,14 @@ pub(super) fn knowledge(tally: Option<&Tally>, needed: Position) -> Knowledge<'_
         Some(tally) if tally.rounds >= MOST_ROUNDS => Knowledge::Never,
         Some(_) | None => Knowledge::NotYet,
     }
+}
+
+/// Whether all that is queued is for one circle whose numbers cannot be had. Waiting for that circle then
+/// costs nothing, whereas a member who withholds its key must not stop writes to other audiences.
+pub(in crate::sync) fn outbox_waits(database: &Database, sync_state: &SyncState) -> bool {
+    let queued = database.outbox().items().len();
+    let mut cut_off = sync_state.tallies.iter().filter(|(_, it)| it.is_cut_off);
+    queued > 0 && cut_off.any(|(circle, _)| writes_to(database, *circle).count() == queued)
 }
 
 /// The ids that the device and its copies have had.

@@ -50,8 +50,12 @@ impl Planner<'_> {
         if !self.is_level_with(&audiences) {
             return Ok(None);
         }
+        let bound = match *withdrawn && audiences.contains(&Audience::Store) {
+            true => &[Audience::Store],
+            false => &audiences[..],
+        };
         let scope = (
-            &audiences[..],
+            bound,
             hidden_circles::needed(rosters, me, self.situation.guard_failed_at),
         );
         match may_be_logged(self.database, self.sync_state, &others, item, scope)? {
@@ -89,6 +93,9 @@ fn may_be_logged(
             let tally = sync_state.tallies.get(&circle);
             match hidden_circles::knowledge(tally, needed) {
                 Knowledge::Enough(tally) if !tally.logged.contains(&item.id) => {}
+                Knowledge::Never if hidden_circles::outbox_waits(database, sync_state) => {
+                    return Ok(None);
+                }
                 Knowledge::Enough(_) | Knowledge::Never => return Ok(Some(true)),
                 Knowledge::NotYet => return Ok(None),
             }
