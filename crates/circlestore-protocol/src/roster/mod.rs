@@ -718,8 +718,7 @@ impl Rosters {
             }
             Audience::Circle(id) => {
                 let circle = Arc::make_mut(self.circles.entry(id).or_default());
-                circle.confirm_heir(&self.store, author, position);
-                circle.settle_holds(&self.store, position);
+                circle.begin_change(&self.store, author, position);
                 if let Change::Circle(change) = change {
                     for user in circle.enact(&self.store, author, change, position) {
                         self.circles_of.entry(user).or_default().insert(id);

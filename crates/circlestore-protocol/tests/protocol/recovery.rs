@@ -178,6 +178,23 @@ fn a_paper_key_outlasts_every_device_and_keeps_its_users_circles_and_rights() {
 }
 
 #[test]
+fn a_newcomer_agrees_on_a_hold_that_a_circles_snapshot_was_the_first_to_record() {
+    let (mut log, [bob, ..], _) = Log::with_circle();
+    let circle = create(&mut log, bob).unwrap();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+        .unwrap();
+    let paper = paper_key(&mut log, bob);
+    log.change(ADA, log.revoke_device(bob)).unwrap();
+    let new = log.join(paper).unwrap();
+    assert!(log.rosters.is_on_hold(log.id(new), STORE, Rosters::NOW));
+    let (user, device) = (log.user(bob), log.id(new));
+    log.change(ADA, Intent::ConfirmDevice { user, device })
+        .unwrap();
+    log.snapshot(new, circle).unwrap();
+    assert_eq!(log.newcomer(new).unwrap(), log.rosters);
+}
+
+#[test]
 fn a_hold_outlasts_snapshots_and_no_entry_of_a_device_on_hold_stands() {
     let (mut log, [bob, cy, _], circle) = Log::with_circle();
     log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))

@@ -611,8 +611,9 @@ impl CircleRoster {
         }
     }
 
-    /// Makes the heir a manager in her own right. Every change to the circle begins with this.
-    pub(super) fn confirm_heir(
+    /// What every change to the circle does first, a snapshot too: it makes the heir a manager in her own right,
+    /// and records the holds that have ended.
+    pub(super) fn begin_change(
         &mut self,
         store: &StoreRoster,
         author: DeviceId,
@@ -621,6 +622,7 @@ impl CircleRoster {
         if let Some(heir) = self.heir(store, position) {
             self.admit(heir, Role::Manager, author, position);
         }
+        self.settle_holds(store, position);
     }
 
     /// Applies a decided change, and returns the users that it admits.

@@ -144,7 +144,7 @@ impl Rosters {
             !circle.lost_a_device(&self.store, store_seen, circle.record.chain.last()),
             Denial::OutOfOrder,
         )?;
-        circle.confirm_heir(&self.store, entry.author, position);
+        circle.begin_change(&self.store, entry.author, position);
         circle.touched.clear();
         circle
             .record
