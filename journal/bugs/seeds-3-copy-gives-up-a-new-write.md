@@ -1,6 +1,6 @@
 # A restored backup gave up a new write while its circle waited for a key
 
-Status: partly fixed.
+Status: fixed, up to a limit that [the security model](../../docs/internals/security/devices.md#stolen-restored-and-copied-devices) states.
 
 **How it showed.** Seed 98032 at 394e5ea9. A device was restored from a backup, and wrote to a circle before it had noticed that it was a copy. When it connected, the circle could not be brought up to date,
 because a dishonest member had withheld a key. The write ended as `unknown`, with `DeviceCopied`, although no other copy had it. Its content was kept as a conflict, and nothing applied twice.
@@ -18,21 +18,24 @@ In the last of them a third copy has logged the write, and only a checkpoint sho
 
 **Cost.** Such a write, and those behind it, wait for one download of the circle's later writes, and of its checkpoints if the log has been trimmed.
 
-**What remains.** The write still ends as `unknown`, with its content kept, in these cases.
+**With no numbers at all.** The log may have been trimmed, with no checkpoint that the device can read. Seed 24110 at 8173b129 got there by a false checkpoint, and seed 1559 at 7a2b6cb9 by chunks that an honest relay
+lacked for three seconds. The write was given up at once. There are two rules for this now.
 
-- The log has been trimmed, and the device can read no checkpoint from which the log goes on. A relay could state the numbers, but the device could not tell whether they count the write itself.
-  That would take a signed proof of each id's last write to each circle, which relays do not keep. To wait for the key instead would let one dishonest member hold up the whole outbox.
-- The numbers reach the write's own sequence number, and have no time to tell the two writes apart. That is so for rows that were restated after a restart, and for a checkpoint if the write was made while the store was in format 5.
+- The write waits for the circle. If all that is queued is for that circle, it waits until the circle loads. Otherwise it waits 20 seconds, in which another member can answer the request for a key or a checkpoint.
+- A write that spans the store and the circle goes out withdrawn, as any device's would. From format 7 only its store part must name the other ids' writes, since every reader sees that part. So it ends as `lost`, and can be restored.
 
-Seed 24110 at 8173b129 shows the first case with no key missing. Two devices had written to the circle. Its checkpoint had a false chunk key, and the relay had trimmed on the publisher's word.
-The write there spans the store and that circle, and builds on one that is in doubt, so it could not have applied. It should have ended as `lost`. The store's numbers show that no other copy has logged it,
-but a withdrawal is final only if every part names the other ids' writes. Nothing was built for that, since it would take a change of the protocol. The seed still fails.
+The last two tests of `unreadable_circles.rs` and `a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint` have these.
 
-**What was tried.** In the first case the write was made to wait for the key. The device's sync then timed out for as long as the key was withheld, also with a write to the store queued behind it, which applies at once today.
-One member could so stop another's writes to every audience, and it was taken out.
+**The limit.** After that wait the write ends as `unknown`, with its content kept. So it does if the numbers have no time to tell two writes apart, as for rows that were restated after a restart of format 6, or a write of format 5.
+The device cannot tell this history from one in which a third copy has logged the write and the relay hides that. Each way out costs more:
 
-`a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_that_it_can_read`, in `unreadable_circles.rs`, is expected to fail.
-So is `a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint`, in the simulation's `regressions/checkpoints.rs`, which stages a false checkpoint and a write that spans the store and that circle. It is simpler than the seed, since only one device writes.
+| option | cost |
+| --- | --- |
+| Wait without a bound (built, and taken out) | One member who withholds a key stops another's writes to every audience. |
+| Let later writes pass | It breaks the order of a device's writes. |
+| Have the relay state the hash, and the last id in it | Readers do not require ids to rise. So a relay with three copies can hide the write behind an older one, and have it applied twice. |
+| Send it unnamed, and let readers compare times | A verdict would depend on the times in checkpoints, which no vouch covers. One member could make readers diverge. |
+| Have relays keep every id | 8 bytes a write for ever. |
 
 **Attacked.** By reading only, and before checkpoints and restarts were counted. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
 A relay cannot get that by hiding, adding or reordering entries, since the hash covers each write's id in order. Nothing was found.

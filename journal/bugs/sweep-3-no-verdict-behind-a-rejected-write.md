@@ -1,6 +1,6 @@
 # sweep-3: a backup got no verdict on a write behind one that its original had rejected
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** It was the stated cost of [seeds-10](seeds-10-no-verdict-behind-a-gap.md), and a staged test showed it. The original rejects a spanning write, and logs a later write to the store. The relay forgets the earlier receipts. A restored backup then showed the later write as `saved` with `NoVerdict`, although it had applied.
 
@@ -11,6 +11,8 @@ Status: partly fixed.
 **Test.** `so_does_a_backup_whose_original_had_rejected_one_of_the_earlier_writes`, in `crates/circlestore/tests/attacks/outbox.rs`. It fails without the fix.
 
 **Attacked.** Only read. Every total that is accepted includes each write that has a receipt. The change sends nothing and gives nothing up.
-Staged later: the verdict comes if the last of eight such writes was rejected. `so_it_does_if_that_was_the_last_of_nine` is expected to fail.
+Staged later: the first fix kept every combination for eight such writes, and failed if the last of nine was rejected. But rejections are not arbitrary. The rosters show which writes had a cause, and a cause
+rejects every later write that it touches. So the totals now begin with one for each write from which on that may have happened, and the mixed cases fill the rest.
+`so_it_does_if_many_rejected_writes_lie_among_the_logged_ones` has 13 rejected among 37.
 
-**Cost.** One more record in `circlestore__meta` for each such audience, which an earlier version ignores. It holds at most 255 totals. That is every case for eight writes that may have been rejected. Beyond that it has the cases in which all or none were rejected, but only some of the mixed ones. In the others the later write still gets `NoVerdict`.
+**Cost.** One more record in `circlestore__meta` for each such audience, which an earlier version ignores. It holds at most 255 totals. If the original logged more than 254 of the backup's writes to a circle before it lost that circle, the later write still gets `NoVerdict`, as for any device that has been away too long.

@@ -340,7 +340,7 @@ impl Syncer {
             recovery::poll(self, now_ms)?;
         }
         if self.session.is_open() {
-            hidden_circles::fetch(self)?;
+            hidden_circles::fetch(self, now_ms)?;
             send::send_entries(self, now_ms)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {

@@ -177,8 +177,13 @@ fn a_backups_new_write_applies_although_its_trimmed_circle_has_no_checkpoint_tha
 }
 
 #[test]
-fn a_write_that_waits_for_such_a_circle_holds_up_none_to_the_store() {
+fn a_write_that_waits_for_such_a_circle_does_not_stop_one_to_the_store() {
     let (mut team, copy, write, later) = write_with_no_numbers_to_name(|copy| take(copy, 1));
+    // Its clock moves on by a second or more in each run.
+    let head = team.head();
+    for _ in 0..20 {
+        team.sync_without_the_key(&copy, move |message| trim(message, head));
+    }
     assert_eq!(outcome(&copy, later), "applied");
     assert_eq!(team.gloves(&copy), Value::from(11));
     assert_eq!(

@@ -7,7 +7,7 @@
 //!
 //! Numbers that lack an entry do no harm. The write then names too little, and is refused.
 //!
-//! If there are no such numbers, the write waits for the circle, for as long as that holds up nothing else.
+//! If there are no such numbers, the write [waits](outbox_waits) for the circle.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
@@ -30,8 +30,12 @@ use crate::{
 
 /// Each [`Tally`] as it was when its circle left the view.
 const RECORD: &str = "own ids in hidden circles";
+/// The time of day at which each tally was first cut off. It is on disk, since a run may last only a moment.
+const CUT_OFF_AT: &str = "tallies cut off at";
 /// A write that is refused so often must not hold up the outbox for as long as a key is missing.
 const MOST_ROUNDS: u8 = 8;
+/// Long enough for another member to answer a request for a key or a checkpoint.
+const LONGEST_HOLD_UP_MS: u64 = 20_000;
 
 type Kept = BTreeMap<CircleId, (Position, AuthorSequences, BTreeSet<WriteId>)>;
 
@@ -43,6 +47,8 @@ pub(in crate::sync) struct Tally {
     pub logged: BTreeSet<WriteId>,
     /// The relay no longer has what follows.
     is_cut_off: bool,
+    /// It has been so for too long to hold up anything else.
+    is_overdue: bool,
     /// How often it has been brought up to date.
     rounds: u8,
     /// Whether the circle's load has been started again, to get a checkpoint for it.
@@ -52,6 +58,13 @@ pub(in crate::sync) struct Tally {
 }
 
 impl Tally {
+    fn cut_off(&mut self, database: &Database, circle: CircleId) -> Result<()> {
+        self.is_cut_off = true;
+        let mut times = cut_off_at(database)?;
+        times.entry(circle).or_insert(database.unix_ms());
+        database.put(CUT_OFF_AT, &times)
+    }
+
     /// The circle's load plan, if it may take the tally past what has been trimmed.
     fn way_on<'a>(&self, transfer: Option<&'a Transfer>) -> Option<&'a Transfer> {
         let reached = self.through.max(self.checkpoint_read);
@@ -115,12 +128,18 @@ pub(super) fn knowledge(tally: Option<&Tally>, needed: Position) -> Knowledge<'_
     }
 }
 
-/// Whether all that is queued is for one circle whose numbers cannot be had. Waiting for that circle then
-/// costs nothing, whereas a member who withholds its key must not stop writes to other audiences.
+/// Whether a queued write waits for a circle whose numbers cannot be had. It holds up other items only for a
+/// while, since a member who withholds the circle's key must not stop those.
 pub(in crate::sync) fn outbox_waits(database: &Database, sync_state: &SyncState) -> bool {
-    let queued = database.outbox().items().len();
     let mut cut_off = sync_state.tallies.iter().filter(|(_, it)| it.is_cut_off);
-    queued > 0 && cut_off.any(|(circle, _)| writes_to(database, *circle).count() == queued)
+    cut_off.any(|(circle, tally)| {
+        let waiting = writes_to(database, *circle).count();
+        waiting > 0 && (!tally.is_overdue || waiting == database.outbox().items().len())
+    })
+}
+
+fn cut_off_at(database: &Database) -> Result<BTreeMap<CircleId, u64>> {
+    Ok(database.get(CUT_OFF_AT)?.unwrap_or_default())
 }
 
 /// The ids that the device and its copies have had.
@@ -165,6 +184,10 @@ pub(in crate::sync) fn keep_tally(
 /// The circle is back in view, or has been purged.
 pub(in crate::sync) fn forget_tally(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
     batch.sync_state.tallies.remove(&circle);
+    let mut times = cut_off_at(batch.database)?;
+    if times.remove(&circle).is_some() {
+        batch.database.put(CUT_OFF_AT, &times)?;
+    }
     let mut kept = kept(batch.database)?;
     match kept.remove(&circle) {
         None => Ok(()),
@@ -185,7 +208,7 @@ fn writes_to(database: &Database, circle: CircleId) -> impl Iterator<Item = &Ite
 }
 
 /// Asks for the entries that queued writes are waiting for.
-pub(in crate::sync) fn fetch(syncer: &mut Syncer) -> Result<()> {
+pub(in crate::sync) fn fetch(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     let (session, sync_state) = (&mut syncer.session, &mut syncer.sync_state);
     let me = syncer.identity.id();
     let hidden = (sync_state.loads()).filter(|(circle, _, load)| {
@@ -217,6 +240,7 @@ pub(in crate::sync) fn fetch(syncer: &mut Syncer) -> Result<()> {
                         numbers,
                         logged,
                         is_cut_off: false,
+                        is_overdue: false,
                         rounds: 0,
                         has_sought_a_checkpoint: false,
                         checkpoint_read: Position::START,
@@ -226,6 +250,14 @@ pub(in crate::sync) fn fetch(syncer: &mut Syncer) -> Result<()> {
             let transfer = sync_state.transfers.get(&circle.into());
             if let Some(transfer) = tally.way_on(transfer).filter(|_| tally.is_cut_off) {
                 tally.start_from(database, (rosters, me), circle, transfer)?;
+            }
+            if let Some(since) = cut_off_at(database)?.get(&circle) {
+                // A clock that has been set back must not lengthen the wait.
+                let left = LONGEST_HOLD_UP_MS.saturating_sub(database.unix_ms().abs_diff(*since));
+                tally.is_overdue = left == 0;
+                if left > 0 {
+                    session.wake_by(now_ms + left);
+                }
             }
             if through >= needed
                 && matches!(knowledge(Some(tally), needed), Knowledge::NotYet)
@@ -281,7 +313,10 @@ pub(in crate::sync) fn read_page(
             tally.logged.extend(held.map(|it| it.id));
         }
     }
-    tally.is_cut_off = through <= after;
+    tally.is_cut_off = false;
+    if through <= after {
+        tally.cut_off(batch.database, circle)?;
+    }
     let needed = needed(
         rosters,
         batch.identity.id(),
@@ -301,7 +336,7 @@ pub(in crate::sync) fn note_trimmed(batch: &mut ReceiveBatch<'_>, circle: Circle
     let Some(tally) = sync_state.tallies.get_mut(&circle) else {
         return Ok(());
     };
-    tally.is_cut_off = true;
+    tally.cut_off(batch.database, circle)?;
     let has_a_way_on = tally
         .way_on(sync_state.transfers.get(&circle.into()))
         .is_some();
