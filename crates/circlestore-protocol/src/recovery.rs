@@ -174,8 +174,8 @@ pub struct CopyReport {
     pub last: Position,
     /// That chain.
     pub head: Head,
-    /// For a circle: the store's latest write when the circle last changed, or any later one that
-    /// the device has read. The copy is of no use if the store loses that write.
+    /// For a circle: the last write of the store on which it may rest. The copy is of no use if the store loses
+    /// that write, unless its device then finds that it does without, and reports an earlier one.
     pub needs: Position,
     /// The positions of the device's own latest writes in that chain, as many as it likes. A circle
     /// need not wait for a copy whose only advantage is writes that its device will send again.
@@ -271,7 +271,7 @@ pub enum Wait {
         /// The device that has read furthest, with its cut, if that is another.
         furthest: Option<(DeviceId, Position)>,
     },
-    /// These members' devices have not reported.
+    /// These members' devices have not reported, or must do so again now that the store has resumed.
     Reports(Vec<DeviceId>),
     /// This device has the best copy, and has yet to connect and resume the circle. If there is
     /// none, nothing was lost, and any member's device will do.

@@ -73,7 +73,7 @@ impl Agenda {
 }
 
 /// `None` if the circle has `budget` references or more.
-fn referenced_in_the_store(
+pub(super) fn referenced_in_the_store(
     tables: Tables<'_>,
     circle: CircleId,
     budget: usize,

@@ -38,6 +38,7 @@ mod rewriting;
 mod row_size;
 mod shape;
 pub(crate) mod tentative;
+pub(crate) mod ties;
 mod undo;
 mod undone;
 

@@ -590,6 +590,11 @@ impl Rows {
         self.imposters.forget_imposters(&self.connection)
     }
 
+    /// Whether a circle's state needs a write of the store after `cut`. Tentative writes must be undone.
+    pub fn is_tied_to_store_after(&self, circle: CircleId, cut: Position) -> Result<bool> {
+        crate::fold::ties::is_tied_after(self.tables(), circle, cut)
+    }
+
     /// A circle can be replayed from this position or any later one.
     pub fn reference_history_start(&self) -> Result<Position> {
         reference_history::reference_history_start(self.tables())

@@ -496,6 +496,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-copy-that-has-lost-is-erased", breaks: Saved, edits: &[
         edit("circlestore/src/sync/recovery/lists.rs", "if authors.is_empty() {", "if authors.is_empty() || true {"),
     ]},
+    Mutant { name: "a-circle-is-carried-over-whatever-it-rests-on", breaks: Order, edits: &[
+        edit("circlestore/src/sync/recovery/carrying.rs", ".chain.last() <= cut {", ".chain.last() <= cut || true {"),
+    ]},
     Mutant { name: "a-lost-removal-raises-no-doubt", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/recovery/doubts.rs", ".filter(|it| it.raise_doubt(rosters))", ".filter(|it| it.raise_doubt(rosters) && false)"),
     ]},

@@ -93,9 +93,26 @@ pub(crate) fn strike_if_back(
     audience: Audience,
     author: Position,
 ) -> Result<()> {
-    let numbers = (database.rows.sequences()).sequence_numbers(audience, author)?;
     let sql = "DELETE FROM circlestore__missing_authors
                WHERE audience = ? AND author = ? AND writes = ? AND writes_hash = ? AND is_listed";
+    run_with_present_numbers(database, sql, audience, author)
+}
+
+/// The rows that were listed are in view again, from the device's own copy.
+pub(crate) fn note_in_view_again(database: &Database, audience: Audience) -> Result<()> {
+    let sql = "UPDATE circlestore__missing_authors SET is_listed = FALSE
+               WHERE audience = ? AND author = ? AND writes = ? AND writes_hash = ?";
+    (of(database, audience)?.iter())
+        .try_for_each(|it| run_with_present_numbers(database, sql, audience, it.author))
+}
+
+fn run_with_present_numbers(
+    database: &Database,
+    sql: &str,
+    audience: Audience,
+    author: Position,
+) -> Result<()> {
+    let numbers = (database.rows.sequences()).sequence_numbers(audience, author)?;
     let row = (
         audience.to_string(),
         author.0.cast_signed(),

@@ -32,6 +32,9 @@ pub(super) struct Candidates<'a> {
     /// What the audience has with no source, unless no reader could check that.
     own: Option<Resume>,
     usable: Vec<Candidate<'a>>,
+    /// Further copies whose devices had also read something that is lost. Each finds out whether its copy rests on
+    /// that when it follows the store's resume, and then reports again.
+    undecided: Vec<Candidate<'a>>,
     /// The devices whose copies are on that history, and have nothing that the log lacks.
     level_or_behind: Vec<DeviceId>,
 }
@@ -60,7 +63,7 @@ impl<'a> Candidates<'a> {
         };
         let roster_last = rosters.chain(audience).map(|it| it.last());
         let least_cut = least_cut(state, &desk.trim_points, rosters, audience);
-        let (mut usable, mut level_or_behind) = (Vec::new(), Vec::new());
+        let (mut usable, mut undecided, mut level_or_behind) = (Vec::new(), Vec::new(), Vec::new());
         for (device, claim) in desk.reports.about(audience) {
             let shared = claim.followed.shared_with(terms);
             let is_kept = |audience, at| at <= shared && !rosters.has_dropped(audience, at);
@@ -82,6 +85,12 @@ impl<'a> Candidates<'a> {
             {
                 continue;
             }
+            let candidate = Candidate {
+                device,
+                user,
+                copy,
+                claim,
+            };
             if copy.last <= own.cut {
                 level_or_behind.push(device);
             } else if has_its_roster
@@ -90,12 +99,9 @@ impl<'a> Candidates<'a> {
                 && copy.head.length > own.head.length
                 && (audience == Audience::Store || is_kept(Audience::Store, copy.needs))
             {
-                usable.push(Candidate {
-                    device,
-                    user,
-                    copy,
-                    claim,
-                });
+                usable.push(candidate);
+            } else if shared < state.history().resumed_at() {
+                undecided.push(candidate);
             }
         }
         Self {
@@ -105,6 +111,7 @@ impl<'a> Candidates<'a> {
             audience,
             own: least_cut.is_none().then_some(own),
             usable,
+            undecided,
             level_or_behind,
         }
     }
@@ -225,6 +232,11 @@ impl<'a> Candidates<'a> {
             let own = it.copy.own.iter().filter(|at| **at > base.cut).count();
             is_fresh(it) && it.copy.head.length > base.head.length.saturating_add(own as u64)
         };
+        let undecided = self.undecided.iter().filter(|it| has_more(it));
+        let undecided = Vec::from_iter(undecided.map(|it| it.device));
+        if !undecided.is_empty() {
+            return Outlook::Waits(Wait::Reports(undecided));
+        }
         if let Some(lone) = self.best(nobody, has_more) {
             return Outlook::Waits(Wait::Choice(lone.device));
         }

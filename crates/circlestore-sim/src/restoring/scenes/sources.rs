@@ -135,3 +135,112 @@ fn a_device_that_missed_a_resume_ends_although_a_snapshot_has_passed_or_forgotte
         });
     }
 }
+
+/// A write that adds a child to the circle: its author, all its audiences, and the parent.
+type Child<'a> = (usize, &'a [Audience], &'a str);
+
+impl Scene {
+    /// Only Bea and Cy have Ann's last write to the circle, and she is gone. They have also read a write to the store
+    /// that the admin has not. `beyond` follows that. Returns Ann's write.
+    fn leave_members_ahead_of_the_admin(
+        &mut self,
+        (in_store, beyond): (&str, &[Child<'_>]),
+    ) -> Checked<usize> {
+        self.add(ANN, EVE, true)?;
+        self.write(DAN, Audience::Store, "INSERT INTO parent VALUES ('old')")?;
+        self.sync(&[ADMIN, ANN, BEA, CY, DAN, EVE])?;
+        let note = self.write(ANN, self.team, &self.child_of("old"))?;
+        self.sync(&[ANN, BEA, CY])?;
+        self.write(DAN, Audience::Store, "")?;
+        self.sync(&[ADMIN, BEA, CY, DAN])?;
+        self.write(DAN, Audience::Store, in_store)?;
+        self.sync(&[BEA, CY, DAN])?;
+        for &(author, audiences, parent) in beyond {
+            self.story
+                .write(author, audiences, &self.child_of(parent))?;
+            self.sync(&[BEA, CY])?;
+        }
+        self.lose(Restore::Declared)?;
+        self.story.stage.players[ANN].is_gone = true;
+        self.story.stage.players[DAN].is_gone = true;
+        Ok(note)
+    }
+
+    fn child_of(&self, parent: &str) -> String {
+        let (team, note) = (self.team, self.story.writes.len());
+        format!("INSERT INTO child VALUES ('{team}', {note}, '{parent}')")
+    }
+}
+
+const NEW_PARENT: &str = "INSERT INTO parent VALUES ('new')";
+
+#[test]
+fn a_circle_waits_for_a_member_who_has_reported_more_of_the_store_than_its_source_had() {
+    play(|it| {
+        let note = it.leave_members_ahead_of_the_admin((NEW_PARENT, &[]))?;
+        it.sync(&[ADMIN, BEA, CY, EVE])?;
+        it.put_out(ADMIN, Audience::Store, ANN)?;
+        it.story.restart(ADMIN, Audience::Store, None)?;
+        it.sync(&[ADMIN, EVE])?;
+        assert!(it.story.chronicle.history.rosters.awaits_resume(it.team));
+        it.sync(&[BEA, EVE])?;
+        assert!(it.story.view(EVE)?.has(&(note, it.team)));
+        it.end_with_applied(note)?;
+        assert!(!it.story.view(CY)?.listed.contains(&(note, it.team)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_who_is_ahead_of_a_store_that_has_resumed_without_her_is_still_her_circles_source() {
+    play(|it| {
+        let note = it.leave_members_ahead_of_the_admin((NEW_PARENT, &[(CY, &[it.team], "old")]))?;
+        it.story.stage.players[CY].is_gone = true;
+        it.story.restart(ADMIN, Audience::Store, None)?;
+        it.sync(&[ADMIN, EVE])?;
+        it.sync(&[BEA, EVE])?;
+        let (last, verdicts) = (it.story.writes.len() - 1, it.end()?.verdicts);
+        assert_eq!(verdicts.get(&(note, it.team)), Some(&Verdict::Applied));
+        assert_eq!(verdicts.get(&(last, it.team)), Some(&Verdict::Applied));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_that_rests_on_a_lost_write_of_the_store_is_only_listed() {
+    for tie in 0..3 {
+        play(|it| {
+            let (team, both) = ([it.team], [Audience::Store, it.team]);
+            let ties: [(_, &[Child<'_>]); 3] = [
+                ("DELETE FROM parent", &[]),
+                (NEW_PARENT, &[(CY, &team, "new")]),
+                ("", &[(CY, &both, "old")]),
+            ];
+            let note = it.leave_members_ahead_of_the_admin(ties[tie])?;
+            it.story.stage.players[CY].is_gone = true;
+            it.story.restart(ADMIN, Audience::Store, None)?;
+            it.sync(&[ADMIN])?;
+            it.sync(&[BEA, EVE])?;
+            assert_eq!(it.end()?.verdicts.get(&(note, it.team)), None);
+            assert!(it.story.view(BEA)?.listed.contains(&(note, it.team)));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_member_who_is_revoked_with_a_carried_circle_in_view_still_lists_its_writes() {
+    play(|it| {
+        let note = it.leave_members_ahead_of_the_admin(("", &[]))?;
+        it.story.stage.players[BEA].is_gone = true;
+        it.story.restart(ADMIN, Audience::Store, None)?;
+        it.sync(&[ADMIN])?;
+        it.sync(&[CY])?;
+        let view = it.story.view(CY)?;
+        assert!(view.has(&(note, it.team)) && !view.listed.contains(&(note, it.team)));
+        it.put_out(ADMIN, Audience::Store, CY)?;
+        it.sync(&[ADMIN, CY])?;
+        assert!(it.story.view(CY)?.listed.contains(&(note, it.team)));
+        it.end().map(drop)
+    });
+}

@@ -14,6 +14,7 @@ use crate::{
         connection::phase::EndReason,
         publish::{unvouched, witness},
         receive::{batch::ReceiveBatch, circles, verdicts},
+        recovery,
         send::hidden_circles,
         sync_state::CircleState,
     },
@@ -92,6 +93,7 @@ fn show(batch: &mut ReceiveBatch<'_>, circle: CircleId, cursor: Position) -> Res
         .held
         .entry(circle)
         .and_modify(|held| held.load = None);
+    recovery::note_loaded(batch, audience)?;
     transfer::take_transfer(batch, audience)?;
     batch.database.rows_mut().track(audience, cursor)?;
     batch.session.publisher.consider([audience]);

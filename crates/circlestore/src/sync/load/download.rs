@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use super::{retry_state, transfer::Transfer};
 use crate::{
     Result,
-    storage::Sql,
+    storage::{Database, Sql},
     sync::{connection::outgoing::Outgoing, receive::batch::ReceiveBatch, sync_state::SyncState},
 };
 
@@ -151,13 +151,24 @@ pub(in crate::sync) fn read_chunk(
     let Some(plain) = sealed.and_then(open) else {
         return retry_state::give_up_transfer(batch, audience, &[manifest], sealed.is_some());
     };
-    batch.database.run(
+    keep_chunk(batch.database, (audience, transfer), hash, &plain)?;
+    batch.events.push(batch.sync_state.progress(audience));
+    batch.unsaved.transfers.insert(audience);
+    Ok(())
+}
+
+/// Keeps one of a transfer's chunks, opened.
+pub(in crate::sync) fn keep_chunk(
+    database: &Database,
+    (audience, transfer): (Audience, &mut Transfer),
+    hash: Hash,
+    plain: &[u8],
+) -> Result<()> {
+    database.run(
         "INSERT OR REPLACE INTO circlestore__chunks VALUES (?, ?, ?)",
         (audience.to_string(), hash.0, plain),
     )?;
     transfer.downloaded.insert(hash);
-    batch.events.push(batch.sync_state.progress(audience));
-    batch.unsaved.transfers.insert(audience);
     Ok(())
 }
 

@@ -61,6 +61,17 @@ impl LostChanges {
         })
     }
 
+    /// Whether a circle's writes up to `last` may have been judged by any of them. A reset of keys reaches back.
+    pub fn bear_on(&self, circle: Audience, last: Position) -> bool {
+        let bears = |it: &StampedChange| {
+            it.position < last
+                || (it.entry.roster().and_then(|it| it.change.opening()))
+                    .is_some_and(|it| !it.void.is_empty())
+        };
+        [Audience::Store, circle].contains(&self.audience)
+            && (!self.is_whole || self.changes.iter().any(bears))
+    }
+
     fn raise_doubt(&self, rosters: &Rosters) -> bool {
         let takes_a_right = |change: &Change| match change {
             Change::Store(StoreChange::Join { invite, .. }) => {

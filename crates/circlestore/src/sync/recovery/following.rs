@@ -1,12 +1,15 @@
 //! Following a resume. Rows that the log continues stay where they are. Others are read again, and are
 //! [listed](super::lists) if they hold a write that the log lacks.
 
-use circlestore_protocol::{Audience, CircleId, Position, Rejection, Resumption, Rosters, Wait};
+use circlestore_protocol::{
+    Audience, Chain, CircleId, Position, Rejection, Resumption, Rosters, Wait,
+};
 
 use super::{
+    carrying,
     doubts::{self, LostChanges},
     lists, lost_tables, numbered_anew, own_writes,
-    reports::chain_in_view,
+    reports::{chain_in_view, chain_of_copy},
 };
 use crate::{
     AudienceState, ItemState, Result,
@@ -55,7 +58,7 @@ pub(in crate::sync) fn follow_resumes(batch: &mut ReceiveBatch<'_>) -> Result<()
                 it.position > followed
             }),
         };
-        follow_store(batch, parting, &latest, false)?;
+        follow_store(batch, parting, &latest, &[])?;
     }
     follow_circles(batch)
 }
@@ -69,14 +72,15 @@ pub(super) fn lowest_cut(resumes: &[Resumption], is_new: impl Fn(&Resumption) ->
     cuts.fold(Position::HIGHEST, Position::min)
 }
 
-/// Follows the store's `latest` resume. With `must_reread`, no rows stay whatever writes they hold.
+/// Follows the store's `latest` resume. If any roster change is `lost`, the store is read again whatever writes it holds.
 pub(super) fn follow_store(
     batch: &mut ReceiveBatch<'_>,
     parting: Parting,
     latest: &Resumption,
-    must_reread: bool,
+    lost: &[LostChanges],
 ) -> Result<()> {
     let Parting { shared, cut, .. } = parting;
+    let must_reread = !lost.is_empty();
     let is_ahead = chain_in_view(batch.database, batch.sync_state, Audience::Store)
         .map_or(batch.sync_state.rereading.is_some(), |it| {
             it.last() > shared.min(cut)
@@ -110,10 +114,12 @@ pub(super) fn follow_store(
     batch.sync_state.retry_states.clear();
     if is_ahead || must_reread {
         lost_tables::note(batch)?;
+        let carried = carrying::take_out(batch, parting, lost)?;
         rereading::begin_until(batch, latest.position)?;
+        carrying::put_back(batch, carried)?;
     } else {
         for circle in circles {
-            let chain = chain_in_view(batch.database, batch.sync_state, circle.into());
+            let chain = chain_of_copy(batch.database, batch.sync_state, circle.into());
             if chain.is_none_or(|it| it.last() > shared) {
                 circles::reload(batch, circle, None)?;
             }
@@ -216,8 +222,10 @@ fn follow_circle(
 ) -> Result<()> {
     let (audience, rosters) = (circle.into(), &batch.sync_state.rosters);
     let chain = chain_in_view(batch.database, batch.sync_state, audience);
-    let is_ahead = chain.is_some_and(|it| rosters.has_dropped(audience, it.last()));
     let is_loading = chain.is_none();
+    let is_dropped = chain_of_copy(batch.database, batch.sync_state, audience)
+        .is_some_and(|it| rosters.has_dropped(audience, it.last()));
+    let is_ahead = is_dropped && !is_loading;
     let is_level = chain.is_some_and(|it| it.head() == latest.resume.head);
     let followed = batch.sync_state.recovery.record.followed;
     let resumes = rosters.resumes(audience);
@@ -231,7 +239,10 @@ fn follow_circle(
         lists::note_authors(batch, audience, (cut, Position::HIGHEST))?;
     }
     own_writes::question_in_circle(batch, audience, (cut, latest.position))?;
-    let must_reload = is_ahead || (has_gap && !is_level);
+    let must_reload = match carrying::chain(batch.sync_state, audience) {
+        Some(carried) => is_dropped || !continues(carried, latest),
+        None => is_ahead || (has_gap && !is_level),
+    };
     if must_reload || is_loading {
         forget_own_count(batch, audience)?;
     }
@@ -253,6 +264,11 @@ fn follow_circle(
         .sync_state
         .recovery
         .set_waiting(batch.database, waiting)
+}
+
+/// Whether a copy is the one that a resume names, or had followed that resume already.
+fn continues(copy: &Chain, resumed: &Resumption) -> bool {
+    copy.head() == resumed.resume.head || copy.last() > resumed.position
 }
 
 /// A state that the device loads next may have fewer of its writes than it has counted, or more.

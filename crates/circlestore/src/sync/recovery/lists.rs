@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position, Resumption, Rosters, SequenceNumbers};
 
-use super::reports::chain_in_view;
+use super::{carrying, reports::chain_in_view};
 use crate::{
     Event, Result,
     storage::{
@@ -91,8 +91,11 @@ pub(in crate::sync) fn note_write(
     audience: Audience,
     author: Position,
 ) -> Result<()> {
-    // A staging copy may change only what a load changes.
-    if sync_state.recovery.listed.contains_key(&audience) && sync_state.staged.is_none() {
+    // A staging copy may change only what a load changes. A carried circle's writes have not come from the log.
+    if sync_state.recovery.listed.contains_key(&audience)
+        && sync_state.staged.is_none()
+        && carrying::chain(sync_state, audience).is_none()
+    {
         missing_authors::strike_if_back(database, audience, author)?;
     }
     Ok(())

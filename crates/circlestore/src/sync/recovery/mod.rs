@@ -10,6 +10,7 @@
 //! | `parted` | talks to a relay that will not welcome the device: it reports, and reads the resumed log's rosters |
 //! | `trust` | decides whether the device may leave its history for that log |
 //! | `following` | keeps or reloads each audience when it resumes |
+//! | `carrying` | keeps the circles of a device that reads the store again |
 //! | `own_parts` | finds out which of the device's own writes a resumed audience has |
 //! | `own_writes` | queues the others again |
 //! | `forgotten_writes` | takes back the verdicts on those that it no longer keeps |
@@ -19,6 +20,7 @@
 //! | `live` | in an ordinary session: resumes circles, publishes as a source, and confirms members |
 //! | `conversion` | takes over what a folder of format 6 kept for restarts |
 
+mod carrying;
 mod conversion;
 mod doubts;
 mod following;
@@ -41,6 +43,7 @@ use circlestore_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::{
+    carrying::note_loaded,
     conversion::convert,
     following::{follow_resumes, leave_for_restarted_log},
     lists::{list_before_the_end, list_circles_before, note_write},

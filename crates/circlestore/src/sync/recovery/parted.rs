@@ -437,7 +437,7 @@ fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
             return following::end_revoked(batch, parting);
         }
         if let Some(latest) = &latest {
-            following::follow_store(batch, parting, latest, !lost.is_empty())?;
+            following::follow_store(batch, parting, latest, &lost)?;
         }
         if !lost.is_empty() {
             following::leave_rosters(batch, &lost)?;

@@ -6,7 +6,7 @@ use circlestore_protocol::{
     Audience, AudienceReport, Chain, CopyReport, Position, Report, SourceState, StampedChange, Wait,
 };
 
-use super::doubts;
+use super::{carrying, doubts};
 use crate::{
     Result,
     storage::{Database, sent_writes, stamped_changes},
@@ -30,7 +30,10 @@ pub(super) fn report(
     let copy = |audience: Audience, chain: &Chain| CopyReport {
         last: chain.last(),
         head: chain.head(),
-        needs: database.progress().chain.last(),
+        needs: match carrying::chain(sync_state, audience) {
+            Some(_) => carrying::needs(sync_state),
+            None => database.progress().chain.last(),
+        },
         own: Vec::from_iter(own.iter().filter(|it| it.1 == audience).map(|it| it.0)),
     };
     let circles = rosters.circles().map(|(it, _)| Audience::from(it));
@@ -40,7 +43,7 @@ pub(super) fn report(
         })
         .filter_map(|audience| {
             let roster = rosters.chain(audience)?;
-            let rows = chain_in_view(database, sync_state, audience);
+            let rows = chain_of_copy(database, sync_state, audience);
             Some(AudienceReport {
                 audience,
                 roster: roster.head(),
@@ -89,6 +92,15 @@ pub(super) fn chain_in_view<'a>(
             held.load.is_none().then_some(&held.chain)
         }
     }
+}
+
+/// The same, or else that of a circle which is being [carried](carrying) back into view.
+pub(super) fn chain_of_copy<'a>(
+    database: &'a Database,
+    sync_state: &'a SyncState,
+    audience: Audience,
+) -> Option<&'a Chain> {
+    chain_in_view(database, sync_state, audience).or(carrying::chain(sync_state, audience))
 }
 
 /// The next of the roster changes that the relay wants, leaving out those up to `returned`.
