@@ -174,6 +174,8 @@ pub enum Command {
     /// Sync, then show who changed rows or a roster, and when, as far back as the relays keep
     /// writes
     Log(audit::AuditArguments),
+    /// Give every confirmed change of a row once and in order, or keep a copy of the rows in PostgreSQL
+    Feed(crate::feed::FeedArguments),
     /// Write all that this device reads to a plain SQLite file
     Export {
         /// A file that does not exist yet

@@ -38,6 +38,8 @@ pub enum CommandFailure {
     OnlyInArchive(circlestore::StoreId),
     #[error(transparent)]
     Demo(#[from] crate::demo::Mishap),
+    #[error(transparent)]
+    Postgres(#[from] crate::feed::PostgresError),
     /// What the argument parser said.
     #[error("{0}")]
     Usage(String),
@@ -86,6 +88,7 @@ impl CommandFailure {
             Self::Copy(_) | Self::OnlyInArchive(_) => "CopyFailed",
             Self::UnknownStore(_) => "UnknownStore",
             Self::Demo(_) => "DemoFailed",
+            Self::Postgres(error) => error.name(),
             Self::Usage(_) => "BadUsage",
             Self::Unreadable { .. } => "UnreadableFile",
             Self::UnknownItem(_) => "UnknownItem",

@@ -12,6 +12,7 @@ mod demo;
 mod doctor;
 mod enrolment;
 mod failure;
+mod feed;
 mod folder;
 mod follow;
 mod input;
@@ -162,6 +163,7 @@ fn run(
         Command::Rekey(arguments) => rekey::run(&folder, &arguments, output),
         Command::Local { ddl } => local::run(&folder.open()?, ddl, output),
         Command::Log(arguments) => audit::log(&folder.open()?, arguments, output),
+        Command::Feed(arguments) => feed::run(&folder.open()?, &arguments, output),
         Command::Export { file } => audit::export(&folder.open()?, &file, output),
         Command::Types { kysely } => types::run(&folder.open()?, kysely, output),
         Command::Users => membership::users(&folder.open()?, output),

@@ -132,8 +132,13 @@ pub fn to_stderr(line: impl Display) {
 }
 
 fn print(line: impl Display) -> Result<()> {
+    print_piece(format_args!("{line}\n"))
+}
+
+/// For a value that is too large to be held whole.
+pub fn print_piece(text: impl Display) -> Result<()> {
     io::stdout()
-        .write_all(format!("{line}\n").as_bytes())
+        .write_all(text.to_string().as_bytes())
         .map_err(|error| match error.kind() {
             io::ErrorKind::BrokenPipe => CommandFailure::ClosedPipe,
             _ => CommandFailure::system("write to stdout")(error),

@@ -37,6 +37,7 @@ mod tail;
 mod tls;
 mod upkeep;
 
+pub use archive::connection::postgres_settings;
 pub use config::{ClusterStorage, JoinClusterError, Peering};
 pub use engine::Clustered;
 pub use format::UnknownFormat;

@@ -53,6 +53,12 @@ pub enum Error {
         "write {0} has no conflicts here; look in circlestore_conflicts, as somebody may have resolved them"
     )]
     NoSuchConflict(WriteId),
+    /// A consumer of the change feed cannot go on from a cursor.
+    #[error(
+        "this consumer cannot go on from that cursor: it is mistyped or another consumer's, a later one has been \
+         acknowledged, or the folder has been restored; to start again with all rows, drop the consumer and empty its copy"
+    )]
+    UnknownCursor,
     /// Conflicts cannot be turned back into changes.
     #[error(
         "these conflicts cannot be restored: {0}; make the change by hand from their content, and dismiss them"
@@ -189,6 +195,7 @@ impl Error {
             Self::ReferenceOutsideAudience { .. } => "ReferenceOutsideAudience",
             Self::NotAMember { .. } => "NotAMember",
             Self::NoSuchConflict(_) => "NoSuchConflict",
+            Self::UnknownCursor => "UnknownCursor",
             Self::CannotRestore(_) => "CannotRestore",
             Self::CannotRetry(_) => "CannotRetry",
             Self::NothingToUndo { .. } => "NothingToUndo",

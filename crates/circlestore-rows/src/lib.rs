@@ -59,6 +59,9 @@ pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;
 pub use state::conflicts::NewConflicts;
 pub use state::deletions::forgetting::Expired;
+pub use state::feed::{
+    Feed, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage, FeedTable,
+};
 
 pub use state::lost::Losses;
 

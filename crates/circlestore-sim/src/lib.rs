@@ -18,6 +18,7 @@
 //!   plain SQLite. The last seed in three plays that.
 //! - `suspending` is a fifth, in which an admin tries to erase or inherit circles under default settings. One seed
 //!   in four plays that too.
+//! - `feeding` keeps a copy of each device's rows from its change feed, in every story of one seed in eleven.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
 //! ```
@@ -35,6 +36,7 @@ mod coverage;
 mod deceit;
 mod diary;
 mod existing;
+mod feeding;
 mod healing;
 mod marker;
 mod migrating;

@@ -18,6 +18,7 @@ use futures_util::FutureExt;
 
 use crate::{
     diary::Diary,
+    feeding::Consumers,
     trace::{describe_reply, describe_request},
     violation::{Checked, ensure, violation},
     world::{
@@ -39,6 +40,8 @@ pub struct Player {
     pub is_welcome: bool,
     /// The relay has sent it away as suspended, since it was last asked to become current.
     is_refused: bool,
+    /// Its disk has been put back to an older image.
+    was_restored: bool,
     disk: Disk,
     dice: Arc<Dice>,
     rules: CheckpointRules,
@@ -68,6 +71,7 @@ pub struct Stage {
     pub trims: bool,
     /// If they are kept: the log's last position, and the records that have not been taken.
     appended: Option<(Position, Vec<Arc<FullRecord>>)>,
+    consumers: Option<Consumers>,
     engine: Memory,
     relay: Stepped,
     now: u64,
@@ -83,6 +87,7 @@ impl Stage {
             trims: false,
             suspends: false,
             appended: None,
+            consumers: None,
             publishes: rng.bool(),
             rng,
             diary,
@@ -94,6 +99,12 @@ impl Stage {
 
             clock: Clock::default(),
         }
+    }
+
+    /// Gives its devices consumers of the change feed, if the seed has them.
+    pub fn with_consumers_of(mut self, seed: u64) -> Self {
+        self.consumers = Consumers::of_seed(seed, &self.diary);
+        self
     }
 
     pub fn add(
@@ -125,6 +136,7 @@ impl Stage {
             is_gone: false,
             is_welcome: false,
             is_refused: false,
+            was_restored: false,
             disk,
             dice,
             rules,
@@ -297,7 +309,21 @@ impl Stage {
             }
         }
         self.note_appended();
-        Ok(())
+        self.consume_a_feed()
+    }
+
+    fn consume_a_feed(&mut self) -> Checked {
+        let Some(consumers) = &mut self.consumers else {
+            return Ok(());
+        };
+        let Some(index) = consumers.pick(self.players.len(), 8) else {
+            return Ok(());
+        };
+        let player = &self.players[index];
+        match consumers.consume(index, &player.device, player.was_restored) {
+            Err(Error::Suspended) => Ok(()),
+            outcome => outcome?,
+        }
     }
 
     fn drive(&mut self, index: usize) -> Checked {
@@ -386,6 +412,7 @@ impl Stage {
         self.diary.note(|| format!("r{index} crashes"));
         let player = &mut self.players[index];
         let image = player.disk.halt();
+        player.was_restored |= older.is_some();
         player.disk = Disk::holding(older.unwrap_or_else(|| image.clone()));
         player.device = Device::open_in(player.disk.storage(), player.dice.clone())?;
         player.syncer = Syncer::new(&player.device)?;

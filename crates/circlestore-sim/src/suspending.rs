@@ -43,7 +43,7 @@ struct Story {
 pub fn play(seed: u64, diary: &Diary) -> Checked {
     diary.note(|| "the story of suspensions begins".into());
     let rng = Rng::with_seed(seed.rotate_left(32)).fork();
-    let mut story = Story::begin(Stage::new(rng, diary.clone()))?;
+    let mut story = Story::begin(Stage::new(rng, diary.clone()).with_consumers_of(seed))?;
     story.stage.accident_odds = 40;
     for _ in 0..story.stage.rng.usize(8..24) {
         match story.stage.rng.u8(..10) {

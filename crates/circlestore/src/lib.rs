@@ -46,6 +46,7 @@ pub use api::confirming::Confirmation;
 pub use api::destruction::Allow;
 pub use api::device::Device;
 pub use api::enrolment::{ExpectedCode, NewStore};
+pub use api::feed::FeedQuery;
 pub use api::live::{Subscription, Watch};
 pub use api::membership::{DraftCode, Invitation};
 pub use api::open_transaction::OpenTransaction;
@@ -56,7 +57,10 @@ pub use api::transaction::{Committed, FullRebase, Transaction};
 pub use circlestore_protocol::{
     Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Pass, Position, StoreId, UserId, WriteId,
 };
-pub use circlestore_rows::{Entropy, LoggedChange, NewConflicts, ResultSet, Value, schema};
+pub use circlestore_rows::{
+    Entropy, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage, FeedTable,
+    LoggedChange, NewConflicts, ResultSet, Value, schema,
+};
 #[cfg(feature = "encryption")]
 pub use encryption::FolderKey;
 pub use error::{Error, KeyProblem, Result, Tampering};

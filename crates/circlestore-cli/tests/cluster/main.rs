@@ -14,6 +14,7 @@ mod cluster;
 mod copies;
 mod disasters;
 mod faults;
+mod feeds;
 mod load;
 
 const SCHEMA: &str = "CREATE TABLE item (id TEXT PRIMARY KEY, body);";

@@ -18,6 +18,7 @@ mod doctor;
 mod error_names;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod failing_calls;
+mod feeds;
 mod fixtures;
 mod folders;
 mod following;

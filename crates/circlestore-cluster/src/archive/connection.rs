@@ -9,6 +9,7 @@ use tokio_postgres::{
     types::ToSql,
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::ClientConfig;
 
 use crate::{ClusterStorage, JoinClusterError, fault::Fault, tls};
 
@@ -24,11 +25,7 @@ const LIFETIME: Duration = Duration::from_secs(300);
 /// A pool for each host in PostgreSQL's URL. The archive chooses among them itself, since a standby
 /// can answer reads.
 pub(super) fn pools(storage: &ClusterStorage) -> Result<Vec<Pool>, JoinClusterError> {
-    let (whole, tls) = (parse(storage)?, tls::for_postgres(storage)?);
-    if whole.get_ssl_mode() == SslMode::Require && tls.is_none() {
-        let cause = "its sslmode asks for TLS, and no authority was named";
-        return Err(JoinClusterError::PostgresTls(cause.into()));
-    }
+    let (whole, tls) = postgres_settings(storage)?;
     let pool = |(index, host)| {
         let port = whole.get_ports().get(index).or(whole.get_ports().first());
         let config = one_node(&whole, host, port.copied().unwrap_or(5432));
@@ -52,6 +49,18 @@ pub(super) fn pools(storage: &ClusterStorage) -> Result<Vec<Pool>, JoinClusterEr
     } else {
         Ok(pools)
     }
+}
+
+/// What PostgreSQL's URL says, and the TLS by which the named authority checks the server.
+pub fn postgres_settings(
+    storage: &ClusterStorage,
+) -> Result<(Config, Option<ClientConfig>), JoinClusterError> {
+    let (whole, tls) = (parse(storage)?, tls::for_postgres(storage)?);
+    if whole.get_ssl_mode() == SslMode::Require && tls.is_none() {
+        let cause = "its sslmode asks for TLS, and no authority was named";
+        return Err(JoinClusterError::PostgresTls(cause.into()));
+    }
+    Ok((whole, tls))
 }
 
 fn parse(storage: &ClusterStorage) -> Result<Config, JoinClusterError> {

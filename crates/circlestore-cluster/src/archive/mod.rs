@@ -5,7 +5,7 @@
 //! is being chosen.
 
 mod chunks;
-mod connection;
+pub(crate) mod connection;
 mod edition;
 mod pieces;
 mod reading;

@@ -39,7 +39,8 @@ const DESCRIBING_PRAGMAS: [&str; 7] = [
 /// The last three show what is in other tables' pages and indexes.
 const PRIVATE_PREFIXES: [&str; 4] = ["circlestore__", "sqlite_stat", "sqlite_dbpage", "dbstat"];
 /// Private by name, but the views among the system tables read them.
-const BEHIND_SYSTEM_VIEWS: [&str; 8] = [
+const BEHIND_SYSTEM_VIEWS: [&str; 9] = [
+    "circlestore__consumers",
     "circlestore__held_over",
     "circlestore__missing_authors",
     "circlestore__store_deletions",

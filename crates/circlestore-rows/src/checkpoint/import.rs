@@ -239,6 +239,7 @@ impl Import {
             rows.enforce_uniques().map_err(super::load::blame)?;
         }
         rows.forget_changes(audience, through)?;
+        rows.note_unrecorded(audience)?;
         if (mode, audience) == (ImportMode::Install, Audience::Store) {
             rows.set_installing(false)?;
         }

@@ -17,6 +17,7 @@ use crate::{
         deletions::Filing,
         digest::Digests,
         edit::RowEdit,
+        feed::FeedRecorder,
         reference_history::{Gone, ReferenceHistory},
         tables::Tables,
     },
@@ -165,6 +166,8 @@ impl Folding<'_> {
             clock: self.entropy,
             digests: self.digests,
             changes: self.changes,
+            feed: self.feed,
+            latest: self.tables,
             remains: None,
             retires_keys: false,
             new_conflicts: self.new_conflicts,
@@ -180,6 +183,9 @@ pub(super) struct Confirmed<'a> {
     pub(super) clock: &'a dyn Entropy,
     digests: &'a mut Digests,
     changes: &'a mut Changes,
+    feed: &'a mut FeedRecorder,
+    /// The tables under the store's present schema, in whose terms the feed is.
+    latest: Tables<'a>,
     /// Read when the first circle needs them.
     pub(super) remains: Option<DeletedParents>,
     /// Whether the entry [retires](crate::state::retired_keys) the keys of the rows that it deletes.
@@ -333,7 +339,7 @@ impl Confirmed<'_> {
         Ok(lists)
     }
 
-    /// Brings the digest and the journal of changed keys level with edits that have
+    /// Brings the digest, the change feed and the journal of changed keys level with edits that have
     /// been written.
     pub(super) fn account_for(&mut self, audience: Audience, edits: &[RowEdit]) -> Result<()> {
         let connection = self.fold.tables.connection();
@@ -343,6 +349,12 @@ impl Confirmed<'_> {
         if self.retires_keys {
             let revisions = self.fold.tables.retire_keys(edits)?;
             revisions.iter().for_each(|it| digest.follow_version(it));
+        }
+        match self.fold.later {
+            _ if edits.is_empty() => {}
+            None => (self.feed).note_edits(self.latest, (audience, self.origin), edits)?,
+            // The writes of a circle that is behind would come out of the log's order.
+            Some(_) => self.feed.note_unrecorded(connection, audience)?,
         }
         self.changes
             .note(connection, catalog, (audience, self.origin.position), edits)

@@ -9,7 +9,10 @@ use super::Replays;
 use crate::{
     Entropy, NewConflicts, Result,
     schema::TableId,
-    state::{changes::Changes, digest::Digests, tables::Tables, value_lifetimes::ValueLifetimes},
+    state::{
+        changes::Changes, digest::Digests, feed::FeedRecorder, tables::Tables,
+        value_lifetimes::ValueLifetimes,
+    },
 };
 
 /// The tables, and the records that must change with them. It cannot reach the app's sandbox, local
@@ -19,6 +22,7 @@ pub(crate) struct Folding<'a> {
     pub(super) entropy: &'a dyn Entropy,
     pub(super) digests: &'a mut Digests,
     pub(super) changes: &'a mut Changes,
+    pub(super) feed: &'a mut FeedRecorder,
     pub(super) new_conflicts: &'a mut Vec<NewConflicts>,
     /// The tables in which the open transaction has erased something that was dropped.
     pub(super) erased: &'a mut BTreeSet<TableId>,
@@ -39,6 +43,7 @@ impl<'a> Folding<'a> {
             entropy,
             digests,
             changes,
+            feed: &mut state.feed,
             new_conflicts: &mut state.new_conflicts,
             erased: &mut state.erased,
             replays: &mut state.replays,
@@ -50,6 +55,7 @@ impl<'a> Folding<'a> {
 /// What the fold keeps in memory between one write and the next.
 #[derive(Default)]
 pub(crate) struct FoldState {
+    pub(crate) feed: FeedRecorder,
     replays: Replays,
     lives: ValueLifetimes,
     new_conflicts: Vec<NewConflicts>,
@@ -107,6 +113,7 @@ impl FoldState {
     pub(crate) fn roll_back_to(&mut self, savepoint: FoldSavepoint) {
         self.new_conflicts.truncate(savepoint.new_conflicts);
         self.erased = savepoint.erased;
+        self.feed.discard();
     }
 
     /// Forgets what belonged to the last transaction.
@@ -114,5 +121,6 @@ impl FoldState {
         self.replays = Replays::default();
         self.new_conflicts.clear();
         self.erased.clear();
+        self.feed.discard();
     }
 }

@@ -121,7 +121,7 @@ impl Rows {
             self.schema_version = None;
             self.load_catalog()?;
         }
-        Ok(())
+        self.fold.feed.end_staging(&self.connection)
     }
 
     /// Checks that a table here has the rows that it has in `original`, as far as the switch will

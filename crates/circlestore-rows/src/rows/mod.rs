@@ -24,6 +24,7 @@ use crate::{
 
 mod budget;
 mod entry_points;
+mod feeds;
 mod install;
 mod local;
 mod migration;
@@ -139,6 +140,9 @@ impl Rows {
             return Err(crate::Error::Damaged("record of a lagging circle"));
         }
         self.is_staging_copy = is_staging_copy;
+        if is_staging_copy {
+            self.fold.feed.begin_staging();
+        }
         Ok(())
     }
 
@@ -245,6 +249,7 @@ impl Rows {
         self.catalog = Arc::new(Catalog::load(&self.connection)?);
         self.sandbox.state().use_catalog(&self.catalog);
         self.local_tables = LocalTables::load(&self.connection)?;
+        self.fold.feed.look_for_consumers(&self.connection)?;
         self.searches = Searches::load(&self.connection, &self.catalog, &self.sandbox.progress())?;
         let rows = self.searches.touches(self.catalog.schema());
         let text = self.searches.committed_text();
@@ -302,6 +307,7 @@ impl Rows {
     fn flush_records(&mut self) -> Result<()> {
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
+        self.flush_feeds()?;
         self.index_edits.flush(&self.connection)?;
         self.fold.save_replays(&self.connection)?;
         let rowids = self.sandbox.state().take_rowids();

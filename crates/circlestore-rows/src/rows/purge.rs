@@ -57,6 +57,7 @@ impl Rows {
 
     /// Takes one audience back to before its first write. The others' rows stay as they are.
     pub(crate) fn clear(&mut self, audience: Audience) -> Result<()> {
+        self.note_unrecorded(audience)?;
         self.digests.forget(audience);
         self.changes.forget(audience);
         match audience {
@@ -69,6 +70,7 @@ impl Rows {
     }
 
     pub(super) fn purge_own_tables(&mut self) -> Result<()> {
+        self.fold.feed.note_all_unrecorded(&self.connection)?;
         self.drop_caches();
         let by_audience = BY_AUDIENCE.iter().map(|(table, _)| *table);
         by_audience

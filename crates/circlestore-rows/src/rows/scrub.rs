@@ -11,7 +11,7 @@ use crate::{
     Result, Rows,
     local::search,
     schema::{Table, quote},
-    state::{deletions, digest, tables::stored_columns},
+    state::{deletions, digest, feed, tables::stored_columns},
 };
 
 /// This crate's tables that can hold a circle's values.
@@ -91,6 +91,7 @@ impl Rows {
             .over(tables)
             .chain(synced)
             .chain(OWN.map(String::from))
+            .chain(self.fold.feed.has_consumers().then(|| feed::RECORDS.into()))
     }
 
     /// Writes a table and its indexes again, with the same rows, if it still exists.

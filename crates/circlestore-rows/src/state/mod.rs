@@ -11,6 +11,7 @@ pub(crate) mod digest;
 pub(crate) mod displaced;
 pub(crate) mod earlier_rows;
 pub(crate) mod edit;
+pub(crate) mod feed;
 pub(crate) mod formats;
 
 pub(crate) mod imposters;

@@ -206,3 +206,29 @@ CREATE TABLE IF NOT EXISTS circlestore_circle_migrations (
   statements TEXT NOT NULL,
   PRIMARY KEY (position, table_name)
 );
+
+-- The consumers of the change feed. See feed/.
+CREATE TABLE IF NOT EXISTS circlestore__consumers (
+  id       INTEGER PRIMARY KEY,
+  name     TEXT NOT NULL,
+  bytes    INTEGER NOT NULL,
+  bound    INTEGER NOT NULL,
+  revision INTEGER NOT NULL,
+  marks    BLOB NOT NULL
+);
+CREATE VIEW IF NOT EXISTS circlestore_feeds AS SELECT name, bytes, bound, revision FROM circlestore__consumers;
+-- What each has yet to acknowledge. `weight` counts against its bound, and a purge leaves no `body`.
+CREATE TABLE IF NOT EXISTS circlestore__feed_records (
+  consumer INTEGER NOT NULL,
+  number   INTEGER NOT NULL,
+  audience TEXT,
+  weight   INTEGER NOT NULL,
+  head     BLOB NOT NULL,
+  body     BLOB,
+  UNIQUE (consumer, number)
+);
+CREATE INDEX IF NOT EXISTS circlestore__feed_replacements ON circlestore__feed_records (consumer, audience) WHERE weight = 0;
+-- The audiences whose rows must be replaced or hidden before any more of their changes are recorded.
+CREATE TABLE IF NOT EXISTS circlestore__feed_stale (consumer INTEGER, audience TEXT, PRIMARY KEY (consumer, audience)) WITHOUT ROWID;
+-- Those that a staging copy has changed. Empty in the database in use.
+CREATE TABLE IF NOT EXISTS circlestore__feed_staged (audience TEXT PRIMARY KEY) WITHOUT ROWID;

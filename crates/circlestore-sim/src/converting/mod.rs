@@ -32,7 +32,8 @@ struct Story {
 
 pub fn play(seed: u64, diary: &Diary) -> Checked {
     diary.note(|| "the story of late writes begins".into());
-    let mut story = Story::begin(Stage::new(Rng::with_seed(!seed).fork(), diary.clone()))?;
+    let stage = Stage::new(Rng::with_seed(!seed).fork(), diary.clone());
+    let mut story = Story::begin(stage.with_consumers_of(seed))?;
     for round in 0..ROUNDS {
         match story.stage.rng.u8(..4) {
             0 => retries::play(&mut story, round)?,

@@ -53,7 +53,8 @@ struct Story {
 
 pub fn play(seed: u64, diary: &Diary) -> Checked {
     diary.note(|| "the story of migrations begins".into());
-    let mut story = Story::begin(Stage::new(Rng::with_seed(!seed).fork(), diary.clone()))?;
+    let stage = Stage::new(Rng::with_seed(!seed).fork(), diary.clone());
+    let mut story = Story::begin(stage.with_consumers_of(seed))?;
     story.stage.accident_odds = 80;
     for _ in 0..story.stage.rng.usize(20..60) {
         story.act()?;

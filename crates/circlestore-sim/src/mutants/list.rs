@@ -49,6 +49,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "anyone-creates-circles-in-a-new-store", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/store/enact.rs", ".creators_start_limited {", ".creators_start_limited && false {"),
     ]},
+    Mutant { name: "a-feed-misses-what-is-loaded", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/state/feed/recorder.rs", "it.set_stale(audience, true)", "it.is_stale(audience).map(drop)"),
+    ]},
     Mutant { name: "every-add-is-needless", breaks: Saved, edits: &[
         edit(CIRCLE, "let has_role = match role {", "let has_role = true || match role {"),
     ]},

@@ -63,7 +63,7 @@ pub fn play(seed: u64, diary: &Diary) -> Checked {
         changes: [2, 8, 18][rng.usize(..3)],
         migrations: [0, 0, 3][rng.usize(..3)],
     };
-    let mut stage = Stage::new(rng.fork(), diary.clone());
+    let mut stage = Stage::new(rng.fork(), diary.clone()).with_consumers_of(seed);
     if rng.u8(..4) == 0 {
         stage.trim_soon();
     }

@@ -27,6 +27,7 @@ use crate::{
     check::{Checker, Restart},
     deceit::Deceit,
     diary::Diary,
+    feeding::Consumers,
     mix::{Mix, pick},
     violation::Checked,
 };
@@ -54,6 +55,7 @@ pub struct World {
     pub misleader: Option<Misleader>,
     pub deceit: Deceit,
     pub outbox_habits: Option<OutboxHabits>,
+    pub consumers: Option<Consumers>,
     /// How many writes have been tried. Each puts its number in its rows.
     pub writes: u32,
     chunk_cache: chunk_cache::ChunkCache,
@@ -88,6 +90,7 @@ impl World {
             misleader,
             deceit,
             outbox_habits: None,
+            consumers: None,
             writes,
             chunk_cache: Default::default(),
             connections,

@@ -7,6 +7,7 @@ pub(crate) mod destruction;
 pub(crate) mod device;
 pub(crate) mod enrolment;
 pub(crate) mod export;
+pub(crate) mod feed;
 pub(crate) mod host;
 pub(crate) mod live;
 pub(crate) mod local;

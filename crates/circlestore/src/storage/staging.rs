@@ -288,6 +288,7 @@ fn carried_tables() -> Result<Vec<String>> {
         .collect::<Result<_, _>>()?;
     names.retain(|name| !DOWNLOADS.contains(&name.as_str()));
     names.push(circlestore_rows::Rows::LAST_TICKS.into());
+    names.extend(circlestore_rows::Rows::FEED_TABLES.map(String::from));
     Ok(names)
 }
 

@@ -43,6 +43,7 @@ pub(crate) fn note_purge(
     audience: Audience,
 ) -> Result<()> {
     forget_own_content(database, device, audience)?;
+    database.rows.hide_from_feeds(audience)?;
     owe_scrubbing(database, database.rows.tables_to_scrub(audience))
 }
 
@@ -53,6 +54,7 @@ pub(crate) fn note_purge_after_staging(
     circle: Audience,
 ) -> Result<()> {
     forget_own_content(database, device, circle)?;
+    database.rows.hide_from_feeds(circle)?;
     owe(database, database.rows.local_tables_to_scrub())
 }
 

@@ -872,7 +872,7 @@ impl Syncer {
         Ok(Cursors {
             roster: progress.roster,
             data: (self.sync_state.rereading).map_or(progress.data, |it| it.downloaded),
-            terms: (self.to_state(terms)).filter(|_| !self.sync_state.has_begun_rereading()),
+            terms: (self.to_state(terms)?).filter(|_| !self.sync_state.has_begun_rereading()),
             // What has only been downloaded has decided none of the device's own entries.
             own_after: if self.session.sender.receipts().lacks_receipts()
                 || self.sync_state.has_begun_rereading()
@@ -894,11 +894,18 @@ impl Syncer {
 
     /// A device that would sooner replay is offered checkpoints once it cannot, and may have to
     /// refuse some.
-    fn to_state(&self, terms: OfferTerms) -> Option<OfferTerms> {
+    fn to_state(&self, terms: OfferTerms) -> Result<Option<OfferTerms>> {
         // The latest checkpoints are sealed with keys that a device on hold lacks.
         let may_load =
             self.rules.load && !self.sync_state.is_replaying && !self.is_on_hold(Audience::Store);
-        Some(terms).filter(|terms| may_load || terms.only_trim_point || !terms.refused.is_empty())
+        // A consumer of the change feed would miss the writes that a load passes over.
+        let may_load = may_load
+            && !self
+                .device
+                .lock()
+                .read(|it| Ok(it.rows().is_store_fed()?))?;
+        Ok(Some(terms)
+            .filter(|terms| may_load || terms.only_trim_point || !terms.refused.is_empty()))
     }
 
     /// Starts a new session on the open connection, from where the device now stands. The relay

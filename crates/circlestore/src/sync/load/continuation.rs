@@ -25,7 +25,7 @@ pub(super) fn announce_load(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     };
     let cursors = Cursors {
         data: transfer.through,
-        terms: syncer.to_state(terms),
+        terms: syncer.to_state(terms)?,
         ..syncer.cursors()?
     };
     syncer.say_hello(cursors.clone());

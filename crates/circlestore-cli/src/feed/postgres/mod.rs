@@ -1,0 +1,130 @@
+//! `feed --postgres`: a copy of the device's confirmed rows in PostgreSQL.
+//!
+//! The consumer's cursor is stored there, in the transaction that changes the rows, and is acknowledged
+//! afterwards. So each change takes effect exactly once, wherever either side is killed.
+//!
+//! | module | what it knows |
+//! | --- | --- |
+//! | `copy` | transactions, the cursor, and starting again |
+//! | `rows` | turning many changes into a few statements |
+//! | `layout` | tables' and columns' names, and following a migration |
+//! | `values` | SQLite's values in PostgreSQL's types |
+//! | `server` | the connection |
+
+mod copy;
+mod layout;
+mod rows;
+mod server;
+mod values;
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use circlestore::Device;
+use serde_json::json;
+
+use self::{copy::PostgresCopy, server::Address};
+use super::{
+    FeedArguments,
+    following::{FeedFollower, Step, warn},
+};
+use crate::{CommandFailure, Output, Result, output::counted, progress};
+
+const PAUSE_BEFORE_RECONNECTING: Duration = Duration::from_millis(250);
+const TIME_BETWEEN_REPORTS: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub enum PostgresError {
+    #[error("cannot reach PostgreSQL: {0}; nothing is lost, and the copy goes on from where it is")]
+    Unreachable(String),
+    #[error("PostgreSQL refuses: {0}; nothing is lost, so put that right and run this again")]
+    Refused(String),
+    #[error(
+        "PostgreSQL is not on this machine, and the rows would travel in the clear; give --postgres-ca, or put \
+         sslmode=disable in the URL"
+    )]
+    Insecure,
+    #[error(
+        "this PostgreSQL schema holds the copy of the consumer {name:?} of the store {store}; use that name, or \
+         another database, or add options=-csearch_path%3DSCHEMA to the URL"
+    )]
+    OtherCopy { name: String, store: String },
+}
+
+impl PostgresError {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Unreachable(_) => "PostgresUnreachable",
+            Self::Refused(_) | Self::Insecure | Self::OtherCopy { .. } => "PostgresUnusable",
+        }
+    }
+}
+
+/// A copy, through any number of connections.
+struct Copier<'a> {
+    device: &'a Device,
+    name: &'a str,
+    address: Address,
+    output: Output,
+    copy: Option<PostgresCopy>,
+    changes: usize,
+    reported_at: Instant,
+}
+
+pub fn run(device: &Device, url: &str, arguments: &FeedArguments, output: Output) -> Result<()> {
+    let mut copier = Copier {
+        device,
+        name: &arguments.name,
+        address: Address::parse(url, arguments.postgres_ca.clone())?,
+        output,
+        copy: None,
+        changes: 0,
+        reported_at: Instant::now(),
+    };
+    // A first connection that fails is more likely a mistake than an outage.
+    copier.copy = Some(copier.connect()?);
+    if arguments.once {
+        progress::sync(device, None)?;
+        while copier.step()? == Step::More {}
+    } else {
+        let follower = FeedFollower::start(device, &arguments.name, arguments.timeout, output)?;
+        follower.run(device, || copier.step_or_wait())?;
+    }
+    let text = format_args!("Copied {}.", counted(copier.changes, "change"));
+    output.reply(json!({ "changes": copier.changes }), text)
+}
+
+impl Copier<'_> {
+    fn connect(&self) -> Result<PostgresCopy> {
+        Ok(PostgresCopy::new(self.address.connect()?))
+    }
+
+    /// After a failure the connection is gone, and its transaction with it.
+    fn step(&mut self) -> Result<Step> {
+        let mut copy = self.copy.take().map_or_else(|| self.connect(), Ok)?;
+        let step = copy.step(self.device, self.name, self.output)?;
+        self.changes += copy.take_committed();
+        if step == Step::More && self.reported_at.elapsed() >= TIME_BETWEEN_REPORTS {
+            self.reported_at = Instant::now();
+            self.output.hint(copy.activity(self.changes));
+        }
+        self.copy = Some(copy);
+        Ok(step)
+    }
+
+    fn step_or_wait(&mut self) -> Result<Step> {
+        let was_connected = self.copy.is_some();
+        match self.step() {
+            Err(CommandFailure::Postgres(error @ PostgresError::Unreachable(_))) => {
+                if was_connected {
+                    warn(error.name(), error, self.output);
+                }
+                thread::sleep(PAUSE_BEFORE_RECONNECTING);
+                Ok(Step::More)
+            }
+            outcome => outcome,
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The schema as a consumer is told it, and changes in those terms.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{DAMAGED, unpack};
+use crate::{
+    Result, Value,
+    schema::{ColumnId, Table, TableId},
+    state::tables::Tables,
+    value::{Row, pack},
+};
+
+/// One of the app's tables.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedTable {
+    /// It stays the same through renames, and no other table of the store has it.
+    pub id: String,
+    /// What it is called.
+    pub name: String,
+    /// All but the generated ones. A table with no primary key has its hidden key here too.
+    pub columns: Vec<FeedColumn>,
+    number: TableId,
+}
+
+/// One column of a [`FeedTable`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedColumn {
+    /// It stays the same through renames, and no other column of the table has it.
+    pub id: String,
+    /// What it is called.
+    pub name: String,
+    /// Its type, as the schema spells it.
+    pub declared_type: String,
+    /// Whether it is part of the primary key.
+    pub is_key: bool,
+    /// What it holds in the rows from before it was added.
+    pub earlier_value: Value,
+    number: ColumnId,
+}
+
+/// Every table that has not been dropped.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Description(pub Vec<Arc<FeedTable>>);
+
+/// A table's place in a [`Description`], and a row before and after. A record's body is a run of these.
+pub(super) type StoredChange = (usize, Option<Row>, Option<Row>);
+
+impl Description {
+    pub fn of(tables: Tables<'_>) -> Result<Self> {
+        let all = tables.catalog().schema().tables.iter();
+        let present = all.filter(|table| table.past.dropped.is_none());
+        let described = present.map(|table| describe(tables, table).map(Arc::new));
+        described.collect::<Result<_>>().map(Self)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        pack(Vec::new(), &Vec::from_iter(self.0.iter().map(|it| &**it)))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let tables: Vec<FeedTable> = unpack(bytes)?;
+        Ok(Self(tables.into_iter().map(Arc::new).collect()))
+    }
+
+    /// Appends a change of the fold's rows, unless it is only to what has been dropped.
+    pub fn add_change(&self, body: &mut Vec<u8>, table: TableId, rows: [Option<&Row>; 2]) {
+        let Ok(place) = self.0.binary_search_by_key(&table, |it| it.number) else {
+            return;
+        };
+        let columns = &self.0[place].columns;
+        let [before, after] =
+            rows.map(|row| row.map(|row| Vec::from_iter(columns.iter().map(|it| &row[it.number]))));
+        add(body, place, before, after);
+    }
+
+    /// Its tables and columns that `later` still has.
+    pub fn kept_by(&self, later: &Self) -> Self {
+        let keep = |table: &Arc<FeedTable>| {
+            let later = &later.0[later.place_of(table)?];
+            let mut table = FeedTable::clone(table);
+            table.columns.retain(|column| later.has(column));
+            Some(Arc::new(table))
+        };
+        Self(self.0.iter().filter_map(keep).collect())
+    }
+
+    /// Writes a body again, for a description that [`Self::kept_by`] has made.
+    pub fn narrow(&self, body: &[u8], kept: &Self) -> Result<Vec<u8>> {
+        let mut narrowed = Vec::new();
+        for (place, before, after) in self.changes_in(body)? {
+            let table = &self.0[place];
+            let Some(place) = kept.place_of(table) else {
+                continue;
+            };
+            let [before, after] = [&before, &after].map(|row| {
+                let values = row.as_ref()?.iter().zip(&table.columns);
+                let values = values.filter(|(_, column)| kept.0[place].has(column));
+                Some(values.map(|(value, _)| value).collect())
+            });
+            add(&mut narrowed, place, before, after);
+        }
+        Ok(narrowed)
+    }
+
+    pub fn changes_in(&self, mut body: &[u8]) -> Result<Vec<StoredChange>> {
+        let mut changes = Vec::new();
+        while !body.is_empty() {
+            let change: StoredChange;
+            (change, body) = postcard::take_from_bytes(body).or(Err(DAMAGED))?;
+            let width = self.0.get(change.0).ok_or(DAMAGED)?.columns.len();
+            if change.1.iter().chain(&change.2).any(|it| it.len() != width) {
+                return Err(DAMAGED);
+            }
+            changes.push(change);
+        }
+        Ok(changes)
+    }
+
+    fn place_of(&self, table: &FeedTable) -> Option<usize> {
+        self.0.iter().position(|it| it.id == table.id)
+    }
+}
+
+impl FeedTable {
+    fn has(&self, column: &FeedColumn) -> bool {
+        self.columns.iter().any(|it| it.id == column.id)
+    }
+}
+
+fn add(body: &mut Vec<u8>, place: usize, before: Option<Vec<&Value>>, after: Option<Vec<&Value>>) {
+    if before != after {
+        *body = pack(std::mem::take(body), &(place, before, after));
+    }
+}
+
+/// An id has its migration's position in it, since a log that has lost a migration uses its numbers again.
+fn describe(tables: Tables<'_>, table: &Table) -> Result<FeedTable> {
+    // SQLite does not list a hidden key that is the rowid.
+    let select = "SELECT coalesce(max(type), 'INTEGER') FROM pragma_table_xinfo(?) WHERE name = ?";
+    let mut select = tables.connection().prepare_cached(select)?;
+    let shown = table.shown_columns().chain(table.hidden_key());
+    let mut columns = Vec::new();
+    for number in shown.filter(|&it| !table.columns[it].generated) {
+        let column = &table.columns[number];
+        columns.push(FeedColumn {
+            id: format!("{number}@{}", column.since),
+            name: column.name.clone(),
+            declared_type: select.query_one((&table.name, &column.name), |row| row.get(0))?,
+            is_key: table.is_key(number),
+            earlier_value: tables.catalog().defaults(table.id)[number].clone(),
+            number,
+        });
+    }
+    Ok(FeedTable {
+        id: format!("{}@{}", table.id.0, table.since),
+        name: table.name.clone(),
+        columns,
+        number: table.id,
+    })
+}

@@ -1,0 +1,153 @@
+//! The change feed: every confirmed change of a row, once and in order, for a copy in another system.
+
+use circlestore_protocol::{Audience, limits};
+use circlestore_rows::{Feed, FeedCursor, FeedPage};
+
+use crate::{
+    AudienceState, Device, Error, Result,
+    storage::{Database, rebase, suspension},
+};
+
+/// How many audiences one read replaces or hides at most. It holds the write lock meanwhile.
+const AUDIENCES_A_READ: usize = 512;
+
+/// Which batches [`Device::feed`] gives.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct FeedQuery {
+    /// Those after this cursor, in place of the last one that was acknowledged. It fails as
+    /// `UnknownCursor` if the consumer cannot go on from there.
+    pub after: Option<FeedCursor>,
+    /// No more than so many. A page also ends at about a megabyte.
+    pub limit: Option<usize>,
+}
+
+/// The stale audiences about which a consumer can be told now. The others are still loading.
+#[derive(Default)]
+struct Due {
+    replaced: Vec<Audience>,
+    hidden: Vec<Audience>,
+}
+
+impl Device {
+    /// The next batches for the consumer with this name. It uses no network, and gives the same batches
+    /// again until they are [acknowledged](Self::ack_feed).
+    ///
+    /// The first call creates the consumer, which starts with the schema and all confirmed rows. From then
+    /// on the device records every confirmed change for it, in whichever process syncs. To hear of new
+    /// batches, [watch](Self::watch) its row of `circlestore_feeds`.
+    ///
+    /// ```no_run
+    /// # let device = circlestore::Device::open("ada".as_ref(), Default::default())?;
+    /// for batch in device.feed("payroll", Default::default())?.batches {
+    ///     println!("{}: {:?}", batch.kind.name(), batch.changes);
+    ///     device.ack_feed("payroll", batch.cursor)?;
+    /// }
+    /// # Ok::<(), circlestore::Error>(())
+    /// ```
+    pub fn feed(&self, name: &str, query: FeedQuery) -> Result<FeedPage> {
+        check_name(name)?;
+        let page = |feed: &Feed<'_>| feed.page(query.after, query.limit.unwrap_or(usize::MAX));
+        let ready = self.lock().read(|database| {
+            suspension::require_none(database)?;
+            Ok(match database.rows().feed(name)? {
+                Some(feed) if feed.is_durable() && due(database, &feed, 1)?.count() == 0 => {
+                    Some(page(&feed)?)
+                }
+                Some(_) | None => None,
+            })
+        })?;
+        if let Some(page) = ready {
+            return Ok(page);
+        }
+        // The fold's commits do not wait for the disk. This one does, so that no power cut can take back a
+        // batch that a consumer has seen.
+        self.write(|database| {
+            suspension::require_none(database)?;
+            // A cursor that is not this consumer's must fail before any long work.
+            database
+                .rows_mut()
+                .feed_or_new(name)?
+                .page(query.after, 0)?;
+            self.bring_up_to_date(database, name)?;
+            database.rows_mut().feed_or_new(name)?.note_durable()?;
+            let feed = existing(database, name)?;
+            let mut page = page(&feed)?;
+            page.more |= due(database, &feed, 1)?.count() > 0;
+            Ok(page)
+        })
+    }
+
+    /// Says, durably, that the consumer has handled the batch with this cursor and all before it.
+    /// Repeating it does no harm.
+    pub fn ack_feed(&self, name: &str, cursor: FeedCursor) -> Result<()> {
+        self.write(|database| Ok(existing(database, name)?.acknowledge(cursor)?))
+    }
+
+    /// Sets how many bytes of unacknowledged changes are kept for a consumer, which it creates if need be.
+    /// Beyond that the consumer starts again, with all rows. The default is 256 MiB.
+    pub fn set_feed_bound(&self, name: &str, bytes: u64) -> Result<()> {
+        check_name(name)?;
+        self.write(|database| Ok(database.rows_mut().feed_or_new(name)?.set_bound(bytes)?))
+    }
+
+    /// Removes a consumer, and all that is recorded for it. Returns whether there was one.
+    pub fn drop_feed(&self, name: &str) -> Result<bool> {
+        self.write(|database| {
+            let was_there = database.rows_mut().drop_feed(name)?;
+            self.note_in_receipt(|| was_there.to_string());
+            Ok(was_there)
+        })
+    }
+
+    fn bring_up_to_date(&self, database: &mut Database, name: &str) -> Result<()> {
+        let (position, mut feed) = (database.rows_position()?, existing(database, name)?);
+        let Due { replaced, hidden } = due(database, &feed, AUDIENCES_A_READ)?;
+        (hidden.into_iter()).try_for_each(|audience| feed.hide(audience, position))?;
+        if !replaced.is_empty() {
+            self.leave_former_id(database)?;
+            rebase::take_writes_off(database)?;
+            existing(database, name)?.replace(&replaced, position)?;
+            rebase::put_writes_back(database, self.id())?;
+        }
+        Ok(())
+    }
+}
+
+impl Due {
+    fn count(&self) -> usize {
+        self.replaced.len() + self.hidden.len()
+    }
+}
+
+fn due(database: &Database, feed: &Feed<'_>, most: usize) -> Result<Due> {
+    let (mut due, mut last) = (Due::default(), None);
+    let is_revoked = database.progress().revoked;
+    if !is_revoked && (database.rows().schema().is_none() || database.is_reading_again()?) {
+        return Ok(due);
+    }
+    while due.count() < most
+        && let Some(audience) = feed.stale_after(last)?
+    {
+        last = Some(audience);
+        let state = match audience {
+            Audience::Store => (!is_revoked).then_some(AudienceState::Ready),
+            Audience::Circle(circle) => database.directory().circle_state(circle)?,
+        };
+        match state {
+            Some(AudienceState::Ready) => due.replaced.push(audience),
+            Some(AudienceState::Reloading) => {}
+            None => due.hidden.push(audience),
+        }
+    }
+    Ok(due)
+}
+
+fn existing<'a>(database: &'a Database, name: &str) -> Result<Feed<'a>> {
+    let feed = database.rows().feed(name)?;
+    Ok(feed.ok_or(circlestore_rows::Error::UnknownCursor)?)
+}
+
+fn check_name(name: &str) -> Result<()> {
+    let fits = (1..=limits::NAME_BYTES).contains(&name.len());
+    fits.then_some(()).ok_or(Error::BadName)
+}
