@@ -38,6 +38,7 @@ export type CommitErrorName =
   | "KeyIsImmutable"
   | "WriteTooLarge"
   | "NoSuchConflict"
+  | "UnknownCursor"
   | "NothingToUndo"
   | "CannotRestore"
   | "CannotRetry"
