@@ -74,6 +74,22 @@ fn sending_shows_the_rest_of_the_syncer_no_module_and_no_field_of_its_state() {
 }
 
 #[test]
+fn the_way_of_an_ordinary_write_names_no_copy_undo_or_recovery() {
+    let receive = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync/receive");
+    let barred = [
+        "copies",
+        "OtherCopies",
+        "Undo",
+        "recovery",
+        "legacy_restarts",
+    ];
+    for file in ["inbound.rs", "writes.rs", "sequences.rs"] {
+        let code = code_in(&receive.join(file));
+        assert_eq!(words(&code).find(|it| barred.contains(it)), None, "{file}");
+    }
+}
+
+#[test]
 fn a_cycle_through_a_nested_import_is_found() {
     let named =
         first_names("use crate::{ Error, storage::{keys, Item}, sync::Syncer }; crate::api::f()");

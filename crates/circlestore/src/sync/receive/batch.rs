@@ -356,6 +356,14 @@ impl<'a> ReceiveBatch<'a> {
         Ok(())
     }
 
+    /// Ends a block whose writes have all been folded.
+    pub(super) fn move_data_cursor(&mut self, through: Mark) -> Result<()> {
+        self.database.progress_mut().data = through;
+        self.report_progress(Audience::Store, through.position);
+        copies::finish_identity_change(self)?;
+        circles::settle_circles(self)
+    }
+
     pub fn report_progress(&mut self, audience: Audience, position: Position) {
         self.events.push(Event::Progress {
             audience,

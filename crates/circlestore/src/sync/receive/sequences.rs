@@ -5,15 +5,15 @@
 //! route the audience came. Live writes are also held in order across audiences.
 
 use circlestore_protocol::{
-    Audience, Denial, Epoch, OtherCopies, Part, Position, SequenceNumbers, VerifiedEntry, Write,
-    WriteKind,
+    Audience, Denial, Epoch, Part, Position, SequenceNumbers, VerifiedEntry, Write,
 };
 use circlestore_rows::MadeAt;
 
+use super::repeats::Repeatable;
 use crate::{
     Result, Tampering,
-    storage::{Database, IdCipher, Sql, identity},
-    sync::{body::PartBody, recovery, sync_state::SyncState},
+    storage::{Database, IdCipher, Sql},
+    sync::sync_state::SyncState,
 };
 
 /// Takes a write into an audience, unless that has had it, or a later one of its author's, or may
@@ -25,44 +25,20 @@ pub(in crate::sync) fn count_write(
     position: Position,
     entry: &VerifiedEntry,
 ) -> Result<()> {
-    let audience = part.audience;
-    if let Some(others) = OtherCopies::of_entry(&sync_state.rosters, entry, position)
-        && (entry.write()).is_some_and(|write| OtherCopies::binds(write, part))
-    {
-        OtherCopies::check(part, identity::hashes_of(database, &others, audience)?)
-            .map_err(|denial| Tampering::Entry(position, denial))?;
-    }
-    let author = sync_state.rosters.enrolment(entry.author);
-    recovery::note_write(database, sync_state, audience, author)?;
     let made = made_at(database, sync_state, entry);
-    let mut is_later = database.rows().sequences().count_write(
-        audience,
-        author,
-        SequenceNumbers::of(entry),
-        if entry.sequence_proof().is_some() {
-            made
-        } else {
-            MadeAt::default()
-        },
-        position,
-    )?;
-    recovery::note_write(database, sync_state, audience, author)?;
-    let kind = entry.write().map(|write| &write.kind);
-    let mut times = restated_times(sync_state, entry, part).into_iter();
-    for (author, given) in kind
-        .into_iter()
-        .flat_map(SequenceNumbers::authors_given_back)
-    {
-        let made = times.next().map_or(made, |time| MadeAt {
-            time,
-            is_not_queued: false,
-        });
-        let author = sync_state.rosters.enrolment(author);
-        is_later &= database
-            .rows()
-            .sequences()
-            .take_back(audience, author, given, made, position)?;
-    }
+    let count = || {
+        Ok(database.rows().sequences().count_write(
+            part.audience,
+            sync_state.rosters.enrolment(entry.author),
+            SequenceNumbers::of(entry),
+            entry.sequence_proof().map_or(MadeAt::default(), |_| made),
+            position,
+        )?)
+    };
+    let is_later = match Repeatable::of(sync_state, position, entry, part) {
+        None => count()?,
+        Some(write) => write.count(database, made, count)?,
+    };
     if is_later {
         Ok(())
     } else {
@@ -70,26 +46,7 @@ pub(in crate::sync) fn count_write(
     }
 }
 
-/// When the latest write of each author was made, if this part ends a restating and tells that.
-pub(in crate::sync) fn restated_times(
-    sync_state: &SyncState,
-    entry: &VerifiedEntry,
-    part: &Part,
-) -> Vec<u64> {
-    let covers =
-        |it: &&Write| matches!(&it.kind, WriteKind::Restated(covered) if !covered.is_empty());
-    let times = entry.write().filter(covers).and_then(|write| {
-        let key = sync_state.keyring.get(part.audience, part.epoch)?;
-        Some(PartBody::uncover(&entry.open(part, key)?, write)?.0)
-    });
-    times.unwrap_or_default()
-}
-
-pub(in crate::sync) fn made_at(
-    database: &Database,
-    sync_state: &SyncState,
-    entry: &VerifiedEntry,
-) -> MadeAt {
+fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -> MadeAt {
     let counts =
         |it: &Write| it.excludes_other_copies() || it.returned().is_some_and(|it| !it.withdrawn);
     if !entry.write().is_some_and(counts) {

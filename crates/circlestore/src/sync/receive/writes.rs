@@ -1,21 +1,22 @@
 //! Reading blocks: each write is checked as the relay should have checked it, then opened and
 //! folded.
+//!
+//! This is the way of an ordinary write. The other cases leave it for `own_entries`, `migrations` and `repeats`.
 
 use circlestore_protocol::{
-    Anchor, Audience, Denial, Epoch, Migration, Position, Rejection, Rosters, SealPurpose,
-    VerifiedEntry, Write, WriteKind,
-    message::{EntryReceipt, Mark},
+    Audience, Denial, Epoch, Position, Rosters, SealPurpose, VerifiedEntry, Write, message::Mark,
 };
-use circlestore_rows::{Loss, Verdicts};
+use circlestore_rows::Verdicts;
 
-use super::{batch::ReceiveBatch, circles, inbound::Verified, rosters, sequences, verdicts};
+use super::{
+    batch::ReceiveBatch, circles, inbound::Verified, migrations, own_entries, rosters, sequences,
+};
 use crate::{
-    Event, ItemState, Result, Tampering,
-    storage::{Database, Sql, late_writes, outbox, rebase},
+    Event, Result, Tampering,
+    storage::{Database, Sql, rebase},
     sync::{
         body::PartBody,
         connection::phase::EndReason,
-        copies,
         load::{last_verdicts, loader, rereading, transfer},
         publish::{unvouched, witness},
         revocation,
@@ -55,19 +56,7 @@ pub(in crate::sync) fn read_block(
 ) -> Result<()> {
     let writes = writes_between(after, through.position, entries)?;
     rosters::complete_rosters(batch, through)?;
-    let me = batch.identity.id();
-    for &(position, entry, _) in writes.iter().filter(|(_, entry, _)| entry.author == me) {
-        batch.note_own(EntryReceipt {
-            stamp: entry.stamp,
-            position,
-        })?;
-        outbox::correct_saved(batch.database, entry.stamp.id, position)?;
-        copies::read_own_proofs(batch, entry.sequence_proof())?;
-    }
-    for (_, _, write) in &writes {
-        copies::read_returned_proof(batch, write)?;
-    }
-    copies::notice_other_copy(batch);
+    own_entries::note_in_block(batch, &writes)?;
     if batch.session.passes_over_for_a_load() {
         pass_over(batch, through.position);
         return Ok(());
@@ -127,11 +116,7 @@ pub(in crate::sync) fn fold_block(
             return Ok(());
         }
     }
-    batch.database.progress_mut().data = through;
-    batch.report_progress(Audience::Store, through.position);
-
-    copies::finish_identity_change(batch)?;
-    circles::settle_circles(batch)
+    batch.move_data_cursor(through)
 }
 
 /// A device that is revoked in the middle of a load can load no more. It connects again, and is
@@ -232,21 +217,20 @@ fn fold(
         });
     }
 
-    if opened.is_empty()
-        && write.has_sequence()
-        && copies::is_own_in_block(batch, entry.author, entry.stamp.id)
-    {
-        return verdicts::await_verdict(
-            batch,
-            entry.stamp.id,
-            position,
-            &write.parts().map(|part| part.audience).collect::<Vec<_>>(),
-        );
+    if opened.is_empty() && own_entries::await_unseen(batch, position, entry, write)? {
+        return Ok(());
     }
     if let [(Audience::Store, PartBody::Migration(migration))] = &opened[..]
-        && may_migrate(batch.sync_state, position, entry, write, migration)
+        && migrations::may_migrate(batch.sync_state, position, entry, write, migration)
     {
-        return migrate(batch, position, entry, write, migration);
+        let error = migrations::migrate(batch, position, entry, write, migration)?;
+        return conclude(
+            batch,
+            position,
+            entry,
+            vec![(Audience::Store, error)],
+            error,
+        );
     }
     let write = batch.sync_state.for_fold(
         &batch.database.progress().chain,
@@ -302,99 +286,6 @@ fn open_ready_parts(
     Ok(opened)
 }
 
-fn may_migrate(
-    sync_state: &SyncState,
-    position: Position,
-    entry: &VerifiedEntry,
-    write: &Write,
-    migration: &Migration,
-) -> bool {
-    // Another signer might be known only to the readers whose rosters are further on.
-    let store = sync_state.rosters.store();
-    // A revoked device counts for nothing, although its user may still be an admin.
-    let is_admins = |device| {
-        (store.acting_user(device, position)).is_ok_and(|user| store.is_admin_at(user, position))
-    };
-    // After a restart an admin can also give back, or restate, the migration of one who has since left.
-    let is_restated = matches!(write.kind, WriteKind::Restated(_))
-        && store
-            .principal(migration.author)
-            .is_some_and(|it| it.span.from < position);
-    let by_admin = (migration.author == entry.actor() || is_restated)
-        && (is_admins(entry.author) || is_admins(entry.actor()))
-        && migration.is_signed_by_an_admin(&sync_state.rosters);
-    // A library that reads only format 5 cannot parse the terms of format 6.
-    let is_readable =
-        migration.terms.follows().is_none() || store.takes_terms(migration.terms, position);
-    by_admin && is_readable && !write.is_spanning() && !write.is_withdrawn()
-}
-
-fn migrate(
-    batch: &mut ReceiveBatch<'_>,
-    position: Position,
-    entry: &VerifiedEntry,
-    write: &Write,
-    migration: &Migration,
-) -> Result<()> {
-    late_writes::prepare_for_migration(batch.database, batch.identity.id(), position)?;
-    batch.take_writes_off()?;
-    late_writes::note_rows_to_be_met(batch.database, position)?;
-    let (terms, rows) = (migration.terms, batch.database.rows_mut());
-    let head = || {
-        let anchors = rows.originals().anchors();
-        anchors.map(|it| it.last().map(Anchor::head).unwrap_or_default())
-    };
-    let fits = match terms.follows() {
-        Some(follows) => follows == head()?,
-        None => batch
-            .sync_state
-            .rosters
-            .store()
-            .takes_terms(terms, position),
-    };
-    let is_given_back = matches!(write.kind, WriteKind::Returned(_) | WriteKind::Restated(_));
-    let store = batch.sync_state.rosters.store();
-    let admin = batch
-        .sync_state
-        .user_of(migration.author)
-        .unwrap_or_default();
-    let error = if !fits {
-        Some(Loss::SchemaChanged.name())
-    } else if terms.destroys() && store.forbids_destroying(admin, position, is_given_back) {
-        Some(Rejection::NeedsConsent.name())
-    } else {
-        let outcome = rows.migrate_under(position, &migration.ddl, terms)?;
-        outcome.err().map(|errors| errors.name())
-    };
-    if let Some(error) = error {
-        let malformed = vec![(Audience::Store, PartBody::Malformed)];
-        let write = batch.sync_state.for_fold(
-            &batch.database.progress().chain,
-            position,
-            entry,
-            write,
-            &malformed,
-        );
-        batch.database.rows_mut().fold(position, &write)?;
-        if terms.is_revised() {
-            batch
-                .database
-                .rows()
-                .losses()
-                .name_lost_migration(position, error)?;
-        }
-    } else {
-        batch.database.rows().originals().keep_original(migration)?;
-    }
-    conclude(
-        batch,
-        position,
-        entry,
-        vec![(Audience::Store, error)],
-        error,
-    )
-}
-
 pub(in crate::sync) fn decided(
     batch: &mut ReceiveBatch<'_>,
     position: Position,
@@ -420,48 +311,21 @@ fn conclude(
     verdicts: Vec<(Audience, Option<&'static str>)>,
     error: Option<&'static str>,
 ) -> Result<()> {
-    let (author, id) = (entry.actor(), entry.first_id());
-    let state = if error.is_some() {
-        ItemState::Lost
-    } else {
-        ItemState::Applied
-    };
     // With none of its audiences in view, the device knows nothing of the write's outcome.
     if verdicts.is_empty() {
         return Ok(());
     }
-    let was_queued = batch.database.outbox().item(id).is_some();
-    // A write that is given back after a restart may have left the outbox long ago.
-    let is_counted =
-        was_queued || (author == batch.identity.id() && entry.sequence_proof().is_none());
-    let audiences = Vec::from_iter(verdicts.iter().filter(|_| is_counted).map(|it| it.0));
+    let own = own_entries::is_by_this_device(batch, entry)
+        .then(|| Vec::from_iter(verdicts.iter().map(|(audience, _)| *audience)));
     batch.events.push(Event::Decided {
-        author,
-        id,
+        author: entry.actor(),
+        id: entry.first_id(),
         position,
         verdicts,
     });
-    // A queued write that another device gives back may have parts that are yet to come.
-    if entry.sequence_proof().is_none() && was_queued {
-        return Ok(());
-    }
-    if copies::is_own_in_block(batch, author, id) {
-        // Another copy's entry for the write may have applied just before this copy withdrew it.
-        // One that is withdrawn as it is given back had applied only in the lost log.
-        let is_withdrawn = entry
-            .write()
-            .is_some_and(|it| it.kind == WriteKind::Withdrawn);
-        if is_withdrawn && outbox::has_applied(batch.database, id)? {
-            return Ok(());
-        }
-        batch.finish_item(id, state, error)?;
-    } else if copies::is_by_a_relative(batch.sync_state, &batch.identity, author) {
-        copies::adopt_verdict(batch, id, state, error)?;
-    } else {
-        return Ok(());
-    }
-    (audiences.into_iter())
-        .try_for_each(|it| super::expected_writes::start_from_state(batch, it, position))
+    own.map_or(Ok(()), |audiences| {
+        own_entries::conclude(batch, position, entry, audiences, error)
+    })
 }
 
 /// Starts again from the log's first entry, with no rows. It keeps the outbox.

@@ -174,6 +174,11 @@ impl Recovery {
         self.record.questions.is_some()
     }
 
+    /// Whether a write to an audience can be one that [`note_write`] is waiting for.
+    pub fn misses_authors_in(&self, audience: Audience) -> bool {
+        self.listed.contains_key(&audience)
+    }
+
     /// Whether a relay has said that an audience takes no writes.
     pub fn waits(&self, audience: Audience) -> bool {
         (self.waiting.iter()).any(|(of, _)| *of == audience || *of == Audience::Store)
