@@ -1,6 +1,6 @@
 # One admin could destroy circles although the store required consent
 
-Status: partly fixed.
+Status: fixed for an admin alone. What she can do with a relay's help is a limit of [the security model](../../docs/internals/security.md#what-no-design-avoids).
 
 **How it showed.** `circle remove --destroy` of all members, and `migrate --destroy`, applied with nobody's consent. After a first fix, she could remove all members but one, and revoke that one.
 

@@ -1,6 +1,6 @@
 # defaults-4: one admin's phone suspends the other admins' paper keys
 
-Status: open. Reproduced on the command line at ac38a5f5, with default settings.
+Status: fixed for three admins, and for two if the victim has [a paper key from before they shared the store](../rival-admins.md). The rest is a limit of the security model. The rest of this page is from before that.
 
 **What happens.** A thief with one admin's phone becomes the only admin who can act, and nobody else can undo that. [The design](../suspension.md#another-admins-phone) accepts that an admin can suspend
 the others' devices. The guide's remedy is three admins with a paper key each, and it does not help.

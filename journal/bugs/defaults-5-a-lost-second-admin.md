@@ -1,6 +1,6 @@
 # defaults-5: a second admin who has lost her phone stops appointments and trimming
 
-Status: open. Reproduced on the command line at ac38a5f5, with default settings but for a retention of 2 s.
+Status: fixed for trimming. That she cannot be replaced is [a limit of the security model](../rival-admins.md#a-lost-second-admin). The rest of this page is from before that.
 
 **What happens.** One of two admins loses her only device and has no paper key, or just stops syncing. She cannot be replaced or stood down. [The design](../suspension.md#another-admins-phone) accepts that.
 But with no named keeper, the store's log is then never trimmed again either. A store of format 6 whose second admin has already gone gets into this state when it is raised.

@@ -1,6 +1,6 @@
 # migrations-8: with a relay's help, an admin learns a bit of a circle from each migration
 
-Status: partly fixed.
+Status: partly fixed. The rest is a limit of [the security model](../../docs/internals/security.md#what-no-design-avoids).
 
 **How it shows.** Her backfill makes a row longer only if it has some secret. A relay sees the size of the circle's next checkpoint.
 

@@ -1,6 +1,6 @@
 # owed-4: what was revoked before its user became an admin could give a new device a false roster
 
-Status: fixed for appointments from format 7 on, which [name their user's devices](../appointments.md). A revoked copy of a device that is still in use passes for a later one. The rest of this page is from before that.
+Status: fixed for appointments from format 7 on, which [name their user's devices](../appointments.md). A code also [bars admins' suspended and held devices and revoked copies](../rival-admins.md#what-a-code-says-of-a-suspected-device). The rest of this page is from before that.
 
 **How it showed.** A member's stolen phone was revoked, a snapshot forgot it, and she was later made an admin. A relay ended the roster before the revocation, and the thief made 135 changes there. The relay put the true appointment behind those, and the thief signed a snapshot. A new device took it.
 A cancelled link did the same. An invite also failed to name the store for such a link that no snapshot had forgotten.

@@ -67,7 +67,11 @@ pub fn admin(device: &Device, command: AdminCommand, output: Output) -> Result<(
         AdminCommand::Remove { user } => (user, false, "stand down"),
     };
     let id = device.set_admin(device.find_user(user)?, admin)?;
-    output.queued(id, format_args!("{what} {} as an admin", printable(user)))
+    output.queued(id, format_args!("{what} {} as an admin", printable(user)))?;
+    if admin {
+        output.hint("Of two admins, neither can replace the other if she loses her devices. Keep three, or have each print a paper key before she is appointed.");
+    }
+    Ok(())
 }
 
 pub fn consent(device: &Device, command: ConsentCommand, output: Output) -> Result<()> {

@@ -47,6 +47,7 @@ mod regressions;
 mod remedies;
 
 mod restoring;
+mod rival_admins;
 mod stage;
 mod story;
 mod suspending;

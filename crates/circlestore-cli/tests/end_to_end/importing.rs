@@ -363,7 +363,7 @@ fn writes_and_invites_made_before_the_first_sync_wait_for_the_rows() {
 }
 
 #[test]
-fn the_first_rows_still_load_once_their_founder_is_revoked_and_give_way_when_the_log_is_trimmed() {
+fn the_first_rows_still_load_once_their_founder_is_shut_out_and_give_way_when_the_log_is_trimmed() {
     let site = Site::new();
     let relay = Relay::new(site.path("relay"))
         .with(&["--retention", "1s"])
@@ -373,14 +373,17 @@ fn the_first_rows_still_load_once_their_founder_is_revoked_and_give_way_when_the
     let ben = site
         .device("ada")
         .enrol(&["invite", "ben", "--admin"], "ben");
-    ben.change(&["revoke", "ada"]);
+    let lost = site.device("ada").field(&["status"], "device");
+    ben.change(&["revoke", "--device", &lost]);
     ben.sync();
     assert_eq!(ben.invite("cleo").count("item"), 50);
 
+    let before = ben.sync()["position"].as_u64().unwrap();
     let keeper = ben.spawn(&["keeper"]);
     ben.write(&crate::many_items("more", 100, 4000).replace("'more ' || n", "100 + n"));
-    eventually("the log is trimmed", || {
-        ben.ok(&["log"])["proven_whole"] == false
+    ben.sync();
+    eventually("the log is trimmed past the suspension", || {
+        ben.ok(&["log"])["after"].as_u64() > Some(before)
     });
     keeper.kill();
     let dan = ben.invite("dan");

@@ -80,6 +80,11 @@ impl StoreRoster {
         (self.latest_hold(user, position)).is_some_and(|it| it.span.holds(position))
     }
 
+    /// Where her latest hold ended.
+    pub(super) fn hold_ended_at(&self, user: UserId) -> Option<Position> {
+        self.latest_hold(user, Rosters::NOW)?.span.until
+    }
+
     /// Where the device joined that an admin confirmed to end her latest hold, and its keys.
     fn confirmed_device(&self, user: UserId, position: Position) -> Option<(Position, PublicKeys)> {
         let hold = self.latest_hold(user, position)?;

@@ -89,6 +89,11 @@ impl ExpectedCircles {
         restarts.all(|it| self.known.restarts.contains(&self.hash(&it.id)))
     }
 
+    /// What stands among the store's managers for a device that must not sign.
+    fn bar(&self, device: DeviceId) -> ShortHash {
+        self.hash(&(device, false))
+    }
+
     fn hash<const N: usize>(&self, value: &impl Serialize) -> [u8; N] {
         prefix(digest("known circle", &(self.salt, value)))
     }
@@ -144,12 +149,23 @@ impl Rosters {
         let head = self.store.record.chain.head();
         let admins =
             (self.shows_a_former_admin(self.row_keys())).then(|| self.devices_of_admins())?;
+        let barred =
+            (self.barred_copies(&admins).take(MOST_ADMIN_DEVICES)).map(|it| salted.bar(it));
         (admins.len() <= MOST_ADMIN_DEVICES).then(|| KnownCircle {
             id: salted.id_of(Audience::Store),
             length: head.length,
             head: salted.hash(&head),
-            managers: admins.iter().map(|it| salted.hash(it)).collect(),
+            managers: (admins.iter().map(|it| salted.hash(it)).chain(barred)).collect(),
         })
+    }
+
+    /// The revoked or suspended copies of these devices. A copy's proof does not say when it was made, so they would
+    /// pass for later ones.
+    fn barred_copies(&self, named: &[DeviceId]) -> impl Iterator<Item = DeviceId> {
+        let all = (self.store.current_admins()).flat_map(|it| self.store.principals_of(it));
+        all.filter(|(_, it)| (it.origin.as_ref()).is_some_and(|it| named.contains(&it.original)))
+            .map(|(id, _)| id)
+            .filter(|it| !named.contains(it))
     }
 
     /// Whether a change would pass the right to sign snapshots on without having seen all of a roster that codes can name.
@@ -316,7 +332,8 @@ impl Rosters {
     fn leads_from_named(&self, known: &KnownCircle, store: &StoreRoster, id: DeviceId) -> bool {
         let mut chain = store
             .sponsors_since(id, known.length)
-            .take(MOST_ADMIN_DEVICES);
+            .take(MOST_ADMIN_DEVICES)
+            .take_while(|it| !known.managers.contains(&self.expected.bar(*it)));
         chain.any(|it| known.managers.contains(&self.expected.hash(&it)))
     }
 

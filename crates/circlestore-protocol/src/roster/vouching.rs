@@ -24,6 +24,7 @@ impl Rosters {
     }
 
     /// Whether a user has been an admin or a named keeper at any time from `pin` to `until`, and is not the publisher.
+    /// One whose devices were suspended all that time does not count, or a lost phone would stop trimming for good.
     fn could_vouch_for_store(
         &self,
         user: UserId,
@@ -33,6 +34,7 @@ impl Rosters {
     ) -> bool {
         let is_another = user != publisher && self.store.custodian != Some(user);
         is_another
+            && !self.store.was_shut_out(user, pin, until)
             && self.store.user(user).is_some_and(|user| {
                 let mut rights = user.periods_of(Right::Admin).chain(user.keeper_spans());
                 rights.any(|right| {

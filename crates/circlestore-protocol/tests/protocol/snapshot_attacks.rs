@@ -1078,3 +1078,77 @@ fn a_relay_keeps_no_more_of_an_older_circle_for_managers_who_come_and_go() {
     // Only the numbers in it get longer.
     assert!(sizes[11] < sizes[1] + 64, "{sizes:?}");
 }
+
+/// Ada and Bob are the admins of a store in the newest format. Cy makes links.
+fn with_two_admins() -> (Log, [usize; 2]) {
+    let (mut log, [bob, cy, _], _) = Log::with_circle_in_format_6();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+        .unwrap();
+    log.change(ADA, log.set_admin(bob, true)).unwrap();
+    (log, [bob, cy])
+}
+
+/// Ada suspends a device.
+fn suspend(log: &mut Log, who: usize) {
+    let (users, devices) = (Vec::new(), vec![log.id(who)]);
+    log.change(ADA, Intent::Propose(Motion::Revoke { users, devices }))
+        .unwrap();
+}
+
+/// What a device that `log` has just linked makes of a snapshot that a thief signs in `fork`.
+fn meet_snapshot(log: &Log, maker: usize, mut fork: Log, thief: usize) -> Result<(), Denial> {
+    for _ in 0..4 {
+        fork.change(thief, open(STORE)).unwrap();
+    }
+    fork.snapshot(thief, STORE).unwrap();
+    fork.catch_up(maker, &mut linked_by(log, maker))
+}
+
+#[test]
+fn neither_an_admins_suspended_phone_nor_her_paper_key_on_hold_signs_for_a_new_device() {
+    for uses_the_paper in [false, true] {
+        let (mut log, [bob, cy]) = with_two_admins();
+        let paper = log.code(bob, |keys| Intent::PaperKey { keys }).unwrap();
+        let mut fork = log.clone();
+        suspend(&mut log, bob);
+        let thief = match uses_the_paper {
+            true => fork.join(paper).unwrap(),
+            false => bob,
+        };
+        let outcome = meet_snapshot(&log, cy, fork, thief);
+        assert_eq!(outcome, rejected(Rejection::InviteEnded));
+    }
+}
+
+#[test]
+fn nor_does_a_revoked_copy_of_a_device_that_an_admin_still_uses() {
+    let (mut log, [bob, cy]) = with_two_admins();
+    let (copy, original, moved) = (log.party(), log.id(bob), None);
+    let proof = Change::copy_proof(log.rosters.id(), &log.keys(copy));
+    let proof = log.parties[bob].identity.sign(proof);
+    log.change(
+        copy,
+        Intent::Copy {
+            original,
+            proof,
+            moved,
+        },
+    )
+    .unwrap();
+    let fork = log.clone();
+    log.change(bob, log.revoke_device(copy)).unwrap();
+    let outcome = meet_snapshot(&log, cy, fork, copy);
+    assert_eq!(outcome, rejected(Rejection::InviteEnded));
+}
+
+#[test]
+fn a_reinstated_admin_is_asked_for_no_snapshot_while_a_code_leaves_her_out() {
+    let (mut log, [bob, cy]) = with_two_admins();
+    suspend(&mut log, bob);
+    let (proposal, code) = (log.head(), log.link(cy));
+    log.change(ADA, Intent::Retract(proposal)).unwrap();
+    let is_asked = |log: &Log| log.archive.has_line_to(&log.rosters, log.user(bob), STORE);
+    assert!(!is_asked(&log));
+    log.join(code).unwrap();
+    assert!(is_asked(&log));
+}

@@ -92,7 +92,7 @@ fn members_see_each_migration_that_has_gone_over_their_rows() {
     assert_eq!(newcomer.read(listed), member.read(listed));
 }
 
-// Known issue migrations-8.
+// A limit of the security model: see migrations-8.
 #[test]
 #[should_panic(expected = "the size shows the secret")]
 fn one_secret_does_not_decide_the_size_of_a_checkpoint_that_is_just_under_a_power_of_two() {

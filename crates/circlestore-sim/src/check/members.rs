@@ -781,8 +781,15 @@ impl Members {
     pub fn store_witnesses(&self, publisher: UserId) -> BTreeSet<UserId> {
         let admins = self.admins.iter().copied().filter(|it| self.has_user(*it));
         let users = admins.chain(self.named_keepers());
+        let is_shut_out = |user: &UserId| {
+            let devices = Vec::from_iter(self.devices.iter().filter(|(_, it)| *it == user));
+            !devices.is_empty()
+                && devices
+                    .iter()
+                    .all(|(it, _)| self.consent.is_suspended(**it))
+        };
         users
-            .filter(|it| *it != publisher && Some(*it) != self.custodian)
+            .filter(|it| *it != publisher && Some(*it) != self.custodian && !is_shut_out(it))
             .collect()
     }
 

@@ -325,6 +325,15 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-read-only-admin-inherits-by-revoking", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/taking_circles.rs", "|| circle.is_read_only(", "|| false && circle.is_read_only("),
     ]},
+    Mutant { name: "one-admin-suspends-all-the-others", breaks: Liveness, edits: &[
+        edit("circlestore-protocol/src/roster/store/suspension.rs", "others.len() > 1", "others.len() > 9"),
+    ]},
+    Mutant { name: "one-admin-suspends-a-senior-paper-key", breaks: Liveness, edits: &[
+        edit("circlestore-protocol/src/roster/store/suspension.rs", "named.retain(|it| !self.is_senior_paper_key(*it));", ""),
+    ]},
+    Mutant { name: "trimming-waits-for-a-suspended-admin", breaks: Liveness, edits: &[
+        edit("circlestore-protocol/src/roster/vouching.rs", "!self.store.was_shut_out(user, pin, until)", "(true || self.store.was_shut_out(user, pin, until))"),
+    ]},
     Mutant { name: "an-admin-consents-to-herself", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/consent.rs", "same.find(|it| it.user != admin)", "same.next()"),
     ]},

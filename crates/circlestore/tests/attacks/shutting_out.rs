@@ -244,7 +244,7 @@ fn one_admin_cannot_empty_a_circle_by_removing_all_but_one_and_revoking_her() {
     assert!(is_in(&mut stage, &eve), "the circle is gone");
 }
 
-// Known issue admitted-11.
+// A limit of the security model: see admitted-11.
 #[test]
 #[should_panic(expected = "the circle is gone")]
 fn one_admin_cannot_empty_a_circle_with_a_relays_help() {

@@ -375,3 +375,47 @@ fn the_only_admin_can_decline_consent_before_she_appoints_another() {
     office.revoke(&ada, &[&dan], Allow::default());
     assert_eq!(office.standing(&dan), "revoked");
 }
+
+#[test]
+fn one_of_three_admins_suspends_only_one_other_at_a_time() {
+    let (mut office, [ada, ben, _, dan]) = office(2);
+    for admin in [&ada, &dan] {
+        admin.set_admin(user(&ben), true).unwrap();
+        office.stage.sync(&[admin]);
+    }
+    let attempts = [&[ada.id(), ben.id()][..], &[ada.id()], &[ben.id()]];
+    let errors = attempts.map(|devices| {
+        let item = dan.revoke(&[], devices).unwrap();
+        office.stage.sync(&[&dan]);
+        error_of(&dan, item)
+    });
+    let refused = || Some("NeedsConsent".to_owned());
+    assert_eq!(errors, [refused(), None, refused()]);
+
+    ben.revoke(&[], &[dan.id()]).unwrap();
+    office.stage.sync(&[&ben]);
+    assert_eq!([&ada, &dan].map(|it| office.standing(it)), ["Suspended"; 2]);
+}
+
+#[test]
+fn a_paper_key_from_before_the_second_admin_outlasts_her_thief() {
+    let (mut office, [ada, _, _, dan]) = office(1);
+    let senior = ada.paper_key().unwrap().code;
+    office.stage.sync(&[&ada]);
+    ada.set_admin(user(&dan), true).unwrap();
+    office.stage.sync(&[&ada]);
+    let junior = ada.paper_key().unwrap().code;
+    office.stage.sync(&[&ada, &dan]);
+    dan.revoke(&[], &[ada.id()]).unwrap();
+    run(&dan, "INSERT INTO notice VALUES ('later', NULL)");
+    office.stage.sync(&[&dan]);
+    assert_eq!(office.standing(&ada), "Suspended");
+    assert_eq!(office.standing(&with_code(&junior)), "InviteEnded");
+
+    let back = with_code(&senior);
+    office.stage.sync(&[&back]);
+    assert_eq!(column(&back, "SELECT id FROM notice"), ["later".into()]);
+    back.revoke(&[], &[dan.id()]).unwrap();
+    office.stage.sync(&[&back]);
+    assert_eq!(office.standing(&dan), "Suspended");
+}

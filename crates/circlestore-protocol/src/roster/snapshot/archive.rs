@@ -102,6 +102,7 @@ impl SnapshotArchive {
     /// No entry appoints an heir. So she signs none, and nor do the managers whom she appoints.
     pub fn has_line_to(&self, rosters: &Rosters, user: UserId, audience: Audience) -> bool {
         rosters.may_sign_snapshot(user, audience, Rosters::NOW)
+            && !(audience == Audience::Store && rosters.store.may_be_left_out_of_a_code(user))
             && (self.of_appointments(audience))
                 .is_none_or(|it| it.present_appointment(rosters, audience, user).is_some())
     }

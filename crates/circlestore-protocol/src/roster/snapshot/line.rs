@@ -41,18 +41,16 @@ pub(super) struct Signers<'a> {
 }
 
 impl Rosters {
-    /// The devices and unused codes of the store's admins, and the unused codes that will make an admin.
+    /// The admins' devices and unused codes that are in good standing, and the unused codes that will make an admin.
     pub(in crate::roster) fn devices_of_admins(&self) -> Vec<DeviceId> {
-        let signers = Signers::new(self, &self.store, Audience::Store, Position::START, false);
-        let admins = self
-            .store
+        let store = &self.store;
+        let signers = Signers::new(self, store, Audience::Store, Position::START, false);
+        let held = store
             .current_admins()
-            .filter_map(|it| self.store.user(it));
-        let is_live =
-            |id: &DeviceId| (self.store.principal(*id)).is_some_and(|it| it.span.until.is_none());
-        let held = admins
-            .flat_map(|it| it.principals.iter().copied())
-            .filter(is_live);
+            .flat_map(|it| store.principals_of(it));
+        let held = held
+            .map(|(id, _)| id)
+            .filter(|it| store.is_in_good_standing(*it));
         held.chain(signers.codes.into_keys()).collect()
     }
 

@@ -75,6 +75,12 @@ impl StoreRoster {
         self.principals.iter()
     }
 
+    /// The devices and codes that a user has or is remembered to have had, in the order in which they came in.
+    pub fn principals_of(&self, user: UserId) -> impl Iterator<Item = (DeviceId, &Principal)> {
+        let ids = self.user(user).into_iter().flat_map(|it| &it.principals);
+        ids.filter_map(|id| Some((*id, self.principal(*id)?)))
+    }
+
     /// Every device that a device's user has or is remembered to have had, that one included.
     pub fn siblings(&self, device: DeviceId) -> Vec<DeviceId> {
         let user = self
@@ -224,12 +230,31 @@ impl StoreRoster {
                 .is_some_and(|user| user.has(Right::Admin, position))
     }
 
-    /// Whether some device or paper key has been an admin's, and has since ended or lost that right.
+    /// Whether some device or paper key has been an admin's, and has since ended, lost that right, or come under suspicion.
     pub(super) fn has_a_former_admin_device(&self) -> bool {
-        let has_ended = |it: &Principal| it.is_lasting() && it.span.until.is_some();
-        self.admins.iter().any(|user| {
-            let held = self.user(*user).into_iter().flat_map(|it| &it.principals);
-            !self.is_admin(*user) || held.filter_map(|it| self.principal(*it)).any(has_ended)
+        let is_out =
+            |(id, it): (DeviceId, &Principal)| it.is_lasting() && !self.is_in_good_standing(id);
+        (self.admins.iter()).any(|it| !self.is_admin(*it) || self.principals_of(*it).any(is_out))
+    }
+
+    /// Whether a device or a code is live, not suspended, and not of a user who is on hold.
+    pub(super) fn is_in_good_standing(&self, id: DeviceId) -> bool {
+        self.principal(id).is_some_and(|it| {
+            it.span.until.is_none()
+                && !self.is_suspended(id, Rosters::NOW)
+                && !self.is_on_hold(it.user, Rosters::NOW)
+        })
+    }
+
+    /// Whether an unused code may leave out an admin's device because that was suspended or on hold. Whoever uses
+    /// the code would refuse a snapshot of hers.
+    pub(super) fn may_be_left_out_of_a_code(&self, admin: UserId) -> bool {
+        let live = (self.principals_of(admin))
+            .filter(|(_, it)| it.span.until.is_none() || !it.is_device());
+        let reinstated = live.flat_map(|(id, _)| self.suspension_changes(id));
+        let back = reinstated.chain(self.hold_ended_at(admin)).max();
+        back.is_some_and(|back| {
+            (self.unused_invites()).any(|(_, it)| !it.is_lasting() && it.span.from < back)
         })
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::StoreRoster;
-use crate::{Consent, DeviceId, Motion, Period, Position, Principal, Rosters, UserId};
+use crate::{Consent, DeviceId, Motion, Period, Position, Principal, Right, Rosters, UserId};
 
 /// The periods in which each device or code was suspended. Each begins at its proposal, and they may overlap.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,7 +127,7 @@ impl StoreRoster {
     /// What an admin would suspend by proposing a motion.
     ///
     /// Where the admins have set a number, she suspends only within it, and never another admin or the custodian.
-    /// Elsewhere she may also name any single device of theirs, since that can be stolen like any other.
+    /// Elsewhere she may also name single devices of theirs, since those can be stolen like any other.
     pub(in crate::roster) fn would_suspend(
         &self,
         admin: UserId,
@@ -136,17 +136,83 @@ impl StoreRoster {
         let Motion::Revoke { users, devices } = motion else {
             return BTreeSet::new();
         };
-        let is_for_stolen_devices = || {
-            self.consent.threshold() == Some(Consent::NO_NUMBER)
-                && !users.iter().any(|it| self.is_protected(*it))
-        };
         let may = self.rules().proposals_suspend
             && self.is_admin(admin)
-            && (!self.needs_consent(admin, &motion.change()) || is_for_stolen_devices());
-        match may && self.ends_a_device(users, devices) {
-            true => self.ended_by(users, devices),
-            false => BTreeSet::new(),
+            && self.ends_a_device(users, devices);
+        let is_for_stolen_devices = self.consent.threshold() == Some(Consent::NO_NUMBER)
+            && !users.iter().any(|it| self.is_protected(*it));
+        if may && !self.needs_consent(admin, &motion.change()) {
+            self.ended_by(users, devices)
+        } else if may && is_for_stolen_devices {
+            self.suspension_among_admins(admin, self.ended_by(users, devices))
+        } else {
+            BTreeSet::new()
         }
+    }
+
+    /// Limits a suspension so that the other admins can answer it, since its author's own phone may be the stolen one.
+    ///
+    /// She suspends one of them at a time, and no [senior paper key](Self::is_senior_paper_key).
+    fn suspension_among_admins(
+        &self,
+        admin: UserId,
+        mut named: BTreeSet<DeviceId>,
+    ) -> BTreeSet<DeviceId> {
+        named.retain(|it| !self.is_senior_paper_key(*it));
+        let earlier =
+            (self.consent.proposals_of(admin)).flat_map(|it| self.suspended_by(it.position));
+        let all = (earlier.chain(named.iter().copied())).filter_map(|it| self.principal(it));
+        let owners = all.filter(|it| it.is_lasting()).map(|it| it.user);
+        let others = BTreeSet::from_iter(owners.filter(|it| *it != admin && self.is_admin(*it)));
+        if others.len() > 1 || !named.iter().any(|it| self.is_live_and_lasting(*it)) {
+            return BTreeSet::new();
+        }
+        // A senior key keeps its user off hold. So her later paper keys, which may be a thief's, go with her last device.
+        if let Some(other) = others.first().filter(|it| self.has_senior_paper_key(**it)) {
+            let (devices, papers): (Vec<_>, Vec<_>) = (self.principals_of(*other))
+                .filter(|(id, _)| self.is_live_and_lasting(*id) && !self.is_senior_paper_key(*id))
+                .partition(|(_, it)| it.is_device());
+            let is_out = |id| named.contains(id) || self.is_suspended(*id, Rosters::NOW);
+            if devices.iter().all(|(id, _)| is_out(id)) {
+                named.extend(papers.iter().map(|(id, _)| id));
+            }
+        }
+        named
+    }
+
+    /// Whether it is a paper key that an admin had before she came to need another's consent. No thief can have printed
+    /// it since, and the other admins took her on with it.
+    fn is_senior_paper_key(&self, id: DeviceId) -> bool {
+        let bound_since = |user| {
+            let appointment = self.user(user)?.periods_of(Right::Admin).last()?;
+            let consent = self.consent.covering_migrations_at(Rosters::NOW)?;
+            (self.is_admin(user)).then_some(appointment.from.max(consent.from))
+        };
+        self.is_live_and_lasting(id)
+            && (self.principal(id))
+                .is_some_and(|it| !it.is_device() && Some(it.span.from) < bound_since(it.user))
+    }
+
+    fn has_senior_paper_key(&self, user: UserId) -> bool {
+        (self.principals_of(user))
+            .any(|(id, _)| self.is_senior_paper_key(id) && !self.is_suspended(id, Rosters::NOW))
+    }
+
+    /// Whether suspensions have kept a user from having any device from `first` to `last`.
+    pub(in crate::roster) fn was_shut_out(
+        &self,
+        user: UserId,
+        first: Position,
+        last: Position,
+    ) -> bool {
+        let lasts = |it: &Period| it.holds(first) && it.holds(last);
+        let mut devices = (self.principals_of(user))
+            .filter(|(_, it)| {
+                it.is_device() && it.span.from <= last && !it.span.had_ended_by(first)
+            })
+            .map(|(id, _)| self.consent.suspensions.of(id))
+            .peekable();
+        devices.peek().is_some() && devices.all(|periods| periods.iter().any(lasts))
     }
 
     /// Suspends what an admin's proposal at `position` does.
@@ -188,7 +254,10 @@ impl StoreRoster {
         position: Position,
     ) {
         let leaves_a_way_in = |id: &&DeviceId| {
-            (self.principal(**id)).is_some_and(|it| self.keeps_a_way_in(it.user, &BTreeSet::new()))
+            self.principal(**id).is_some_and(|it| {
+                self.keeps_a_way_in(it.user, &BTreeSet::new())
+                    && !self.has_senior_paper_key(it.user)
+            })
         };
         self.begin_holds(
             admin,
