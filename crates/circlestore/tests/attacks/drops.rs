@@ -278,6 +278,26 @@ fn a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_p
 
 #[test]
 fn a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a_receipt() {
+    drop_one_and_log_the_next(|_, _| {});
+}
+
+#[test]
+fn nor_does_the_first_write_after_a_resume() {
+    drop_one_and_log_the_next(|stage, ben| {
+        let ada = stage.ada.clone();
+        stage.sync(&[&ada]);
+        crate::false_resumes::resume_here(stage, &ada);
+        crate::resuming::try_sync(stage, &[ben, &ada, ben]);
+        // This opens the epochs that the resume has closed.
+        run(
+            &ada,
+            "INSERT INTO note (audience) SELECT id FROM circlestore_audiences",
+        );
+        stage.sync(&[&ada, ben]);
+    });
+}
+
+fn drop_one_and_log_the_next(before: impl Fn(&mut Stage, &Device)) {
     for (in_store, route) in [
         (true, Route::BroughtAlong),
         (false, Route::BroughtAlong),
@@ -285,6 +305,7 @@ fn a_dropped_write_does_not_pass_for_applied_if_the_next_one_is_logged_without_a
     ] {
         let (mut stage, ben, circle) = ward();
         let audience = if in_store { "store" } else { &circle };
+        before(&mut stage, &ben);
         let insert = format!("INSERT INTO note (audience) VALUES ('{audience}')");
         (0..2).for_each(|_| run(&ben, &insert));
         let (script, sent) = Script::begin(&stage, &ben, Vec::new());

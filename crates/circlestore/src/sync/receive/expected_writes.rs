@@ -345,17 +345,27 @@ pub(in crate::sync) fn start_from_state(
     batch.database.put(&name(audience), &expected)
 }
 
-/// Starts afresh where a restart has left nothing to compare with, in the audiences of a write that has just had its
+/// Starts afresh where a restart or a resume has left nothing to compare with, in the audiences of a write that has just had its
 /// receipt. The device's rows are still those from before the write. After a load it would be too late.
 pub(super) fn start_after_restart(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
     let reached = batch.database.progress().data.position;
     let restarts = batch.sync_state.rosters.restarts();
     let has_ended = (restarts.latest().and_then(|it| it.until)).is_some_and(|end| end <= reached);
-    let Some(item) = batch.database.outbox().item(id).filter(|_| has_ended) else {
+    let (sync_state, outbox) = (&*batch.sync_state, batch.database.outbox());
+    let Some(item) = outbox.item(id) else {
         return Ok(());
     };
+    // The rows may already have an earlier write that is yet to be counted, or lack one that is to be sent again.
+    let has_resumed = |audience: &Audience| {
+        let mut earlier = outbox.items().iter().take_while(|it| it.id != id);
+        (sync_state.rosters.latest_resume(*audience)).is_some_and(|it| it.position <= reached)
+            && !sync_state.recovery.has_questions()
+            && !earlier.any(|it| it.task.written().contains(audience))
+    };
+    let mut audiences = item.task.written();
+    audiences.retain(|it| has_ended || has_resumed(it));
     let restarts = restarts.all().len();
-    for audience in item.task.written() {
+    for audience in audiences {
         let is_level = |circle| shows_past(batch.sync_state, &batch.identity, circle, reached);
         if audience.circle().is_none_or(is_level)
             && Expected::load(batch, audience)?.restarts != Some(restarts)
