@@ -115,6 +115,9 @@ rules! {
     writers_convert_late_writes: SEVEN,
     /// A part of a write may end with further conditions, and say what its conflicts are to keep.
     parts_have_additions: SEVEN,
+    /// A column may give up a name that an earlier migration gave to a circle table's column. Only the statements whose
+    /// meaning that changes are refused.
+    columns_give_up_shared_names: SEVEN,
 
     // Deletes and undos.
     /// The fold files deleted rows, and an undo names them.

@@ -38,8 +38,13 @@ pub(super) fn captured_in(
     let words: Vec<_> = (0..statement.tokens.len())
         .map(|at| statement.name(at).to_ascii_lowercase())
         .collect();
-    let suspects = suspects_in(statement, &words, changed);
+    let mut suspects = suspects_in(statement, &words, changed);
     let words = BTreeSet::from_iter(words);
+    // This is how a circle's column would take the place of a public one, so no spelling is trusted.
+    let passed = changed
+        .intersection(&words)
+        .filter(|it| names.has_passed_between(it, &words));
+    suspects.extend(passed.map(|it| (it.clone(), true)));
     if suspects.is_empty() || !words.iter().any(|it| shows_circles(it)) {
         return Ok(None);
     }

@@ -10,13 +10,14 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Position, Rules};
 use serde::{Deserialize, Serialize};
 use sqlite3_parser::lexer::sql::TokenType::TK_JOIN_KW;
 
 use super::{
-    DROPPED_PREFIX,
+    DROPPED_PREFIX, TableId,
     draft::DeclaredSchema,
+    footprint::{Footprint, Object},
     parse::{
         scopes::{Candidate, Scopes},
         statement::Statement,
@@ -61,7 +62,7 @@ impl ColumnNames {
         changed.map(|(name, _)| name.clone()).collect()
     }
 
-    /// One for each of these tables that has gained or lost the name.
+    /// One for each of these tables that has gained or lost the name, and one for each loss together with the gains.
     pub fn earlier_names(&self, name: &str, tables: &BTreeSet<String>) -> Vec<EarlierNames> {
         let holders = tables
             .iter()
@@ -77,11 +78,30 @@ impl ColumnNames {
                 having: (!presence.now).then(|| table.clone()),
             }
         };
+        // With only the loss taken back, a name that has passed from one table to another would be ambiguous.
+        let gained = holders
+            .clone()
+            .filter(|(_, it)| it.now && (!it.at_first || it.has_lapsed));
+        let gained = BTreeSet::from_iter(gained.map(|it| it.0.clone()));
+        let lost = holders
+            .clone()
+            .filter(|(_, it)| !it.now && !gained.is_empty());
+        let before_both = lost.map(|(table, _)| EarlierNames {
+            lacking: gained.clone(),
+            having: Some(table.clone()),
+        });
         holders
             .clone()
             .filter(|(_, it)| !it.at_first || it.has_lapsed)
             .map(earlier)
+            .chain(before_both)
             .collect()
+    }
+
+    /// Whether one of these tables has lost the name, and another has it.
+    pub fn has_passed_between(&self, name: &str, tables: &BTreeSet<String>) -> bool {
+        let mut holders = tables.iter().filter_map(|it| self.0.get(it)?.get(name));
+        holders.clone().any(|it| it.now) && holders.any(|it| !it.now)
     }
 
     /// Takes in the columns that a table or a view has after a migration.
@@ -175,8 +195,18 @@ impl ColumnNames {
     }
 
     /// Reports each column of a circle table that was renamed, or filled from others, and has a name
-    /// which another column has given up. It makes no difference which of the two came first.
-    pub fn check_renames(&self, draft: &DeclaredSchema, report: &mut ProblemReport) {
+    /// which another column has given up. If it had the name before this migration, it is enough that the statements
+    /// [which meant the other](Self::captured_in) are refused, as for any column that two tables have. But no
+    /// statement shows where a view takes a name from, so none of the `readers`, the views and triggers, may read both.
+    pub fn check_renames(
+        &self,
+        draft: &DeclaredSchema,
+        (position, rules): (Position, Rules),
+        readers: &[&Footprint],
+        report: &mut ProblemReport,
+    ) {
+        let tables = &draft.tables;
+        let before = Position(position.0.saturating_sub(1));
         let mut former = BTreeMap::<_, BTreeSet<_>>::new();
         for table in draft.tables.iter().map(|it| &it.table) {
             for (id, column) in table.columns.iter().enumerate() {
@@ -193,9 +223,27 @@ impl ColumnNames {
         for draft in in_circles.filter(|it| it.table.past.dropped.is_none()) {
             for (id, column) in draft.table.columns.iter().enumerate() {
                 let name = column.name.to_ascii_lowercase();
+                let had_the_name =
+                    column.since < position && column.name_at(before).eq_ignore_ascii_case(&name);
                 let first = column.past.former_names().next();
                 let is_renamed = first.is_some_and(|first| !first.eq_ignore_ascii_case(&name));
                 let mut holders = former.get(&name).into_iter().flatten();
+                // A new column may have had the name, and so taken the other's place, before it was filled.
+                let mut givers = holders.clone().filter(|&&(table, column)| {
+                    let column = &tables[usize::from(table.0)].table.columns[column];
+                    !is_renamed || column.name_at(before).eq_ignore_ascii_case(&name)
+                });
+                let is_read_with = |&(giver, _): &(TableId, _)| {
+                    giver == draft.table.id
+                        || readers.iter().any(|it| {
+                            it.objects.contains(&Object::Table(giver))
+                                && (it.reads.keys())
+                                    .any(|it| (it.table, it.column) == (draft.table.id, id))
+                        })
+                };
+                if had_the_name && rules.columns_give_up_shared_names && !givers.any(is_read_with) {
+                    continue;
+                }
                 if (is_renamed || draft.computed.contains(&id))
                     && (gone.contains(&name) || holders.any(|it| *it != (draft.table.id, id)))
                 {

@@ -335,15 +335,85 @@ fn a_conflict_is_restored_under_the_names_of_today_and_without_what_has_been_dro
     );
 }
 
-// Known issue seven-7.
 #[test]
-#[should_panic(expected = "another column has given up")]
-fn a_column_can_be_dropped_whose_name_an_unrelated_circle_table_has_taken() {
-    let mut device = Device::new(
-        "CREATE TABLE visit (id TEXT PRIMARY KEY, status TEXT);
-         CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id TEXT, body TEXT, PRIMARY KEY (circle, id))",
-        &[A],
+fn a_column_whose_name_a_circle_table_has_taken_can_be_dropped_and_no_statement_changes_its_meaning()
+ {
+    let schema = "CREATE TABLE visit (id TEXT PRIMARY KEY, status TEXT); CREATE TABLE word (text);
+        CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id TEXT, body TEXT, PRIMARY KEY (circle, id))";
+    let drop = "ALTER TABLE visit DROP status";
+    for taking in [
+        "ALTER TABLE note ADD status TEXT; UPDATE note SET status = body; ALTER TABLE note DROP body",
+        "ALTER TABLE note RENAME body TO status",
+    ] {
+        let mut earlier = Device::new(schema, &[A]);
+        let six = (earlier.position, circlestore_protocol::StoreFormat::SIX);
+        earlier.rows.set_formats(&[six]).unwrap();
+        earlier.migrate(taking);
+        assert!(earlier.try_migrate(drop).is_err());
+
+        let mut device = Device::new(schema, &[A]);
+        device.write(
+            "INSERT INTO visit VALUES ('v', 'open'); INSERT INTO note VALUES ($A, 'v', 'secret')",
+        );
+        device.migrate(taking);
+        device.migrate(drop);
+        device.migrate("ALTER TABLE word ADD remark");
+        assert_eq!(device.read("SELECT status FROM note"), ["secret"]);
+        assert_eq!(
+            device.read("SELECT note.status FROM visit JOIN note USING (id)"),
+            ["secret"]
+        );
+        for meant_the_visits in [
+            "SELECT status FROM visit JOIN note USING (id)",
+            "SELECT (SELECT status FROM visit) FROM note",
+            "SELECT (SELECT status FROM note) FROM visit",
+            "SELECT status FROM (SELECT * FROM visit), (SELECT * FROM note)",
+            "WITH v AS (SELECT * FROM visit) SELECT status FROM v, note",
+            "SELECT t.status FROM visit t, note t",
+            "SELECT (SELECT t.status FROM visit t) FROM note t",
+            "SELECT (SELECT t.status FROM note t) FROM visit t",
+            "SELECT v.status FROM (SELECT * FROM visit, note) v",
+            "WITH v AS (SELECT * FROM visit, note) SELECT v.status FROM v",
+            "SELECT count(*) FROM visit, note JOIN (SELECT 'secret' AS status) USING (status)",
+        ] {
+            let sql = format!("INSERT INTO word (text) {meant_the_visits}");
+            assert_eq!(device.refusal(&sql), "SqlNotAllowed", "{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_column_cannot_give_up_its_name_to_a_circles_inside_a_view() {
+    let schema = "CREATE TABLE visit (id TEXT PRIMARY KEY, status TEXT);
+        CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id TEXT, body TEXT, PRIMARY KEY (circle, id));
+        CREATE VIEW both_ AS SELECT * FROM visit JOIN note USING (id)";
+    let (take, add) = (
+        "ALTER TABLE note RENAME body TO status",
+        "ALTER TABLE note ADD status TEXT",
     );
-    device.migrate("ALTER TABLE note RENAME body TO status");
-    device.migrate("ALTER TABLE visit DROP status");
+    let (drop, fill) = (
+        "ALTER TABLE visit DROP status",
+        "UPDATE note SET status = body",
+    );
+    for steps in [
+        &[take, drop][..],
+        &[take, "ALTER TABLE visit RENAME status TO state"],
+        &[
+            take,
+            "DROP VIEW both_",
+            drop,
+            &schema[schema.find("CREATE VIEW").unwrap()..],
+        ],
+        &[add, fill, drop],
+        &[add, drop, fill],
+    ] {
+        let mut device = Device::new(schema, &[A]);
+        device.write(
+            "INSERT INTO visit VALUES ('v', 'open'); INSERT INTO note VALUES ($A, 'v', 'secret')",
+        );
+        assert!(
+            steps.iter().any(|it| device.try_migrate(it).is_err()),
+            "{steps:?}"
+        );
+    }
 }

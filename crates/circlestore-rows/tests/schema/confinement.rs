@@ -231,7 +231,8 @@ fn a_circles_column_cannot_be_renamed_into_the_place_of_another() {
         "another column has given up",
         &[
             "ALTER TABLE visit RENAME status TO x; ALTER TABLE note RENAME body TO status",
-            "ALTER TABLE note RENAME body TO status; -- later \n DROP VIEW statuses; ALTER TABLE visit DROP status",
+            "ALTER TABLE note RENAME body TO status; DROP VIEW statuses; ALTER TABLE visit DROP status",
+            "DROP VIEW statuses; ALTER TABLE visit DROP status; -- later \n ALTER TABLE note RENAME body TO status",
             "ALTER TABLE visit RENAME TO old; CREATE VIEW visit AS SELECT id FROM old; ALTER TABLE note RENAME body TO status",
             "ALTER TABLE note RENAME TO old; ALTER TABLE old RENAME kind TO x; ALTER TABLE old RENAME body TO kind",
         ],

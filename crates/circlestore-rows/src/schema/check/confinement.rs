@@ -164,7 +164,8 @@ impl Confinement {
                 after.views.insert(name, footprint);
             }
         }
-        after.columns.check_renames(draft, report);
+        let readers = Vec::from_iter(after.views.values().chain(after.writes.values()));
+        (after.columns).check_renames(draft, (position, format.rules()), &readers, report);
         after.contested = after.columns.contested(|name| after.shows_circles(name));
         if after.shown.values().any(|it| !it.is_empty()) {
             after.changed = after.columns.changed();
