@@ -1,6 +1,6 @@
 # probe-10: a damaged text in one circle's row stopped the whole store
 
-Status: partly fixed.
+Status: fixed where the digest can prove what the row was. See the last paragraph.
 
 **How it showed.** Another program had made one text in a circle's row invalid UTF-8. A delete of the row's parent, or a migration of its table, then failed every sync as `InvalidText`.
 
@@ -14,7 +14,7 @@ Status: partly fixed.
 
 **Attacked.** A circle row's text, key, reference or audience was damaged before each of six kinds of change, with and without a queued write to that row. Damage to a text or a reference never stopped the store, nor to a key with nothing queued.
 A damaged audience names no circle, and a queued write cannot be taken off a row whose key has changed. Both can still stop the device, as `DatabaseDamaged`. The first was called `StorageFailed`, which is fixed, with a test in the same file.
-`a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store` there is expected to fail. The row does not say which circle to load again.
+The row does not say which circle to load again.
 
 **A fix that was taken out.** When the fold met such a row, the device deleted all of them, and loaded again each circle whose rows then differed from their digest. The store went on in five staged cases.
 But the copy that a device keeps of a circle while it loads it again lacked the deleted row. When a reset voided that row's write before the load, the row was nowhere, and the sync ended as `Current`.
@@ -24,3 +24,7 @@ The same attack found that a restart dropped such a row, which is [owed-7](owed-
 
 **Review of a changed test.** That fix had moved `a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk` to a row with a queued write. It was then less strict: the sync could fail while it took that write off, before the fold met the row.
 The test is back as it was, and the case with a queued write has a test of its own. An app's delete that meets such a row is still refused as `DatabaseDamaged`, as that fix had it.
+
+**Mending the row.** A row whose audience is unreadable is still counted in its audience's digest. The device now gives such rows to each audience in turn, takes its undecided writes off, and keeps the result
+if the rows match the digest. That proves both where they belong and that nothing else in them has changed, so nothing is deleted or loaded again, and a queued write to the row survives.
+If no digest matches, as when the key is damaged too, the device still stops as `DatabaseDamaged`, with the row as it was. The three tests that expected that stop now damage a second column, or expect the mending.

@@ -179,11 +179,14 @@ fn next_audience(connection: &Connection, table: &Table, after: &str) -> Result<
         "SELECT min({column}) FROM {} WHERE {column} > ?",
         quote(&table.name)
     );
-    let next: Option<String> = connection
-        .prepare_cached(&select)?
-        .query_row([after], |row| row.get(0))?;
-    next.map(|text| text.parse().map_err(|_| Error::Damaged("audience column")))
-        .transpose()
+    let mut select = connection.prepare_cached(&select)?;
+    let next = select.query_row([after], |row| {
+        Ok(row
+            .get_ref(0)?
+            .as_str_or_null()
+            .map(|it| it.map(str::parse).transpose()))
+    })?;
+    next.ok().and_then(Result::ok).ok_or(Error::STRAY_ROW)
 }
 
 /// A referenced value that a row no longer has.

@@ -32,6 +32,7 @@ mod reloading;
 mod revocation;
 mod send;
 mod shrinker;
+mod strays;
 mod sync_state;
 
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
@@ -580,6 +581,9 @@ impl Syncer {
                 return self.transact(|batch| {
                     receive::circles::reload_after_failure(batch, circle, error)
                 });
+            }
+            if outcome.as_ref().is_err_and(strays::are_the_cause) {
+                return strays::mend(self);
             }
             if let Err(error) = outcome {
                 return self

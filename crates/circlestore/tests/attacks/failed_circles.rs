@@ -135,36 +135,51 @@ fn a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_mig
     }
 }
 
-/// Ben has yet to read a delete that reaches the damaged rows.
-fn with_a_damaged_audience() -> (Stage, Device, TempDir) {
-    let (mut stage, ben, folder, _) = plot();
-    let ada = stage.ada.clone();
-    let (file, damage) = (
-        file_in(&folder),
-        "UPDATE note SET circle = CAST(x'ff' AS TEXT)",
-    );
-    file.execute_batch(&format!("PRAGMA foreign_keys = OFF; {damage}"))
-        .unwrap();
-    run(&ada, "DELETE FROM patient");
-    stage.sync(&[&ada]);
-    (stage, ben, folder)
+const NO_AUDIENCE: &str = "UPDATE note SET circle = CAST(x'ff' AS TEXT)";
+
+#[test]
+fn a_row_that_no_digest_claims_is_reported_as_damage_and_not_as_a_failing_disk() {
+    for is_queued in [false, true] {
+        let (mut stage, ben, folder, _) = plot();
+        let ada = stage.ada.clone();
+        if is_queued {
+            run(&ben, "UPDATE note SET body = 'queued'");
+        }
+        damage(&folder, &format!("{NO_AUDIENCE}, id = id || '?'"));
+        run(&ada, "DELETE FROM patient");
+        stage.sync(&[&ada]);
+        assert_eq!(failure(&mut stage, &ben), "DatabaseDamaged");
+        assert_eq!(
+            column(&ben, "SELECT DISTINCT hex(circle) FROM note"),
+            ["FF".into()]
+        );
+    }
 }
 
 #[test]
-fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk() {
-    let (mut stage, ben, _folder) = with_a_damaged_audience();
-    let error = stage.sync_with(&ben, |_, _| {}).unwrap_err();
-    assert_eq!(error.name(), "DatabaseDamaged");
-}
-
-// Known issue probe-10.
-#[test]
-#[should_panic(expected = "the store has stopped")]
 fn a_circles_row_whose_audience_cannot_be_read_does_not_stop_the_store() {
-    let (mut stage, ben, _folder) = with_a_damaged_audience();
-    let _ = stage.sync_with(&ben, |_, _| {});
-    let patients = column(&ben, "SELECT id FROM patient");
-    assert_eq!(patients, [], "the store has stopped");
+    for is_a_migration in [false, true] {
+        let (mut stage, ben, folder, _) = plot();
+        let ada = stage.ada.clone();
+        damage(&folder, NO_AUDIENCE);
+        if is_a_migration {
+            let convert = "UPDATE note SET body = upper(body)";
+            ada.migrate_with(convert, Allow { destroy: true }).unwrap();
+            stage.sync(&[&ada]);
+        }
+        run(&ada, "DELETE FROM patient");
+        stage.sync(&[&ada]);
+
+        let (heard, _listening) = troubles(&ben);
+        stage.sync(&[&ben]);
+        assert!(heard.lock().unwrap()[0].starts_with("DatabaseDamaged"));
+        for query in [
+            "SELECT id FROM patient",
+            "SELECT concat(circle, body, patient) FROM note ORDER BY id",
+        ] {
+            assert_eq!(column(&ben, query), column(&ada, query));
+        }
+    }
 }
 
 #[test]
@@ -227,7 +242,7 @@ fn damage(folder: &TempDir, sql: &str) {
 }
 
 #[test]
-fn a_queued_write_to_a_row_whose_key_is_damaged_is_reported_as_damage() {
+fn a_queued_write_to_a_row_whose_audience_is_damaged_applies_once_a_sync_has_mended_that() {
     let (mut stage, ben, folder, _) = plot();
     let ada = stage.ada.clone();
     run(&ben, "UPDATE note SET body = 'queued'");
@@ -236,7 +251,13 @@ fn a_queued_write_to_a_row_whose_key_is_damaged_is_reported_as_damage() {
     stage.sync(&[&ada]);
     let refused = ben.execute("DELETE FROM patient", &[]).map(drop);
     assert_eq!(refused.unwrap_err().name(), "DatabaseDamaged");
-    assert_eq!(failure(&mut stage, &ben), "DatabaseDamaged");
+    stage.sync(&[&ben, &ada]);
+    for device in [&ben, &ada] {
+        assert_eq!(
+            column(device, "SELECT DISTINCT body FROM note"),
+            ["queued".into()]
+        );
+    }
 }
 
 /// Ben's sync meets the damaged row and is cut off. A reset then voids the write that made that row.
@@ -283,15 +304,18 @@ fn a_reset_of_the_store_does_not_drop_a_row_whose_audience_cannot_be_read() {
     let (mut stage, ben, folder, _) = plot();
     let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
     let table =
-        "CREATE TABLE memo (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT,
+        "CREATE TABLE memo (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, seen,
         PRIMARY KEY (audience, id))";
     ada.migrate(table).unwrap();
     ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
     stage.sync(&[&ada, &ben]);
     mallory.make(&mut stage, &crate::rereading::open(&[]));
-    run(&ben, "INSERT INTO memo VALUES ('store', 'only')");
+    run(&ben, "INSERT INTO memo VALUES ('store', 'only', NULL)");
     stage.sync(&[&ben]);
-    damage(&folder, "UPDATE memo SET audience = CAST(x'ff' AS TEXT)");
+    damage(
+        &folder,
+        "UPDATE memo SET audience = CAST(x'ff' AS TEXT), seen = 1",
+    );
 
     mallory.make(&mut stage, &crate::rereading::open(&[Epoch(1)]));
     let outcome = stage.sync_with(&ben, |_, _| {});
@@ -300,7 +324,7 @@ fn a_reset_of_the_store_does_not_drop_a_row_whose_audience_cannot_be_read() {
     assert_eq!(copies.concat(), ["only".into()], "{outcome:?}");
     assert_eq!(outcome.unwrap_err().name(), "DatabaseDamaged");
 
-    damage(&folder, "UPDATE memo SET audience = 'store'");
+    damage(&folder, "UPDATE memo SET seen = NULL");
     stage.sync(&[&ben]);
     assert_eq!(column(&ben, "SELECT id FROM memo"), []);
     assert_eq!(column(&ben, listed), ["only".into()]);

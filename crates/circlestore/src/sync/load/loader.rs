@@ -658,6 +658,9 @@ pub(super) fn blame(
         (Error::Rows(circlestore_rows::Error::BadCheckpoint(_)), Some(audience)) => {
             syncer.transact(|batch| arrival::blame_load_plan(batch, audience))
         }
+        (error, _) if crate::sync::strays::are_the_cause(&error) => {
+            crate::sync::strays::mend(syncer)
+        }
         // The same load would fail again, so the next waits. A later checkpoint may get past the fault.
         (error @ Error::Rows(circlestore_rows::Error::CircleFailed { circle, .. }), _) => syncer
             .transact(|batch| {
