@@ -11,7 +11,7 @@
 | question | chosen | the other ways |
 | --- | --- | --- |
 | How much does a device keep? | All its own writes, for the retention. | Any limit in bytes loses a saved write to save room. Two days in full and a limit after that gives the same folder after a burst, and is a second rule. |
-| What proves that a write is there? | Its place was kept. Or the time of its author's latest write in the audience is that of this write, or of a later one in the same outbox. Or the audience records its loss. | The hash of the author's writes would be exact, but takes the hash before each write, which a device that has loaded a checkpoint lacks. |
+| What proves that a write is there? | Its place was kept, or the audience records its loss, or the hash chain of its author's ids runs through it. | The time of the author's latest write was tried first, and was wrong twice: see below. |
 | What if the number is used, with no such proof? | `unknown`, with its content. | Sent under a new number, it could apply twice. |
 | How does it know a write that it has forgotten? | By the places that the outbox already keeps for resets. It ends as `RelayRolledBack`. | A stub for each write would cost every device about 100 bytes a write. |
 | Which verdict has a write that is there in another place? | The one in the resumed rows. | Seed 168 of `restores`: a write was sent again and lost. A second restore brought back the history in which it had applied. |
@@ -33,8 +33,30 @@ No attack took a device back to a false history, or let a removed member read a 
 - **That a write is `rejected` if one part is missing and its author has left another circle.** The store can have a third part (seed 96). Such a write ends `unknown`.
 - **That a lost link still works if a copied-back relay has taken another change in its place.** That is limit D, and the join fails with `InviteEnded`.
 
+## A state speaks for all parts
+
+Three wrong answers were left, and reading found three more of the same kind. Each took what was known of one part, or of one history, for the whole write.
+
+| the outbox said | although | it now says |
+| --- | --- | --- |
+| `rejected` | the store had its part, and only the circle's was refused. `retry` accepted it. | `unknown`, `WriteIncomplete` |
+| `lost` | the store's part had applied. The guide tells apps that a lost write changed nothing. | the same |
+| `applied` | the device knew of the loss, and the circle had yet to resume | `pending` |
+| `applied` | a copy of the device had given another write the same number and time. Both count on from one time if the clock was once ahead. | `unknown`, `DeviceCopied` |
+| `applied`, by reading | it was rejected after one loss, and a second found a later write of the same outbox | `rejected` |
+| `rejected`, by reading | a second loss could send it again, after the app had retried it | `rejected`, and it is never sent |
+
+**While in question: `pending`.** `saved` promises that the write is durable on the relays, so it would be false too. The verdict stays in its row behind a flag, since most such writes turn out to be in place.
+
+**In part: `unknown`, with a new error.** A state `partial` would be clearer, but would break every program that matches on the six states. Apps already know not to repeat an `unknown` write blindly.
+
+**The proof.** An audience keeps a hash chain of each author's ids. The device follows it back from the end, and needs the hash before each write for that. It computes that hash anyway, to check loaded states,
+so a kept write now stores it: 8 bytes a part, and no further statement. A wrong guess cannot prove a write, and only makes it `unknown`. The other ways:
+
+- Random steps of the clock make a collision rarer, and not impossible.
+- The latest id in checkpoints costs every device 2.5 bytes an author. It would still rest on "an outbox is sent in order", which a rejected write breaks.
+
 ## What is left
 
-- Until an audience has resumed and loaded, its writes in question keep their old verdicts, and so do those behind them.
-- Two copies can give one time to two writes, if the device's clock had once been ahead. The lost one of the two can then pass for applied.
+- While the store is stopped, a device keeps its rows and its verdicts, and every sync fails as `RelayRolledBack`. Only an admin's signed resume makes it doubt them, since a relay's word must not.
 - An original's lost write does not come back by itself once its copy has used the number.

@@ -12,6 +12,9 @@ pub fn advice(name: &str) -> String {
             "this device can no longer learn the verdict; look at the rows or ask a member, and do not write it again"
                 .into()
         }
+        _ if name == OutboxItem::INCOMPLETE => {
+            "a relay has lost one of its parts, and the others may have applied; look at the rows and the conflicts, and write again only what is missing".into()
+        }
         _ if name == OutboxItem::OVER_BUDGET => {
             "this user has spent a budget at the relay; the outbox goes out when it is renewed, by midnight UTC".into()
         }

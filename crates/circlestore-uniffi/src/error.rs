@@ -53,6 +53,8 @@ errors! {
     KeysChanged Unconfirmed NeedsConsent CircleClosed NotASource
     // Why a saved write has no verdict on this device.
     NoVerdict
+    // Why a write to several audiences is unknown after a restore.
+    WriteIncomplete
     // Why a pending item waits.
     OverBudget
     // Why syncing failed.

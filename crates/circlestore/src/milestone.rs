@@ -6,7 +6,7 @@ use crate::{Error, ItemState, OutboxItem, Result, WriteId};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Milestone {
-    /// It is durable on the relays, or has been rejected. The wait fails if it ends as unknown.
+    /// It is durable on the relays, or has been rejected. The wait fails if another copy of the device may have sent it.
     Saved,
     /// It has applied, lost or been rejected, is unknown, or is saved with [`OutboxItem::NO_VERDICT`].
     Verdict,
@@ -19,6 +19,7 @@ impl Milestone {
             ItemState::Pending => false,
             // A saved item has an error only if this device can never learn its verdict.
             ItemState::Saved => self == Self::Saved || item.error.is_some(),
+            ItemState::Unknown if item.error.as_deref() == Some(OutboxItem::INCOMPLETE) => true,
             // No relay may ever have had it.
             ItemState::Unknown if self == Self::Saved => return Err(Error::DeviceCopied(id)),
             ItemState::Applied | ItemState::Lost | ItemState::Rejected | ItemState::Unknown => true,

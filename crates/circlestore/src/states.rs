@@ -40,8 +40,8 @@ pub enum ItemState {
     Lost,
     /// Never entered the log.
     Rejected,
-    /// This copy of the device has given it up, because another copy may have sent it. It may or may not
-    /// have applied. Its error is `DeviceCopied`.
+    /// It may or may not have applied. With the error `DeviceCopied`, this copy of the device has given it up, because
+    /// another copy may have sent it. The other error is [`OutboxItem::INCOMPLETE`].
     Unknown,
 }
 
@@ -55,6 +55,14 @@ impl ItemState {
             Self::Lost => "lost",
             Self::Rejected => "rejected",
             Self::Unknown => "unknown",
+        }
+    }
+
+    /// What the app is shown of an item that has ended so, as in `circlestore_outbox`.
+    pub(crate) fn shown_with(self, error: Option<&str>) -> Self {
+        match error {
+            Some("DeviceCopied" | OutboxItem::INCOMPLETE) => Self::Unknown,
+            _ => self,
         }
     }
 
@@ -98,6 +106,10 @@ impl OutboxItem {
     /// The error of a `pending` item that a relay has refused because its user has spent a budget.
     /// The items behind it wait too. All go out by themselves when the budget is renewed.
     pub const OVER_BUDGET: &str = "OverBudget";
+
+    /// The error of an `unknown` write to several audiences. A relay has lost one of its parts, which has not applied
+    /// since. Its other parts may have, so it must not be made again whole.
+    pub const INCOMPLETE: &str = "WriteIncomplete";
 
     /// The error of a rejected `restart`: the device that it names has not connected since the loss, or its rows do
     /// not continue the relay's log.

@@ -68,6 +68,9 @@ export type RejectionName =
 /** The error of a `saved` write whose verdict this device cannot learn, having lost access first. Do not make it again. */
 export type NoVerdictName = "NoVerdict";
 
+/** The error of an `unknown` write: a relay has lost one of its parts, and the others may have applied. Do not make it again whole. */
+export type WriteIncompleteName = "WriteIncomplete";
+
 /** The error of a `pending` item whose user has spent a budget. It goes out by itself when that is renewed. */
 export type OverBudgetName = "OverBudget";
 
@@ -128,6 +131,7 @@ export type ErrorName =
   | SchemaErrorName
   | VerdictName
   | NoVerdictName
+  | WriteIncompleteName
   | OverBudgetName
   | CommitErrorName
   | RejectionName

@@ -505,6 +505,12 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "every-write-in-question-is-sent-again", breaks: Liveness, edits: &[
         edit("circlestore/src/sync/recovery/own_parts.rs", ".write < number", ".write < number || true"),
     ]},
+    Mutant { name: "a-write-in-question-keeps-its-verdict", breaks: Outcome, edits: &[
+        edit("circlestore/src/storage/questioned.rs", "SET in_question = TRUE", "SET in_question = 0"),
+    ]},
+    Mutant { name: "the-last-parts-speak-for-the-whole-write", breaks: Outcome, edits: &[
+        edit("circlestore/src/storage/questioned.rs", "=> (state, Some(OutboxItem::INCOMPLETE)),", "=> (state, error),"),
+    ]},
     Mutant { name: "a-copy-that-has-lost-is-erased", breaks: Saved, edits: &[
         edit("circlestore/src/sync/recovery/lists.rs", "if authors.is_empty() {", "if authors.is_empty() || true {"),
     ]},

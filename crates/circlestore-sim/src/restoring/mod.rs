@@ -9,10 +9,12 @@
 //! | `people` | the steps that the story and the scenes are made of |
 //! | `chronicle` | checks each record as it is appended: who may read it, and who asked for it |
 //! | `ledger` | reads the fate of each write from a device's tables |
+//! | `outboxes` | checks that no lost write shows as applied meanwhile |
 //! | `verdict` | checks at the end that all agree, no verdict within the cut has changed, and no write was erased |
 
 mod chronicle;
 mod ledger;
+mod outboxes;
 mod people;
 
 #[cfg(test)]
@@ -241,7 +243,8 @@ impl Story {
             _ => {}
         }
         let steps = self.stage.rng.usize(..14);
-        self.let_pass(steps)
+        self.let_pass(steps)?;
+        self.check_outbox(player)
     }
 
     fn enrol_at_random(&mut self, player: usize) -> Checked {

@@ -178,7 +178,7 @@ impl Story {
         let missing = notes.iter().find(|it| outcome.lacks(it));
         let is_true = match state {
             Some(ItemState::Applied) => notes.iter().all(|it| verdict(it) != Some(Verdict::Lost)),
-            Some(ItemState::Lost) => !notes.iter().all(|it| verdict(it) == Some(Verdict::Applied)),
+            Some(ItemState::Lost) => !applies,
             Some(ItemState::Rejected) => {
                 !applies
                     || self.losses.len() > 1

@@ -56,7 +56,7 @@ fn require_a_rejected_write(item: &OutboxItem) -> Result<()> {
         ItemState::Pending => "it is still pending, and goes out by itself",
         ItemState::Saved | ItemState::Applied => "it is in the log",
         ItemState::Lost => "it has lost, so its changes are in the conflicts: restore those",
-        ItemState::Unknown => "another copy of this device may have sent it",
+        ItemState::Unknown => "it may have applied, in part or from another copy of this device",
     };
     Err(CannotRetry(why).into())
 }

@@ -70,12 +70,15 @@ impl<'a> AwaitedVerdicts<'a> {
 
     /// Does nothing to an item that has a verdict.
     pub fn give_up_verdict(&self, id: WriteId) -> Result<Option<Event>> {
-        let sql = "UPDATE circlestore__finished SET error = ? WHERE id = ? AND state = 'saved' AND error IS NULL";
+        let sql = "UPDATE circlestore__finished SET error = ? WHERE id = ? AND state = 'saved' AND error IS NULL
+                   RETURNING NOT in_question";
         let event = Event::Outbox {
             id,
             state: ItemState::Saved,
             error: Some(OutboxItem::NO_VERDICT),
         };
-        Ok((self.0.run(sql, (OutboxItem::NO_VERDICT, id.to_string()))? > 0).then_some(event))
+        let row = (OutboxItem::NO_VERDICT, id.to_string());
+        let are_shown: Vec<bool> = self.0.select(sql, row, |row| row.get(0))?;
+        Ok(are_shown.contains(&true).then_some(event))
     }
 }

@@ -3,6 +3,7 @@
 
 use circlestore_protocol::{
     Audience, CircleId, Identity, Intent, Migration, MigrationTerms, Position, Rosters, WriteId,
+    WritesHash,
 };
 use circlestore_rows::{Draft, Loss, RowChange, Tentative, WritePurpose};
 use serde::{Deserialize, Serialize};
@@ -177,6 +178,8 @@ pub(crate) struct Item {
     pub showing: Showing,
     /// If not, it is certain that this copy of the device has never signed it under its present id.
     pub may_be_signed: bool,
+    /// The hash of the device's earlier writes in each of its audiences, once it is about to leave the queue.
+    pub hashes_before: Vec<WritesHash>,
 }
 
 impl Item {

@@ -32,6 +32,7 @@ pub(crate) mod outbox;
 mod overlay;
 pub(crate) mod overtaken;
 pub(crate) mod places;
+pub(crate) mod questioned;
 pub(crate) mod rebase;
 pub(crate) mod reopenings;
 pub(crate) mod restart_records;

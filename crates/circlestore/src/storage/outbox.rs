@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use circlestore_protocol::{
-    Audience, CircleId, Position, Rosters, WriteId,
+    Audience, CircleId, Position, Rosters, WriteId, WritesHash,
     codec::{decode, encode},
 };
 use circlestore_rows::{Access, Dependencies, Draft, Loss, OpenedPart, Tentative, Undo};
@@ -19,7 +19,7 @@ use super::{
     overlay::{Overlay, stored},
     parsed,
     places::Places,
-    rebase, reopenings, retries, sent_writes, stored_undo, traces,
+    questioned, rebase, reopenings, retries, sent_writes, stored_undo, traces,
     unapplied::Unapplied,
 };
 use crate::{Event, ItemState, OutboxItem, Result};
@@ -275,6 +275,7 @@ pub(super) fn load_outbox(database: &mut Database) -> Result<()> {
             losses_seen,
             rosters_seen,
             may_be_signed: row.get(8)?,
+            hashes_before: Vec::new(),
         };
         if owner.is_none() {
             owner = owner_for(database, &item.task)?;
@@ -438,6 +439,7 @@ fn push_item(
         saved: None,
         showing,
         may_be_signed,
+        hashes_before: Vec::new(),
     };
     database.outbox.add(item, owner);
     Ok(())
@@ -588,6 +590,13 @@ pub(crate) fn set_may_be_signed(database: &mut Database, may_be_signed: bool) ->
     database.run(sql, [may_be_signed]).map(drop)
 }
 
+/// Adds to [`Item::hashes_before`].
+pub(crate) fn note_hash_before(database: &mut Database, seq: i64, hash: WritesHash) {
+    if let Some(index) = database.outbox.index_at(seq) {
+        database.outbox.items[index].hashes_before.push(hash);
+    }
+}
+
 /// Gives an item the error [`OutboxItem::OVER_BUDGET`] for as long as it is pending.
 pub(crate) fn mark_over_budget(connection: &Connection, item: &Item) -> Result<Option<Event>> {
     let sql = "UPDATE circlestore__queue SET over_budget = 1 WHERE seq = ? AND saved < x'01' AND NOT over_budget";
@@ -671,7 +680,7 @@ pub(crate) fn correct_saved(
 ///
 /// An item that has one already can get another when its circle is replayed: it may have been
 /// waiting for that. It never goes back to `saved`, since a circle that has been left is not
-/// replayed with the store. Nor does doubt ever take the place of a verdict.
+/// replayed with the store. Nor does doubt ever take the place of a verdict, or one part's verdict complete a write.
 pub(crate) fn finish_item(
     database: &mut Database,
     id: WriteId,
@@ -679,13 +688,11 @@ pub(crate) fn finish_item(
     error: Option<&'static str>,
 ) -> Result<Option<Event>> {
     let is_in_doubt = error == Some(Loss::DeviceCopied.name());
+    let of_last_parts = (state, error);
+    let (state, error) = questioned::outcome_of_whole(database, id, state, error)?;
     let event = Event::Outbox {
         id,
-        state: if is_in_doubt {
-            ItemState::Unknown
-        } else {
-            state
-        },
+        state: state.shown_with(error),
         error,
     };
     if state != ItemState::Rejected || is_in_doubt {
@@ -695,6 +702,7 @@ pub(crate) fn finish_item(
     rebase::take_write_off(database, id)?;
     let (is_new, is_named) = match database.outbox.remove(id) {
         Some(item) => {
+            sent_writes::keep(database, &item, of_last_parts)?;
             move_to_finished(database, &item, state, error)?;
             (true, item.task.is_write())
         }
@@ -702,15 +710,17 @@ pub(crate) fn finish_item(
             let sql = format!(
                 "UPDATE circlestore__finished SET state = ?1, error = ?2, content = {KEPT_CONTENT}
                  WHERE id = ?3 AND (?1 <> 'saved' OR ?4 AND error IS NULL)
-                   AND iif(?4, state = 'saved', state <> ?1 OR error IS 'DeviceCopied')"
+                   AND iif(?4, state = 'saved', state <> ?1 OR error IS 'DeviceCopied' OR ?2 IS 'WriteIncomplete')
+                   AND error IS NOT 'WriteIncomplete'
+                 RETURNING NOT in_question"
             );
             let row = (state.name(), error, id.to_string(), is_in_doubt);
-            let is_new = database.run(&sql, row)? > 0;
+            let is_new = (database.select(&sql, row, |row| row.get(0))?).contains(&true);
             // The app may have dismissed it, and the writes that build on it still need its verdict.
             let has_verdict = state != ItemState::Saved;
             if has_verdict && !is_in_doubt {
                 Places(database.connection()).close(id)?;
-                sent_writes::note_verdict(database, id, state, error)?;
+                sent_writes::note_verdict(database, id, of_last_parts)?;
             }
             (
                 is_new,
@@ -746,7 +756,8 @@ fn cancel_adds_before(database: &mut Database, id: WriteId) -> Result<()> {
 /// Takes back a write's verdict, which a reset may have turned round and this device cannot learn again.
 pub(crate) fn withdraw_verdict(database: &Database, id: WriteId) -> Result<Option<Event>> {
     let sql = "UPDATE circlestore__finished SET state = 'saved', error = NULL
-               WHERE id = ? AND state IN ('applied', 'lost') AND error IS NOT 'DeviceCopied'";
+               WHERE id = ? AND state IN ('applied', 'lost')
+                 AND error IS NOT 'DeviceCopied' AND error IS NOT 'WriteIncomplete'";
     match database.run(sql, [id.to_string()])? {
         0 => Ok(None),
         _ => database.awaited().give_up_verdict(id),
@@ -756,7 +767,7 @@ pub(crate) fn withdraw_verdict(database: &Database, id: WriteId) -> Result<Optio
 /// Deletes a finished item, and returns whether there was one. Its `seq` is never given out again: a
 /// syncer would take the new item for one that it has sent.
 pub(crate) fn dismiss(database: &mut Database, id: WriteId) -> Result<bool> {
-    let sql = "DELETE FROM circlestore__finished WHERE id = ? RETURNING seq, state = 'rejected'";
+    let sql = "DELETE FROM circlestore__finished WHERE id = ? AND NOT in_question RETURNING seq, state = 'rejected'";
     let mut deleted: Vec<(i64, bool)> =
         database.select(sql, [id.to_string()], |row| row.try_into())?;
     let Some((seq, was_rejected)) = deleted.pop() else {
@@ -830,7 +841,6 @@ fn move_to_finished(
         .progress
         .latest_item_time
         .max(database.time_of(item));
-    sent_writes::keep(database, item, state, error)?;
     if let Some(position) = item.saved.filter(|_| state == ItemState::Applied) {
         reopenings::note_applied(database, item, position)?;
     }
@@ -847,7 +857,7 @@ fn move_to_finished(
         database.run(sql, (were_there, seq))?;
     }
     let sql = format!(
-        "INSERT INTO circlestore__finished SELECT seq, id, kind, ?1, ?2, {KEPT_CONTENT}
+        "INSERT INTO circlestore__finished SELECT seq, id, kind, ?1, ?2, FALSE, {KEPT_CONTENT}
          FROM circlestore__queue WHERE seq = ?3"
     );
     database.run(&sql, (state.name(), error, seq))?;
@@ -857,7 +867,7 @@ fn move_to_finished(
         super::names::forget(database.connection(), seq)?;
     }
     database.run(
-        "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied'",
+        "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied' AND NOT in_question",
         [seq - APPLIED_KEPT],
     )?;
     let places = Places(database.connection());

@@ -3,10 +3,10 @@
 //!
 //! A write is **in question** from when the device learns of such a loss until it knows whether the log has the write.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, DeviceId, Position, WriteId,
+    Audience, DeviceId, Position, WriteId, WritesHash,
     codec::{decode, encode},
 };
 use circlestore_rows::{Access, Draft, Loss, Undo};
@@ -18,12 +18,15 @@ use crate::{ItemState, Result};
 
 /// The record of the last item that may go out although a later write is in the log.
 const AGAIN_THROUGH: &str = "may be sent again through";
+/// In place of a loss: the write was to be sent again, and the app has been told that it will not be.
+const GIVEN_UP: &str = "given up";
 /// How many old writes are forgotten at most when a new one is kept, so that its transaction stays short.
 const FORGOTTEN_AT_ONCE: i64 = 1024;
 /// Writes are forgotten once the first is older by this share of the retention, so that few commits pay for it.
 const GRACE_SHARE: i64 = 64;
 
 /// A kept write, without its rows.
+#[derive(Clone)]
 pub(crate) struct SentWrite {
     pub seq: i64,
     pub id: WriteId,
@@ -37,8 +40,9 @@ pub(crate) struct SentWrite {
     /// As in [`Item::losses_seen`].
     pub losses_seen: Vec<(Audience, u64)>,
     pub task: Task,
-    pub has_lost: bool,
-    loss: Option<Loss>,
+    /// It is never sent again, since the app may have made it anew.
+    pub is_given_up: bool,
+    pub loss: Option<Loss>,
 }
 
 /// Keeps an item that is about to leave the queue, if it is a write or a migration that is in the log. One that has
@@ -46,9 +50,12 @@ pub(crate) struct SentWrite {
 pub(super) fn keep(
     database: &Database,
     item: &Item,
-    state: ItemState,
-    error: Option<&str>,
+    (state, error): (ItemState, Option<&str>),
 ) -> Result<()> {
+    if state == ItemState::Rejected && item.saved.is_none() {
+        let sql = "UPDATE circlestore__sent_writes SET error = ? WHERE seq = ?";
+        return database.run(sql, (GIVEN_UP, item.seq)).map(drop);
+    }
     let (Some(position), Some(_)) = (item.saved, item.write_sequence) else {
         return Ok(());
     };
@@ -56,10 +63,11 @@ pub(super) fn keep(
         return forget_one(database, item.seq);
     }
     let sql = "INSERT INTO circlestore__sent_writes
-               SELECT seq, id, write_sequence, ?2, ?3, FALSE, ?4, ?5, ?6, made_at, losses_seen, task, draft,
+               SELECT seq, id, write_sequence, ?2, ?3, FALSE, ?4, ?5, ?6, ?7, made_at, losses_seen, task, draft,
                  iif(kind = 'write', NULL, content)
                FROM circlestore__queue WHERE seq = ?1
-               ON CONFLICT DO UPDATE SET position = ?2, noted_at = ?3, error = ?5";
+               ON CONFLICT DO UPDATE SET position = ?2, noted_at = ?3, error = ?5,
+                 hashes_before = unhex(hex(?7) || hex(hashes_before))";
     let row = (
         item.seq,
         position.0.cast_signed(),
@@ -67,6 +75,7 @@ pub(super) fn keep(
         database.progress.identity.former().len() as i64,
         error.filter(|_| state == ItemState::Lost),
         names_of(&item.task),
+        Vec::from_iter(item.hashes_before.iter().flat_map(|it| it.0)),
     );
     database.run(sql, row)?;
     forget_some_old(database).map(drop)
@@ -89,7 +98,7 @@ pub(crate) fn keep_finished(
     let task = task.unwrap_or_else(|| Task::Write(QueuedWrite::of(draft)));
     let losses_seen = Vec::from_iter(task.written().into_iter().map(|it| (it, 0_u64)));
     let sql = "INSERT OR IGNORE INTO circlestore__sent_writes
-               SELECT seq, id, ?2, ?3, ?4, FALSE, ?5, iif(state = 'lost', error, NULL), ?6, ?7, ?8, ?9, ?10,
+               SELECT seq, id, ?2, ?3, ?4, FALSE, ?5, iif(state = 'lost', error, NULL), ?6, x'', ?7, ?8, ?9, ?10,
                  iif(kind = 'write', NULL, content)
                FROM circlestore__finished WHERE id = ?1 AND state <> 'rejected'";
     let row = (
@@ -115,8 +124,7 @@ fn names_of(task: &Task) -> String {
 pub(super) fn note_verdict(
     database: &Database,
     id: WriteId,
-    state: ItemState,
-    error: Option<&str>,
+    (state, error): (ItemState, Option<&str>),
 ) -> Result<()> {
     let sql = "SELECT seq, task FROM circlestore__sent_writes
                WHERE seq = (SELECT seq FROM circlestore__finished WHERE id = ?) AND NOT in_question";
@@ -171,7 +179,7 @@ pub(super) fn erase(database: &Database, audience: Audience) -> Result<()> {
 pub(crate) fn question(database: &Database, sure: Position) -> Result<()> {
     let sql = "SELECT seq FROM circlestore__sent_writes WHERE position > ?";
     let seqs = database.select(sql, [sure.0.cast_signed()], |row| row.get(0))?;
-    (seqs.into_iter()).try_for_each(|seq| question_one(database, seq))
+    (seqs.into_iter()).try_for_each(|seq| question_one(database, seq).map(drop))
 }
 
 /// Puts the writes in question that had a part in a circle between two positions. Returns whether there were any.
@@ -188,7 +196,7 @@ pub(crate) fn question_in(
         audience.to_string(),
     );
     let seqs = database.select(sql, span, |row| row.get(0))?;
-    (seqs.iter()).try_for_each(|seq| question_one(database, *seq))?;
+    (seqs.iter()).try_for_each(|seq| question_one(database, *seq).map(drop))?;
     Ok(!seqs.is_empty())
 }
 
@@ -198,13 +206,14 @@ pub(crate) fn forget_positions(database: &Database) -> Result<()> {
     (database.run(sql, [Position::HIGHEST.0.cast_signed()])).map(drop)
 }
 
-/// Puts one write in question, and words its content for the outbox while its schema is there.
-pub(crate) fn question_one(database: &Database, seq: i64) -> Result<()> {
+/// Puts one write in question, and words its content for the outbox while its schema is there. Returns
+/// whether it is kept.
+pub(crate) fn question_one(database: &Database, seq: i64) -> Result<bool> {
     let content = database.rows.describe(&draft_of(database, seq)?);
     let sql =
         "UPDATE circlestore__sent_writes SET in_question = TRUE, content = coalesce(content, ?)
                WHERE seq = ?";
-    database.run(sql, (content, seq)).map(drop)
+    Ok(database.run(sql, (content, seq))? > 0)
 }
 
 /// Lets the items up to `seq` go out although later writes may be in the log.
@@ -254,20 +263,26 @@ pub(crate) fn in_question(database: &Database) -> Result<Vec<SentWrite>> {
             position: Position(position),
             losses_seen,
             task,
-            has_lost: error.is_some(),
+            is_given_up: error.as_deref() == Some(GIVEN_UP),
             loss: error.as_deref().and_then(Loss::named),
         }))
     })?;
     Ok(read.into_iter().collect::<Result<_, _>>()?)
 }
 
-/// The ids of the items from the first that is queued or in question.
-pub(crate) fn ids_from_first_unsettled(database: &Database) -> Result<Vec<WriteId>> {
-    let sql = "WITH unsettled AS (SELECT seq, id FROM circlestore__queue
-                 UNION ALL SELECT seq, id FROM circlestore__sent_writes WHERE in_question)
-               SELECT id FROM unsettled
-               UNION ALL SELECT id FROM circlestore__finished WHERE seq > (SELECT min(seq) FROM unsettled)";
-    database.select(sql, [], |row| parsed(row, 0))
+/// The kept writes to an audience by their `seq`, each with its id and its [`Item::hashes_before`].
+pub(crate) fn with_hashes_before(
+    database: &Database,
+    audience: Audience,
+) -> Result<BTreeMap<i64, (WriteId, Vec<WritesHash>)>> {
+    let sql =
+        "SELECT seq, id, hashes_before FROM circlestore__sent_writes WHERE instr(audiences, ?)";
+    let writes = database.select(sql, [audience.to_string()], |row| {
+        let (hashes, _) = row.get_ref(2)?.as_blob()?.as_chunks();
+        let hashes = hashes.iter().copied().map(WritesHash).collect();
+        Ok((row.get(0)?, (parsed(row, 1)?, hashes)))
+    })?;
+    Ok(writes.into_iter().collect())
 }
 
 /// The id of the item with this `seq`, if the outbox shows it as applied and it is no longer kept.
@@ -306,7 +321,7 @@ fn forget_one(database: &Database, seq: i64) -> Result<()> {
 /// Tentative writes must be undone, and stay so.
 pub(crate) fn queue_again(
     database: &mut Database,
-    writes: &[(&SentWrite, BTreeSet<Audience>)],
+    writes: &[(SentWrite, BTreeSet<Audience>)],
     shared: Position,
 ) -> Result<()> {
     for (write, missing) in writes {
@@ -318,7 +333,7 @@ pub(crate) fn queue_again(
                 part.withdrawn_for = part.withdrawn_for.or(write.loss);
             }
             let mut queued = QueuedWrite::of(&draft);
-            if write.has_lost {
+            if write.loss.is_some() {
                 queued.doom();
             }
             task = Task::Write(queued);

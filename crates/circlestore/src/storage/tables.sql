@@ -52,12 +52,13 @@ CREATE TABLE circlestore__unapplied (
 -- The rejected writes that no saved write has yet come after.
 CREATE TABLE circlestore__rejected (write_sequence INTEGER PRIMARY KEY, id TEXT NOT NULL);
 CREATE TABLE circlestore__finished (
-  seq     INTEGER PRIMARY KEY,
-  id      TEXT NOT NULL,
-  kind    TEXT NOT NULL,
-  state   TEXT NOT NULL,
-  error   TEXT,
-  content TEXT NOT NULL
+  seq         INTEGER PRIMARY KEY,
+  id          TEXT NOT NULL,
+  kind        TEXT NOT NULL,
+  state       TEXT NOT NULL,
+  error       TEXT,
+  in_question INTEGER NOT NULL, -- see questioned.rs
+  content     TEXT NOT NULL
 );
 CREATE INDEX circlestore__finished_by_id ON circlestore__finished (id);
 CREATE TABLE circlestore__awaited (
@@ -68,9 +69,11 @@ CREATE TABLE circlestore__awaited (
   PRIMARY KEY (id, circle)
 ) WITHOUT ROWID;
 -- `lost` and `rejected` tell the app that an item has not applied. One that this copy of the device has
--- given up, and that another copy may have sent, is therefore shown as `unknown`.
+-- given up, and that another copy may have sent, is therefore shown as `unknown`. So is one that may have applied in part.
 CREATE VIEW circlestore_outbox AS
-  SELECT seq, id, kind, iif(error IS 'DeviceCopied', 'unknown', state) AS state, error, content FROM circlestore__finished
+  SELECT seq, id, kind,
+    CASE WHEN in_question THEN 'pending' WHEN error IN ('DeviceCopied', 'WriteIncomplete') THEN 'unknown' ELSE state END AS state,
+    iif(in_question, NULL, error) AS error, content FROM circlestore__finished
   UNION ALL
   SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
     iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue
@@ -191,6 +194,7 @@ CREATE TABLE circlestore__sent_writes (
   former_ids     INTEGER NOT NULL, -- how many ids the device had left behind
   error          TEXT, -- why it lost
   audiences      TEXT NOT NULL,
+  hashes_before  BLOB NOT NULL, -- of its author's earlier writes, 8 bytes for each part
   made_at        INTEGER NOT NULL,
   losses_seen    BLOB NOT NULL,
   task           BLOB NOT NULL,

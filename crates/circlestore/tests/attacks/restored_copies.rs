@@ -165,3 +165,22 @@ fn a_device_that_was_never_copied_is_not_taken_for_a_copy_because_its_clock_was_
         ["applied"; 3]
     );
 }
+
+/// Both copies then count on from the same time.
+#[test]
+fn a_lost_write_does_not_pass_for_a_copys_that_has_its_number_and_its_time() {
+    let (mut ward, [ben, _], _) = with_backups();
+    let ada = ward.stage.ada.clone();
+    take(&ben, 100);
+    ward.stage.sync(&[&ben, &ada]);
+    ward.set_clock_back();
+    let (backup, copy) = (ward.stage.engine.backup(), ward.copy("ben", "later backup"));
+    let lost = take(&ben, 1);
+    ward.stage.sync(&[&ben]);
+    resume_all(&mut ward, &backup);
+    take(&copy, 10);
+    ward.stage.sync(&[&copy]);
+
+    assert_eq!(ward.taken(&[&ben, &copy]), 110);
+    assert_unknown_with_content(&ben, lost);
+}

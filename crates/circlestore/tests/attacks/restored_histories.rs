@@ -144,7 +144,7 @@ fn a_circles_part_that_loses_when_it_is_sent_again_is_kept_as_a_conflict() {
     run(&ben, &note(circle, "dose"));
 
     settle(&mut stage, &[&ben, &cleo, &ada]);
-    assert_eq!(outcome(&cleo, dose), "lost DuplicateKey");
+    assert_eq!(outcome(&cleo, dose), "unknown WriteIncomplete");
     assert_eq!(column(&ben, LEFT), [Value::from(9)]);
     assert_eq!(ben.conflicts().unwrap().rows.len(), 1);
 }

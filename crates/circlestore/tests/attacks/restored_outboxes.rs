@@ -1,6 +1,6 @@
 //! What an outbox says of its saved writes, once a relay has lost them.
 
-use circlestore::{Device, Value};
+use circlestore::{Device, Event, Value};
 use circlestore_protocol::message::ToDevice;
 
 use crate::{
@@ -70,7 +70,7 @@ fn a_write_that_is_no_longer_kept_stays_applied_only_if_the_source_had_read_it()
 }
 
 #[test]
-fn one_that_a_circle_has_dropped_is_rejected_or_lost_if_the_store_has_its_other_part() {
+fn one_that_a_circle_has_dropped_is_rejected_or_incomplete_if_the_store_has_its_other_part() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let backup = stage.engine.backup();
     let read = write(&cleo, &note(circle, "read"));
@@ -88,7 +88,7 @@ fn one_that_a_circle_has_dropped_is_rejected_or_lost_if_the_store_has_its_other_
         [
             "applied",
             "rejected RelayRolledBack",
-            "lost RelayRolledBack"
+            "unknown WriteIncomplete"
         ]
     );
     assert_eq!(texts(&ben, NOTES), ["read"]);
@@ -112,7 +112,7 @@ fn a_write_that_was_erased_with_a_circle_that_its_author_left_does_not_stay_appl
     assert_eq!(column(&ada, LEFT), [Value::from(10)]);
     assert_eq!(texts(&ben, NOTES), ["later"]);
     // She cannot see that the circle lacks its part too.
-    assert_eq!(outcome(&cleo, dose), "lost RelayRolledBack");
+    assert_eq!(outcome(&cleo, dose), "unknown WriteIncomplete");
 }
 
 #[test]
@@ -130,5 +130,99 @@ fn a_write_is_not_called_rejected_if_the_store_has_its_part() {
 
     settle(&mut stage, &[&ben, &cleo, &ada]);
     assert_eq!(column(&ada, LEFT), [Value::from(9)]);
-    assert_eq!(outcome(&cleo, dose), "unknown DeviceCopied");
+    assert_eq!(outcome(&cleo, dose), "unknown WriteIncomplete");
+}
+
+#[test]
+fn nor_if_its_circles_part_is_sent_again_and_refused() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    let dose = write(&cleo, &(note(circle, "dose") + TAKE));
+    let whole = write(&cleo, &note(circle, "whole"));
+    stage.sync(&[&cleo, &ada]);
+    resume(&mut stage, &backup, &[&ben]);
+    ben.restart(circle.into(), None).unwrap();
+    stage.sync(&[&ben]);
+    ben.close_circle(circle).unwrap();
+
+    settle(&mut stage, &[&ben, &cleo, &ada]);
+    assert_eq!(
+        [dose, whole].map(|it| outcome(&cleo, it)),
+        ["unknown WriteIncomplete", "rejected CircleClosed"]
+    );
+    let item = cleo.outbox_item(dose).unwrap().unwrap();
+    assert!(item.content.contains("dose"));
+    ben.reopen_circle(circle).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(cleo.retry(dose).unwrap_err().name(), "CannotRetry");
+    cleo.retry(whole).unwrap();
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, LEFT), [Value::from(9)]);
+    assert_eq!(texts(&ben, NOTES), ["whole"]);
+}
+
+#[test]
+fn a_lost_write_is_pending_until_its_circle_has_resumed_and_has_it_again() {
+    for is_kept in [true, false] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        let writes = [note(circle, "dose"), TAKE.into()].map(|it| write(&cleo, &it));
+        stage.sync(&[&cleo]);
+        if !is_kept {
+            let_the_retention_pass(&mut stage, &cleo);
+        }
+        // No member has read as far as Ada, so the circle waits for Ben.
+        run(&ada, TAKE);
+        stage.sync(&[&ada]);
+        resume(&mut stage, &backup, &[]);
+        let (sender, events) = std::sync::mpsc::channel();
+        let _listening = cleo.subscribe(move |it| _ = sender.send(it.clone()));
+        try_sync(&mut stage, &[&cleo, &cleo]);
+        // Ada has read the second. Only kept writes are settled in their order.
+        let second = if is_kept { "pending" } else { "applied" };
+        assert_eq!(writes.map(|it| outcome(&cleo, it)), ["pending", second]);
+        assert!(!cleo.dismiss(writes[0]).unwrap());
+
+        ben.restart(circle.into(), Some(ben.id())).unwrap();
+        settle(&mut stage, &[&ben, &cleo, &ada]);
+        let first = if is_kept {
+            "applied"
+        } else {
+            "rejected RelayRolledBack"
+        };
+        assert_eq!(writes.map(|it| outcome(&cleo, it)), [first, "applied"]);
+        assert_eq!(column(&ben, LEFT), [Value::from(8)]);
+        let told = events.try_iter().filter_map(|it| match it {
+            Event::Outbox { id, state, .. } if id == writes[1] => Some(state.name()),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(told), ["pending", "applied"]);
+    }
+}
+
+#[test]
+fn a_write_that_was_rejected_after_one_loss_neither_applies_nor_passes_for_applied_after_another() {
+    for has_read_the_retry in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        let [dose, retried] = ["dose", "retried"].map(|it| write(&cleo, &note(circle, it)));
+        stage.sync(&[&cleo]);
+        resume(&mut stage, &backup, &[&ben]);
+        stage.sync(&[&ben]);
+        ben.close_circle(circle).unwrap();
+        settle(&mut stage, &[&ben, &cleo]);
+        ben.reopen_circle(circle).unwrap();
+        stage.sync(&[&ben, &cleo, &ada]);
+        cleo.retry(retried).unwrap();
+        stage.sync(&[&cleo]);
+        if has_read_the_retry {
+            stage.sync(&[&ben, &ada]);
+        }
+        resume(&mut stage, &backup, &[&ben]);
+
+        settle(&mut stage, &[&ben, &cleo, &ada]);
+        assert_eq!(outcome(&cleo, dose), "rejected CircleClosed");
+        assert_eq!(cleo.outbox_item(retried).unwrap(), None);
+        assert_eq!(texts(&ben, NOTES), ["retried"]);
+    }
 }

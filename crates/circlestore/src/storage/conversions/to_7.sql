@@ -5,6 +5,29 @@ UPDATE circlestore__meta SET value = substr(value, 1, length(value) - 1) WHERE n
 DELETE FROM circlestore__meta WHERE name = 'first format';
 
 -- The outbox.
+CREATE TABLE circlestore__ended AS SELECT * FROM circlestore__finished;
+DROP VIEW circlestore_outbox;
+DROP TABLE circlestore__finished;
+CREATE TABLE circlestore__finished (
+  seq         INTEGER PRIMARY KEY,
+  id          TEXT NOT NULL,
+  kind        TEXT NOT NULL,
+  state       TEXT NOT NULL,
+  error       TEXT,
+  in_question INTEGER NOT NULL, -- see questioned.rs
+  content     TEXT NOT NULL
+);
+CREATE INDEX circlestore__finished_by_id ON circlestore__finished (id);
+INSERT INTO circlestore__finished SELECT seq, id, kind, state, error, FALSE, content FROM circlestore__ended;
+DROP TABLE circlestore__ended;
+CREATE VIEW circlestore_outbox AS
+  SELECT seq, id, kind,
+    CASE WHEN in_question THEN 'pending' WHEN error IN ('DeviceCopied', 'WriteIncomplete') THEN 'unknown' ELSE state END AS state,
+    iif(in_question, NULL, error) AS error, content FROM circlestore__finished
+  UNION ALL
+  SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
+    iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue
+  ORDER BY seq;
 
 -- Migrations and late writes.
 
@@ -99,6 +122,7 @@ CREATE TABLE circlestore__sent_writes (
   former_ids     INTEGER NOT NULL, -- how many ids the device had left behind
   error          TEXT, -- why it lost
   audiences      TEXT NOT NULL,
+  hashes_before  BLOB NOT NULL, -- of its author's earlier writes, 8 bytes for each part
   made_at        INTEGER NOT NULL,
   losses_seen    BLOB NOT NULL,
   task           BLOB NOT NULL,

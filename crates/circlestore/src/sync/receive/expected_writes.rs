@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{batch::ReceiveBatch, verdicts::shows_past};
 use crate::{
     Result,
-    storage::{Database, Item, Sql},
+    storage::{Database, Item, Sql, outbox},
 };
 
 /// How the name of each audience's record starts.
@@ -139,6 +139,7 @@ fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, fate: Fate) -> Result<()> {
             None => (expected.hash, Vec::new()),
         };
         let mut others = expected.other_totals(batch.database, audience)?;
+        let mut hashes_before = Vec::new();
         let items = batch.database.outbox().items();
         let first = items.partition_point(|it| it.seq <= expected.through);
         for item in items.range(first..).take_while(|it| it.seq <= last) {
@@ -151,10 +152,14 @@ fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, fate: Fate) -> Result<()> {
                     expected.restarts = None;
                 }
                 ids.push(item.id);
+                hashes_before.push((item.seq, expected.hash));
                 let fate = if item.id == id { fate } else { Fate::Logged };
                 others = other_totals_after(others, expected.total(), item.id, fate);
                 (expected.count, expected.hash) = with(expected.total(), item.id);
             }
+        }
+        for (seq, hash) in hashes_before {
+            outbox::note_hash_before(batch.database, seq, hash);
         }
         expected.through = last;
         if expected.in_format_5_after.is_some() && ids.len() <= MOST_LISTED {
@@ -211,6 +216,14 @@ fn fate_of(batch: &ReceiveBatch<'_>, item: &Item) -> Fate {
     } else {
         Fate::LikelyLogged
     }
+}
+
+/// The `seq` of the last item that is counted in an audience, and the hash that is expected after it.
+pub(in crate::sync) fn hash_so_far(
+    batch: &mut ReceiveBatch<'_>,
+    audience: Audience,
+) -> Result<(i64, WritesHash)> {
+    Expected::load(batch, audience).map(|it| (it.through, it.hash))
 }
 
 /// Counts a write whose receipt is forgotten. Its position is not known, but it is before that of the next

@@ -223,7 +223,7 @@ pub(in crate::sync) fn take_loaded_verdict(
 }
 
 /// The most specific loss that these audiences record for one of this device's writes.
-pub(super) fn recorded_loss(
+pub(in crate::sync) fn recorded_loss(
     batch: &ReceiveBatch<'_>,
     id: WriteId,
     reached: Position,
@@ -237,5 +237,10 @@ pub(super) fn recorded_loss(
             losses.extend(records.loss_of(audience, author, id, Position::START..=reached)?);
         }
     }
-    Ok((losses.into_iter()).min_by_key(|loss| *loss == Loss::AnotherPartLost))
+    Ok(most_specific(losses))
+}
+
+/// The cause among the losses of a write's parts.
+pub(in crate::sync) fn most_specific(losses: Vec<Loss>) -> Option<Loss> {
+    (losses.into_iter()).min_by_key(|loss| *loss == Loss::AnotherPartLost)
 }

@@ -9,8 +9,8 @@ use circlestore_protocol::{Audience, Position, Rosters, WriteId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, ItemState, Result,
-    storage::{Sql, outbox, places::Places, sent_writes},
+    Error, ItemState, OutboxItem, Result,
+    storage::{Sql, outbox, places::Places, questioned, sent_writes},
     sync::receive::batch::ReceiveBatch,
 };
 
@@ -41,6 +41,7 @@ pub(super) fn question(
         {
             let parts = parts.into_iter().map(|(it, at)| (it, Some(at))).collect();
             forgotten.entry(seq).or_insert(Forgotten { id, parts });
+            (batch.events).extend(questioned::hide_verdict(batch.database, id)?);
         }
     }
     for place in forgotten.values_mut().flat_map(|it| it.parts.values_mut()) {
@@ -81,23 +82,25 @@ fn settle_one(batch: &mut ReceiveBatch<'_>, seq: i64, write: &Forgotten) -> Resu
     }
     if missing > 0 {
         // `rejected` would tell the app that it may make the whole write again.
-        let state = match missing == write.parts.len() {
-            true => ItemState::Rejected,
-            false => ItemState::Lost,
+        let (state, error) = match missing == write.parts.len() {
+            true => (ItemState::Rejected, Error::RelayRolledBack.name()),
+            false => (ItemState::Lost, OutboxItem::INCOMPLETE),
         };
         Places(batch.database.connection()).forget_parts(seq, |_| true)?;
-        batch.finish_item(write.id, state, Some(Error::RelayRolledBack.name()))?;
+        batch.finish_item(write.id, state, Some(error))?;
     } else if has_left {
         // The user is never shown that circle's resume.
-        (batch.events).extend(outbox::withdraw_verdict(batch.database, write.id)?);
+        outbox::withdraw_verdict(batch.database, write.id)?;
     }
+    (batch.events).extend(questioned::show_verdict(batch.database, write.id)?);
     Ok(true)
 }
 
 /// A revoked device is shown no more resumes.
 pub(super) fn give_up(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     for write in std::mem::take(&mut batch.sync_state.recovery.record.forgotten.0).into_values() {
-        (batch.events).extend(outbox::withdraw_verdict(batch.database, write.id)?);
+        outbox::withdraw_verdict(batch.database, write.id)?;
+        (batch.events).extend(questioned::show_verdict(batch.database, write.id)?);
     }
     Ok(())
 }

@@ -2,17 +2,27 @@
 //!
 //! The audience's sequence numbers show for certain that a part is missing. They cannot show that it is there, since
 //! another copy of the device gives the same numbers to other writes. That takes the write's place or its id.
+//!
+//! An audience keeps a [hash chain](WritesHash) of each author's ids. Given the hash before a write, the device can
+//! check that the chain runs through that write. So it keeps guesses at those hashes. A wrong guess proves nothing.
 
-use std::collections::BTreeSet;
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+};
 
-use circlestore_protocol::{Audience, DeviceId, Position, Rosters, WriteId};
+use circlestore_protocol::{Audience, DeviceId, Position, Rosters, WriteId, WritesHash};
+use serde::{Deserialize, Serialize};
 
 use super::reports::chain_in_view;
 use crate::{
     Result,
-    storage::{Item, sent_writes, sent_writes::SentWrite},
-    sync::receive::batch::ReceiveBatch,
+    storage::{Item, questioned::KeptParts, sent_writes, sent_writes::SentWrite},
+    sync::receive::{batch::ReceiveBatch, expected_writes, verdicts},
 };
+
+/// How many of the guesses for one write lead to guesses for the next.
+const GUESSES_CARRIED: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Part {
@@ -26,19 +36,52 @@ pub(super) enum Part {
     Left,
 }
 
+/// Guesses for the writes that had not left the queue at a loss. Each is for the first write to its audience after
+/// the item with that `seq`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct HashesAtLosses(BTreeSet<(Audience, i64, [u8; 8])>);
+
+impl HashesAtLosses {
+    /// Comes before an audience's rows are replaced.
+    pub fn note(&mut self, batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+        let outbox = batch.database.outbox();
+        let mut queued = outbox.items().iter();
+        let first = queued.find(|it| it.task.written().contains(&audience));
+        let after = first.map_or(outbox.last_seq(), |it| it.seq - 1);
+        let author = batch.sync_state.rosters.enrolment(batch.identity.id());
+        let folded = (batch.database.rows().sequences()).sequence_numbers(audience, author)?;
+        // A circle that is loading has no numbers.
+        let expected = expected_writes::hash_so_far(batch, audience)?;
+        for (after, hash) in [(after, folded.writes_hash), expected] {
+            if hash != WritesHash::default() {
+                self.0.insert((audience, after, hash.0));
+            }
+        }
+        Ok(())
+    }
+
+    fn between(&self, audience: Audience, from: i64, to: i64) -> impl Iterator<Item = WritesHash> {
+        let range = (audience, from, [0; 8])..(audience, to, [0; 8]);
+        self.0.range(range).map(|it| WritesHash(it.2))
+    }
+}
+
 /// Looks for the parts of the writes that are queued or in question.
 pub(super) struct OwnParts {
-    /// When each of those writes was made, and each later one.
-    times: BTreeSet<u64>,
     /// A position up to here means the same entry as it did.
     shared: Position,
+    hashes: HashesAtLosses,
+    /// The writes that are known to be in each author's chain, once that has been asked.
+    chains: RefCell<BTreeMap<(Audience, DeviceId), BTreeSet<WriteId>>>,
 }
 
 impl OwnParts {
-    pub fn new(batch: &ReceiveBatch<'_>, shared: Position) -> Result<Self> {
-        let ids = sent_writes::ids_from_first_unsettled(batch.database)?.into_iter();
-        let times = ids.map(|id| batch.database.time_of_write(id)).collect();
-        Ok(Self { times, shared })
+    pub fn new(shared: Position, hashes: HashesAtLosses) -> Self {
+        Self {
+            shared,
+            hashes,
+            chains: RefCell::default(),
+        }
     }
 
     pub fn of_queued(
@@ -47,8 +90,8 @@ impl OwnParts {
         item: &Item,
         audience: Audience,
     ) -> Result<Part> {
-        let number = item.write_sequence.unwrap_or(0);
-        self.find(batch, audience, batch.identity.id(), (item.id, number))
+        let write = (item.id, item.write_sequence.unwrap_or(0));
+        self.find(batch, (audience, batch.identity.id()), write, false)
     }
 
     pub fn of_sent(
@@ -58,11 +101,9 @@ impl OwnParts {
         audience: Audience,
     ) -> Result<Part> {
         let author = write.former_author.unwrap_or(batch.identity.id());
-        let part = self.find(batch, audience, author, (write.id, write.write_sequence))?;
-        Ok(match part {
-            Part::Taken if self.is_in_place(batch, write, audience) => Part::Present,
-            part => part,
-        })
+        let is_in_place = self.is_in_place(batch, write, audience);
+        let write = (write.id, write.write_sequence);
+        self.find(batch, (audience, author), write, is_in_place)
     }
 
     /// Whether the audience has kept the place at which this device knew the write.
@@ -73,15 +114,41 @@ impl OwnParts {
         audience: Audience,
     ) -> bool {
         write.position <= self.shared
+            && !write.is_given_up
             && !(batch.sync_state.rosters).has_dropped(audience, write.position)
+    }
+
+    /// The verdict on the parts that are present. One in another place may have another than it had.
+    pub fn verdict_on_kept(
+        &self,
+        batch: &ReceiveBatch<'_>,
+        write: &SentWrite,
+        parts: &BTreeMap<Audience, Part>,
+    ) -> Result<KeptParts> {
+        let mut losses = Vec::new();
+        for &(audience, losses_seen) in &write.losses_seen {
+            if parts.get(&audience) != Some(&Part::Present) {
+                continue;
+            }
+            let only = [audience].into_iter();
+            let recorded = verdicts::recorded_loss(batch, write.id, Position::HIGHEST, only)?;
+            let records = batch.database.rows().losses();
+            let may_be_pruned = !records.has_losses_since(audience, losses_seen)?
+                && self.is_in_place(batch, write, audience);
+            match recorded.or(write.loss.filter(|_| may_be_pruned)) {
+                Some(loss) => losses.push(loss),
+                None => return Ok(KeptParts::MayHaveApplied),
+            }
+        }
+        Ok(verdicts::most_specific(losses).map_or(KeptParts::None, KeptParts::Lost))
     }
 
     fn find(
         &self,
         batch: &ReceiveBatch<'_>,
-        audience: Audience,
-        author: DeviceId,
+        (audience, author): (Audience, DeviceId),
         (id, number): (WriteId, u64),
+        is_in_place: bool,
     ) -> Result<Part> {
         let rosters = &batch.sync_state.rosters;
         if (rosters.access(batch.identity.id(), audience, Rosters::NOW)).is_none() {
@@ -93,15 +160,54 @@ impl OwnParts {
             return Ok(Part::Unknown);
         }
         let (rows, enrolment) = (batch.database.rows(), rosters.enrolment(author));
-        if (rows.sequences().sequence_numbers(audience, enrolment)?).write < number {
+        let numbers = rows.sequences().sequence_numbers(audience, enrolment)?;
+        if numbers.write < number {
             return Ok(Part::Missing);
         }
-        // An outbox is sent in order. So the audience has this write if its latest is this one or a later one of the
-        // same outbox. A write that went out withdrawn leaves no time, but a record of its loss.
-        let latest = rows.sequences().latest_write_time(audience, enrolment)?;
+        // A write that went out withdrawn may be left out of the chain, but there is a record of its loss.
         let anywhere = Position::START..=Position::HIGHEST;
-        let is_there = latest >= batch.database.time_of_write(id) && self.times.contains(&latest)
-            || (rows.losses().loss_of(audience, author, id, anywhere)?).is_some();
+        let is_there = is_in_place
+            || (rows.losses().loss_of(audience, author, id, anywhere)?).is_some()
+            || match self.chains.borrow_mut().entry((audience, author)) {
+                Entry::Occupied(known) => known.get().contains(&id),
+                Entry::Vacant(unknown) => {
+                    let ids = self.ids_in_chain(batch, audience, numbers.writes_hash)?;
+                    unknown.insert(ids).contains(&id)
+                }
+            };
         Ok(if is_there { Part::Present } else { Part::Taken })
+    }
+
+    /// Follows a chain back from its `last` hash, for as long as its links are this device's writes.
+    fn ids_in_chain(
+        &self,
+        batch: &ReceiveBatch<'_>,
+        audience: Audience,
+        mut last: WritesHash,
+    ) -> Result<BTreeSet<WriteId>> {
+        let mut writes = sent_writes::with_hashes_before(batch.database, audience)?;
+        for item in batch.database.outbox().items() {
+            if item.task.written().contains(&audience) {
+                writes.entry(item.seq).or_insert((item.id, Vec::new()));
+            }
+        }
+        let (mut previous, mut carried) = (0, vec![WritesHash::default()]);
+        for (&seq, (id, guesses)) in &mut writes {
+            guesses.splice(..0, self.hashes.between(audience, previous, seq));
+            carried.retain(|it| !guesses.contains(it));
+            guesses.append(&mut carried);
+            let after = guesses.iter().map(|it| it.followed_by(WritesHash(id.0)));
+            carried.extend(after.take(GUESSES_CARRIED));
+            previous = seq;
+        }
+        let mut ids = BTreeSet::new();
+        for (id, guesses) in writes.into_values().rev() {
+            let leads_here = |it: &WritesHash| it.followed_by(WritesHash(id.0)) == last;
+            if let Some(before) = guesses.into_iter().find(leads_here) {
+                ids.insert(id);
+                last = before;
+            }
+        }
+        Ok(ids)
     }
 }

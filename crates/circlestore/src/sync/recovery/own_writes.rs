@@ -1,24 +1,25 @@
 //! A device sends the parts of its own writes that the log lacks, in order, under their first ids and numbers.
 //!
 //! An audience [shows which writes it has](super::own_parts), once it has resumed and the device has loaded it. Until
-//! that is known of a write, the later ones wait behind it.
+//! that is known of a write, it shows as pending, and the later ones wait behind it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Anchor, Audience, Hash, Position, Rejection};
+use circlestore_protocol::{Anchor, Audience, Hash, Position, Rejection, WriteId};
 use circlestore_rows::{Draft, Loss, WritePurpose};
 use serde::{Deserialize, Serialize};
 
 use super::{
     following::{Parting, forget_own_count},
     forgotten_writes,
-    own_parts::{OwnParts, Part},
+    own_parts::{HashesAtLosses, OwnParts, Part},
     reports::chain_in_view,
 };
 use crate::{
-    Event, ItemState, Result,
+    Error, Event, ItemState, Result,
     storage::{
         Item, Task, outbox,
+        questioned::{self, KeptParts},
         sent_writes::{self, SentWrite},
     },
     sync::receive::{batch::ReceiveBatch, own_writes::check_own_writes, verdicts},
@@ -39,6 +40,7 @@ pub(super) struct Questions {
     schemas: BTreeSet<(i64, Hash)>,
     /// The same for all items after this one, up to `through`.
     later_schema: Option<(i64, Hash)>,
+    hashes: HashesAtLosses,
 }
 
 impl Questions {
@@ -88,6 +90,11 @@ pub(super) fn question(
     (questions.cut, questions.shared) = (cut, questions.shared.min(parting.shared));
     let sure = parting.sure.min(parting.cut);
     sent_writes::question(batch.database, sure)?;
+    hide_verdicts(batch)?;
+    let circles = batch.sync_state.held.keys().map(|it| Audience::from(*it));
+    for audience in Vec::from_iter(circles.chain([Audience::Store])) {
+        questions.hashes.note(batch, audience)?;
+    }
     forgotten_writes::question(batch, parting.shared, |_, at| at > sure)?;
     note_lost_schemas(batch, &mut questions, parting.shared.min(parting.cut))?;
     let forgotten = outbox::forget_receipts_after(batch.database, sure, parting.shared)?;
@@ -107,8 +114,18 @@ pub(super) fn question_in_circle(
         of == audience && dropped.0 < at && at < dropped.1
     })?;
     if sent_writes::question_in(batch.database, audience, dropped)? {
-        batch.sync_state.recovery.record.questions = Some(take_reopened(batch));
+        hide_verdicts(batch)?;
+        let mut questions = take_reopened(batch);
+        questions.hashes.note(batch, audience)?;
+        batch.sync_state.recovery.record.questions = Some(questions);
         batch.sync_state.recovery.save(batch.database)?;
+    }
+    Ok(())
+}
+
+fn hide_verdicts(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    for write in sent_writes::in_question(batch.database)? {
+        (batch.events).extend(questioned::hide_verdict(batch.database, write.id)?);
     }
     Ok(())
 }
@@ -116,6 +133,7 @@ pub(super) fn question_in_circle(
 fn take_reopened(batch: &mut ReceiveBatch<'_>) -> Questions {
     let record = &mut batch.sync_state.recovery.record;
     let answered = record.answered.take().map(Questions::reopened);
+    let (schemas, hashes) = (answered.map(|it| (it.schemas, it.hashes))).unwrap_or_default();
     record
         .questions
         .take()
@@ -125,12 +143,13 @@ fn take_reopened(batch: &mut ReceiveBatch<'_>) -> Questions {
             shared: Position::HIGHEST,
             through: None,
             settled: 0,
-            schemas: answered.map(|it| it.schemas).unwrap_or_default(),
+            schemas,
             later_schema: None,
+            hashes,
         })
 }
 
-fn pending(id: circlestore_protocol::WriteId) -> Event {
+fn pending(id: WriteId) -> Event {
     Event::Outbox {
         id,
         state: ItemState::Pending,
@@ -200,7 +219,7 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let through = *questions
         .through
         .get_or_insert(batch.database.outbox().last_seq());
-    let own = OwnParts::new(batch, questions.shared)?;
+    let own = OwnParts::new(questions.shared, questions.hashes.clone());
     finish_those_in_the_log(batch, &own, questions.settled, through)?;
 
     let sent = sent_writes::in_question(batch.database)?;
@@ -214,7 +233,7 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     for seq in seqs {
         let may_migrate = again
             .iter()
-            .any(|(it, _): &(&SentWrite, _)| !it.task.is_write())
+            .any(|(it, _): &(SentWrite, _)| !it.task.is_write())
             || has_migration_before(batch, seq);
         let is_settled = match sent.binary_search_by_key(&seq, |it| it.seq) {
             Ok(index) => {
@@ -328,12 +347,16 @@ fn finish_those_in_the_log(
             .iter()
             .filter_map(|(it, _)| Some(rosters.latest_resume(*it)?.resume.cut));
         let position = cuts.fold(reached, Position::min);
-        batch
-            .events
-            .extend(outbox::mark_saved(batch.database, id, position)?);
+        outbox::mark_saved(batch.database, id, position)?;
         (present.iter()).try_for_each(|(audience, _)| forget_own_count(batch, *audience))?;
+        let told = batch.events.len();
         verdicts::read_verdict(batch, id, reached, &present)?;
-        sent_writes::question_one(batch.database, seq)?;
+        // To the app it stays pending until all its parts have been found.
+        if sent_writes::question_one(batch.database, seq)?
+            && questioned::hide_verdict(batch.database, id)?.is_some()
+        {
+            batch.events.truncate(told);
+        }
         // A state has counted the write already, or may never have it.
         (written.into_iter()).try_for_each(|audience| forget_own_count(batch, audience))?;
         for (audience, _) in present {
@@ -344,12 +367,12 @@ fn finish_those_in_the_log(
 }
 
 /// Returns false if that has to wait.
-fn settle_sent<'w>(
+fn settle_sent(
     batch: &mut ReceiveBatch<'_>,
     (questions, own): (&Questions, &OwnParts),
-    (write, may_migrate): (&'w SentWrite, bool),
-    again: &mut Vec<(&'w SentWrite, BTreeSet<Audience>)>,
-    rejected: &mut Vec<(circlestore_protocol::WriteId, &'static str)>,
+    (write, may_migrate): (&SentWrite, bool),
+    again: &mut Vec<(SentWrite, BTreeSet<Audience>)>,
+    rejected: &mut Vec<(WriteId, &'static str)>,
 ) -> Result<bool> {
     let mut parts = BTreeMap::new();
     for audience in write.task.written() {
@@ -359,30 +382,42 @@ fn settle_sent<'w>(
     if has(Part::Unknown) {
         return Ok(false);
     }
+    let kept = own.verdict_on_kept(batch, write, &parts)?;
     // The user is also shown no roster of a circle that has forgotten her, but the log has her writes from before that.
     let is_unlisted = |it: &Audience| {
         batch.sync_state.rosters.chain(*it).is_none() && write.position > questions.shared
     };
     if !has(Part::Missing) && !has(Part::Taken) && !parts.keys().any(is_unlisted) {
-        // A circle that the user has left no longer tells whether it has the write.
         if has(Part::Left) {
-            batch
-                .events
-                .extend(outbox::withdraw_verdict(batch.database, write.id)?);
-            return sent_writes::forget(batch.database, write).map(|()| true);
+            // A circle that the user has left no longer tells whether it has the write.
+            outbox::withdraw_verdict(batch.database, write.id)?;
+            sent_writes::forget(batch.database, write)?;
+        } else if parts.keys().all(|it| own.is_in_place(batch, write, *it)) {
+            sent_writes::settle(batch.database, write, write.position)?;
+        } else {
+            // The log has it from an earlier recovery, or from another copy of the device, and perhaps with other verdicts.
+            let reached = batch.database.progress().data.position;
+            sent_writes::settle(batch.database, write, reached)?;
+            questioned::note_kept_parts(batch.database, write.id, kept)?;
+            verdicts::read_verdict(batch, write.id, reached, &write.losses_seen)?;
+            questioned::note_kept_parts(batch.database, write.id, KeptParts::None)?;
         }
-        if parts.keys().all(|it| own.is_in_place(batch, write, *it)) {
-            return sent_writes::settle(batch.database, write, write.position).map(|()| true);
+        return show_verdict(batch, write);
+    }
+    questioned::note_kept_parts(batch.database, write.id, kept)?;
+    if write.is_given_up {
+        // A second restore can bring back a part that the first had lost.
+        if has(Part::Present) {
+            let error = Some(Error::RelayRolledBack.name());
+            batch.finish_item(write.id, ItemState::Rejected, error)?;
         }
-        // The log has it from an earlier recovery, or from another copy of the device, and perhaps with another verdict.
-        let reached = batch.database.progress().data.position;
-        sent_writes::settle(batch.database, write, reached)?;
-        return verdicts::read_verdict(batch, write.id, reached, &write.losses_seen).map(|()| true);
+        sent_writes::forget(batch.database, write)?;
+        return show_verdict(batch, write);
     }
     // `rejected` says that no part has applied. In a place that the log shares, a circle that she has left may have one.
-    let is_gone = !has(Part::Present)
-        && !has(Part::Taken)
-        && !parts.keys().any(|it| own.is_in_place(batch, write, *it));
+    let is_gone = !has(Part::Taken)
+        && !(parts.iter())
+            .any(|(it, part)| *part == Part::Left && own.is_in_place(batch, write, *it));
     let fate = if has(Part::Left) && is_gone {
         Fate::Reject(Rejection::AccessLost.name())
     } else if has(Part::Left) || has(Part::Taken) || write.former_author.is_some() {
@@ -394,15 +429,27 @@ fn settle_sent<'w>(
     if fate == Fate::Wait {
         return Ok(false);
     }
-    // What had lost has changed no row, and a migration cannot be withdrawn.
-    if write.has_lost && (fate != Fate::Send || !write.task.is_write()) {
-        return sent_writes::forget(batch.database, write).map(|()| true);
+    // What had lost has changed no row, unless the log has it from elsewhere. A migration cannot be withdrawn.
+    let stays_lost = write.loss.is_some() && kept != KeptParts::MayHaveApplied && !has(Part::Taken);
+    if stays_lost && (fate != Fate::Send || !write.task.is_write()) {
+        sent_writes::forget(batch.database, write)?;
+        return show_verdict(batch, write);
     }
     if let Fate::Reject(error) = fate {
         rejected.push((write.id, error));
     }
+    let mut write = write.clone();
+    if let KeptParts::Lost(loss) = kept {
+        write.loss.get_or_insert(loss);
+    }
     parts.retain(|_, part| *part != Part::Present);
     again.push((write, parts.into_keys().collect()));
+    Ok(true)
+}
+
+/// Ends the question about a write that is not sent again.
+fn show_verdict(batch: &mut ReceiveBatch<'_>, write: &SentWrite) -> Result<bool> {
+    (batch.events).extend(questioned::show_verdict(batch.database, write.id)?);
     Ok(true)
 }
 
@@ -411,7 +458,7 @@ fn settle_queued(
     batch: &ReceiveBatch<'_>,
     (questions, own): (&Questions, &OwnParts),
     (seq, may_migrate): (i64, bool),
-    rejected: &mut Vec<(circlestore_protocol::WriteId, &'static str)>,
+    rejected: &mut Vec<(WriteId, &'static str)>,
 ) -> Result<bool> {
     let Some(item) = batch
         .database
@@ -483,10 +530,9 @@ fn fate_of(
 /// A revoked device sends nothing again, and no longer knows what has come of its writes in question.
 pub(super) fn give_up(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     for write in sent_writes::in_question(batch.database)? {
-        batch
-            .events
-            .extend(outbox::withdraw_verdict(batch.database, write.id)?);
+        outbox::withdraw_verdict(batch.database, write.id)?;
         sent_writes::forget(batch.database, &write)?;
+        (batch.events).extend(questioned::show_verdict(batch.database, write.id)?);
     }
     batch.sync_state.recovery.record.questions = None;
     batch.sync_state.recovery.save(batch.database)
