@@ -158,7 +158,7 @@ for (const program of programs) {
         assert.deepEqual(await nurse.call("verdict", { id }), { state: "applied", error: null });
         // A write that comes just before the device has begun to rest still reaches it.
         let written = await heard(admin);
-        for (const limit = written + 50; (await heard(nurse)) === written; ) {
+        for (const limit = written + 50; (await heard(nurse)) === written;) {
           assert.ok(written++ < limit, `nurse ${at} goes on hearing`);
           await admin.execute(ADD_NOTE, circle, "pocket", null);
           await admin.call("sync");
@@ -248,6 +248,42 @@ for (const program of programs) {
         const held = ["SQLite format 3", "gloves", "naïve 看護"].map((text) => bytes.includes(text));
         assert.deepEqual(held, [true, true, agent !== outsider]);
       }));
+
+    test("a consumer of the change feed gets all rows, and then each write once", async () => {
+      const name = "payroll";
+      /** Reads the batches, and acknowledges them. */
+      async function take(agent) {
+        const batches = await agent.call("feed", { name });
+        await agent.call("ackFeed", { name, cursor: batches.at(-1)[0] });
+        assert.deepEqual(await agent.call("feed", { name }), []);
+        return batches.map((batch) => batch.slice(1));
+      }
+      await syncAll();
+      const gloves = (qty) => ({ name: "gloves", qty: integer(qty) });
+      await each(everyone, async (agent) => {
+        const [first, [kind, ...rows]] = await take(agent);
+        assert.deepEqual([first, kind], [["schema"], "replace"]);
+        assert.deepEqual(
+          rows.find((it) => it[2].name === "gloves"),
+          ["supply", null, gloves(5)],
+        );
+      });
+      const notes = VALUES.map((body, at) => ({ circle, id: `fed ${at}`, author: "feed", body }));
+      const statements = [
+        { sql: "UPDATE supply SET qty = 4 WHERE name = 'gloves'", parameters: [] },
+        ...notes.map((it) => ({
+          sql: "INSERT INTO note VALUES (?, ?, ?, ?)",
+          parameters: Object.values(it),
+        })),
+      ];
+      await admin.call("transaction", { statements });
+      await syncAll();
+      await each(everyone, async (agent) => {
+        const inserts = agent === outsider ? [] : notes.map((it) => ["note", null, it]);
+        assert.deepEqual(await take(agent), [["write", ["supply", gloves(5), gloves(4)], ...inserts]]);
+        await assert.rejects(agent.call("ackFeed", { name, cursor: "none" }), { name: "UnknownCursor" });
+      });
+    });
 
     test("removal hides a circle's rows, and deletes none", async () => {
       const notes = await admin.query("SELECT count(*) FROM note");

@@ -18,9 +18,9 @@ pub struct LogRequest {
     pub key: Vec<Value>,
     /// The roster, and no rows.
     pub roster: bool,
-    /// Only what came after this position.
-    pub after: u64,
-    /// Only so many of the latest entries.
+    /// Reads forwards from this position.
+    pub after: Option<u64>,
+    /// Only so many entries: the next ones with `after`, and otherwise the latest.
     pub limit: u32,
 }
 
@@ -66,7 +66,7 @@ impl Default for LogRequest {
             table: None,
             key: Vec::new(),
             roster: false,
-            after: 0,
+            after: None,
             limit: 1000,
         }
     }
@@ -90,7 +90,7 @@ impl LogRequest {
         Ok(LogQuery {
             audience,
             subject,
-            after: Position(self.after),
+            after: Position(self.after.unwrap_or(0)),
             limit: self.limit as usize,
         })
     }

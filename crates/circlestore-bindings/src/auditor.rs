@@ -9,6 +9,7 @@ use crate::{Failure, Log, LogRequest};
 pub struct Auditor {
     device: Device,
     query: LogQuery,
+    is_forwards: bool,
     untried: std::vec::IntoIter<String>,
     /// The one on the open socket.
     audit: Option<Audit>,
@@ -22,6 +23,7 @@ impl Auditor {
         Ok(Self {
             device: device.clone(),
             query,
+            is_forwards: request.after.is_some(),
             untried,
             audit: None,
             outcome: None,
@@ -44,7 +46,7 @@ impl Auditor {
         );
         match audit.and_then(|audit| Ok((audit, url?))) {
             Ok((audit, url)) => {
-                self.audit = Some(audit);
+                self.audit = Some(audit.forwards(self.is_forwards));
                 Some(url)
             }
             Err(error) => {

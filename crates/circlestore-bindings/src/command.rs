@@ -219,6 +219,23 @@ pub enum Command {
         audience: String,
     },
 
+    Feed {
+        name: String,
+        after: Option<String>,
+        limit: Option<u32>,
+    },
+    AckFeed {
+        name: String,
+        cursor: String,
+    },
+    SetFeedBound {
+        name: String,
+        bound: u64,
+    },
+    DropFeed {
+        name: String,
+    },
+
     /// Only where there is a file system.
     #[cfg(feature = "native")]
     Export {

@@ -13,6 +13,7 @@ mod auditor;
 mod command;
 mod diagnostics;
 mod failure;
+mod feed;
 mod follower;
 #[cfg(feature = "native")]
 mod native;
@@ -28,6 +29,7 @@ pub use auditor::Auditor;
 pub use command::Command;
 pub use diagnostics::{Diagnostics, LogLevel};
 pub use failure::Failure;
+pub use feed::{FeedBatch, FeedChange, FeedColumn, FeedPage, FeedTable};
 pub use follower::{Follower, HostAction};
 #[cfg(feature = "native")]
 pub use native::{Native, spawn_device_thread};

@@ -136,7 +136,11 @@ impl Native {
     /// Blocks as [`Device::log`] does.
     pub fn log(&self, request: &LogRequest) -> Result<Log, Failure> {
         self.require_online()?;
-        Ok(self.device.log(&request.query(&self.device)?)?.into())
+        let query = request.query(&self.device)?;
+        Ok(match request.after {
+            Some(_) => self.device.log_forwards(&query)?.into(),
+            None => self.device.log(&query)?.into(),
+        })
     }
 
     fn require_online(&self) -> Result<Interrupt, Failure> {

@@ -6,7 +6,7 @@ use circlestore::{ResultSet, Value, WriteId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Failure, Log,
+    Failure, FeedPage, Log,
     value::{read_integer, read_rows, write_bytes, write_integer, write_rows},
 };
 
@@ -29,6 +29,7 @@ pub enum Reply {
     OutboxItem(OutboxItem),
     Status(Status),
     Log(Log),
+    FeedPage(FeedPage),
     Position(u64),
     /// Base64 in JSON.
     Bytes(#[serde(serialize_with = "write_bytes")] Vec<u8>),

@@ -3,8 +3,8 @@
 use std::{collections::HashMap, fmt::Display, str::FromStr, time::Duration};
 
 use circlestore::{
-    Allow, CircleId, Device, Invitation, OpenTransaction, Position, Receipt, Subscription, Ticket,
-    UserId, Value, Watch,
+    Allow, CircleId, Device, FeedCursor, FeedQuery, Invitation, OpenTransaction, Position, Receipt,
+    Subscription, Ticket, UserId, Value, Watch,
 };
 
 use crate::{Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, reply::to_json};
@@ -157,9 +157,9 @@ impl AppSession {
             Command::UndoDelete { .. } | Command::RestoreVoidedRows { .. } => {
                 Reply::Undone(serde_json::from_slice(&note).ok()?)
             }
-            Command::Dismiss { .. } | Command::DismissVoidedRows { .. } => {
-                Reply::Flag(serde_json::from_slice(&note).ok()?)
-            }
+            Command::Dismiss { .. }
+            | Command::DismissVoidedRows { .. }
+            | Command::DropFeed { .. } => Reply::Flag(serde_json::from_slice(&note).ok()?),
             Command::DeclareLocal { .. } => Reply::Nothing,
             Command::CreateCircle { .. } => {
                 Reply::Id(CircleId::created_by(self.device.first_id().ok()?, id?).to_string())
@@ -359,6 +359,20 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::DismissVoidedRows { audience } => {
             Reply::Flag(device.dismiss_voided_rows(device.find_audience(&audience)?)?)
         }
+        Command::Feed { name, after, limit } => {
+            let query = FeedQuery {
+                after: after.as_deref().map(parse_cursor).transpose()?,
+                limit: limit.map(|it| it as usize),
+            };
+            Reply::FeedPage(device.feed(&name, query)?.into())
+        }
+        Command::AckFeed { name, cursor } => device
+            .ack_feed(&name, parse_cursor(&cursor)?)
+            .map(|()| Reply::Nothing)?,
+        Command::SetFeedBound { name, bound } => device
+            .set_feed_bound(&name, bound)
+            .map(|()| Reply::Nothing)?,
+        Command::DropFeed { name } => Reply::Flag(device.drop_feed(&name)?),
         #[cfg(feature = "native")]
         Command::Export { file } => Reply::Position(device.export(&file)?.0),
         Command::ExportBytes => Reply::Bytes(export_in_memory(device)?),
@@ -391,6 +405,10 @@ fn export_in_memory(device: &Device) -> circlestore::Result<Vec<u8>> {
     let mut plain = rusqlite::Connection::open_in_memory()?;
     device.export_into(&mut plain)?;
     Ok(plain.serialize(rusqlite::MAIN_DB)?.to_vec())
+}
+
+fn parse_cursor(text: &str) -> circlestore::Result<FeedCursor> {
+    Ok(text.parse()?)
 }
 
 fn parse<Id: FromStr<Err: Display>>(text: &str) -> Result<Id, Failure> {

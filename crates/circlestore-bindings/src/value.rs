@@ -92,6 +92,20 @@ pub(crate) fn write_rows<S: Serializer>(
     )
 }
 
+pub(crate) fn write_row<S: Serializer>(
+    row: &Option<Vec<Value>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let row = row
+        .as_ref()
+        .map(|row| Vec::from_iter(row.iter().map(Outgoing)));
+    row.serialize(serializer)
+}
+
+pub(crate) fn write_value<S: Serializer>(value: &Value, serializer: S) -> Result<S::Ok, S::Error> {
+    Outgoing(value).serialize(serializer)
+}
+
 pub(crate) fn write_integer<S: Serializer>(
     integer: &Option<i64>,
     serializer: S,

@@ -23,10 +23,10 @@ pub struct AuditArguments {
     /// Changes to members, devices and keys, and not to rows
     #[arg(long, conflicts_with = "table")]
     roster: bool,
-    /// Only what came after this position
-    #[arg(long, value_name = "POSITION", default_value = "0")]
-    after: u64,
-    /// Only so many of the latest entries
+    /// Read forwards from this position
+    #[arg(long, value_name = "POSITION")]
+    after: Option<u64>,
+    /// Only so many entries: the next ones with --after, and otherwise the latest
     #[arg(long, value_name = "N", default_value = "1000")]
     limit: usize,
 }
@@ -47,14 +47,18 @@ pub fn log(device: &Device, arguments: AuditArguments, output: Output) -> Result
     };
     let (audience, after) = (
         circle.map_or(Audience::Store, Into::into),
-        Position(arguments.after),
+        Position(arguments.after.unwrap_or(0)),
     );
-    let log = device.log(&LogQuery {
+    let query = LogQuery {
         audience,
         subject,
         after,
         limit: arguments.limit,
-    })?;
+    };
+    let log = match arguments.after {
+        Some(_) => device.log_forwards(&query)?,
+        None => device.log(&query)?,
+    };
     if output.json {
         return output.json(&json!({
             "entries": log.entries.iter().map(to_json).collect::<Value>(),
@@ -74,7 +78,12 @@ pub fn log(device: &Device, arguments: AuditArguments, output: Output) -> Result
             log.after
         ))?;
     }
-    if log.left_out > 0 {
+    if log.left_out > 0 && arguments.after.is_some() {
+        let last = log.entries.back().map_or(log.after, |it| it.position);
+        output.text(format_args!(
+            "More entries follow; go on with --after {last}."
+        ))?;
+    } else if log.left_out > 0 {
         output.text(format_args!(
             "{} older entries are left out; raise --limit.",
             log.left_out

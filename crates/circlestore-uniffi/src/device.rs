@@ -171,7 +171,7 @@ impl Core {
         audience: String,
         table: Option<String>,
         key: Vec<Value>,
-        after: u64,
+        after: Option<u64>,
         limit: u32,
     ) -> Result<Log> {
         let request = LogRequest {
@@ -186,8 +186,13 @@ impl Core {
     }
 
     /// Asks a relay who changed an audience's members, devices and keys, and when.
-    #[uniffi::method(default(audience = "store", after = 0, limit = 1000))]
-    pub async fn roster_log(&self, audience: String, after: u64, limit: u32) -> Result<Log> {
+    #[uniffi::method(default(audience = "store", after = None, limit = 1000))]
+    pub async fn roster_log(
+        &self,
+        audience: String,
+        after: Option<u64>,
+        limit: u32,
+    ) -> Result<Log> {
         let request = LogRequest {
             audience,
             after,

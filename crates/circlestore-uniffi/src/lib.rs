@@ -10,6 +10,7 @@ mod calls;
 mod device;
 mod error;
 mod events;
+mod feed;
 mod gate;
 mod opening;
 mod records;

@@ -175,6 +175,7 @@ replies! {
     Identity: Reply::Identity(identity) => identity,
     Invitation: Reply::Invitation(invitation) => invitation,
     Undone: Reply::Undone(undone) => undone,
+    bindings::FeedPage: Reply::FeedPage(page) => page,
     Status: Reply::Status(status) => status.into(),
 }
 

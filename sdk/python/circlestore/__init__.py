@@ -1,6 +1,7 @@
 """Circlestore for Python. `Device` blocks, and `circlestore.aio.Device` is the same for asyncio."""
 
 from .blocking import Device, Transaction
+from .feed import FeedBatch, FeedChange, FeedColumn, FeedPage, FeedTable
 from .generated.circlestore_uniffi import (
     AudienceStatus,
     CirclestoreError,
@@ -29,6 +30,11 @@ __all__ = [
     "Connection",
     "Device",
     "Event",
+    "FeedBatch",
+    "FeedChange",
+    "FeedColumn",
+    "FeedPage",
+    "FeedTable",
     "Invitation",
     "Log",
     "LogEntry",

@@ -252,7 +252,7 @@ class Device:
         key: Sequence[Value] = (),
         *,
         audience: str = "store",
-        after: int = 0,
+        after: int | None = None,
         limit: int = 1000,
     ) -> core.Log:
         """Asks a relay who changed an audience's rows, a table's or one row, as far as this device has synced."""
@@ -284,6 +284,10 @@ class Device:
     undo_delete = _as_it_is(core.Core.undo_delete)
     migrate = _as_it_is(core.Core.migrate)
     declare_local = _as_it_is(core.Core.declare_local)
+    feed = _as_it_is(core.Core.feed)
+    ack_feed = _as_it_is(core.Core.ack_feed)
+    set_feed_bound = _as_it_is(core.Core.set_feed_bound)
+    drop_feed = _as_it_is(core.Core.drop_feed)
     invite = _as_it_is(core.Core.invite)
     link = _as_it_is(core.Core.link)
     devices = _as_it_is(core.Core.devices)

@@ -5,7 +5,7 @@ import json
 import sys
 import time
 
-from circlestore import CirclestoreError, Device
+from circlestore import CirclestoreError, Device, FeedChange
 
 
 def from_json(value):
@@ -40,6 +40,11 @@ def table(arrays):
 
 def audit_actions(log):
     return [[entry.name, entry.error, *(it.change for it in entry.changes)] for entry in log.entries]
+
+
+def told(change: FeedChange) -> list:
+    rows = (change.before, change.after)
+    return [change.table, *(row and {column: to_json(it) for column, it in row.items()} for row in rows)]
 
 
 class Agent:
@@ -94,6 +99,10 @@ class Agent:
                 return audit_actions(device.log(name, [from_json(value) for value in key], audience=audience))
             case {"call": "log", "audience": audience}:
                 return audit_actions(device.roster_log(audience))
+            case {"call": "feed", "name": name}:
+                return [[it.cursor, it.kind, *map(told, it.changes)] for it in device.feed(name).batches]
+            case {"call": "ackFeed", "name": name, "cursor": cursor}:
+                device.ack_feed(name, cursor)
             case {"call": "export", "file": file}:
                 device.export(file)
             case {"call": "digests"}:

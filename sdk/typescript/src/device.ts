@@ -1,4 +1,5 @@
 import { CirclestoreError } from "./error.js";
+import { decodeFeedPage, type FeedPage } from "./feed.js";
 import { CLOSED, type Command, type Host, toError } from "./host.js";
 import { isolated, type Listeners } from "./listeners.js";
 import { checkOptions, commandOf } from "./options.js";
@@ -395,6 +396,29 @@ export class Device {
     const request = { ...query, key: query.key?.map(encodeValue) };
     const started = await this.#inTurn(async () => ({ done: this.#host.log(request) }));
     return started.done as Promise<T.Log>;
+  }
+
+  /**
+   * A consumer's next batches of confirmed changes, with no network. The first call creates it. They come again until
+   * they are acknowledged, unless `after` is a later cursor.
+   */
+  async feed(name: string, options: { after?: string; limit?: number } = {}): Promise<FeedPage> {
+    return decodeFeedPage(await this.#run("feed", { name }, options));
+  }
+
+  /** Says that the consumer has handled the batch with this cursor, and all before it. */
+  async ackFeed(name: string, cursor: string): Promise<void> {
+    await this.#run("ackFeed", { name, cursor });
+  }
+
+  /** Sets how many bytes of unacknowledged changes are kept before the consumer has to start again. */
+  async setFeedBound(name: string, bound: number): Promise<void> {
+    await this.#run("setFeedBound", { name, bound });
+  }
+
+  /** Removes a consumer, and all that is recorded for it. Returns whether there was one. */
+  dropFeed(name: string): Promise<boolean> {
+    return this.#run("dropFeed", { name });
   }
 
   /** Node only: writes all that the device shows to a new SQLite file, not encrypted. Returns its position. */

@@ -160,9 +160,9 @@ export interface LogQuery {
   key?: readonly Parameter[];
   /** Changes to members, devices and keys, and not to rows. */
   roster?: boolean;
-  /** Only what came after this position. */
+  /** Reads forwards from this position. */
   after?: number;
-  /** Only so many of the latest entries: by default, 1,000. */
+  /** Only so many entries, by default 1,000: the next ones with `after`, and otherwise the latest. */
   limit?: number;
 }
 
@@ -172,7 +172,7 @@ export interface Log {
   entries: LogEntry[];
   /** It covers what came after this position: the one asked for, or the last that the relay has trimmed. */
   after: number;
-  /** How many older entries the limit left out. */
+  /** How many older entries the limit left out. With `after`, it is above 0 if later ones follow. */
   leftOut: number;
   /** Whether it is certain that the relay left nothing out. */
   provenWhole: boolean;

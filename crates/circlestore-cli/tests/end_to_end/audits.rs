@@ -62,6 +62,18 @@ fn the_log_of_a_row_names_each_author_even_one_revoked_before_the_reader_joined(
         (&latest["left_out"], &latest["proven_whole"]),
         (&json!(2), &json!(true))
     );
+    let first = cleo.ok(&["log", "item", "a", "--limit", "2", "--after", "0"]);
+    assert_eq!(
+        log(&cleo, &["item", "a", "--limit", "2", "--after", "0"]),
+        story[..2]
+    );
+    assert!(first["left_out"].as_u64() > Some(0));
+    let reached = first["entries"][1]["position"].to_string();
+    let next = cleo.ok(&["log", "item", "a", "--limit", "2", "--after", &reached]);
+    assert_eq!(
+        (&next["entries"], &next["left_out"]),
+        (&latest["entries"], &json!(0))
+    );
     let update = &latest["entries"][0];
     assert_eq!(
         update["changes"][0]["content"],

@@ -14,10 +14,20 @@ use crate::{Audit, Device, Error, Log, LogQuery, Result};
 /// A relay that sends no byte for this long is given up.
 const SILENCE: Duration = Duration::from_secs(10);
 
-async fn ask_in_turn(device: &Device, dialer: &Dialer, query: &LogQuery) -> Result<Log> {
+async fn ask_in_turn(
+    device: &Device,
+    dialer: &Dialer,
+    query: &LogQuery,
+    is_forwards: bool,
+) -> Result<Log> {
     let mut answer = Err(Error::BadRelayUrl(String::new()));
     for url in &dialer.relays {
-        answer = ask(dialer, url, Audit::new(device, url.as_str(), query)?).await;
+        answer = ask(
+            dialer,
+            url,
+            Audit::new(device, url.as_str(), query)?.forwards(is_forwards),
+        )
+        .await;
         if !matches!(answer, Err(Error::RelayUnreachable(_))) {
             break;
         }
@@ -42,8 +52,8 @@ async fn ask(dialer: &Dialer, url: &Url, mut audit: Audit) -> Result<Log> {
 }
 
 /// Does the work of [`Device::log`].
-pub(super) fn log(device: &Device, query: &LogQuery) -> Result<Log> {
+pub(super) fn log(device: &Device, query: &LogQuery, is_forwards: bool) -> Result<Log> {
     let folder = device.folder()?;
     let dialer = Dialer::new(&device.relays()?, &folder.options)?;
-    on_another_thread(|| block_on(folder, ask_in_turn(device, &dialer, query)))
+    on_another_thread(|| block_on(folder, ask_in_turn(device, &dialer, query, is_forwards)))
 }

@@ -224,7 +224,12 @@ impl Device {
     /// It reads every write to the audience that the relays still have, so for a busy store give
     /// `after`.
     pub fn log(&self, query: &LogQuery) -> Result<Log> {
-        audit::log(self, query)
+        audit::log(self, query, false)
+    }
+
+    /// The same, but it gives the first entries after `after`, and reads little further.
+    pub fn log_forwards(&self, query: &LogQuery) -> Result<Log> {
+        audit::log(self, query, true)
     }
 
     /// As [`Self::export_into`], into a new file that is not encrypted.

@@ -85,7 +85,7 @@ extension Core {
 
     /// Asks a relay who changed an audience's rows, a table's or one row, as far as this device has synced.
     public func log(
-        table: String? = nil, key: [any Parameter] = [], audience: String = "store", after: UInt64 = 0,
+        table: String? = nil, key: [any Parameter] = [], audience: String = "store", after: UInt64? = nil,
         limit: UInt32 = 1000
     ) async throws -> Log {
         try await logValues(audience: audience, table: table, key: key.map(\.sqlValue), after: after, limit: limit)

@@ -11,7 +11,7 @@ struct Statement: Decodable {
 struct Request: Decodable {
     let call: String
     let relays, users: [String]?
-    let schema, user, token, code, sql, id, name, circle, ddl, audience, table, file: String?
+    let schema, user, token, code, sql, id, name, circle, ddl, audience, table, file, cursor: String?
     let online, onScreen: Bool?
     let parameters, key: [Tagged]?
     let statements: [Statement]?
@@ -54,6 +54,16 @@ func json(_ arrays: Arrays) -> Any { arrays.rows.map { $0.map(json) } }
 
 func json(_ text: String?) -> Any { text ?? NSNull() }
 
+func told(_ batch: FeedBatch) -> [Any] {
+    func named(_ row: Row?) -> Any {
+        guard let row else { return NSNull() }
+        return row.mapValues { (value: Value) -> Any in json(value) }
+    }
+    var told: [Any] = [batch.cursor, batch.kind]
+    for change in batch.changes { told.append([change.table, named(change.before), named(change.after)] as [Any]) }
+    return told
+}
+
 final class Agent {
     private let folder = CommandLine.arguments[1]
     private var device: Device!
@@ -91,6 +101,8 @@ final class Agent {
         case "removeMembers": return try await device.removeMembers(circle: request.circle!, users: request.users!)
         case "migrate": return try await device.migrate(ddl: request.ddl!)
         case "log": return try await log(request).entries.map { [json($0.name), json($0.error)] + $0.changes.map(\.change) }
+        case "feed": return try await device.feed(name: request.name!).batches.map(told)
+        case "ackFeed": try await device.ackFeed(name: request.name!, cursor: request.cursor!)
         case "export": try await device.export(file: request.file!)
         case "digests": return try await device.status().audiences.mapValues { json($0.digest) }
         default: fatalError("there is no call \(request.call)")

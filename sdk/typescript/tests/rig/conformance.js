@@ -55,6 +55,14 @@ export async function answer(context, line) {
       const { entries } = await device.log({ audience, table, key: key?.map(fromJson), roster: !table });
       return entries.map(({ name, error, changes }) => [name, error, ...changes.map(({ change }) => change)]);
     },
+    async feed({ name }) {
+      const named = (row) =>
+        row && Object.fromEntries(Object.entries(row).map(([column, it]) => [column, toJson(it)]));
+      const told = ({ table, before, after }) => [table, named(before), named(after)];
+      const { batches } = await device.feed(name);
+      return batches.map(({ cursor, kind, changes }) => [cursor, kind, ...changes.map(told)]);
+    },
+    ackFeed: ({ name, cursor }) => device.ackFeed(name, cursor),
     export: async ({ file }) =>
       globalThis.document ? toJson(await device.exportBytes()) : void (await device.export(file)),
     ready() {},

@@ -45,7 +45,7 @@ pub struct LogQuery {
     pub subject: Subject,
     /// Reads only what came after this position.
     pub after: Position,
-    /// Keeps only so many of the latest entries.
+    /// Keeps only so many entries: the latest, unless it reads forwards.
     pub limit: usize,
 }
 
@@ -54,7 +54,7 @@ pub struct LogQuery {
 pub struct Log {
     /// Oldest first.
     pub entries: VecDeque<LogEntry>,
-    /// How many older ones the limit left out.
+    /// How many older ones the limit left out. Reading forwards, it is above 0 if later ones follow.
     pub left_out: u64,
     /// It covers what came after this position: the one asked for, or the last that the relay has
     /// trimmed, or whose verdict or author this device has forgotten.
@@ -76,6 +76,7 @@ pub struct Audit {
     /// The positions of the deletes that have passed the filter, in order.
     deletes: Vec<Position>,
     limit: usize,
+    is_forwards: bool,
     /// The trail's hash chain as this device has it, and as the pages so far make it.
     expected: Chain,
     chain: Chain,
@@ -115,6 +116,7 @@ impl Audit {
                 filter,
                 deletes: Vec::new(),
                 limit: query.limit,
+                is_forwards: false,
                 chain: Chain::default(),
                 reached: after,
                 log: Log {
@@ -123,6 +125,14 @@ impl Audit {
                 },
             })
         })
+    }
+
+    /// Has it keep the earliest entries in place of the latest, and stop once it has passed its limit.
+    pub fn forwards(self, is_forwards: bool) -> Self {
+        Self {
+            is_forwards,
+            ..self
+        }
     }
 
     /// Takes in a message, and returns the one to send next, if any.
@@ -162,12 +172,13 @@ impl Audit {
 
     /// Whether there is nothing more to ask for.
     pub fn is_done(&self) -> bool {
-        self.reached >= self.expected.last()
+        self.reached >= self.expected.last() || self.is_forwards && self.log.left_out > 0
     }
 
     /// The result, once it is done.
     pub fn finish(self) -> Result<Log> {
-        let is_proven_whole = self.log.after == Position::START;
+        let has_stopped_early = self.is_forwards && self.reached < self.expected.last();
+        let is_proven_whole = self.log.after == Position::START && !has_stopped_early;
         if is_proven_whole && !self.chain.ends_like(&self.expected) {
             return Err(Tampering::Fork.into());
         }
@@ -241,7 +252,10 @@ impl Audit {
             }
             self.log.entries.extend(found);
             if self.log.entries.len() > self.limit {
-                self.log.entries.pop_front();
+                match self.is_forwards {
+                    true => self.log.entries.pop_back(),
+                    false => self.log.entries.pop_front(),
+                };
                 self.log.left_out += 1;
             }
         }

@@ -287,14 +287,31 @@ class Device private constructor(private val core: Core) : AutoCloseable {
         table: String? = null,
         vararg key: Any?,
         audience: String = "store",
-        after: ULong = 0u,
+        after: ULong? = null,
         limit: UInt = 1000u,
     ): Log = dispatched { core.logValues(audience, table, key.toValues(), after, limit) }
 
     /** Asks a relay who changed an audience's members, devices and keys, and when. */
-    suspend fun rosterLog(audience: String = "store", after: ULong = 0u, limit: UInt = 1000u): Log = dispatched {
+    suspend fun rosterLog(audience: String = "store", after: ULong? = null, limit: UInt = 1000u): Log = dispatched {
         core.rosterLog(audience, after, limit)
     }
+
+    /**
+     * A consumer's next batches of confirmed changes, with no network. The first call creates it. They come again until
+     * they are acknowledged, unless [after] is a later cursor.
+     */
+    suspend fun feed(name: String, after: String? = null, limit: UInt? = null): FeedPage = dispatched {
+        core.feed(name, after, limit)
+    }
+
+    /** Says that the consumer has handled the batch with this cursor, and all before it. */
+    suspend fun ackFeed(name: String, cursor: String): Unit = dispatched { core.ackFeed(name, cursor) }
+
+    /** Sets how many bytes of unacknowledged changes are kept before the consumer has to start again. */
+    suspend fun setFeedBound(name: String, bound: ULong): Unit = dispatched { core.setFeedBound(name, bound) }
+
+    /** Removes a consumer, and all that is recorded for it. Returns whether there was one. */
+    suspend fun dropFeed(name: String): Boolean = dispatched { core.dropFeed(name) }
 
     /** Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position. */
     suspend fun export(file: File): ULong = dispatched { core.exportTo(file.path) }

@@ -51,7 +51,7 @@ private fun toValue(parameter: Any?): Value =
 private fun refuse(parameter: Any): Nothing =
     throw CirclestoreException.BadArgument("SQL has no value for $parameter; correct the call")
 
-private fun fromValue(value: Value): Any? =
+internal fun fromValue(value: Value): Any? =
     when (value) {
         is Value.Null -> null
         is Value.Integer -> value.v1

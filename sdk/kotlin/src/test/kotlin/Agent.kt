@@ -38,6 +38,8 @@ private class Agent(val folder: File, val scope: CoroutineScope) {
                 "removeMembers" -> return device.removeMembers(text("circle"), texts("users"))
                 "migrate" -> return device.migrate(text("ddl"))
                 "log" -> return log(request).entries.map { listOf(it.name, it.error) + it.changes.map { it.change } }
+                "feed" -> return device.feed(text("name")).batches.map { listOf(it.cursor, it.kind) + it.changes.map(::told) }
+                "ackFeed" -> device.ackFeed(text("name"), text("cursor"))
                 "export" -> device.export(File(text("file")))
                 "digests" -> return device.status().audiences.mapValues { it.value.digest }
                 "timeCommits" -> return timeCommits(text("sql"), text("count").toInt())
@@ -88,6 +90,9 @@ private fun tagged(value: Any?) =
     }
 
 private fun table(arrays: RowArrays) = arrays.rows.map { it.map(::tagged) }
+
+private fun told(change: FeedChange): List<Any?> =
+    listOf(change.table) + listOf(change.before, change.after).map { row -> row?.mapValues { tagged(it.value) } }
 
 private fun json(value: Any?): JsonElement =
     when (value) {
