@@ -8,7 +8,7 @@ because a dishonest member had withheld a key. The write ended as `unknown`, wit
 **Cause.** A write that a copy takes along to its new id must name what the device's other ids have written to each of its audiences. The device learnt that only by loading the circle.
 
 **Fix.** An entry's author, id and sequence number are in the clear, so counting takes no key. The device keeps its ids' numbers when a circle leaves the view. It fetches the circle's later entries, adds its own ids' to
-those numbers, and names the result (`sync/send/hidden_circles.rs`). If it finds the write itself among them, it withdraws it as before. A relay that hides an entry gains nothing: the write then names too little, and every reader refuses it.
+those numbers, and names the result (`sync/copies/hidden_circles.rs`). If it finds the write itself among them, it withdraws it as before. A relay that hides an entry gains nothing: the write then names too little, and every reader refuses it.
 
 If the log has been trimmed past the kept numbers, the device downloads the circle's checkpoints, and reads the numbers in them without loading the rows (`PublishedNumbers` in `circlestore-rows`).
 They must match the digest that the relay has stated, as in a load. Their times show whether they may count the write itself. After a restart of the store, the device also counts the writes that others have given back for its ids.

@@ -65,8 +65,7 @@ fn the_planner_of_sending_can_change_nothing_and_knows_no_connection() {
 fn sending_shows_the_rest_of_the_syncer_no_module_and_no_field_of_its_state() {
     let send = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync/send");
     let modules = code_in(&send.join("mod.rs"));
-    let shown = modules.lines().filter(|it| it.contains(") mod "));
-    assert_eq!(Vec::from_iter(shown), ["pub(super) mod hidden_circles;"]);
+    assert_eq!(modules.lines().find(|it| it.contains(") mod ")), None);
     let sender = code_in(&send.join("sender.rs"));
     let (_, fields) = sender.split_once("struct Sender {").unwrap();
     let (fields, _) = fields.split_once('}').unwrap();

@@ -13,6 +13,8 @@
 //! Each step follows from what is on disk and in the roster, so after a crash the device goes on
 //! where it was.
 
+pub(super) mod hidden_circles;
+
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{

@@ -16,12 +16,12 @@ use crate::{
     storage::{Database, Durability, Item, Sql, held_over, outbox},
     sync::{
         connection::greeting::{ConnectionPurpose, Invited},
+        copies::hidden_circles,
         load::first_trim_points,
         receive::{batch::ReceiveBatch, expected_writes, reopened, writes},
         recovery::{
             is_a_known_admins, is_revoked_in, keeps_the_custodian, leave_for_restarted_log,
         },
-        send::hidden_circles,
     },
 };
 

@@ -53,6 +53,7 @@ use self::{
         pocket::{self, Pocket, Waking},
         session::Session,
     },
+    copies::hidden_circles,
     load::{continuation, last_verdicts, loader::Loader, rereading, size::SizeRule, tails},
     merger::Merger,
     publish::export,
@@ -61,7 +62,6 @@ use self::{
         inbound::{InboundAction, InboundMessage, Verified, verify},
         rosters::repeats_a_circles_change,
     },
-    send::hidden_circles,
     shrinker::Shrinker,
     sync_state::SyncState,
 };

@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     body::{PartBody, may_be_tagged_as_an_undo},
+    copies::hidden_circles::Tally,
     load::{
         loader::staged_audiences, progress::Applied, rereading::Rereading, retry_state::RetryState,
         tails::TailSize, transfer::Transfer,
     },
     receive::writes::OpenedWrite,
     recovery::Recovery,
-    send::hidden_circles::Tally,
 };
 use crate::{
     Event, Result, Tampering,

@@ -16,12 +16,12 @@ use crate::{
     Result, Tampering,
     storage::Database,
     sync::{
-        copies::OwnSignatures,
+        copies::{OwnSignatures, hidden_circles},
         load::{download::Downloads, loader::DueCircles},
         publish::{forgetting::Forgetting, publisher::Publisher, vouching::Vouching},
         receive::inbound::{InboundAction, InboundMessage, RosterExtras, merge},
         recovery::{Parted, Reporter},
-        send::{Sender, hidden_circles},
+        send::Sender,
         sync_state::SyncState,
     },
 };
@@ -43,7 +43,7 @@ pub(in crate::sync) struct Session {
     pub due: DueCircles,
     /// The circles for which a request is on its way.
     pub fetching: BTreeSet<CircleId>,
-    /// Those of them whose answer is for a [tally](crate::sync::send::hidden_circles), and not for their load.
+    /// Those of them whose answer is for a [tally](crate::sync::copies::hidden_circles), and not for their load.
     pub tallying: BTreeSet<CircleId>,
     /// The circles that the store waits for: see [`crate::sync::load::last_verdicts`].
     pub last_verdicts: BTreeSet<CircleId>,

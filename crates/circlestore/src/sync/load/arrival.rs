@@ -12,10 +12,10 @@ use crate::{
     storage::{Sql, staging, traces},
     sync::{
         connection::phase::EndReason,
+        copies::hidden_circles,
         publish::{unvouched, witness},
         receive::{batch::ReceiveBatch, circles, verdicts},
         recovery,
-        send::hidden_circles,
         sync_state::CircleState,
     },
 };

@@ -24,10 +24,10 @@ use crate::{
     },
     sync::{
         connection::{handshake, session::Session},
-        copies, legacy_restarts,
+        copies::{self, hidden_circles},
+        legacy_restarts,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
-        recovery, revocation,
-        send::{self, hidden_circles},
+        recovery, revocation, send,
         sync_state::SyncState,
     },
 };

@@ -14,9 +14,9 @@ use crate::{
     storage::{CheckpointState, Sql, held_over, missing_authors},
     sync::{
         body::PartBody,
+        copies::hidden_circles,
         load::{first_trim_points, loader, retry_state, tails, transfer},
         revocation,
-        send::hidden_circles,
         sync_state::{CircleLoad, CircleState, SyncState},
     },
 };

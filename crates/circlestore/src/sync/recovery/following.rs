@@ -19,10 +19,10 @@ use crate::{
     },
     sync::{
         connection::phase::EndReason,
+        copies::hidden_circles,
         load::{first_trim_points, rereading, transfer},
         receive::{batch::ReceiveBatch, circles, expected_writes, reopened},
         revocation,
-        send::hidden_circles,
     },
 };
 

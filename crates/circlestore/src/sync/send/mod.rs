@@ -17,7 +17,6 @@
 mod anchoring;
 mod backlog;
 mod cutting_in;
-pub(super) mod hidden_circles;
 mod key_upkeep;
 mod outbound;
 mod pauses;

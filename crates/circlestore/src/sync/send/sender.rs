@@ -79,6 +79,11 @@ impl Sender {
         self.pipeline.attempt()
     }
 
+    /// Where the log ended when a guard last failed.
+    pub fn guard_failed_at(&self) -> Position {
+        self.pipeline.guard_failed_at()
+    }
+
     /// What holds up the outbox until someone else acts, or a budget is renewed.
     pub fn obstacle(&self) -> Option<Error> {
         if self.pipeline.pauses.is_gated() {

@@ -13,7 +13,7 @@ use crate::{
     Result,
     storage::{Database, Item, Task, identity, outbox},
     sync::{
-        send::hidden_circles::{self, Knowledge},
+        copies::hidden_circles::{self, Coverage},
         sync_state::SyncState,
     },
 };
@@ -91,13 +91,13 @@ fn may_be_logged(
         }
         if sync_state.loading.contains(&circle) {
             let tally = sync_state.tallies.get(&circle);
-            match hidden_circles::knowledge(tally, needed) {
-                Knowledge::Enough(tally) if !tally.logged.contains(&item.id) => {}
-                Knowledge::Never if hidden_circles::outbox_waits(database, sync_state) => {
+            match hidden_circles::coverage(tally, needed) {
+                Coverage::Enough(tally) if !tally.logged.contains(&item.id) => {}
+                Coverage::Never if hidden_circles::outbox_waits(database, sync_state) => {
                     return Ok(None);
                 }
-                Knowledge::Enough(_) | Knowledge::Never => return Ok(Some(true)),
-                Knowledge::NotYet => return Ok(None),
+                Coverage::Enough(_) | Coverage::Never => return Ok(Some(true)),
+                Coverage::NotYet => return Ok(None),
             }
         }
     }

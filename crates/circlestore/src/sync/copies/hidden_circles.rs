@@ -106,7 +106,7 @@ impl Tally {
 }
 
 /// How much a device can name in a circle that is out of view.
-pub(super) enum Knowledge<'a> {
+pub(in crate::sync) enum Coverage<'a> {
     Enough(&'a Tally),
     /// It is being fetched.
     NotYet,
@@ -115,16 +115,20 @@ pub(super) enum Knowledge<'a> {
 
 /// How far a tally must reach: past the other ids' writes from before this one, and those that a relay has
 /// since refused a write for.
-pub(super) fn needed(rosters: &Rosters, me: DeviceId, guard_failed_at: Position) -> Position {
+pub(in crate::sync) fn needed(
+    rosters: &Rosters,
+    me: DeviceId,
+    guard_failed_at: Position,
+) -> Position {
     guard_failed_at.max(rosters.enrolment(me))
 }
 
-pub(super) fn knowledge(tally: Option<&Tally>, needed: Position) -> Knowledge<'_> {
+pub(in crate::sync) fn coverage(tally: Option<&Tally>, needed: Position) -> Coverage<'_> {
     match tally {
-        Some(tally) if tally.is_cut_off => Knowledge::Never,
-        Some(tally) if tally.through >= needed => Knowledge::Enough(tally),
-        Some(tally) if tally.rounds >= MOST_ROUNDS => Knowledge::Never,
-        Some(_) | None => Knowledge::NotYet,
+        Some(tally) if tally.is_cut_off => Coverage::Never,
+        Some(tally) if tally.through >= needed => Coverage::Enough(tally),
+        Some(tally) if tally.rounds >= MOST_ROUNDS => Coverage::Never,
+        Some(_) | None => Coverage::NotYet,
     }
 }
 
@@ -219,7 +223,7 @@ pub(in crate::sync) fn fetch(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
         return Ok(());
     }
     let rosters = &sync_state.rosters;
-    let needed = needed(rosters, me, session.sender.pipeline.guard_failed_at());
+    let needed = needed(rosters, me, session.sender.guard_failed_at());
     let is_shared = |item: &Item| {
         let others = |sequence| OtherCopies::of(rosters, me, sequence, Rosters::NOW);
         item.write_sequence.and_then(others).is_some()
@@ -260,7 +264,7 @@ pub(in crate::sync) fn fetch(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
                 }
             }
             if through >= needed
-                && matches!(knowledge(Some(tally), needed), Knowledge::NotYet)
+                && matches!(coverage(Some(tally), needed), Coverage::NotYet)
                 && session.fetching.insert(circle)
             {
                 session.tallying.insert(circle);
@@ -320,7 +324,7 @@ pub(in crate::sync) fn read_page(
     let needed = needed(
         rosters,
         batch.identity.id(),
-        batch.session.sender.pipeline.guard_failed_at(),
+        batch.session.sender.guard_failed_at(),
     );
     tally.rounds += u8::from(after < needed && needed <= through);
     tally.through = through;
