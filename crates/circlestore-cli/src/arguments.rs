@@ -38,6 +38,9 @@ pub enum Command {
     Demo(demo::DemoArguments),
     /// Order, keep and forward the history of stores, without being able to read it
     Relay(Box<relay::RelayArguments>),
+    /// As an operator, list the stores, or give one a quota, or suspend it
+    #[command(subcommand)]
+    Stores(Box<crate::stores::StoresCommand>),
     /// Copy the relays' logs to a folder, while they run
     Backup(Box<backup::Backup>),
     /// Copy a backup to a relay's folder or to a cluster

@@ -219,13 +219,12 @@ pub fn move_to_cluster(
         let source = Embedded::open_existing(&from)?;
         // It may be behind its mirror, from which another relay could go on serving.
         source.require_no_mirror()?;
-        let moved = copy(
-            &source,
-            None,
-            &Clustered::connect_as_destination(&storage).await?,
-            false,
-        )
-        .await?;
+        let cluster = Clustered::connect_as_destination(&storage).await?;
+        let restrictions = (source.restrictions().await).map_err(TransferError::Source)?;
+        for (store, restriction) in restrictions.all() {
+            cluster.restrict(store, |it| *it = restriction).await?;
+        }
+        let moved = copy(&source, None, &cluster, false).await?;
         source.retire().await?;
         Ok(moved)
     })

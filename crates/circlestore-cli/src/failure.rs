@@ -26,7 +26,9 @@ pub enum CommandFailure {
     Logs(#[from] circlestore_relay::engine::OpenError),
     #[error(transparent)]
     Copy(#[from] TransferError),
-    #[error("there is no store {0} to copy")]
+    #[error(transparent)]
+    Engine(#[from] circlestore_relay::engine::EngineError),
+    #[error("there is no store {0}; `circlestore stores list` shows those that there are")]
     UnknownStore(circlestore::StoreId),
     #[error(
         "the backup was never finished, so it may lack stores; those that it has were restored ({0})"
@@ -86,6 +88,7 @@ impl CommandFailure {
             }
             Self::Copy(TransferError::LostChunk(..)) => "ChunkLost",
             Self::Copy(_) | Self::OnlyInArchive(_) => "CopyFailed",
+            Self::Engine(_) => "ClusterUnavailable",
             Self::UnknownStore(_) => "UnknownStore",
             Self::Demo(_) => "DemoFailed",
             Self::Postgres(error) => error.name(),

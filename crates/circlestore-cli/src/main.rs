@@ -31,6 +31,7 @@ mod schema;
 mod signals;
 mod sql;
 mod status;
+mod stores;
 mod sync;
 mod table;
 mod types;
@@ -114,6 +115,7 @@ fn run(
         Command::Backup(arguments) => backup::backup(*arguments, output),
         Command::Restore(arguments) => backup::restore(*arguments, output),
         Command::Move(arguments) => backup::move_to_cluster(*arguments, output),
+        Command::Stores(command) => stores::run(*command, output),
         Command::Upgrade => administration::upgrade(&folder.open()?, output),
         Command::Reload => administration::reload(&folder.open()?, output),
         Command::Restart(arguments) => restart::run(&folder.open()?, arguments, output),

@@ -323,6 +323,10 @@ pub enum Refusal {
     Restored,
     /// There may be a migration at this position, which the device must fold first. It then converts the write.
     UnreadMigration(Position),
+    /// The operator has suspended the store, so its writes must wait.
+    StoreSuspended,
+    /// The store has used up its quota of disk, so its writes must wait.
+    StoreFull,
 }
 
 /// What a relay counts for each user, day by day.

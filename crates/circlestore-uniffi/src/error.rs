@@ -61,7 +61,7 @@ errors! {
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed Suspended
-    RelayRestored
+    RelayRestored StoreSuspended StoreFull
     // Trouble with the device itself, or with an argument.
     UnsupportedSqlite KeyChangeUnfinished CommitInDoubt StorageCleared
     NoDevice DeviceExists NotJoined NewerFormat OlderFormat WrongKey DatabaseDamaged DiskFull StorageFailed

@@ -218,6 +218,14 @@ pub enum Error {
          and `circlestore restart --status` says what that is waiting for"
     )]
     RelayRestored,
+    #[error(
+        "the relay's operator has suspended this store; writes stay pending until it is reinstated"
+    )]
+    StoreSuspended,
+    #[error(
+        "this store has used up its quota on the relay; writes stay pending until the operator raises it, or old history is trimmed"
+    )]
+    StoreFull,
     #[error("the relay does not know this store or this device; check the relay's address")]
     UnknownStore,
     #[error("the relay's operator does not allow this store to be created; ask them for a token")]
@@ -372,6 +380,8 @@ impl Error {
             Self::SchemaUnconfirmed => "SchemaUnconfirmed",
             Self::Suspended => "Suspended",
             Self::RelayRestored => "RelayRestored",
+            Self::StoreSuspended => "StoreSuspended",
+            Self::StoreFull => "StoreFull",
             Self::SyncTimeout => "SyncTimeout",
             Self::OverBudget => crate::OutboxItem::OVER_BUDGET,
             Self::UnknownStore => "UnknownStore",

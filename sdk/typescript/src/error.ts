@@ -86,6 +86,8 @@ export type SyncErrorName =
   | "SchemaUnconfirmed"
   | "Suspended"
   | "RelayRestored"
+  | "StoreSuspended"
+  | "StoreFull"
   | "StagingCopyDamaged"
   | "SyncTimeout"
   | "WaitTimeout"

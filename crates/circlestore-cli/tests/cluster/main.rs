@@ -16,5 +16,6 @@ mod disasters;
 mod faults;
 mod feeds;
 mod load;
+mod stores;
 
 const SCHEMA: &str = "CREATE TABLE item (id TEXT PRIMARY KEY, body);";

@@ -41,6 +41,7 @@ mod sharing;
 mod shell;
 mod sizes;
 mod sql;
+mod stores;
 mod undecided_restores;
 mod upgrades;
 mod write_rules;

@@ -12,6 +12,7 @@
 
 mod device;
 mod guide;
+pub mod hosting;
 pub mod keeping;
 mod process;
 mod relay;

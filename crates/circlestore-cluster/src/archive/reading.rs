@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
 use circlestore_relay::{
-    engine::{Batch, LogRange, Page},
+    engine::{Batch, LogRange, Page, StoreSize},
     record::{FiledWrap, FullRecord, Record, RecordStream, Tip},
 };
 use tokio_postgres::Row;
@@ -21,6 +21,8 @@ use crate::fault::Fault;
 /// About the size of a small record, and of a wrap. It sets how many rows are looked at for a page.
 const ROW_BYTES: i64 = 256;
 
+const SIZE: &str = "SELECT count(*), coalesce(sum(octet_length(record)), 0),
+    (SELECT coalesce(sum(length), 0)::bigint FROM chunks WHERE store = $1) FROM records WHERE store = $1";
 const TIPS: &str = "SELECT position, link, store FROM archived WHERE position > 0 ORDER BY store";
 /// A value's length is known without fetching it, so rows beyond the page cost little.
 const RECORDS: &str = "
@@ -76,6 +78,18 @@ impl Archive {
             node.query(TIPS, &[]).await?.iter().map(store).collect()
         })
         .await
+    }
+
+    /// What a store takes here. It scans the store's records.
+    pub async fn size(&self, at_least: AtLeast) -> Result<StoreSize, Fault> {
+        let rows = self.look(at_least, SIZE, &[&&at_least.store.0[..]]).await?;
+        let row = rows.first().ok_or(Fault::DamagedCopy)?;
+        let count = |column| row.try_get::<usize, i64>(column).map(i64::unsigned_abs);
+        Ok(StoreSize {
+            records: count(0)?,
+            log_bytes: count(1)?,
+            checkpoint_bytes: count(2)?,
+        })
     }
 
     /// Where a store's archive ends on some node, and its snapshot there.

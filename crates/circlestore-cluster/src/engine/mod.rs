@@ -5,6 +5,7 @@ mod bound;
 mod chunk_store;
 mod follow;
 mod merge;
+mod operating;
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +20,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use circlestore_protocol::{DeviceId, Position, StoreId};
 use circlestore_relay::{
-    engine::{Batch, Engine, EngineError, LogRange, MARK, Page},
+    engine::{Batch, Engine, EngineError, LogRange, MARK, Page, Restrictions, StoreSize},
     record::{FiledWrap, Record, Tip},
 };
 use futures_util::{
@@ -33,8 +34,14 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use self::archiver::Archiver;
 use self::follow::TailFollowing;
 use crate::{
-    ClusterStorage, JoinClusterError, UnknownFormat, archive::Archive, etcd::Etcd, fault::Fault,
-    format::refusal, metrics::ClusterMetrics, tail::EtcdTail, tls::Credentials,
+    ClusterStorage, JoinClusterError, UnknownFormat,
+    archive::{Archive, AtLeast},
+    etcd::Etcd,
+    fault::Fault,
+    format::refusal,
+    metrics::ClusterMetrics,
+    tail::EtcdTail,
+    tls::Credentials,
 };
 
 const SURVEY_EVERY: Duration = Duration::from_millis(500);
@@ -267,6 +274,20 @@ impl OpenLogs {
 impl Engine for Clustered {
     async fn stores(&self) -> Result<Vec<StoreId>, EngineError> {
         Ok(self.logs.tail.stores().await?)
+    }
+
+    async fn restrictions(&self) -> Result<Restrictions, EngineError> {
+        Ok(self.logs.restrictions().await?.0)
+    }
+
+    async fn size(&self, store: StoreId) -> Result<StoreSize, EngineError> {
+        let position = self.logs.tail.head(store).await?.position;
+        self.logs.archive_through(store, position).await?;
+        let at_least = AtLeast {
+            position,
+            ..self.logs.latest(store).await?
+        };
+        Ok(self.logs.archive.size(at_least).await?)
     }
 
     async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {

@@ -346,6 +346,8 @@ fn vectors_of_version_6() -> String {
         line(Refusal::RelaysOutdated),
         line(Refusal::Restored),
         line(Refusal::UnreadMigration(Position(9))),
+        line(Refusal::StoreSuspended),
+        line(Refusal::StoreFull),
         line(CloseReason::Stopping),
         line(log.write(bob, &[circle.into()])),
         line(name),

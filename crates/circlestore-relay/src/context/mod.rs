@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
 
-use self::{chunk_cache::ChunkCache, page_cache::PageCache};
+use self::{chunk_cache::ChunkCache, page_cache::PageCache, restricted::RestrictedStores};
 use crate::{
     Alarm, Host, Limits,
     engine::{Engine, EngineError},
@@ -25,6 +25,7 @@ use crate::{
 mod chunk_cache;
 pub(crate) mod kept_uploads;
 pub(crate) mod page_cache;
+mod restricted;
 
 /// How many sessions on each thread may send a page of catch-up before live sessions run again.
 /// That gives those that are catching up about two thirds of the time.
@@ -53,6 +54,7 @@ pub(crate) struct RelayContext {
     verifying: ConcurrencyLimit,
     passing_on: Semaphore,
     alarms: Mutex<BTreeMap<StoreId, Alarm>>,
+    restricted: RestrictedStores,
     draining: AtomicBool,
     /// The id of the terms in which this process appends.
     term: [u8; 8],
@@ -87,6 +89,7 @@ impl RelayContext {
             verifying: ConcurrencyLimit::new(writers_at_once, QueueOrder::OldestFirst),
             passing_on: Semaphore::new(fragments_at_once),
             alarms: Mutex::default(),
+            restricted: RestrictedStores::default(),
             draining: AtomicBool::new(false),
         }
     }
@@ -185,6 +188,10 @@ impl RelayContext {
 
     pub fn alarms(&self) -> BTreeMap<StoreId, Alarm> {
         self.alarms.lock().clone()
+    }
+
+    pub fn restricted(&self) -> &RestrictedStores {
+        &self.restricted
     }
 
     pub fn start_draining(&self) {

@@ -7,6 +7,7 @@ mod chunks;
 mod embedded;
 pub mod mirror;
 mod page;
+mod restrictions;
 mod trimming;
 
 use std::sync::Arc;
@@ -18,8 +19,9 @@ use futures_util::stream::BoxStream;
 
 pub use self::{
     chunks::{Chunks, Upload},
-    embedded::{Embedded, OpenError, is_a_url},
+    embedded::{Embedded, OpenError, OperatedFolder, is_a_url},
     page::{LogRange, Page},
+    restrictions::{Restriction, Restrictions, StoreSize},
     trimming::{RECEIPTS, Trimming},
 };
 use crate::record::{FiledWrap, FullRecord, Record, Tip};
@@ -104,6 +106,17 @@ impl EngineError {
 pub trait Engine: Chunks + Trimming {
     /// The stores with at least one record, in order.
     async fn stores(&self) -> Result<Vec<StoreId>, EngineError>;
+
+    /// What the operator has decided. An engine that has no operator, as in a test, restricts nothing.
+    async fn restrictions(&self) -> Result<Restrictions, EngineError> {
+        Ok(Restrictions::default())
+    }
+
+    /// What a store takes, with all that was appended before this call. It is asked only of a store that
+    /// has a quota.
+    async fn size(&self, _store: StoreId) -> Result<StoreSize, EngineError> {
+        Err(EngineError::unavailable("it has no quotas"))
+    }
 
     /// The end of a log, at or after every append that returned before this call. An unknown
     /// store's log is empty.

@@ -3,7 +3,10 @@
 //! A relay learns of every record here, those of its own sequencer too, so only what is durable is
 //! delivered.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use circlestore_protocol::{Audience, StoreId};
 use futures_util::StreamExt;
@@ -198,6 +201,7 @@ impl LogFollower {
         }
         tail.extend(records, state.rosters());
         self.unsnapshotted_bytes += bytes;
+        (self.log.grown_bytes).fetch_add(bytes as u64, Ordering::Relaxed);
         self.log.context.metrics().ticks.inc();
         Ok(())
     }

@@ -13,7 +13,13 @@ mod store_parts;
 pub(crate) mod tail;
 mod trimmed;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use circlestore_protocol::{Position, StoreId};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -74,6 +80,7 @@ pub(crate) struct StoreLog {
     rates: UserRates,
     removals: Removals,
     subscribers: Gauge,
+    grown_bytes: AtomicU64,
     view: RwLock<LogView>,
     head_reads: SharedRead<Tip>,
     trim_point_reads: SharedRead<()>,
@@ -103,6 +110,7 @@ impl StoreLog {
             removals: Removals::default(),
             view: view.into(),
             subscribers: Gauge::default(),
+            grown_bytes: AtomicU64::new(0),
             head_reads: SharedRead::default(),
             trim_point_reads: SharedRead::default(),
             halt_changes: Default::default(),
@@ -133,6 +141,11 @@ impl StoreLog {
     /// How many sessions follow it on this relay.
     pub fn subscribers(&self) -> &Gauge {
         &self.subscribers
+    }
+
+    /// How much has been appended since this relay opened the store.
+    pub fn grown_bytes(&self) -> u64 {
+        self.grown_bytes.load(Ordering::Relaxed)
     }
 
     pub fn view(&self) -> RwLockReadGuard<'_, LogView> {

@@ -52,6 +52,8 @@ pub(crate) struct Admission {
     opening_reservation: OpeningReservation,
     ended_proposals: EndedProposals,
     row_rates: RowRates,
+    /// Why the operator has the store's writes wait.
+    restriction: Option<Refusal>,
 }
 
 impl Admission {
@@ -59,6 +61,7 @@ impl Admission {
         Self {
             ended_proposals: EndedProposals::new(state.rosters()),
             row_rates: RowRates::default(),
+            restriction: None,
             recent_tags: RecentTags::new(state.tip().position),
             state,
             unshared: BTreeSet::new(),
@@ -82,6 +85,10 @@ impl Admission {
             self.trim_points = trim_points.clone();
             self.state.prune(trim_points);
         }
+    }
+
+    pub fn restrict(&mut self, refusal: Option<Refusal>) {
+        self.restriction = refusal;
     }
 
     pub fn has_unshared_rosters(&self) -> bool {
@@ -216,6 +223,12 @@ impl Admission {
         let migration = self.state.latest_migration();
         if entry.sequence_proof().is_some() && folded.is_some_and(|it| it < migration) {
             return Err(Refusal::UnreadMigration(migration));
+        }
+        // Removals must work in any store, and checkpoints are what lets a full one shrink.
+        if let Some(refusal) = self.restriction
+            && entry.write().is_some_and(Write::has_sequence)
+        {
+            return Err(refusal);
         }
         // Only the store's writes go to every device. A checkpoint is what relieves an overload.
         let is_for_everyone = entry

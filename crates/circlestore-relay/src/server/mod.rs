@@ -8,6 +8,7 @@ mod mirroring;
 mod names;
 mod pieces;
 mod places;
+mod restricting;
 mod socket;
 mod stopping;
 mod tokio_host;
@@ -29,7 +30,7 @@ use self::{
     tokio_host::{SessionThreads, TokioHost},
 };
 use crate::{
-    Hub,
+    Host, Hub,
     engine::{
         Embedded, Engine, OpenError,
         mirror::{MirrorError, Mirrored},
@@ -95,6 +96,9 @@ impl Relay {
     pub async fn start(config: Config) -> Result<Self, StartError> {
         let place = config.mirror.place(&config.data)?;
         let mut embedded = open_when_free(&config.data).await?;
+        // Every write would wait for restrictions that cannot be read.
+        let unusable = |error| OpenError::Unusable(config.data.clone(), error);
+        embedded.restrictions().await.map_err(unusable)?;
         if config.mirror.is_named() {
             // Opening or leaving a mirror stops any other relay that has it, so mistakes are looked for first.
             config.tls().and(config.creation())?;
@@ -147,6 +151,7 @@ impl Relay {
                 .chunk_cache_url()
                 .get_or_init(|| url.as_str().trim_end_matches('/').into());
         }
+        host.spawn(Box::pin(restricting::follow_restrictions(hub.clone())));
         let is_tls = tls.is_some();
         let listener = Listener::new(hub.clone(), host.clone(), tls, names);
         let (serving, closing) = (listener.serving.clone(), listener.closing.clone());

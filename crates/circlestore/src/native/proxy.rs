@@ -24,7 +24,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The names that a report can carry.
-const FAILURES: [&str; 17] = [
+const FAILURES: [&str; 19] = [
     "RelayUnreachable",
     "RelayTampered",
     "RelayRolledBack",
@@ -42,6 +42,8 @@ const FAILURES: [&str; 17] = [
     "DiskFull",
     "DatabaseDamaged",
     "RelayRestored",
+    "StoreSuspended",
+    "StoreFull",
 ];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

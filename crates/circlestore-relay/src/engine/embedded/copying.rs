@@ -42,7 +42,7 @@ impl Embedded {
     }
 }
 
-fn require_log(path: &Path) -> Result<(), OpenError> {
+pub(super) fn require_log(path: &Path) -> Result<(), OpenError> {
     match path.join(DATABASE).try_exists() {
         Ok(true) => Ok(()),
         Ok(false) => Err(OpenError::Empty(path.into())),

@@ -5,6 +5,7 @@
 //! chunk_store.sqlite   checkpoints' chunks, and what stands in for trimmed records
 //! witness        locked while a relay runs; holds, for each of the two, the number of a commit that was durable
 //! origin         created at each start; `origin-time` says when, so that a copy shows
+//! restrictions   the operator's quotas and suspensions, if there are any
 //! retired        there once the stores have moved to a cluster
 //! unfinished     there in a backup until one `backup` into it has succeeded
 //! mirror-copy/   there while a full copy is on its way to or from the mirror
@@ -24,6 +25,7 @@ use crate::engine::EngineError;
 
 pub(super) const DATABASE: &str = "log.sqlite";
 pub(super) const CHUNK_STORE: &str = "chunk_store.sqlite";
+pub(super) const RETIRED: &str = "retired";
 pub(super) const WITNESS: &str = "witness";
 
 /// A file whose commits the witness counts, in this order and in eight bytes each.
@@ -142,7 +144,7 @@ impl DataFolder {
         let witness = witness.map_err(unusable)?;
         match witness.try_lock() {
             // Whoever had the lock until now may have retired the folder.
-            Ok(()) if path.join("retired").try_exists().map_err(unusable)? => {
+            Ok(()) if path.join(RETIRED).try_exists().map_err(unusable)? => {
                 Err(OpenError::Retired(path.into()))
             }
             Ok(()) => Ok(Self {
@@ -156,7 +158,7 @@ impl DataFolder {
     }
 
     pub fn retire(&self) -> io::Result<()> {
-        File::create(self.path.join("retired"))?.sync_all()?;
+        File::create(self.path.join(RETIRED))?.sync_all()?;
         self.sync()
     }
 

@@ -8,6 +8,7 @@ mod copying;
 mod folder;
 mod images;
 mod mirroring;
+mod operating;
 mod origin;
 mod queries;
 mod tables;
@@ -26,19 +27,22 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
-pub use self::folder::{OpenError, is_a_url};
 use self::{
     chunk_store::ChunkStore,
     folder::{Counted, DataFolder},
     tables::StoreRow,
     writer::{DatabaseWriter, WriterJob},
 };
+pub use self::{
+    folder::{OpenError, is_a_url},
+    operating::OperatedFolder,
+};
 pub(super) use self::{
     images::{FolderFile, Image},
     mirroring::MirrorRow,
     writer::DatabaseEdit,
 };
-use super::{Batch, Engine, EngineError, LogRange, Page};
+use super::{Batch, Engine, EngineError, LogRange, Page, Restrictions, StoreSize};
 use crate::record::{FiledWrap, Record, Tip};
 
 const READERS: usize = 8;
@@ -207,6 +211,16 @@ impl Embedded {
 impl Engine for Embedded {
     async fn stores(&self) -> Result<Vec<StoreId>, EngineError> {
         Ok(self.0.durable.lock().stores.keys().copied().collect())
+    }
+
+    async fn restrictions(&self) -> Result<Restrictions, EngineError> {
+        self.blocking(|shared| operating::restrictions(&shared.folder.path))
+            .await
+    }
+
+    async fn size(&self, store: StoreId) -> Result<StoreSize, EngineError> {
+        let sizes = self.blocking(move |shared| operating::sizes(&shared.folder.path, Some(store)));
+        Ok(sizes.await?.remove(&store).unwrap_or_default())
     }
 
     async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {

@@ -6,7 +6,9 @@ use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, params};
 
 use crate::{
-    engine::{Batch, EngineError, FORMAT, MARK, OLDEST_FORMAT, format_marked, is_readable},
+    engine::{
+        Batch, EngineError, FORMAT, MARK, OLDEST_FORMAT, StoreSize, format_marked, is_readable,
+    },
     record::{Record, RecordStream, Tip},
 };
 
@@ -141,6 +143,32 @@ pub(super) fn load(
         ))
     })?;
     Ok((stores.collect::<Result<_, _>>()?, commits(connection)?))
+}
+
+/// What the logs of a range of stores take.
+pub(super) fn log_sizes(
+    connection: &Connection,
+    range: [[u8; 16]; 2],
+) -> Result<BTreeMap<StoreId, StoreSize>, EngineError> {
+    if !connection.table_exists(None, "sizes")? {
+        return Err(EngineError::unavailable(
+            "it has an older format; start a relay on it once",
+        ));
+    }
+    let query =
+        "SELECT id, records, bytes FROM stores JOIN sizes USING (number) WHERE id BETWEEN ? AND ?";
+    let size = |row: &rusqlite::Row<'_>| {
+        let size = StoreSize {
+            records: row.get::<_, i64>(1)? as u64,
+            log_bytes: row.get::<_, i64>(2)? as u64,
+            checkpoint_bytes: 0,
+        };
+        Ok((StoreId(row.get(0)?), size))
+    };
+    Ok(connection
+        .prepare(query)?
+        .query_map(range, size)?
+        .collect::<Result<_, _>>()?)
 }
 
 /// Copies the write-ahead log into the file. It waits a few seconds at most for older reads to end.

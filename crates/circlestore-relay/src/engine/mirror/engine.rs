@@ -8,8 +8,8 @@ use futures_util::stream::BoxStream;
 use super::{Mirrored, batch::Edit, sender::Task};
 use crate::{
     engine::{
-        Batch, Chunks, Embedded, Engine, EngineError, LogRange, Page, Trimming, Upload,
-        embedded::DatabaseEdit,
+        Batch, Chunks, Embedded, Engine, EngineError, LogRange, Page, Restrictions, StoreSize,
+        Trimming, Upload, embedded::DatabaseEdit,
     },
     record::{FiledWrap, Record, Tip},
 };
@@ -35,6 +35,14 @@ impl Mirrored {
 impl Engine for Mirrored {
     async fn stores(&self) -> Result<Vec<StoreId>, EngineError> {
         self.local().stores().await
+    }
+
+    async fn restrictions(&self) -> Result<Restrictions, EngineError> {
+        self.local().restrictions().await
+    }
+
+    async fn size(&self, store: StoreId) -> Result<StoreSize, EngineError> {
+        self.local().size(store).await
     }
 
     /// Greetings, heartbeats and readiness all ask for a head, so they end with the lease. Other

@@ -11,7 +11,7 @@ use circlestore_protocol::{
 };
 
 use super::plan::Setback;
-use crate::storage::Lane;
+use crate::{Error, storage::Lane};
 
 /// The longest that a relay can make a device wait.
 pub(super) const LONGEST_PAUSE_MS: u64 = 30_000;
@@ -22,8 +22,8 @@ const OVER_BUDGET_RETRY_MS: u64 = 10_000;
 const REVOCATION_RETRY_MS: u64 = 60_000;
 /// The pause before an item passes one that was held back. A dishonest relay could hold back all of them.
 const PASSING_PAUSE_MS: u64 = 20;
-/// While a restored relay takes nothing new, the pause doubles from this to about ten seconds.
-const RESTORED_RETRY_MS: u64 = 40;
+/// While a relay takes nothing new for the store, the pause doubles from this to about ten seconds.
+const GATE_RETRY_MS: u64 = 40;
 /// How often the pause doubles while refusals come with nothing new to read.
 const MOST_DOUBLINGS: u32 = 8;
 
@@ -58,8 +58,8 @@ pub(super) struct Pauses {
     no_asks_until: Option<u64>,
     /// So have the revocations of a user who is no admin.
     no_revocations_until: Option<u64>,
-    /// A restored relay has held an entry back, and has given no other answer since.
-    is_gated: bool,
+    /// Why the relay has held an entry back until further notice, if it has given no other answer since.
+    gate: Option<fn() -> Error>,
 }
 
 impl Pauses {
@@ -135,9 +135,9 @@ impl Pauses {
         self.no_revocations_until
     }
 
-    /// Whether a restored relay takes nothing new from this device for now.
-    pub fn is_gated(&self) -> bool {
-        self.is_gated
+    /// Why the relay takes nothing new from this device for now.
+    pub fn gate(&self) -> Option<Error> {
+        self.gate.map(|error| error())
     }
 
     /// Whether entries keep being refused, although the device had read all that the relay judged by.
@@ -145,9 +145,9 @@ impl Pauses {
         self.fruitless == MOST_DOUBLINGS
     }
 
-    /// Ends the pause after a restored relay's refusal, since someone wants to know whether it still holds.
+    /// Ends the pause after such a refusal, since someone wants to know whether it still holds.
     pub fn try_gate_again(&mut self) {
-        if std::mem::take(&mut self.is_gated) {
+        if self.gate.take().is_some() {
             (self.ordinary.until_ms, self.fruitless) = (0, 0);
             self.items.retain(|_, it| it.is_over_budget);
         }
@@ -162,7 +162,8 @@ impl Pauses {
 
     /// An entry in flight has been saved.
     pub fn note_progress(&mut self) {
-        (self.fruitless, self.is_gated) = (0, false);
+        self.fruitless = 0;
+        self.gate = None;
     }
 
     /// An item has been saved or rejected.
@@ -189,9 +190,14 @@ impl Pauses {
         refusal: Refusal,
         (at, is_news): (Position, bool),
     ) {
-        self.is_gated = refusal == Refusal::Restored;
+        self.gate = match refusal {
+            Refusal::Restored => Some(|| Error::RelayRestored),
+            Refusal::StoreSuspended => Some(|| Error::StoreSuspended),
+            Refusal::StoreFull => Some(|| Error::StoreFull),
+            _ => None,
+        };
         let pause = match refusal {
-            Refusal::Restored => RESTORED_RETRY_MS << self.double(),
+            _ if self.gate.is_some() => GATE_RETRY_MS << self.double(),
             Refusal::Busy { retry_ms } => u64::from(retry_ms).clamp(1, LONGEST_PAUSE_MS),
             Refusal::OverBudget(budget) => {
                 self.note_over_budget(now_ms, served.map(|(_, id)| id), budget);
@@ -208,7 +214,9 @@ impl Pauses {
         };
         self.ordinary.extend(position, now_ms + pause);
         match (served, refusal) {
-            (Some((Lane::Urgent, id)), Refusal::Restored | Refusal::Busy { .. }) => {
+            (Some((Lane::Urgent, id)), _)
+                if self.gate.is_some() || matches!(refusal, Refusal::Busy { .. }) =>
+            {
                 self.hold_back(id, now_ms + pause, false);
                 (self.urgent).extend(position, now_ms + pause.min(PASSING_PAUSE_MS));
             }

@@ -283,7 +283,9 @@ impl Pipeline {
             }
             Refusal::UnreadMigration(position) => self.unread_migration = position.min(at),
             // The wait may be long, and each try would send the whole pipeline again.
-            Refusal::Restored => self.withheld_flights = limits::IN_FLIGHT_ENTRIES - 1,
+            Refusal::Restored | Refusal::StoreSuspended | Refusal::StoreFull => {
+                self.withheld_flights = limits::IN_FLIGHT_ENTRIES - 1
+            }
             _ => {}
         }
         // A refusal that names no entry in flight counts for the newest, so that no lane goes on at once.

@@ -86,8 +86,8 @@ impl Sender {
 
     /// What holds up the outbox until someone else acts, or a budget is renewed.
     pub fn obstacle(&self) -> Option<Error> {
-        if self.pipeline.pauses.is_gated() {
-            Some(Error::RelayRestored)
+        if let Some(error) = self.pipeline.pauses.gate() {
+            Some(error)
         } else if self.pipeline.pauses.is_over_budget() {
             Some(Error::OverBudget)
         } else {

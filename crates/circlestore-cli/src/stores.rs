@@ -1,0 +1,160 @@
+//! `stores`: an operator's view of the stores on a relay or a cluster, and their quotas and suspensions.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use circlestore::Value;
+use circlestore_cluster::{ClusterStorage, Clustered};
+use circlestore_protocol::StoreId;
+use circlestore_relay::engine::{Engine, OperatedFolder, Restriction, Restrictions, StoreSize};
+use clap::ArgGroup;
+use indicatif::DecimalBytes;
+use serde_json::json;
+
+use crate::{CommandFailure, Output, Result, table};
+
+#[derive(clap::Subcommand)]
+pub enum StoresCommand {
+    /// Every store, the largest first, with what it takes
+    List(Logs),
+    /// Refuse a store's writes while it takes this much
+    Quota {
+        #[command(flatten)]
+        store: OneStore,
+        /// Such as 500MB or 20GiB, or `none`
+        #[arg(value_parser = parse_quota)]
+        size: Quota,
+    },
+    /// Refuse a store's writes; its devices still read, and keep what they write
+    Suspend(OneStore),
+    /// End a store's suspension
+    Reinstate(OneStore),
+}
+
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("place").required(true).args(["data", "etcd"])))]
+pub struct Logs {
+    /// An embedded relay's folder; the relay may be running
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    #[command(flatten)]
+    storage: ClusterStorage,
+}
+
+#[derive(clap::Args)]
+pub struct OneStore {
+    /// The store's id
+    store: StoreId,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+#[derive(Clone, Copy)]
+pub struct Quota(Option<u64>);
+
+fn parse_quota(text: &str) -> Result<Quota, String> {
+    match text {
+        "none" => Ok(Quota(None)),
+        size => Ok(Quota(Some(size.parse::<bytesize::ByteSize>()?.as_u64()))),
+    }
+}
+
+pub fn run(command: StoresCommand, output: Output) -> Result<()> {
+    let runtime =
+        tokio::runtime::Runtime::new().map_err(CommandFailure::system("start threads"))?;
+    let change = |store, change: &dyn Fn(&mut Restriction)| {
+        let restriction = runtime.block_on(restrict(&store, change))?;
+        output.reply(
+            to_json(store.store, restriction),
+            format_args!(
+                "The store is {}, and its quota is {}. Relays follow that within seconds.",
+                state(restriction),
+                quota(restriction)
+            ),
+        )
+    };
+    match command {
+        StoresCommand::List(logs) => list(runtime.block_on(survey(&logs))?, output),
+        StoresCommand::Quota { store, size } => change(store, &|it| it.quota_bytes = size.0),
+        StoresCommand::Suspend(store) => change(store, &|it| it.is_suspended = true),
+        StoresCommand::Reinstate(store) => change(store, &|it| it.is_suspended = false),
+    }
+}
+
+type Survey = (BTreeMap<StoreId, StoreSize>, Restrictions);
+
+async fn survey(logs: &Logs) -> Result<Survey> {
+    if let Some(data) = &logs.data {
+        let folder = OperatedFolder::open(data)?;
+        return Ok((folder.sizes(None)?, folder.restrictions()?));
+    }
+    let cluster = Clustered::connect_checked(&logs.storage).await?;
+    Ok((cluster.sizes().await?, cluster.restrictions().await?))
+}
+
+async fn restrict(
+    &OneStore { store, ref logs }: &OneStore,
+    change: &dyn Fn(&mut Restriction),
+) -> Result<Restriction> {
+    if let Some(data) = &logs.data {
+        let folder = OperatedFolder::open(data)?;
+        if folder.sizes(Some(store))?.is_empty() {
+            return Err(CommandFailure::UnknownStore(store));
+        }
+        return Ok(folder.restrict(store, change)?);
+    }
+    let cluster = Clustered::connect_checked(&logs.storage).await?;
+    if cluster.head(store).await? == Default::default() {
+        return Err(CommandFailure::UnknownStore(store));
+    }
+    Ok(cluster.restrict(store, change).await?)
+}
+
+fn list((sizes, restrictions): Survey, output: Output) -> Result<()> {
+    let mut sizes = Vec::from_iter(sizes);
+    sizes.sort_by_key(|(_, size)| std::cmp::Reverse(size.bytes()));
+    let (mut objects, mut rows) = (Vec::new(), Vec::new());
+    for (store, size) in sizes {
+        let restriction = restrictions.of(store);
+        let is_full = restriction.quota_bytes.is_some_and(|it| size.bytes() >= it);
+        let mut object = to_json(store, restriction);
+        object["full"] = is_full.into();
+        object["records"] = size.records.into();
+        object["log_bytes"] = size.log_bytes.into();
+        object["checkpoint_bytes"] = size.checkpoint_bytes.into();
+        objects.push(object);
+        let shown = match is_full && !restriction.is_suspended {
+            true => "full",
+            false => state(restriction),
+        };
+        let row = [
+            store.to_string(),
+            size.records.to_string(),
+            DecimalBytes(size.log_bytes).to_string(),
+            DecimalBytes(size.checkpoint_bytes).to_string(),
+            quota(restriction),
+            shown.into(),
+        ];
+        rows.push(row.map(Value::from));
+    }
+    let columns = ["store", "records", "log", "checkpoints", "quota", "state"];
+    output.reply(json!({ "stores": objects }), table::of(columns, rows))
+}
+
+fn to_json(store: StoreId, restriction: Restriction) -> serde_json::Value {
+    json!({
+        "store": store.to_string(),
+        "suspended": restriction.is_suspended,
+        "quota_bytes": restriction.quota_bytes,
+    })
+}
+
+fn state(restriction: Restriction) -> &'static str {
+    match restriction.is_suspended {
+        true => "suspended",
+        false => "active",
+    }
+}
+
+fn quota(restriction: Restriction) -> String {
+    (restriction.quota_bytes).map_or("none".into(), |it| DecimalBytes(it).to_string())
+}

@@ -1,0 +1,107 @@
+//! What an operator sees and changes in a folder, whether or not a relay is using it.
+//!
+//! The restrictions are a file of their own, because only the relay may write to its databases.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use circlestore_protocol::StoreId;
+
+use super::{
+    OpenError,
+    copying::require_log,
+    folder::{CHUNK_STORE, DATABASE, RETIRED},
+    tables,
+};
+use crate::{
+    checked,
+    engine::{EngineError, Restriction, Restrictions, StoreSize},
+};
+
+const RESTRICTIONS: &str = "restrictions";
+const CONTEXT: &str = "circlestore 7 restrictions";
+
+/// An embedded relay's folder, as its operator sees it.
+pub struct OperatedFolder(PathBuf);
+
+impl OperatedFolder {
+    /// Fails unless the folder holds logs that this version would serve.
+    pub fn open(path: &Path) -> Result<Self, OpenError> {
+        require_log(path)?;
+        let folder = Self(path.into());
+        if path.join(RETIRED).exists() {
+            return Err(OpenError::Retired(folder.0));
+        }
+        match folder.explain(tables::unknown_format(&path.join(DATABASE)))? {
+            Some(format) => Err(OpenError::UnknownFormat(folder.0, format)),
+            None => Ok(folder),
+        }
+    }
+
+    /// What each store takes, or only the one that is named.
+    pub fn sizes(&self, only: Option<StoreId>) -> Result<BTreeMap<StoreId, StoreSize>, OpenError> {
+        self.explain(sizes(&self.0, only))
+    }
+
+    /// What has been decided so far.
+    pub fn restrictions(&self) -> Result<Restrictions, OpenError> {
+        self.explain(restrictions(&self.0))
+    }
+
+    /// Changes a store's restriction durably, and returns it.
+    pub fn restrict(
+        &self,
+        store: StoreId,
+        change: impl Fn(&mut Restriction),
+    ) -> Result<Restriction, OpenError> {
+        let file = self.0.join(RESTRICTIONS);
+        let replace = || {
+            let turn = File::create(file.with_extension("lock"))?;
+            turn.lock()?;
+            let mut all = restrictions(&self.0)?;
+            let changed = all.change(store, change);
+            let mut draft = File::create(file.with_extension("draft"))?;
+            // The relay may run as another user than its operator, and there is no secret in it.
+            #[cfg(unix)]
+            draft.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+            draft.write_all(&checked::encode(CONTEXT, &all))?;
+            draft.sync_all()?;
+            fs::rename(file.with_extension("draft"), &file)?;
+            #[cfg(unix)]
+            File::open(&self.0)?.sync_all()?;
+            Ok(changed)
+        };
+        self.explain(replace())
+    }
+
+    fn explain<T>(&self, outcome: Result<T, EngineError>) -> Result<T, OpenError> {
+        outcome.map_err(|error| OpenError::Unusable(self.0.clone(), error))
+    }
+}
+
+pub(super) fn restrictions(folder: &Path) -> Result<Restrictions, EngineError> {
+    let damaged =
+        "its file `restrictions` is damaged; delete it, and give the quotas and suspensions again";
+    match fs::read(folder.join(RESTRICTIONS)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Restrictions::default()),
+        bytes => checked::decode(CONTEXT, &bytes?).ok_or(EngineError::unavailable(damaged)),
+    }
+}
+
+pub(super) fn sizes(
+    folder: &Path,
+    only: Option<StoreId>,
+) -> Result<BTreeMap<StoreId, StoreSize>, EngineError> {
+    let range = only.map_or([[0; 16], [u8::MAX; 16]], |store| [store.0; 2]);
+    let mut sizes = tables::log_sizes(&tables::connect_reader(&folder.join(DATABASE))?, range)?;
+    let chunks = tables::connect_reader(&folder.join(CHUNK_STORE))?;
+    let mut sum = chunks.prepare("SELECT coalesce(sum(length), 0) FROM uploads WHERE store = ?")?;
+    for (store, size) in &mut sizes {
+        size.checkpoint_bytes = sum.query_one([store.0], |row| row.get::<_, i64>(0))? as u64;
+    }
+    Ok(sizes)
+}

@@ -1,0 +1,64 @@
+//! What an operator has decided about single stores, and what each store takes.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::StoreId;
+use serde::{Deserialize, Serialize};
+
+/// What an operator has decided about one store. By default nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restriction {
+    /// Its writes are refused.
+    pub is_suspended: bool,
+    /// Its writes are refused while it takes this much.
+    pub quota_bytes: Option<u64>,
+}
+
+/// The restriction of every store that has one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restrictions(BTreeMap<StoreId, Restriction>);
+
+/// What a store takes, without indexes, keys and further copies.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct StoreSize {
+    /// The records that have not been trimmed.
+    pub records: u64,
+    /// Their bytes.
+    pub log_bytes: u64,
+    /// The bytes of its chunks.
+    pub checkpoint_bytes: u64,
+}
+
+impl Restrictions {
+    /// One store's.
+    pub fn of(&self, store: StoreId) -> Restriction {
+        self.0.get(&store).copied().unwrap_or_default()
+    }
+
+    /// Changes one store's, and returns it.
+    pub fn change(&mut self, store: StoreId, change: impl Fn(&mut Restriction)) -> Restriction {
+        let mut restriction = self.0.remove(&store).unwrap_or_default();
+        change(&mut restriction);
+        if restriction != Restriction::default() {
+            self.0.insert(store, restriction);
+        }
+        restriction
+    }
+
+    /// Each store that has one.
+    pub fn all(&self) -> impl Iterator<Item = (StoreId, Restriction)> {
+        self.0.iter().map(|(store, it)| (*store, *it))
+    }
+
+    pub(crate) fn quotas(&self) -> impl Iterator<Item = (StoreId, u64)> {
+        self.all()
+            .filter_map(|(store, it)| Some((store, it.quota_bytes?)))
+    }
+}
+
+impl StoreSize {
+    /// What counts against a quota.
+    pub fn bytes(self) -> u64 {
+        self.log_bytes + self.checkpoint_bytes
+    }
+}

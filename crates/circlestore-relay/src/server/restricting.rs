@@ -1,0 +1,84 @@
+//! Following the operator's restrictions, and measuring the stores that have a quota.
+//!
+//! Measuring a large store scans it. So a store is measured again only when what it has grown by
+//! could have filled it, or after some minutes.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use circlestore_protocol::StoreId;
+use tokio::time::{Instant, sleep};
+
+use crate::{Hub, store::Store};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// Checkpoints come and go, and the log is trimmed, without the log's growth showing it.
+const MEASURE_EVERY: Duration = Duration::from_secs(300);
+
+struct Measurement {
+    bytes: u64,
+    at: Instant,
+    /// The count of [`StoreLog::grown_bytes`](crate::log::StoreLog::grown_bytes) just before.
+    grown_bytes: u64,
+    /// That count starts again each time that the store is opened.
+    opening: std::sync::Weak<Store>,
+}
+
+/// Holds every write until the restrictions have been read, and then follows them for ever.
+pub(super) fn follow_restrictions(hub: Arc<Hub>) -> impl Future<Output = ()> {
+    hub.context().restricted().await_restrictions();
+    async move {
+        tokio::join!(read_restrictions(&hub), measure_stores(&hub));
+    }
+}
+
+async fn read_restrictions(hub: &Hub) {
+    let (context, mut was_failing) = (hub.context(), false);
+    loop {
+        let outcome = context.engine().restrictions().await;
+        let is_news = std::mem::replace(&mut was_failing, outcome.is_err()) != was_failing;
+        match outcome {
+            Ok(restrictions) => context.restricted().set_restrictions(restrictions),
+            Err(error) if is_news => tracing::warn!(%error, "cannot read the stores' restrictions"),
+            Err(_) => {}
+        }
+        sleep(if was_failing { RETRY_AFTER } else { LOOK_EVERY }).await;
+    }
+}
+
+async fn measure_stores(hub: &Hub) {
+    let (context, mut latest) = (hub.context(), BTreeMap::<StoreId, Measurement>::new());
+    loop {
+        sleep(LOOK_EVERY).await;
+        for (id, quota) in context.restricted().restrictions().quotas() {
+            let is_due = |store: &_| latest.get(&id).is_none_or(|it| it.is_stale(store, quota));
+            let Some(store) = hub.stores().opened(id).filter(is_due) else {
+                continue;
+            };
+            let grown_bytes = store.log.grown_bytes();
+            match context.engine().size(id).await {
+                Ok(size) => {
+                    context.restricted().set_size(id, size.bytes());
+                    let measurement = Measurement {
+                        bytes: size.bytes(),
+                        at: Instant::now(),
+                        grown_bytes,
+                        opening: Arc::downgrade(&store),
+                    };
+                    latest.insert(id, measurement);
+                }
+                Err(error) => tracing::debug!(store = %id, %error, "cannot measure the store"),
+            }
+        }
+    }
+}
+
+impl Measurement {
+    fn is_stale(&self, store: &Arc<Store>, quota: u64) -> bool {
+        let growth = store.log.grown_bytes().saturating_sub(self.grown_bytes);
+        let (was_full, is_old) = (self.bytes >= quota, self.at.elapsed() >= MEASURE_EVERY);
+        self.opening.as_ptr() != Arc::as_ptr(store)
+            || (!was_full && self.bytes + growth >= quota)
+            || (is_old && (was_full || growth > 0))
+    }
+}
