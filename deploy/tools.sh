@@ -48,12 +48,13 @@ need_rust_build() {
   need_packages build-essential pkg-config libclang-dev protobuf-compiler libprotobuf-dev
 }
 
-# Arguments choose among the targets. The packages are always the same, since Cargo would compile what they share anew for
-# each set of them.
+# Arguments choose among the targets. In a checkout the packages are always the same, since Cargo would compile what they
+# share anew for each set of them. An install from git names its own in RELEASE_PACKAGES.
 build_release() {
+  local packages
+  read -ra packages <<<"${RELEASE_PACKAGES:-cli lab mobile napi python}"
   need_rust_build
-  cargo build --release --manifest-path "$root/Cargo.toml" \
-    -p circlestore-cli -p circlestore-lab -p circlestore-mobile -p circlestore-napi -p circlestore-python "$@"
+  cargo build --release --manifest-path "$root/Cargo.toml" "${packages[@]/#/--package=circlestore-}" "$@"
 }
 
 # Debian's Go is too old for etcd, but it can fetch a newer toolchain, which Go publishes as a module.

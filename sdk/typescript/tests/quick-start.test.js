@@ -44,3 +44,11 @@ test("the guide shows each quick start as it is, in under 20 lines", () => {
     assert.ok(text.split("\n").length <= 20 && guide.includes(text), example);
   }
 });
+
+test("the manifest for installing from git describes the same package", () => {
+  const described = (folder) => {
+    const manifest = JSON.parse(readFileSync(join(PACKAGE, folder, "package.json"), "utf8"));
+    return { ...manifest, scripts: null, prettier: null, devDependencies: null };
+  };
+  assert.deepEqual(described("../.."), described("."));
+});
