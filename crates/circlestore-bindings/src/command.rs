@@ -38,6 +38,9 @@ pub enum Command {
         sql: String,
         #[serde(deserialize_with = "read_values")]
         parameters: Vec<Value>,
+        /// Another command follows at once, so live queries wait for that.
+        #[serde(default)]
+        followed: bool,
     },
     /// Opens a transaction. Until it ends, any command but the next three fails as `Busy`.
     Begin {

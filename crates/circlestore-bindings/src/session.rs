@@ -4,7 +4,7 @@ use std::{collections::HashMap, fmt::Display, str::FromStr, time::Duration};
 
 use circlestore::{
     Allow, CircleId, Device, FeedCursor, FeedQuery, Invitation, OpenTransaction, Position, Receipt,
-    Subscription, Ticket, UserId, Value, Watch,
+    Subscription, Ticket, UserId, Value, Watch, WatchPause,
 };
 
 use crate::{Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, reply::to_json};
@@ -15,6 +15,7 @@ pub struct AppSession {
     device: Device,
     transaction: Option<OpenTransaction>,
     watches: HashMap<String, Watch>,
+    pause: Option<WatchPause>,
     tell: Tell,
     _events: Subscription,
 }
@@ -29,6 +30,7 @@ impl AppSession {
             device,
             transaction: None,
             watches: HashMap::new(),
+            pause: None,
             tell,
             _events,
         }
@@ -64,6 +66,11 @@ impl AppSession {
     }
 
     fn dispatch(&mut self, command: Command, ticket: Option<Ticket>) -> Result<Reply, Failure> {
+        // The last write of a burst ends the pause once it has run. Any other command ends it at once.
+        let _ending = (self.pause.take()).filter(|_| matches!(command, Command::Execute { .. }));
+        if let Command::Execute { followed: true, .. } = command {
+            self.pause = Some(self.device.pause_watches());
+        }
         match command {
             Command::Step { sql, parameters } => {
                 let transaction = self
@@ -90,7 +97,9 @@ impl AppSession {
                 }
                 self.transaction = Some(transaction);
             }
-            Command::Execute { sql, parameters } => {
+            Command::Execute {
+                sql, parameters, ..
+            } => {
                 return self.execute(&sql, &parameters, ticket).map(Reply::Rows);
             }
             Command::Watch {

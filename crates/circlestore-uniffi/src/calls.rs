@@ -19,7 +19,13 @@ impl Core {
     /// Runs one or more statements as one write, which is durable on this device when the call
     /// returns.
     pub async fn execute_values(&self, sql: String, parameters: Vec<Value>) -> Result<Rows> {
-        self.queue.run(Command::Execute { sql, parameters }).await
+        self.queue
+            .run(Command::Execute {
+                sql,
+                parameters,
+                followed: false,
+            })
+            .await
     }
 
     /// Starts a live query.

@@ -47,7 +47,7 @@ pub use api::destruction::Allow;
 pub use api::device::Device;
 pub use api::enrolment::{ExpectedCode, NewStore};
 pub use api::feed::FeedQuery;
-pub use api::live::{Subscription, Watch};
+pub use api::live::{Subscription, Watch, WatchPause};
 pub use api::membership::{DraftCode, Invitation};
 pub use api::open_transaction::OpenTransaction;
 pub use api::receipt::{Receipt, Ticket};

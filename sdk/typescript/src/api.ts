@@ -4,3 +4,4 @@ export type { Device } from "./device.js";
 export * from "./error.js";
 export type { FeedBatch, FeedChange, FeedColumn, FeedPage, FeedTable } from "./feed.js";
 export type * from "./types.js";
+export type { FailedWork, SyncStatus } from "./overview.js";

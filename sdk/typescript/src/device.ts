@@ -1,8 +1,9 @@
 import { CirclestoreError } from "./error.js";
 import { decodeFeedPage, type FeedPage } from "./feed.js";
-import { CLOSED, type Command, type Host, toError } from "./host.js";
+import { CLOSED, type Command, type Host, LONGEST_PAUSE_MS, toError } from "./host.js";
 import { isolated, type Listeners } from "./listeners.js";
 import { checkOptions, commandOf } from "./options.js";
+import { FAILED_WORK, type FailedWork, type SyncStatus, watchSyncStatus } from "./overview.js";
 import { STRANDED, transact } from "./transaction.js";
 import { Turns } from "./turns.js";
 import type * as T from "./types.js";
@@ -32,6 +33,8 @@ export class Device {
   readonly #turns = new Turns();
   #closing?: Promise<void>;
   #idleRollbacks = 0;
+  #writes = 0;
+  #pausedAt?: number;
 
   /** Use `create`, `join` or `open`. */
   constructor(host: Host, listeners: Listeners, identity: Identity) {
@@ -64,7 +67,7 @@ export class Device {
     // Query builders run their reads through this call too.
     const done: JsonRows & Partial<T.Written> = await (/^\s*select\b/i.test(sql)
       ? this.#read("execute", sql, parameters, (found) => found)
-      : this.#run<JsonRows>("execute", { sql, parameters: parameters.map(encodeValue) }));
+      : this.#write({ command: "execute", sql, parameters: parameters.map(encodeValue) }));
     return { ...decodeResult<R>(done), write: done.write ?? null };
   }
 
@@ -104,6 +107,16 @@ export class Device {
   /** Calls `listener` with each event. */
   subscribe(listener: (event: T.DeviceEvent) => void): T.Unsubscribe {
     return this.#listeners.subscribe(listener);
+  }
+
+  /** Calls `onStatus` with how syncing stands, and again whenever that changes. */
+  watchSyncStatus(onStatus: (status: SyncStatus) => void): T.Unsubscribe {
+    return watchSyncStatus(this, () => this.#listeners.standing, onStatus);
+  }
+
+  /** This user's failed items and unresolved conflicts as one list, with each write once. */
+  failedWork(): Promise<FailedWork[]> {
+    return this.query(FAILED_WORK, [this.user]);
   }
 
   /** What lost or was set aside and is not resolved yet, oldest first. `circlestore_conflicts` can be watched too. */
@@ -443,7 +456,7 @@ export class Device {
 
   /** Whether the device is in touch with a relay. */
   get connection(): T.Connection {
-    return this.#listeners.connection;
+    return this.#listeners.standing.connection;
   }
 
   /** Starts or stops syncing in the background. Going offline fails any `sync` under way, and writes then stay `pending`. */
@@ -496,6 +509,17 @@ export class Device {
     } catch (error) {
       return Promise.reject(error);
     }
+  }
+
+  /** Live queries skip the states inside a burst of writes, but for one now and then. */
+  #write(command: Command): Promise<JsonRows> {
+    const number = ++this.#writes;
+    return this.#unlessStranded(() => {
+      this.#pausedAt ??= performance.now();
+      const followed = number < this.#writes && performance.now() - this.#pausedAt < LONGEST_PAUSE_MS;
+      if (!followed) this.#pausedAt = undefined;
+      return this.#host.run({ ...command, followed }) as Promise<JsonRows>;
+    });
   }
 
   async #run<V>(name: string, fields: object = {}, options: object = {}): Promise<V> {

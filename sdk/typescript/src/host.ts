@@ -70,3 +70,6 @@ export function unwrap(answer: Answer): unknown {
 }
 
 export const CLOSED: Failure = { name: "Closed", message: "this device has been closed; open it again" };
+
+/** How long live queries may wait for the end of a burst of writes. */
+export const LONGEST_PAUSE_MS = 500;

@@ -2,7 +2,8 @@
 
 import type { CirclestoreError } from "./error.js";
 import { type Command, type Notice, toError } from "./host.js";
-import type { Connection, DeviceEvent, Unsubscribe } from "./types.js";
+import { standingAfter, UNSYNCED } from "./overview.js";
+import type { DeviceEvent, Unsubscribe } from "./types.js";
 import type { JsonRows } from "./values.js";
 
 export interface Watch {
@@ -12,7 +13,7 @@ export interface Watch {
 }
 
 export class Listeners {
-  connection: Connection = "offline";
+  standing = UNSYNCED;
   /** The id that the device has taken since it was opened, if it has. */
   newId?: string;
   readonly watches = new Map<string, Watch>();
@@ -47,8 +48,7 @@ export class Listeners {
       case "trouble":
         return this.#tell({ type: "trouble", error: toError(notice.failure) });
       case "connection":
-        if (notice.state === this.connection && !notice.failure) return;
-        this.connection = notice.state;
+        if (notice.state === this.standing.connection && !notice.failure) return;
         return this.#tell({
           type: "connection",
           state: notice.state,
@@ -64,6 +64,7 @@ export class Listeners {
   }
 
   #tell(event: DeviceEvent): void {
+    this.standing = standingAfter(this.standing, event);
     for (const listener of [...this.#subscribers]) isolated(() => listener(event));
   }
 }

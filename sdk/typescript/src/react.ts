@@ -3,6 +3,7 @@
 import { useCallback, useEffect, useState, useSyncExternalStore } from "react";
 
 import type { CirclestoreError, Connection, Device, Parameter, Row, Unsubscribe, Value } from "./api.js";
+import { FAILED_WORK, type FailedWork, type SyncStatus, UNSYNCED } from "./overview.js";
 import { encodeValue } from "./values.js";
 
 export interface LiveQuery<R> {
@@ -64,4 +65,18 @@ function useLive<R>(
 export function useConnection(device: Device): Connection {
   const subscribe = useCallback((changed: () => void) => device.subscribe(changed), [device]);
   return useSyncExternalStore(subscribe, () => device.connection);
+}
+
+/** How syncing stands, kept current. */
+export function useSyncStatus(device: Device): SyncStatus {
+  const [latest, setLatest] = useState<{ device: Device; status: SyncStatus }>();
+  useEffect(() => device.watchSyncStatus((status) => setLatest({ device, status })), [device]);
+  return latest?.device === device
+    ? latest.status
+    : { ...UNSYNCED, connection: device.connection, unsaved: null };
+}
+
+/** What `device.failedWork()` returns, kept current. */
+export function useFailedWork(device: Device): LiveQuery<FailedWork> {
+  return useQuery(device, FAILED_WORK, [device.user]);
 }

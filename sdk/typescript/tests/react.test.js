@@ -12,7 +12,7 @@ import { adaAndBo, newStore } from "./rig/store.js";
 const APP = `
   import { StrictMode } from "react";
   import { createRoot } from "react-dom/client";
-  import { useConnection, useQuery, useQueryArrays } from "circlestore/react";
+  import { useConnection, useFailedWork, useQuery, useQueryArrays, useSyncStatus } from "circlestore/react";
 
   function Supply({ device, name }) {
     const { rows, loading } = useQuery(device, "SELECT qty FROM supply WHERE name = ?", [name]);
@@ -21,9 +21,13 @@ const APP = `
     const both = useQueryArrays(device, "SELECT qty, -qty AS qty FROM supply WHERE name = ?", [name]);
     return <p>{text} ({useConnection(device)}) {both.columns.join()} = {both.rows.join()}</p>;
   }
+  function Overview({ device }) {
+    const { unsaved, isCurrent } = useSyncStatus(device);
+    return <p>{unsaved} unsaved, {isCurrent ? "current" : "behind"}, failed: {useFailedWork(device).rows[0]?.error}</p>;
+  }
   const root = createRoot(document.body.appendChild(document.createElement("main")));
   globalThis.rendered = new Set();
-  globalThis.show = (device, name) => root.render(<StrictMode><Supply device={device} name={name} /></StrictMode>);
+  globalThis.show = (device, name) => root.render(<StrictMode><Supply device={device} name={name} /><Overview device={device} /></StrictMode>);
 `;
 
 test("a component follows another device's writes, and never shows one query's rows for another", async (t) => {
@@ -44,4 +48,13 @@ test("a component follows another device's writes, and never shows one query's r
 
   const expected = ["gloves: loading", "gloves: 100", "gloves: 99", "masks: loading", "masks: 7"];
   assert.deepEqual(await run(() => [...rendered]), expected);
+
+  await run(async ({ ada, bo }) => {
+    for (const device of [ada, bo])
+      await device.execute("INSERT INTO claim (shift, nurse) VALUES ('night', '')");
+    await ada.sync();
+  });
+  await page.getByText("1 unsaved, behind").waitFor();
+  await run(({ bo }) => bo.setOnline(true));
+  await page.getByText("0 unsaved, current, failed: UniqueTaken").waitFor();
 });

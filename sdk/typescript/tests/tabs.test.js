@@ -181,7 +181,7 @@ test("waits and live queries fail when their tab's worker has died", async () =>
   await first.page.waitForFunction(() => globalThis.waited === "Crashed" && globalThis.watched === "Crashed");
 });
 
-for (const file of ["worker.js", "circlestore_wasm_bg.wasm"]) {
+for (const [file, expected] of Object.entries({ "worker.js": 1, "circlestore_wasm_bg.wasm": 2 })) {
   test(`a tab takes over although its first download of ${file} is cut off`, async () => {
     let downloads = 0;
     await browser.context.route(`**/${file}`, (route) =>
@@ -190,9 +190,34 @@ for (const file of ["worker.js", "circlestore_wasm_bg.wasm"]) {
     const second = await anotherTab();
     await first.page.close();
     await second.run(({ device }, ADD) => device.execute(ADD, ["second"]), ADD);
-    assert.equal(downloads, 2);
+    assert.equal(downloads, expected);
   });
 }
+
+test("a tab takes over when the app's own server cannot be reached", async () => {
+  const second = await anotherTab();
+  await browser.context.route("**", (route) => route.abort());
+  await first.page.close();
+  assert.equal((await second.run(({ device }, ADD) => device.execute(ADD, ["second"]), ADD)).changes, 1);
+});
+
+const freeze = () => void document.dispatchEvent(new Event("freeze"));
+const resume = () => void document.dispatchEvent(new Event("resume"));
+
+test("writing tabs that freeze in turn hand over, offline too, and each write applies once", async () => {
+  const tabs = [first, await anotherTab()];
+  await browser.context.route("**", (route) => route.abort());
+  await Promise.all(tabs.map((tab, at) => tab.run(keepWriting, { label: `tab ${at}`, ADD })));
+  for (let turn = 0; turn < 6; turn++) {
+    await tabs[turn % 2].run(freeze);
+    await tabs[1 - (turn % 2)].run(async ({ acknowledged }) => {
+      for (const { length } = acknowledged; acknowledged.length < length + 5;) await new Promise(setTimeout);
+    });
+    await tabs[turn % 2].run(resume);
+  }
+  const acknowledged = (await Promise.all(tabs.map((tab) => tab.run(stopWriting)))).flat().sort();
+  assert.deepEqual(await first.run(everythingWritten), acknowledged);
+});
 
 test("a live query sees other tabs' writes, before and after a hand-over", async () => {
   const [second, third] = [await anotherTab(), await anotherTab()];

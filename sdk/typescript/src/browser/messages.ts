@@ -22,13 +22,16 @@ export type Request = Call & {
   challenge?: string;
 };
 
-/** The first message from a tab to its own worker. */
+/** The first message from a tab to its own worker: the core, or its URL. */
+export type ToCompile = WebAssembly.Module | string;
+
+export type Compiled = { core: WebAssembly.Module } | { error: string };
+
+/** The second, once the tab has the owner's lock. */
 export interface Start {
   name: string;
   caller: string;
   opening: Opening;
-  /** The tab's latest request that an earlier owner may have seen. */
-  broadcast: number;
   /** What the last owner was told, if there was one. */
   online: boolean | undefined;
 }

@@ -1,6 +1,6 @@
 /** The one worker that has a device's database. It serves every tab, and runs the core's socket and timer. */
 
-import type { Command, Failure } from "../host.js";
+import { type Command, type Failure, LONGEST_PAUSE_MS } from "../host.js";
 import { IDLE_TRANSACTION_MS } from "../transaction.js";
 import { Caller } from "./caller.js";
 import { Channel } from "./channel.js";
@@ -13,6 +13,8 @@ import { Reading } from "./reading.js";
 import { Socket } from "./socket.js";
 
 const ROLLBACK = JSON.stringify({ command: "rollback" });
+const HARMLESS = JSON.stringify({ command: "identity" });
+const PROGRESS_NOTICE = '{"type":"progress","audience":"store"';
 const CONNECTION_NOTICE = '{"type":"connection"';
 const CLEARED_NOTICE = JSON.stringify({ type: "trouble", failure: CLEARED });
 /** These change nothing, so they need no receipt. */
@@ -59,7 +61,9 @@ export class Owner {
   #isCleared = false;
   #syncCount = 0;
   #online?: boolean;
-  #connection?: string;
+  /** What a tab that attaches has missed: the connection's latest notice, and the latest progress since. */
+  #standing: string[] = [];
+  #pauseTimer?: ReturnType<typeof setTimeout>;
   #transacting?: Caller;
   #isNudged = false;
   #timer?: ReturnType<typeof setTimeout>;
@@ -79,7 +83,8 @@ export class Owner {
       this.#syncs.delete(id);
     },
     tell: (watch: string | undefined, notice: string) => {
-      if (notice.startsWith(CONNECTION_NOTICE)) this.#connection = notice;
+      if (notice.startsWith(CONNECTION_NOTICE)) this.#standing = [notice];
+      if (notice.startsWith(PROGRESS_NOTICE)) this.#standing[1] = notice;
       for (const caller of this.#callers.values()) {
         if (watch === undefined ? caller.isAttached : caller.watches.has(watch)) caller.tell({ notice });
       }
@@ -247,23 +252,26 @@ export class Owner {
     }
     caller.isAttached = true;
     if (this.#online !== undefined) caller.tell({ online: this.#online });
-    if (this.#connection) caller.tell({ notice: this.#connection });
+    this.#standing.forEach((notice) => caller.tell({ notice }));
     if (this.#isCleared) caller.tell({ notice: CLEARED_NOTICE });
     return NOTHING;
   }
 
   #run(core: Core, caller: Caller, { request, command: text, secret }: Request & { call: "run" }): string {
-    const { command, watch, relays } = JSON.parse(text) as Command & { watch: string; relays: unknown };
+    const { command, watch, relays, followed } = JSON.parse(text) as Command & {
+      watch: string;
+      relays: unknown;
+    };
     const failure = command === "setRelays" && Array.isArray(relays) && this.#checkRelays(relays);
     if (failure) return JSON.stringify({ failure });
     if (command === "watch") caller.watches.add(watch);
     if (command === "unwatch") caller.watches.delete(watch);
-    // The owner's own tab cannot outlive it, so only what it asked of the last owner can be a repeat.
-    const mayRepeat = caller !== this.#own || request <= this.#start.broadcast;
-    const needsReceipt = mayRepeat && !READS.has(command);
-    const ticket = needsReceipt ? JSON.stringify({ caller: caller.id, request, secret }) : undefined;
+    const ticket = READS.has(command) ? undefined : JSON.stringify({ caller: caller.id, request, secret });
     const answer = core.run(text, ticket);
     this.#transacting = core.inTransaction() ? caller : undefined;
+    clearTimeout(this.#pauseTimer);
+    // Its tab may close or freeze before it has sent the next. Any command ends the live queries' pause.
+    if (followed) this.#pauseTimer = setTimeout(() => this.#core?.run(HARMLESS, undefined), LONGEST_PAUSE_MS);
     // A tab ends its own idle transaction sooner, unless it is stuck.
     if (this.#transacting) this.#after(2 * IDLE_TRANSACTION_MS, () => this.#abandonTransaction());
     return answer;

@@ -2,7 +2,7 @@
  * A tab's way to the one worker that has the database.
  *
  * Every tab queues for the owner's lock, and the one that holds it runs the worker. The others reach that worker over
- * a broadcast channel. When the owner goes, however suddenly, the browser hands the lock on; the next worker announces
+ * a broadcast channel. When the owner goes or freezes, the browser hands the lock on; the next worker announces
  * itself, and each tab repeats what was not answered. Receipts in the database keep a write from applying twice.
  */
 
@@ -19,10 +19,14 @@ import {
   toError,
   unwrap,
 } from "../host.js";
+import { Notices } from "../notices.js";
 import { Channel } from "./channel.js";
-import { PAUSES_BEFORE_RELOADING_MS } from "./loading.js";
 import type { Call, Request, Start, ToTab } from "./messages.js";
 import { callerLock, ownerChannel, ownerLock, requestChannel } from "./names.js";
+import { startWorker, startWorkerPatiently } from "./workers.js";
+
+/** How long a tab that can use another's worker waits for the download of its own. */
+const PREPARING_MS = 5000;
 
 export const openHost: OpenHost = async (name, opening, hear) => {
   if (!globalThis.navigator?.locks || !navigator.storage?.getDirectory) {
@@ -35,6 +39,13 @@ export const openHost: OpenHost = async (name, opening, hear) => {
   return tab;
 };
 
+/** A timer would be throttled in a hidden tab. */
+function afterQueuedMessages(work: () => void): void {
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => (port1.close(), work());
+  port2.postMessage(null);
+}
+
 class Tab implements Host {
   readonly #caller = crypto.randomUUID();
   readonly #name: string;
@@ -42,9 +53,12 @@ class Tab implements Host {
   readonly #requests: Channel<Request>;
   readonly #listening: { close(): void }[];
   readonly #unanswered = new Map<number, { call: Call; settle(answer: Answer): void }>();
-  /** Aborting it gives up both locks. */
+  readonly #notices: Notices;
   readonly #life = new AbortController();
-  readonly #locks: Promise<unknown>[] = [];
+  readonly #locks = new Map<string, Promise<unknown>>();
+  /** Aborting it ends the tab's worker, and gives up the owner's lock or the place in its queue. */
+  #candidacy?: AbortController;
+  #hasOwnersLock = false;
   #opening: Opening;
   #online?: boolean;
   #onScreen = true;
@@ -57,6 +71,7 @@ class Tab implements Host {
 
   constructor(name: string, opening: Opening, hear: (notice: Notice) => void) {
     [this.#name, this.#opening, this.#hear] = [name, opening, hear];
+    this.#notices = new Notices(hear, afterQueuedMessages);
     this.#requests = new Channel(requestChannel(name), opening.key);
     const replies = new Channel<ToTab>(callerLock(name, this.#caller), opening.key);
     const owners = new BroadcastChannel(ownerChannel(name));
@@ -64,18 +79,21 @@ class Tab implements Host {
       (message) => this.#receive(message),
       () => this.#noteWrongKey(),
     );
-    owners.onmessage = () => this.#worker || this.#meetOwner();
+    owners.onmessage = () => this.#hasOwnersLock || this.#meetOwner();
     this.#listening = [replies, owners];
   }
 
   async attach(): Promise<void> {
     try {
-      await new Promise<void>((held) => this.#hold(callerLock(this.#name, this.#caller), held));
-      const attached = this.#askToAttach();
-      this.#hold(ownerLock(this.#name), () => this.#startWorker());
+      const { signal } = this.#life;
+      await new Promise<void>((held) => this.#hold(callerLock(this.#name, this.#caller), signal, held));
+      globalThis.document?.addEventListener("freeze", () => this.#freeze(), { signal });
+      globalThis.document?.addEventListener("resume", () => void this.#standForOwner(), { signal });
+      const [attached, prepared] = [this.#askToAttach(), this.#standForOwner()];
       await attached;
       this.#isAttached = true;
       this.#opening = { ...this.#opening, enrolment: { how: "open" } };
+      await Promise.race([prepared, new Promise((resolve) => setTimeout(resolve, PREPARING_MS))]);
     } catch (error) {
       await this.close();
       throw error;
@@ -106,7 +124,7 @@ class Tab implements Host {
   async close(): Promise<void> {
     if (this.#isOwner) await this.#ask({ call: "close" }).catch(() => {});
     this.#end(CLOSED);
-    await Promise.allSettled(this.#locks);
+    await Promise.allSettled(this.#locks.values());
   }
 
   /** It names neither the key nor a code, since any script of the origin may be listening. */
@@ -120,42 +138,71 @@ class Tab implements Host {
 
   /** Anyone could have sent that, so it ends no tab whose key has already worked. */
   #noteWrongKey(): void {
-    if (!this.#isAttached && !this.#worker)
+    if (!this.#isAttached && !this.#hasOwnersLock)
       this.#end({ name: "WrongKey", message: "the key does not open this device; give its own" });
   }
 
-  #hold(lock: string, onHeld: () => void): void {
-    const { signal } = this.#life;
+  #hold(lock: string, signal: AbortSignal, onHeld: () => void): void {
     const held = navigator.locks.request(lock, { signal }, async () => {
       if (signal.aborted) return;
+      const released = new Promise((release) => signal.addEventListener("abort", release));
       onHeld();
-      await new Promise((release) => signal.addEventListener("abort", release));
+      await released;
     });
-    this.#locks.push(held.catch((error) => this.#end({ name: "StorageFailed", message: String(error) })));
+    const fail = (error: unknown) =>
+      signal.aborted || this.#end({ name: "StorageFailed", message: String(error) });
+    this.#locks.set(lock, held.catch(fail));
   }
 
-  #startWorker(pauses = PAUSES_BEFORE_RELOADING_MS, broadcast = this.#count): void {
-    if (this.#failure) return;
-    const worker = (this.#worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" }));
-    worker.onmessage = ({ data }) => this.#receive(data);
-    worker.onerror = ({ message }) => {
-      // With no message, none of its code has run.
-      if (message === undefined && pauses.length > 0) {
-        return void setTimeout(() => this.#startWorker(pauses.slice(1), broadcast), pauses[0]);
-      }
-      this.#end({
-        name: "Crashed",
-        message: `the worker failed (${message ?? "it did not load"}); open it again`,
-      });
+  /** Queues for the owner's lock. Resolves once the tab could take over with no network, or has failed to prepare. */
+  async #standForOwner(): Promise<void> {
+    if (this.#failure || this.#candidacy) return;
+    const { signal } = (this.#candidacy = new AbortController());
+    const tied = (worker: Worker) => {
+      if (signal.aborted) worker.terminate();
+      else signal.addEventListener("abort", () => worker.terminate());
+      return worker;
     };
+    const prepared = startWorker().then(tied, () => undefined);
+    this.#hold(ownerLock(this.#name), signal, async () => {
+      this.#hasOwnersLock = true;
+      try {
+        const worker = (await prepared) ?? tied(await startWorkerPatiently());
+        if (!signal.aborted) this.#openIn(worker);
+      } catch (error) {
+        if (!signal.aborted) this.#noteCrash(error);
+      }
+    });
+    await prepared;
+  }
+
+  /** A frozen tab's worker answers nobody, so it goes as it would in a crash. Only creating cannot be done twice. */
+  #freeze(): void {
+    if (this.#opening.enrolment.how !== "create") this.#standDown();
+  }
+
+  #standDown(): void {
+    if (this.#worker) this.#worker.onmessage = this.#worker.onerror = null;
+    this.#candidacy?.abort();
+    this.#candidacy = this.#worker = undefined;
+    this.#hasOwnersLock = this.#isOwner = false;
+  }
+
+  #openIn(worker: Worker): void {
+    this.#worker = worker;
+    worker.onmessage = ({ data }) => this.#receive(data);
+    worker.onerror = ({ message }) => this.#noteCrash(message);
     const start: Start = {
       name: this.#name,
       caller: this.#caller,
       opening: this.#opening,
-      broadcast,
       online: this.#online,
     };
     worker.postMessage(start);
+  }
+
+  #noteCrash(cause: unknown): void {
+    this.#end({ name: "Crashed", message: `the worker failed (${cause}); open it again` });
   }
 
   #receive(message: ToTab): void {
@@ -163,7 +210,7 @@ class Tab implements Host {
     if ("isWrongKey" in message) this.#noteWrongKey();
     else if ("challenge" in message) this.#takeChallenge(message.challenge);
     else if ("answer" in message) this.#settle(message.request, JSON.parse(message.answer));
-    else if ("notice" in message) this.#hear(JSON.parse(message.notice));
+    else if ("notice" in message) this.#notices.receive(message.notice);
     else if ("online" in message) this.#online = message.online;
     else if ("crashed" in message) this.#end({ name: "Crashed", message: message.crashed });
     else {
@@ -203,10 +250,11 @@ class Tab implements Host {
     const [oldest = request] = this.#unanswered.keys();
     const message: Request = { ...call, caller: this.#caller, request, oldest, challenge: this.#challenge };
     if (this.#isOwner) this.#worker?.postMessage(message);
-    else if (!this.#worker) this.#requests.post(message);
+    else if (!this.#hasOwnersLock) this.#requests.post(message);
   }
 
   #settle(request: number, answer: Answer): void {
+    this.#notices.flush();
     this.#unanswered.get(request)?.settle(answer);
     this.#unanswered.delete(request);
   }
@@ -214,7 +262,8 @@ class Tab implements Host {
   #end(failure: Failure): void {
     if (this.#failure) return;
     this.#failure = failure;
-    this.#worker?.terminate();
+    this.#notices.flush();
+    this.#standDown();
     for (const channel of [this.#requests, ...this.#listening]) channel.close();
     for (const request of this.#unanswered.keys()) this.#settle(request, { failure });
     this.#life.abort();

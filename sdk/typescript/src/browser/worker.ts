@@ -4,8 +4,7 @@ import type { Answer, Failure, Opening } from "../host.js";
 import { toBase64 } from "../values.js";
 import init, { Core } from "./core/circlestore_wasm.js";
 import { makeKey, storedKey } from "./key.js";
-import { PAUSES_BEFORE_RELOADING_MS } from "./loading.js";
-import { NOTHING, type Start, type ToTab } from "./messages.js";
+import { type Compiled, NOTHING, type Start, type ToCompile, type ToTab } from "./messages.js";
 import { directoryOf } from "./names.js";
 import { Owner } from "./owner.js";
 import { presenceCheck } from "./presence.js";
@@ -15,10 +14,28 @@ const HAND_OVER_MS = 10_000;
 
 const tellOwnTab = (message: ToTab) => postMessage(message);
 
-onmessage = async ({ data: start }: MessageEvent<Start>) => {
+onmessage = async ({ data }: MessageEvent<ToCompile>) => {
+  try {
+    const core = typeof data === "string" ? await compile(data) : data;
+    onmessage = ({ data: start }: MessageEvent<Start>) => open(start, core);
+    postMessage({ core } satisfies Compiled);
+  } catch (error) {
+    postMessage({ error: String(error) } satisfies Compiled);
+  }
+};
+
+async function compile(url: string): Promise<WebAssembly.Module> {
+  const response = await fetch(url);
+  if (!response.ok) throw new Error(`${url} gave status ${response.status}`);
+  return response.headers.get("content-type") === "application/wasm"
+    ? WebAssembly.compileStreaming(response)
+    : WebAssembly.compile(await response.arrayBuffer());
+}
+
+async function open(start: Start, compiled: WebAssembly.Module): Promise<void> {
   try {
     const owner = new Owner(start, tellOwnTab);
-    const [key] = await Promise.all([keyFor(start), loadCore()]);
+    const [key] = await Promise.all([keyFor(start), init({ module_or_path: compiled })]);
     const core = await openCore(start.name, { ...start.opening, key }, owner);
     owner.begin(core, await presenceCheck(start.name, !start.opening.key));
     onmessage = ({ data }) => owner.receive(data);
@@ -26,17 +43,6 @@ onmessage = async ({ data: start }: MessageEvent<Start>) => {
   } catch (error) {
     tellOwnTab({ opened: JSON.stringify({ failure: failureOf(error) }) });
   }
-};
-
-async function loadCore(): Promise<unknown> {
-  for (const pause of PAUSES_BEFORE_RELOADING_MS) {
-    try {
-      return await init();
-    } catch {
-      await new Promise((resolve) => setTimeout(resolve, pause));
-    }
-  }
-  return init();
 }
 
 async function keyFor({ name, opening }: Start): Promise<string> {

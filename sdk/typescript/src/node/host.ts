@@ -13,6 +13,7 @@ import {
   type Opening,
   unwrap,
 } from "../host.js";
+import { Notices } from "../notices.js";
 import type { JsonRows, JsonValue } from "../values.js";
 
 interface Core {
@@ -72,7 +73,7 @@ function parseRows(sql: string, found: string): JsonRows {
 }
 
 class NodeHost implements Host {
-  readonly #hear: (notice: Notice) => void;
+  readonly #notices: Notices;
   readonly #waiting = new Map<number, (answer: Answer) => void>();
   readonly #syncs = new Set<Promise<unknown>>();
   #core!: Core;
@@ -80,7 +81,7 @@ class NodeHost implements Host {
   #queries = 0;
 
   constructor(hear: (notice: Notice) => void) {
-    this.#hear = hear;
+    this.#notices = new Notices(hear, globalThis.setImmediate);
   }
 
   async open(folder: string, opening: Opening): Promise<void> {
@@ -139,7 +140,8 @@ class NodeHost implements Host {
   }
 
   readonly #receive: Callback = (request, json) => {
-    if (request === NOTICE) return this.#hear(JSON.parse(json));
+    if (request === NOTICE) return this.#notices.receive(json);
+    this.#notices.flush();
     this.#waiting.get(request)?.(JSON.parse(json));
     this.#waiting.delete(request);
   };

@@ -40,6 +40,7 @@ async function serve(root, address) {
     if (path === "/blank") return response.setHeader("content-type", "text/html").end("<!doctype html>");
     if (path === "/favicon.ico") return response.writeHead(204).end();
     const file = await readFile(join(root, path)).catch(() => null);
+    response.setHeader("access-control-allow-origin", "*");
     response.writeHead(file ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "text/plain" }).end(file);
   });
   await new Promise((resolve, reject) => server.on("error", reject).listen(Number(port), host, resolve));

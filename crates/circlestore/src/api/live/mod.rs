@@ -8,4 +8,7 @@ mod turn;
 mod watch;
 
 pub(crate) use self::{listeners::Listeners, watch::Watches};
-pub use self::{listeners::Subscription, watch::Watch};
+pub use self::{
+    listeners::Subscription,
+    watch::{Watch, WatchPause},
+};

@@ -2,7 +2,10 @@
 //! and those whose answer differs are told. A rebase takes rows off and puts them back inside one
 //! transaction, so none sees that.
 
-use std::sync::{Arc, Weak};
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicUsize, Ordering},
+};
 
 use circlestore_rows::{ResultSet, TableSet, Value};
 use parking_lot::Mutex;
@@ -19,6 +22,17 @@ type RowsCallback = dyn Fn(Result<&ResultSet, &Error>) + Send + Sync;
 /// thread goes on.
 #[must_use = "the query stops when this is dropped"]
 pub struct Watch(#[allow(dead_code, reason = "held for its lifetime")] Arc<LiveQuery>);
+
+/// Keeps a device's live queries from running again until it is dropped.
+#[must_use = "the pause ends when this is dropped"]
+pub struct WatchPause(Device);
+
+impl Drop for WatchPause {
+    fn drop(&mut self) {
+        self.0.0.watches.pauses.fetch_sub(1, Ordering::SeqCst);
+        self.0.refresh_watches();
+    }
+}
 
 struct LiveQuery {
     sql: String,
@@ -37,6 +51,7 @@ struct QueryRun {
 pub(crate) struct Watches {
     queries: Mutex<Vec<Weak<LiveQuery>>>,
     turn: Turn,
+    pauses: AtomicUsize,
 }
 
 impl Device {
@@ -73,9 +88,17 @@ impl Device {
         Ok(Watch(query))
     }
 
+    /// Lets a burst of commits cost one run of each live query, when the result is dropped. No transaction may be
+    /// open on this thread then.
+    pub fn pause_watches(&self) -> WatchPause {
+        self.0.watches.pauses.fetch_add(1, Ordering::SeqCst);
+        WatchPause(self.clone())
+    }
+
     /// Must be called with no lock held.
     pub(crate) fn refresh_watches(&self) {
-        if self.0.watches.queries.lock().is_empty() {
+        let is_paused = self.0.watches.pauses.load(Ordering::SeqCst) > 0;
+        if is_paused || self.0.watches.queries.lock().is_empty() {
             return;
         }
         self.0.watches.turn.run(|| {

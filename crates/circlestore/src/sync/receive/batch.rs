@@ -423,6 +423,10 @@ impl<'a> ReceiveBatch<'a> {
             handshake::forget_sent_join(self.database)?;
         }
         self.events.push(Event::Connected);
+        // No block will say so.
+        if self.database.progress().data.position == head.position {
+            self.report_progress(Audience::Store, head.position);
+        }
         rosters::complete_rosters(self, head)?;
         let circles = self
             .sync_state

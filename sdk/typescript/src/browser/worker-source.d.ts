@@ -1,0 +1,2 @@
+/** The worker with all that it imports, as one script. The build writes it. */
+export const WORKER_SOURCE: string;

@@ -1,0 +1,82 @@
+/** What an app shows of syncing as a whole: how far it is, and which of its user's work has failed. */
+
+import type { Device } from "./device.js";
+import type { CirclestoreError, ErrorName } from "./error.js";
+import type { Connection, DeviceEvent, OutboxItem, Unsubscribe } from "./types.js";
+
+export interface SyncStatus {
+  connection: Connection;
+  /** Why the connection was lost, until it is back. */
+  error: CirclestoreError | null;
+  /** How many of this device's writes and membership changes no relay has saved yet. Null until they are counted. */
+  unsaved: number | null;
+  /** Whether it is connected, and has read all that the relay has told it of. */
+  isCurrent: boolean;
+  /** When it last became current or stopped being so, in ms since 1970. Null if it has not been since it was opened. */
+  lastSyncedAt: number | null;
+}
+
+/** A write or a membership change of this user's that did not take effect, or that set rows aside. */
+export interface FailedWork {
+  id: string;
+  kind: OutboxItem["kind"];
+  error: ErrorName | null;
+  /** Its state, while `retry` and `dismiss` take it. Null if only its conflicts are left, or another device made it. */
+  state: "lost" | "rejected" | "unknown" | null;
+  /** What it asked for, as JSON. Null with `state`. */
+  content: string | null;
+  /** How many rows `restoreConflicts` and `dismissConflicts` would take. */
+  conflicts: number;
+}
+
+/** Its parameter is the user. */
+export const FAILED_WORK = `
+  SELECT id, max(kind) AS kind, max(error) AS error, max(state) AS state, max(content) AS content, sum(conflicts) AS conflicts
+  FROM (
+    SELECT id, kind, error, state, content, 0 AS conflicts, seq, NULL AS position
+    FROM circlestore_outbox WHERE state IN ('lost', 'rejected', 'unknown')
+    UNION ALL
+    SELECT write, iif(parts = 0, 'migrate', 'write'), error, NULL, NULL, 1, NULL, position
+    FROM circlestore_conflicts WHERE author = ?)
+  GROUP BY id ORDER BY min(position) NULLS LAST, min(seq)`;
+
+export type Standing = Omit<SyncStatus, "unsaved">;
+
+export const UNSYNCED: Standing = {
+  connection: "offline",
+  error: null,
+  isCurrent: false,
+  lastSyncedAt: null,
+};
+
+/** It is the same object if the event has changed nothing. */
+export function standingAfter(before: Standing, event: DeviceEvent): Standing {
+  if (event.type === "progress" && event.audience === "store") {
+    const isCurrent = before.isCurrent || (before.connection === "connected" && event.position >= event.head);
+    return isCurrent === before.isCurrent ? before : { ...before, isCurrent, lastSyncedAt: Date.now() };
+  }
+  if (event.type !== "connection") return before;
+  return {
+    connection: event.state,
+    error: event.error ?? (event.state === "connecting" ? before.error : null),
+    isCurrent: false,
+    lastSyncedAt: before.isCurrent ? Date.now() : before.lastSyncedAt,
+  };
+}
+
+export function watchSyncStatus(
+  device: Device,
+  standing: () => Standing,
+  onStatus: (status: SyncStatus) => void,
+): Unsubscribe {
+  let [shown, unsaved]: [Standing, number | null] = [standing(), null];
+  const show = () => onStatus({ ...(shown = standing()), unsaved });
+  const unsubscribe = device.subscribe(() => standing() !== shown && show());
+  const unwatch = device.watch<{ items: number }>(
+    "SELECT count(*) AS items FROM circlestore_outbox WHERE state = 'pending'",
+    [],
+    ([counted]) => ((unsaved = counted!.items), show()),
+    (error) => onStatus({ ...standing(), error, unsaved: (unsaved = null) }),
+  );
+  return () => (unsubscribe(), unwatch());
+}
