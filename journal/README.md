@@ -126,6 +126,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Drivers, and what a read costs](drivers.md) | current |
 | [The command line, and testing it from outside](command-line.md) | current |
 | [A browser that clears its storage, and a phone's key](cleared-storage-and-phone-keys.md) | current |
+| [Tabs that hand over, and live queries that skip](tabs-and-live-queries.md) | current |
 
 ## Testing and measuring
 

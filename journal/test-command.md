@@ -51,3 +51,13 @@ they built the TypeScript SDK again. That build now has priority, the SDK is bui
 
 With the app's tests no longer waiting, eleven stages with servers ran at once. On a host that took back a third of the processor time, the load reached 250: five of the TypeScript SDK's files ran out of their 300 s, and two tests of clusters failed.
 That run was stopped before they had said why, and both passed alone. Those stages now get six cores each, and no limit has changed.
+
+## Two runs of 7a2b6cb9, which both failed
+
+| run | what failed | cause | what changed |
+| --- | --- | --- | --- |
+| a fresh clone, while the host took up to half of the processor time: 36 minutes | four files of the TypeScript SDK ran out of their 300 s | They ran beside the app's browsers. | The app's tests wait for them. |
+| the same | the trial `sequencers-machine-cut-off` | The lab took every applied item for saved. An add had been cancelled by its device's later removal of the same user, as documented. | The lab's checker knows that rule, and demands the removal in the log. |
+| CI: 1,455 s | an import's log was never trimmed | The test's revocation of a second admin had only become a proposal, so her vouch was still awaited. On a slow machine the relay trimmed at the import's own checkpoint first, and the test passed without testing anything. | A suspended user is no voucher. The test suspends her, and waits for a trim past its write. |
+
+My first guess at the last was wrong: the keeper's output was full of disconnections. Those were another bug. Each eighth `log` command ended the keeper's session, since a relay counted the sessions that a device had ever opened.
