@@ -86,7 +86,9 @@ for (const [name, start] of Object.entries({ Node: inNode, Chromium: inBrowser }
         await bo.execute("INSERT INTO note (circle, author) VALUES (?, 'Bo')", [circle]);
         await ada.execute(claim);
         await ada.removeMembers(circle, [bo.user]);
-        for (const device of [ada, bo, ada]) await device.sync();
+        await ada.sync();
+        await bo.setOnline(true);
+        for (const device of [bo, ada]) await device.sync();
         const list = async (device) =>
           (await device.failedWork()).map((it) => `${it.kind} ${it.state} ${it.error} ${it.conflicts}`);
         const lists = [await list(ada), await list(bo)];
