@@ -2,7 +2,7 @@
 //! back.
 
 use circlestore_protocol::{
-    Audience, DeviceId, Entry, Extended, Position, Rosters, SourceState, StoreId, Term, Wrap,
+    Audience, DeviceId, Entry, Extended, Position, SourceState, StoreId, Term, Wrap,
     codec::{decode, digest},
     message::{EntryReceipt, Mark, PositionedEntry},
 };
@@ -229,23 +229,6 @@ impl Record {
             position: self.position(),
             entry: self.entry.showing(reads),
         }
-    }
-
-    /// A write with the parts that a device could read at its position, if a circle's is among
-    /// them.
-    pub(crate) fn private_copy(
-        &self,
-        rosters: &Rosters,
-        reader: DeviceId,
-    ) -> Option<PositionedEntry> {
-        let reads = |audience| {
-            audience == Audience::Store
-                || rosters.access(reader, audience, self.position()).is_some()
-        };
-        let mut audiences = self.entry.write()?.parts().map(|part| part.audience);
-        audiences
-            .any(|audience| audience != Audience::Store && reads(audience))
-            .then(|| self.showing(reads))
     }
 
     fn hash(&self, store: StoreId) -> LogHash {

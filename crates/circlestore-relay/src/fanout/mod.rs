@@ -19,6 +19,7 @@ mod downlink;
 mod line;
 mod pace;
 mod page;
+mod private;
 mod schedule;
 mod subscribers;
 mod window;
@@ -31,6 +32,7 @@ use tokio::sync::watch;
 
 use self::{
     blocks::SharedBlocks,
+    private::SharedMessages,
     schedule::{Next, Schedule},
     subscribers::{Occasion, Pass},
 };
@@ -41,7 +43,7 @@ pub(crate) use self::{
     subscribers::{IdleSession, Interest, Subscription},
     window::DelaySample,
 };
-use crate::log::StoreLog;
+use crate::log::{StoreLog, is_large};
 
 /// Timers are no finer than this.
 const TIMER_STEP: Duration = Duration::from_millis(1);
@@ -59,6 +61,7 @@ const LONGEST_TIME_SLICE: Duration = Duration::from_millis(25);
 pub(crate) struct FanOut {
     log: Arc<StoreLog>,
     blocks: SharedBlocks,
+    private: SharedMessages,
     schedule: Mutex<Schedule>,
     /// How many groups the schedule has.
     groups: watch::Sender<usize>,
@@ -73,6 +76,7 @@ impl FanOut {
     pub fn new(log: Arc<StoreLog>) -> Self {
         Self {
             blocks: SharedBlocks::default(),
+            private: SharedMessages::default(),
             schedule: Schedule::new(log.context().limits().blocks_per_second).into(),
             groups: watch::Sender::default(),
             circles_scanned: log.progress().head.into(),
@@ -198,7 +202,7 @@ impl FanOut {
         }
     }
 
-    /// A circle has few readers, so they need not wait for the round to reach them.
+    /// A small circle's readers need not wait for the round to reach them. A large one's would be another round.
     fn put_circle_readers_first(&self, head: Position) {
         // One thread looks while the others go on with the round. It comes back here for whatever
         // is saved meanwhile.
@@ -215,6 +219,7 @@ impl FanOut {
             circles
                 .into_iter()
                 .filter_map(|circle| rosters.circle(circle))
+                .filter(|circle| !is_large(circle, head))
                 .flat_map(|circle| circle.members(rosters.store(), Rosters::NOW))
                 .collect()
         };

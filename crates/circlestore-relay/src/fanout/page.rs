@@ -4,15 +4,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use circlestore_protocol::{
-    Audience, DeviceId, Position, Rosters, UserId,
-    codec::encode,
-    message::{Mark, ToDevice},
-};
+use circlestore_protocol::{Audience, DeviceId, Position, Rosters, UserId, message::Mark};
 
 use super::{
     FanOut,
     blocks::{EncodedBlock, encode_block},
+    private::PrivateWrites,
 };
 use crate::{
     Limits, Unserved,
@@ -117,7 +114,8 @@ impl FeedPage {
         let revoked_at = may_have_rosters.then(|| revocation(rosters, reader));
         let end = revoked_at.flatten().map_or(head, |it| it.min(head));
         let bytes = bytes.min(fan_out.log.context().limits().page());
-        let (mut through, mut circle_writes) = tail.page_for(reader.user, after, end, bytes);
+        let (mut through, mut circle_writes) =
+            tail.page_for(reader.user, rosters, after, end, bytes);
         if may_have_rosters
             && let Some(last) = last_before_removal(circle_writes.iter().copied(), rosters, reader)
         {
@@ -134,7 +132,8 @@ impl FeedPage {
         Some(Self {
             through,
             may_have_rosters,
-            private: encode_private(circle_writes, rosters, reader),
+            private: PrivateWrites::among(circle_writes, rosters, reader.id)
+                .encode_or_share(&fan_out.private),
             block,
         })
     }
@@ -198,7 +197,7 @@ impl FeedPage {
         Self {
             through,
             may_have_rosters: true,
-            private: encode_private(records, log.view().state.rosters(), reader),
+            private: PrivateWrites::among(records, log.view().state.rosters(), reader.id).encode(),
             block: encode_block(cursor.sent, through, [&parts].into_iter()),
         }
     }
@@ -267,18 +266,6 @@ fn last_before_removal<'a>(
         })
     });
     removals.min().map(|removal| Position(removal.0 - 1))
-}
-
-fn encode_private<'a>(
-    records: impl IntoIterator<Item = &'a Record>,
-    rosters: &Rosters,
-    reader: Reader,
-) -> Option<Bytes> {
-    let copies: Vec<_> = records
-        .into_iter()
-        .filter_map(|record| record.private_copy(rosters, reader.id))
-        .collect();
-    (!copies.is_empty()).then(|| encode(&ToDevice::Private(copies)).into())
 }
 
 /// If not, it is certain that no roster that the reader sees has changed after that position.

@@ -3,14 +3,23 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use circlestore_protocol::{Audience, CircleId, Position, Rosters, UserId};
+use circlestore_protocol::{Audience, CircleId, CircleRoster, Position, Rosters, UserId};
 
 use crate::record::{Record, RecordStream};
+
+/// A write to a circle with more members does no work for each of them.
+const MOST_MEMBERS_OF_A_SMALL_CIRCLE: usize = 512;
+
+pub(crate) fn is_large(circle: &CircleRoster, position: Position) -> bool {
+    (circle.listed(position).nth(MOST_MEMBERS_OF_A_SMALL_CIRCLE)).is_some()
+}
 
 /// It answers only for positions that the tail reaches back to.
 #[derive(Default)]
 pub(crate) struct CircleActivity {
     users: HashMap<UserId, LatestPositions>,
+    /// The writes to large circles, for all users together.
+    large: LatestPositions,
     /// No circle's roster changes after this.
     any_roster: Position,
 }
@@ -37,17 +46,18 @@ impl CircleActivity {
     pub(super) fn written_circles(
         &self,
         user: UserId,
+        rosters: &Rosters,
         after: Position,
     ) -> impl Iterator<Item = CircleId> {
-        let circles = self
-            .users
-            .get(&user)
-            .filter(|latest| latest.write > after)
-            .into_iter()
-            .flat_map(|latest| latest.writes.iter().rev());
-        circles
-            .take_while(move |(_, latest)| *latest > after)
-            .map(|(circle, _)| *circle)
+        let was_in = move |circle: &CircleId| {
+            let latest = rosters
+                .circle(*circle)
+                .and_then(|it| it.periods(user).last());
+            latest.is_some_and(|period| period.until.is_none_or(|until| until > after))
+        };
+        let own = self.users.get(&user).into_iter();
+        (own.flat_map(move |it| it.written_after(after)))
+            .chain(self.large.written_after(after).filter(was_in))
     }
 
     /// Takes the next records, which the rosters include already. Only a change to its own roster
@@ -81,11 +91,12 @@ impl CircleActivity {
         moments.extend(written.union(&changed).map(|circle| (*circle, before)));
         for (circle, at) in moments {
             let (has_write, has_change) = (written.contains(&circle), changed.contains(&circle));
-            for user in rosters
-                .circle(circle)
-                .into_iter()
-                .flat_map(|it| it.listed(at))
-            {
+            let roster = rosters.circle(circle);
+            if !has_change && roster.is_some_and(|it| is_large(it, at)) {
+                self.large.note_write(circle, end);
+                continue;
+            }
+            for user in roster.into_iter().flat_map(|it| it.listed(at)) {
                 let latest = self.users.entry(user).or_default();
                 if has_change {
                     latest.roster = end;
@@ -99,6 +110,16 @@ impl CircleActivity {
 }
 
 impl LatestPositions {
+    fn written_after(&self, after: Position) -> impl Iterator<Item = CircleId> {
+        let writes = if self.write > after {
+            &self.writes[..]
+        } else {
+            &[]
+        };
+        let later = writes.iter().rev().take_while(move |(_, it)| *it > after);
+        later.map(|(circle, _)| *circle)
+    }
+
     fn note_write(&mut self, circle: CircleId, position: Position) {
         if let Some(earlier) = self.writes.iter().rposition(|(it, _)| *it == circle) {
             self.writes.remove(earlier);

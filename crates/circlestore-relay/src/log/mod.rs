@@ -38,6 +38,7 @@ use crate::{
 };
 
 pub(crate) use self::{
+    circle_activity::is_large,
     follower::LogFollower,
     rebuilding::{replay, usable_state},
     store_parts::StoreParts,

@@ -161,6 +161,7 @@ impl Tail {
     pub fn page_for(
         &self,
         user: UserId,
+        rosters: &Rosters,
         after: Position,
         end: Position,
         page_bytes: usize,
@@ -168,13 +169,12 @@ impl Tail {
         let through = self.block_end(after, end, page_bytes);
         let keys = self
             .circle_activity
-            .written_circles(user, after)
+            .written_circles(user, rosters, after)
             .map(|circle| TailIndexKey::Stream(RecordStream::Writes(circle.into())));
-        let positions: BTreeSet<_> = keys
-            .flat_map(|key| self.indexed(key, after, through))
-            .collect();
-        let writes = positions
-            .into_iter()
+        let writes = keys
+            .map(|key| self.indexed(key, after, through))
+            .kmerge()
+            .dedup()
             .filter_map(|at| self.get(at).map(|it| (it.record(), at, it.bytes)));
         let Page { items, is_last } = Page::fill(writes, page_bytes);
         (

@@ -11,6 +11,7 @@ mod engines;
 mod fan_out;
 mod flow;
 mod greeting_again;
+mod large_circles;
 mod limits;
 mod mirror;
 mod publishing;
