@@ -1,7 +1,7 @@
 //! How fast one user's devices may send and read, all taken together. A relay enforces this by
 //! reading no further from them.
 //!
-//! There are seven leaky buckets for each user:
+//! There are eight leaky buckets for each user:
 //!
 //! - **Messages** of any kind, at a high rate that always holds.
 //! - **Reads** of the log that are not live, at the same rate. Here the relay waits before it sends
@@ -14,6 +14,7 @@
 //! - **Saved entries**, as the log shows them, through whichever relay they came. This one slows a
 //!   user only while others, who write little, are writing too. A bulk import into a quiet store
 //!   runs at full speed.
+//! - **Uploads** of chunks, in the same circumstances. They wait aside, so her entries pass them.
 //! - **Openings** of circles' epochs, in the same circumstances. All that she has saved up would keep
 //!   the sequencer and the disk busy for a tenth of a second if it came at once, so this spreads it.
 //! - **Large writes to the store**, in the same circumstances. Passing one on to every device keeps
@@ -109,6 +110,7 @@ struct Buckets {
     downloads: Bucket,
     unsaved: Bucket,
     saved: Bucket,
+    uploads: Bucket,
     openings: Bucket,
     large: Bucket,
 }
@@ -231,8 +233,13 @@ impl UserRates {
         let work = Work::of_entry(entry, bytes, rosters, limits);
         // The refund comes from the log and not from the answer, since a copy of a saved entry is
         // answered as saved too.
-        self.of(Some(user)).buckets.lock().unsaved.drain(work.time);
-        let level = self.note_stored(user, work, now);
+        let (rate, most) = (self.of(Some(user)), self.most_stored(Some(user), now));
+        let level = {
+            let mut buckets = rate.buckets.lock();
+            buckets.unsaved.drain(work.time);
+            buckets.saved.fill(work.time, most, now);
+            buckets.saved.level(now)
+        };
         let mut light_users = self.light_users.lock();
         // Nobody is waiting for a step in publishing a checkpoint.
         let is_awaited = entry.write().is_none_or(|write| write.has_changes());
@@ -245,26 +252,36 @@ impl UserRates {
         }
     }
 
-    /// Charges for anything that the engine stores for a user, and returns her bucket's level.
-    pub fn note_stored(
+    /// How far a user's buckets for what the engine stores may fill.
+    fn most_stored(&self, user: Option<UserId>, now: Duration) -> Duration {
+        match user.is_some_and(|user| self.is_contended(user, now)) {
+            true => SAVED_BURST + LONGEST_WAIT,
+            false => UNCONTENDED_USE,
+        }
+    }
+
+    /// Waits until a user's next chunk may be stored, and charges for it.
+    pub async fn pace_upload(
         &self,
-        user: UserId,
-        Work { time: cost, .. }: Work,
-        now: Duration,
-    ) -> Duration {
-        let is_contended = self.is_contended(user, now);
-        let rate = self.of(Some(user));
-        let saved = &mut rate.buckets.lock().saved;
-        saved.fill(
-            cost,
-            if is_contended {
-                SAVED_BURST + LONGEST_WAIT
-            } else {
-                UNCONTENDED_USE
-            },
-            now,
-        );
-        saved.level(now)
+        rate: &UserRate,
+        work: Work,
+        context: &RelayContext,
+        store: StoreId,
+    ) {
+        loop {
+            let now = context.host().now();
+            let most = self.most_stored(rate.user, now);
+            let wait = {
+                let uploads = &mut rate.buckets.lock().uploads;
+                let wait = uploads.level(now).saturating_sub(SAVED_BURST);
+                if wait.is_zero() {
+                    return uploads.fill(work.time, most, now);
+                }
+                wait
+            };
+            rate.report(Limit::Uploads, context, store);
+            context.host().sleep(wait).await;
+        }
     }
 
     /// Charges for a write to the store that so many devices are to be sent, or returns how long its

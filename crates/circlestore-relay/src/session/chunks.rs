@@ -63,13 +63,13 @@ impl ChunkDesk {
         Ok(message.map_or_else(refusal, ChunkReply::from))
     }
 
-    /// Starts an upload, so that the requests behind it wait for no disk.
+    /// Starts an upload, so that the requests behind it wait for no disk and no rate.
     pub async fn put(&self, bytes: Bytes) -> oneshot::Receiver<ToDevice> {
-        self.pace(bytes.len()).await;
         let (desk, permit) = (self.clone(), self.uploading.clone().acquire_owned().await);
         let (answer, answered) = oneshot::channel();
         self.log.context().host().spawn(Box::pin(async move {
             let chunk = Chunk::of(&bytes);
+            desk.pace(chunk).await;
             let kept = desk.keep(chunk, bytes).await.unwrap_or_else(|error| {
                 tracing::warn!(store = %desk.log.id(), %error, "a chunk was not kept");
                 false
@@ -93,7 +93,16 @@ impl ChunkDesk {
     /// Keeps a manifest's chunks from being collected until the device's entry of that number is in
     /// the log.
     pub async fn hold(&self, manifest: &Manifest, number: u64) -> Holding {
+        // Uploads that are under way are mostly for another audience, and may be waiting for the rate.
+        let is_uploading = self.uploading.available_permits() < IN_FLIGHT_UPLOADS;
+        if is_uploading && matches!(self.hold_now(manifest, number).await, Holding::Held) {
+            return Holding::Held;
+        }
         let _earlier_uploads = self.uploading.acquire_many(IN_FLIGHT_UPLOADS as u32).await;
+        self.hold_now(manifest, number).await
+    }
+
+    async fn hold_now(&self, manifest: &Manifest, number: u64) -> Holding {
         let mut chunks: Vec<_> = manifest.chunks().copied().collect();
         chunks.sort_by_key(|chunk| (chunk.hash, chunk.bytes));
         chunks.dedup();
@@ -116,27 +125,13 @@ impl ChunkDesk {
         }
     }
 
-    /// Uploads take turns on the disk with the log, so they share the user's rate for saved
-    /// entries. A keeper's are not slowed, since every device depends on the store's checkpoints.
-    async fn pace(&self, bytes: usize) {
-        let context = &self.log.context();
-        if self.shares() == KEEPER_SHARES {
-            return;
-        }
-        self.log
-            .rates()
-            .pace_work(
-                &self.rate,
-                Work::of_bytes(0, context.limits()),
-                context,
-                self.log.id(),
-            )
-            .await;
-        if let Some(user) = self.rate.user() {
-            let work = Work::of_bytes(bytes.max(LEAST_CHARGE as usize), context.limits());
-            self.log
-                .rates()
-                .note_stored(user, work, context.host().now());
+    /// Uploads take turns on the disk with the log. A keeper's are not slowed, since every device depends on the
+    /// store's checkpoints.
+    async fn pace(&self, chunk: Chunk) {
+        let (rates, context) = (self.log.rates(), self.log.context());
+        if self.shares() != KEEPER_SHARES {
+            let work = Work::of_bytes(charge(chunk) as usize, context.limits());
+            (rates.pace_upload(&self.rate, work, context, self.log.id())).await;
         }
     }
 

@@ -3,7 +3,10 @@
 use circlestore_protocol::{message::*, *};
 use circlestore_relay::Limits;
 
-use crate::world::{ADA, STORE, World, denied};
+use crate::{
+    publishing::random_bytes,
+    world::{ADA, STORE, World, denied},
+};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -749,4 +752,20 @@ fn a_strangers_greeting_keeps_its_place_until_it_is_refused() {
         crate::world::bye(CloseReason::UnknownDevice)
     );
     assert_eq!(std::sync::Arc::strong_count(&held), 1);
+}
+
+#[test]
+fn uploads_are_slowed_in_a_busy_store_and_their_users_writes_are_not() {
+    let (mut world, bob, cy, _) = World::with_circle(slow());
+    world.pass(60_000);
+    world.write(cy, &[STORE]);
+    for _ in 0..3 {
+        world.send(bob, &ToRelay::PutChunk(random_bytes(80_000)));
+    }
+    assert_eq!(answers(&mut world, bob), 1);
+    let write = world[bob].write(&[STORE]);
+    world.post(bob, &write);
+    assert!(matches!(world.answer(bob), Some(ToDevice::Saved(_))));
+    world.pass(30_000);
+    assert_eq!(answers(&mut world, bob), 2);
 }
