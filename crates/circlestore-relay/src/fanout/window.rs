@@ -15,6 +15,14 @@ const PROBE_PERIOD: Duration = Duration::from_secs(2);
 /// What a round trip is taken to be until one has been measured.
 const FIRST_ROUND_TRIP: Duration = Duration::from_secs(1);
 
+/// A lost packet holds up what is behind it for a round trip or two, although the link goes on carrying it. A queue
+/// holds up everything. So the window shrinks only as far as the best probe of so many round trips says.
+const ROUND_TRIPS_JUDGED: u32 = 20;
+/// The round trips that TCP may take to repair a loss, before a probe counts as overdue.
+const ROUND_TRIPS_OF_REPAIR: u32 = 2;
+/// A device could otherwise have any number remembered, by claiming a long round trip.
+const MOST_PROBES_JUDGED: usize = 64;
+
 /// The bytes a second of a slow link.
 const SLOW_LINK: f64 = 28_000.0;
 /// So little fills no queue, however small the window is.
@@ -47,6 +55,8 @@ pub(super) struct Window {
     base_round_trip: Option<Duration>,
     /// Whether data has had to wait since the window last grew.
     was_full: bool,
+    /// When each of the latest probes was acknowledged, and the size that would have suited it.
+    fitting: VecDeque<(Duration, usize)>,
 }
 
 struct Probe {
@@ -71,6 +81,7 @@ impl Window {
             received: 0,
             base_round_trip: None,
             was_full: false,
+            fitting: VecDeque::new(),
         }
     }
 
@@ -97,7 +108,7 @@ impl Window {
             let round_trip = self.base_round_trip.unwrap_or(FIRST_ROUND_TRIP);
             (
                 self.received - oldest.received,
-                now > oldest.at + round_trip + 2 * TARGET_DELAY,
+                now > oldest.at + (1 + ROUND_TRIPS_OF_REPAIR) * round_trip + 2 * TARGET_DELAY,
             )
         });
         // A device that sends much has its acknowledgements queued behind its own writes, and is
@@ -183,11 +194,8 @@ impl Window {
         // A device that is slow to fold would only be made slower by small batches. Its own time
         // stops the window from growing large, and no more.
         let is_large = self.size > self.usual_size();
-        self.resize(
-            probe.in_flight,
-            base,
-            if is_large { round_trip } else { on_the_link },
-        );
+        let taken = if is_large { round_trip } else { on_the_link };
+        self.resize(probe.in_flight, base, taken, now);
         Some(DelaySample {
             delay: on_the_link - base,
             weight,
@@ -201,11 +209,15 @@ impl Window {
         self.acknowledged = self.sent;
     }
 
-    fn resize(&mut self, in_flight: u64, base: Duration, round_trip: Duration) {
+    fn resize(&mut self, in_flight: u64, base: Duration, round_trip: Duration, now: Duration) {
         // What would have been taken in within the target, at the rate that this took.
         let fitting = in_flight as f64 * (base + TARGET_DELAY).div_duration_f64(round_trip);
+        self.fitting.truncate(MOST_PROBES_JUDGED - 1);
+        (self.fitting).retain(|(at, _)| now.saturating_sub(*at) < ROUND_TRIPS_JUDGED * base);
+        self.fitting.push_front((now, fitting as usize));
         if round_trip - base > TARGET_DELAY {
-            self.size = (fitting as usize).clamp(self.small_size() / 2, self.size);
+            let best = self.fitting.iter().map(|(_, size)| *size).max();
+            self.size = (best.unwrap_or_default()).clamp(self.small_size() / 2, self.size);
         } else if self.size < self.usual_size() || self.was_full {
             let most = self.largest_size().min(2 * self.size);
             self.size = (fitting as usize).clamp(self.size, most);
@@ -238,6 +250,16 @@ mod tests {
     /// Sends as fast as the window allows over a link, for a minute. Returns the share of the link
     /// that it used, and the longest that a byte was queued in the second half.
     fn saturate(bytes_a_second: f64, round_trip_ms: u64) -> (f64, Duration) {
+        saturate_losing(0, bytes_a_second, round_trip_ms)
+    }
+
+    /// Each loss of a packet delays it by one and a half round trips.
+    fn saturate_losing(percent: u64, bytes_a_second: f64, round_trip_ms: u64) -> (f64, Duration) {
+        let (mut random, mut answered_at) = (1_u64, Duration::ZERO);
+        let mut is_lost = || {
+            random = random * 48_271 % 2_147_483_647;
+            random % 100 < percent
+        };
         let (mut window, mut answers) = (Window::new(64 << 10, Duration::ZERO), VecDeque::new());
         let (mut link_free_at, mut longest) = (Duration::ZERO, Duration::ZERO);
         for now in (0..60_000).map(Duration::from_millis) {
@@ -250,7 +272,13 @@ mod tests {
                 answers.extend(ahead.map(|it| (now + Duration::from_millis(round_trip_ms), it)));
                 link_free_at =
                     link_free_at.max(now) + Duration::from_secs_f64(bytes as f64 / bytes_a_second);
-                let answered_at = link_free_at + Duration::from_millis(round_trip_ms);
+                let round_trip = Duration::from_millis(round_trip_ms);
+                for bytes_behind in (0..bytes).step_by(PACKET_BYTES as usize) {
+                    let left = link_free_at
+                        - Duration::from_secs_f64(bytes_behind as f64 / bytes_a_second);
+                    let losses = (0..).take_while(|_| is_lost()).count() as u32;
+                    answered_at = answered_at.max(left + round_trip + losses * round_trip * 3 / 2);
+                }
                 answers.extend(window.note_sent(bytes, now).map(|it| (answered_at, it)));
                 if bytes == 0 {
                     break;
@@ -273,6 +301,22 @@ mod tests {
                     "{bytes_a_second} B/s, {round_trip_ms} ms: {used}, {queued:?}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn lost_packets_are_not_taken_for_a_queue() {
+        for (percent, bytes_a_second, round_trip_ms) in [
+            (3, 250e3, 300),
+            (1, 2e6, 300),
+            (3, 250e3, 100),
+            (3, 50e3, 600),
+        ] {
+            let (used, queued) = saturate_losing(percent, bytes_a_second, round_trip_ms);
+            assert!(
+                used > 0.6 && queued < Duration::from_secs(2),
+                "{percent}%, {bytes_a_second} B/s, {round_trip_ms} ms: {used}, {queued:?}"
+            );
         }
     }
 
