@@ -154,9 +154,14 @@ pub fn strike_staging_copy(world: &mut World, phone: usize) -> Checked {
 
 pub fn back_up(world: &mut World) -> Checked {
     let phone = victim(world);
+    back_up_phone(world, phone);
+    Ok(())
+}
+
+fn back_up_phone(world: &mut World, phone: usize) {
     world.diary.note(|| format!("d{phone} is backed up"));
     world.phones[phone].backup = Some(world.phones[phone].disk.image());
-    Ok(())
+    world.checker.note_backup(phone);
 }
 
 pub fn restore(world: &mut World) -> Checked {
@@ -180,8 +185,7 @@ pub fn restore_twice(world: &mut World) -> Checked {
         .rng
         .u64(..=round_trips * (100 + 4 * world.phones[phone].latency));
     world.let_pass(until_backup)?;
-    world.diary.note(|| format!("d{phone} is backed up"));
-    world.phones[phone].backup = Some(world.phones[phone].disk.image());
+    back_up_phone(world, phone);
     let until_restore = world.rng.u64(..1_000);
     world.let_pass(until_restore)?;
     restore_phone(world, phone)

@@ -72,6 +72,8 @@ struct Watched {
     cut_short: BTreeSet<DeviceId>,
     /// The new id whose enrolment it last sent, since its disk was last replaced.
     enrolling: Option<DeviceId>,
+    /// The same, when its backup was made.
+    enrolling_in_backup: Option<DeviceId>,
     was_restored: bool,
     /// Its folder has been copied to another phone, or from one, and both stay in use.
     has_copy_in_use: bool,
@@ -179,6 +181,7 @@ impl Checker {
             ids: vec![id],
             cut_short: BTreeSet::new(),
             enrolling: None,
+            enrolling_in_backup: None,
             was_restored: false,
             has_copy_in_use: false,
             must_change_id: false,
@@ -327,6 +330,10 @@ impl Checker {
                 && self.members.devices.contains_key(id)
         };
         watched.enrolling.filter(is_heir)
+    }
+
+    pub fn note_backup(&mut self, phone: usize) {
+        self.watched[phone].enrolling_in_backup = self.watched[phone].enrolling;
     }
 
     pub fn note_id(&mut self, phone: usize, id: DeviceId) {

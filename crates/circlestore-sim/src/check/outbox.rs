@@ -781,7 +781,12 @@ impl Checker {
         // A load can take a device past the enrolment of an id that it has yet to hear a relay list.
         let is_being_taken = |id| match id == watched.id {
             true => watched.is_unlisted,
-            false => watched.enrolling == Some(id),
+            false => {
+                let was_in_the_backup = watched.was_restored
+                    && watched.enrolling_in_backup == Some(id)
+                    && self.members.originals.get(&id) == Some(&watched.id);
+                watched.enrolling == Some(id) || was_in_the_backup
+            }
         };
         let has_later_copy = self.entries().any(|(at, entry)| {
             let change = entry.roster().map(|roster| &roster.change);
