@@ -118,6 +118,17 @@ pub struct OfferTerms {
     pub last_resort: bool,
 }
 
+/// How far a reader has a circle, which it must take on to where a load of the store leads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CircleGap {
+    /// The circle.
+    pub circle: crate::CircleId,
+    /// The reader has its rows as of here.
+    pub after: Position,
+    /// As [`OfferTerms::length`].
+    pub length: u64,
+}
+
 /// The cheapest way that a relay knows for a reader to catch up in one audience.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {

@@ -74,7 +74,7 @@ pub use change::{
     Change, CircleChange, Invitee, KeyChange, Motion, MovedWrites, Opening, Right, Role,
     RosterChange, Setting, Start, StoreChange,
 };
-pub use checkpoint::{Chunk, Manifest, Offer, OfferTerms, Vouch};
+pub use checkpoint::{Chunk, CircleGap, Manifest, Offer, OfferTerms, Vouch};
 pub use chunk_grant::{ChunkGrant, ChunkPath};
 pub use code::{BadCode, Code, CodeKind};
 pub use compose::{Composer, Intent, Unready, UnsealedPart};

@@ -49,6 +49,9 @@ pub const LEVELS: u8 = 8;
 /// The most manifests that a reader may refuse at once.
 pub const REFUSED: usize = 64;
 
+/// The most circles for which a reader may ask for shortcuts at once.
+pub const SURVEYED_GAPS: usize = 1024;
+
 /// The most proposals that one admin may have waiting for another's consent.
 pub const PROPOSALS: usize = 16;
 

@@ -227,6 +227,13 @@ pub enum ToRelay {
         /// The write.
         write: crate::UploadedWrite,
     },
+    /// Asks which circles are better taken on by their checkpoints than by their writes. Answered by `Shortcut`.
+    SurveyGaps {
+        /// At most [`crate::limits::SURVEYED_GAPS`].
+        gaps: Vec<crate::CircleGap>,
+        /// Each load plan must end before this position.
+        through: Position,
+    },
 }
 
 /// Some of an audience's history.
@@ -528,4 +535,6 @@ pub enum ToDevice {
         /// How much of it the relay has, from its start. That may include what an earlier connection has sent.
         bytes: u32,
     },
+    /// Answers `SurveyGaps`: once for each circle that has a load plan, and then with `None`.
+    Shortcut(Option<Box<Offer>>),
 }

@@ -315,6 +315,7 @@ pub const REQUIRED: &[&str] = &[
     "route: later load of the store by a full checkpoint and delta checkpoints",
     "route: later load of the store by a full checkpoint",
     "route: later load of the store by delta checkpoints",
+    "route: shortcut",
     "route: load of a circle by a full checkpoint and delta checkpoints",
     "route: load of a circle by a full checkpoint",
     "route: load of a circle by replay",

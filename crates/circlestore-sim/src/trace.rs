@@ -131,7 +131,7 @@ pub fn describe_reply(message: &ToDevice) -> String {
                 at(&page.entries)
             )
         }
-        ToDevice::Offer(offer) => {
+        ToDevice::Offer(offer) | ToDevice::Shortcut(Some(offer)) => {
             format!(
                 "Offer for {}: {:?}, trimmed to {}",
                 offer.audience,

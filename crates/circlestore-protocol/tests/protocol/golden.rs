@@ -496,6 +496,16 @@ fn vectors_of_uploads() -> String {
     .concat()
 }
 
+fn vectors_of_shortcuts() -> String {
+    let gap = circlestore_protocol::CircleGap {
+        circle: Default::default(),
+        after: Position(2),
+        length: 1,
+    };
+    let (gaps, through) = (vec![gap], Position(300));
+    line(ToRelay::SurveyGaps { gaps, through }) + &line(ToDevice::Shortcut(None))
+}
+
 #[test]
 fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
@@ -504,7 +514,8 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
         + &remaining_vectors()
         + &vectors_of_version_6()
         + &vectors_of_recovery()
-        + &vectors_of_uploads();
+        + &vectors_of_uploads()
+        + &vectors_of_shortcuts();
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

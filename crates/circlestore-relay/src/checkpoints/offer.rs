@@ -17,6 +17,12 @@ pub(crate) enum OfferPurpose {
     Follow { from: Position, least_saving: u64 },
     /// To load an audience from nothing, up to a position at most.
     Load(Position),
+    /// To take a circle from one position to another at most, if that saves as much.
+    Shortcut {
+        from: Position,
+        latest: Position,
+        least_saving: u64,
+    },
 }
 
 /// One reader's question.
@@ -226,6 +232,11 @@ impl<'a, 'b> Choice<'a, 'b> {
             OfferPurpose::Follow { from, least_saving } => {
                 (from, asker.terms.length, asker.roster, least_saving)
             }
+            OfferPurpose::Shortcut {
+                from,
+                latest,
+                least_saving,
+            } => (from, asker.terms.length, latest, least_saving),
             OfferPurpose::Load(latest) => (Position::START, 0, latest, 0),
         };
         let reference_history = asker

@@ -16,7 +16,7 @@ use super::{
     answers::{Answers, Awaited},
     audit,
     history::history,
-    offers::{LoadAdvice, survey},
+    offers::{LoadAdvice, next_shortcut, survey},
     outlet::DataKind,
     replies::{ChunkReply, Lane, Question, Replies},
     rosters::{send_rosters, snapshots_due},
@@ -263,7 +263,7 @@ impl Feed {
         outlet: &mut Outlet<'_>,
     ) -> Result<(), End> {
         let (mut next, mut answered, mut bytes) = (Some(first), 0, 0);
-        while let Some(question) = next.take() {
+        while let Some(mut question) = next.take() {
             let end = match question {
                 Question::Fetch {
                     through: Some(end), ..
@@ -273,11 +273,12 @@ impl Feed {
                 Question::Fetch { .. } if matches!(self.standing, Standing::Level) => {
                     self.data.sent()
                 }
-                Question::Fetch { .. } | Question::Survey(..) | Question::Audit { .. } => {
-                    Position::START
-                }
+                Question::Fetch { .. }
+                | Question::Survey(..)
+                | Question::SurveyGaps(..)
+                | Question::Audit { .. } => Position::START,
             };
-            let answer = self.look_up(question, outlet.lane(ReadLane::Backlog));
+            let answer = self.look_up(&mut question, outlet.lane(ReadLane::Backlog));
             let mut answer = outlet.await_read(answer).await?;
             // With one page for each request, a long history would cost a round trip a page,
             // however much the link could carry.
@@ -292,6 +293,9 @@ impl Feed {
                     after: page.through,
                     through: Some(end),
                 });
+            }
+            if let ToDevice::Shortcut(Some(_)) = answer {
+                next = Some(question);
             }
             // The device waits for that block.
             if let ToDevice::Offer(offer) = &answer {
@@ -310,7 +314,7 @@ impl Feed {
         Ok(())
     }
 
-    async fn look_up(&self, question: Question, lane: ReadLane) -> Result<ToDevice, Unserved> {
+    async fn look_up(&self, question: &mut Question, lane: ReadLane) -> Result<ToDevice, Unserved> {
         // The device has been revoked since it connected. It connects again, and is then served as
         // a revoked one.
         if matches!(question, Question::Fetch { .. })
@@ -318,7 +322,7 @@ impl Feed {
         {
             return Err(Unserved::Closed);
         }
-        Ok(match question {
+        Ok(match *question {
             Question::Fetch {
                 circle,
                 after,
@@ -335,12 +339,16 @@ impl Feed {
                 after,
                 through,
             } => ToDevice::Audit(audit::page(&self.log, self.reader, trail, after, through).await?),
-            Question::Survey(audience, terms) => {
+            Question::SurveyGaps(ref mut gaps, through) => {
+                let offer = next_shortcut(&self.log, (self.reader, self.roster), gaps, through);
+                ToDevice::Shortcut(offer.await?.map(Box::new))
+            }
+            Question::Survey(audience, ref terms) => {
                 let asker = OfferRequest {
                     reader: self.reader.user,
                     audience,
                     purpose: OfferPurpose::Load(self.data.sent()),
-                    terms: *terms,
+                    terms: (**terms).clone(),
                     roster: self.roster,
                 };
                 ToDevice::Offer(survey(&self.log, self.reader, asker).await?.into())

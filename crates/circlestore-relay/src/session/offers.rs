@@ -1,7 +1,7 @@
 //! When a device is offered checkpoints.
 
 use circlestore_protocol::{
-    Audience, DeviceId, Offer, OfferTerms, Position, UserId, message::Hello,
+    Audience, CircleGap, DeviceId, Offer, OfferTerms, Position, UserId, message::Hello,
 };
 
 use crate::{
@@ -17,6 +17,9 @@ use crate::{
 /// A load is worth two greetings if it saves this many pieces of data, which is about two seconds of
 /// the link's time.
 const PIECES_WORTH_A_LOAD: u64 = 32;
+
+/// A circle's shortcut costs no greeting, so it need save only this share of what a load of the store must.
+const SHORTCUTS_WORTH_A_LOAD: u64 = 16;
 
 /// Whether a device is now in an audience. A revoked or suspended one is in none.
 pub(super) fn reads(view: &LogView, device: DeviceId, audience: Audience) -> bool {
@@ -157,4 +160,43 @@ pub(super) async fn survey(
     }
     log.refresh_trim_points().await?;
     make_offer(log, asker).await
+}
+
+/// The next answer to `SurveyGaps`. It takes the gaps that it has dealt with out of the list.
+pub(super) async fn next_shortcut(
+    log: &StoreLog,
+    (reader, roster): (Reader, Position),
+    gaps: &mut Vec<CircleGap>,
+    through: Position,
+) -> Result<Option<Offer>, Unserved> {
+    let limits = log.context().limits();
+    while let Some(gap) = gaps.pop() {
+        let audience = gap.circle.into();
+        let asker = OfferRequest {
+            reader: reader.user,
+            audience,
+            purpose: OfferPurpose::Shortcut {
+                from: gap.after,
+                latest: Position(through.0.saturating_sub(1)),
+                least_saving: limits.least_saving_bytes / SHORTCUTS_WORTH_A_LOAD,
+            },
+            terms: OfferTerms {
+                length: gap.length,
+                ..OfferTerms::default()
+            },
+            roster,
+        };
+        let has_one = {
+            let view = log.view();
+            // A migration changes the tables that the circle's rows are in, which only a replay follows.
+            let earliest = replays_from(&view, audience).max(view.state.latest_migration());
+            reads(&view, reader.id, audience)
+                && earliest <= gap.after
+                && has_load_plan(&view, &asker, limits)
+        };
+        if has_one {
+            return make_offer(log, asker).await.map(Some);
+        }
+    }
+    Ok(None)
 }

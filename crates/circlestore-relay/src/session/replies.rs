@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, CircleId, OfferTerms, Position,
+    Audience, CircleGap, CircleId, OfferTerms, Position,
     limits::IN_FLIGHT_ENTRIES,
     message::{ToDevice, Trail},
 };
@@ -20,6 +20,7 @@ pub(super) enum Question {
         through: Option<Position>,
     },
     Survey(Audience, Box<OfferTerms>),
+    SurveyGaps(Vec<CircleGap>, Position),
     Audit {
         trail: Trail,
         after: Position,

@@ -245,6 +245,9 @@ impl Requests {
             ToRelay::Survey { audience, terms } if terms.refused.len() <= limits::REFUSED => {
                 return later(Question::Survey(audience, terms.into())).await;
             }
+            ToRelay::SurveyGaps { gaps, through } if gaps.len() <= limits::SURVEYED_GAPS => {
+                return later(Question::SurveyGaps(gaps, through)).await;
+            }
             ToRelay::Audit {
                 trail,
                 after,

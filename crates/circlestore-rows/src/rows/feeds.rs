@@ -46,6 +46,11 @@ impl Rows {
         Ok(true)
     }
 
+    /// Whether the change feed has any consumer.
+    pub fn has_feed_consumers(&self) -> bool {
+        self.fold.feed.has_consumers()
+    }
+
     /// Whether a consumer gets the store's writes one by one, and would miss those that a load passes over.
     pub fn is_store_fed(&self) -> Result<bool> {
         Ok(self.fold.feed.has_consumers() && Feed::any_follows_the_store(self.tables())?)

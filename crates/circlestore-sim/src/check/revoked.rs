@@ -41,6 +41,7 @@ impl Checker {
             ToDevice::History(_)
             | ToDevice::Audit(_)
             | ToDevice::Chunk { .. }
+            | ToDevice::Shortcut(_)
             | ToDevice::Offer(_) => {
                 ensure!(
                     false,

@@ -24,6 +24,8 @@ pub struct Routes {
     /// The positions of the manifests that it was ever offered.
     offered: BTreeSet<u64>,
     latest_load_plan: BTreeMap<Audience, Vec<u64>>,
+    /// The circles that were offered a shortcut for its load of the store, and whether it has fetched a chunk of each.
+    shortcuts: BTreeMap<Audience, bool>,
     /// The number of its database.
     database: u64,
     /// It had a staging copy after its latest step.
@@ -99,6 +101,11 @@ impl Checker {
         match message {
             _ if !self.is_watching => {}
             ToDevice::Offer(offer) => self.follow_offer(phone, device, offer)?,
+            ToDevice::Shortcut(Some(offer)) => {
+                self.follow_offer(phone, device, offer)?;
+                let routes = &mut self.watched[phone].routes;
+                routes.shortcuts.insert(offer.audience, false);
+            }
             ToDevice::Trimmed(circle) => self.watched[phone]
                 .routes
                 .told_trimmed
@@ -214,7 +221,10 @@ impl Checker {
                     "d{phone} asks for a chunk that no manifest names"
                 )
             })?;
-        if bytes.is_none_or(|bytes| Chunk::of(bytes).hash != hash) {
+        let is_spoiled = bytes.is_none_or(|bytes| Chunk::of(bytes).hash != hash);
+        let shortcut = self.watched[phone].routes.shortcuts.entry(listed.audience);
+        shortcut.and_modify(|it| *it = !is_spoiled);
+        if is_spoiled {
             self.diary.count(if bytes.is_some() {
                 "chunk: altered on its way"
             } else {
@@ -304,6 +314,12 @@ impl Checker {
 
     fn count_store_load(&mut self, phone: usize, from: u64, to: u64) {
         let routes = &mut self.watched[phone].routes;
+        if std::mem::take(&mut routes.shortcuts)
+            .into_values()
+            .any(|it| it)
+        {
+            self.diary.count("route: shortcut");
+        }
         routes.loaded_unvouched = routes.offered_unvouched.filter(|pin| *pin == to);
         self.diary
             .note(|| format!("d{phone} loads from {from} to {to}"));
@@ -357,6 +373,7 @@ impl Checker {
         let has_cause = match *error {
             Error::BadCheckpoint(audience) => {
                 self.watched[phone].routes.loading.remove(&audience);
+                self.watched[phone].routes.shortcuts.remove(&audience);
                 let is_spoiled = |it: &PublishedCheckpoint| it.audience == audience && it.is_false;
                 self.routes(phone).let_down.contains(&audience)
                     || self.offered_to(phone).any(is_spoiled)

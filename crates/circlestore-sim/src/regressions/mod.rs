@@ -16,6 +16,7 @@ mod rereading;
 mod returns;
 mod rights;
 mod scene;
+mod shortcuts;
 mod snapshots;
 mod withheld_keys;
 

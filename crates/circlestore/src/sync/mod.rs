@@ -343,6 +343,7 @@ impl Syncer {
         if self.session.is_open() {
             hidden_circles::fetch(self, now_ms)?;
             send::send_entries(self, now_ms)?;
+            load::shortcuts::survey(self)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
                 self.with_loader(|loader, syncer| loader.poll(syncer, now_ms))?;

@@ -14,7 +14,7 @@ use super::{
     copies::hidden_circles::Tally,
     load::{
         loader::staged_audiences, progress::Applied, rereading::Rereading, retry_state::RetryState,
-        tails::TailSize, transfer::Transfer,
+        shortcuts, tails::TailSize, transfer::Transfer,
     },
     receive::writes::OpenedWrite,
     recovery::Recovery,
@@ -391,15 +391,25 @@ impl SyncState {
     }
 
     /// Downloading a byte counts for half, and applying it for the other half.
+    /// A circle's shortcut counts towards the store's load.
     pub fn progress(&self, audience: Audience) -> Event {
-        let transfer = self.transfers.get(&audience);
-        let (mut bytes, mut total_bytes) =
-            transfer.map_or((0, 0), |it| (it.downloaded_bytes(), it.bytes()));
+        let audience = shortcuts::of(self, audience).map_or(audience, |_| Audience::Store);
+        let shortcuts = (audience == Audience::Store).then(|| shortcuts::all(self));
+        let circles = shortcuts.into_iter().flatten().map(|it| it.0.into());
+        let (mut bytes, mut total_bytes, mut applied) = (0, 0_u64, Applied::default());
+        for part in circles.chain([audience]) {
+            if let Some(transfer) = self.transfers.get(&part) {
+                bytes += transfer.downloaded_bytes();
+                total_bytes += transfer.bytes();
+            }
+            let done = self.applied.get(&part).copied().unwrap_or_default();
+            applied.bytes += done.bytes;
+            applied.rows += done.rows;
+        }
         if let Some(load) = audience.circle().and_then(|circle| self.load_of(circle)) {
             bytes += load.tail.bytes;
             total_bytes = (total_bytes + load.tail.bytes).saturating_add(load.bytes_to_come);
         }
-        let applied = self.applied.get(&audience).copied().unwrap_or_default();
         Event::Loading {
             audience,
             bytes,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, CircleId, Denial, Position,
+    Audience, CircleId, Denial, Offer, Position,
     message::{Block, CircleHistory, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -17,7 +17,7 @@ use crate::{
     storage::Database,
     sync::{
         copies::{OwnSignatures, hidden_circles},
-        load::{download::Downloads, loader::DueCircles},
+        load::{download::Downloads, loader::DueCircles, shortcuts::Survey},
         publish::{forgetting::Forgetting, publisher::Publisher, vouching::Vouching},
         receive::inbound::{InboundAction, InboundMessage, RosterExtras, merge},
         recovery::{Parted, Reporter},
@@ -41,6 +41,7 @@ pub(in crate::sync) struct Session {
     pub forgetting: Forgetting,
     pub downloads: Downloads,
     pub due: DueCircles,
+    pub shortcuts: Survey,
     /// The circles for which a request is on its way.
     pub fetching: BTreeSet<CircleId>,
     /// Those of them whose answer is for a [tally](crate::sync::copies::hidden_circles), and not for their load.
@@ -400,9 +401,12 @@ impl Session {
                 if !is_welcome {
                     self.pass_over_blocks();
                 }
-                let mut entries = std::mem::take(&mut offer.load_plan);
-                entries.extend(offer.vouch.take());
+                let entries = take_entries(&mut offer);
                 step(InboundAction::Offer(offer), entries)
+            }
+            (ToDevice::Shortcut(mut offer), true) => {
+                let entries = offer.as_deref_mut().map(take_entries);
+                step(InboundAction::Shortcut(offer), entries.unwrap_or_default())
             }
             (ToDevice::Trimmed(circle), true) => step(InboundAction::Trimmed(circle), vec![]),
             (ToDevice::Chunk { hash, bytes }, true) => {
@@ -436,4 +440,11 @@ impl Session {
             entries,
         }))
     }
+}
+
+/// An offer's manifests and then its vouch, which are verified apart from the rest.
+fn take_entries(offer: &mut Offer) -> Vec<PositionedEntry> {
+    let mut entries = std::mem::take(&mut offer.load_plan);
+    entries.extend(offer.vouch.take());
+    entries
 }

@@ -117,7 +117,11 @@ fn move_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     });
     progress.data = target;
     progress.missing = None;
-    batch.sync_state.retry_states.remove(&Audience::Store);
+    // A circle whose shortcut has failed may take one with the next load.
+    let loading = &batch.sync_state.loading;
+    (batch.sync_state.retry_states).retain(|audience, state| {
+        (audience.circle()).is_some_and(|it| loading.contains(&it) || state.needs_full_checkpoint())
+    });
     transfer::take_transfer(batch, Audience::Store)?;
     unvouched::finish_load(batch.database)?;
 

@@ -8,7 +8,7 @@ use circlestore_protocol::{
     message::ToRelay,
 };
 
-use super::{retry_state, transfer::Transfer};
+use super::{retry_state, shortcuts, transfer::Transfer};
 use crate::{
     Result,
     storage::{Database, Sql},
@@ -149,6 +149,10 @@ pub(in crate::sync) fn read_chunk(
         AudienceKey::from_slice(&run.key)?.open(SealPurpose::Chunk, &decode_canonical(sealed).ok()?)
     };
     let Some(plain) = sealed.and_then(open) else {
+        // A relay rightly keeps a shortcut's chunks from a member who has just been removed.
+        if sealed.is_none() && shortcuts::of(batch.sync_state, audience).is_some() {
+            return retry_state::seek_another_route(batch, audience, &[manifest]);
+        }
         return retry_state::give_up_transfer(batch, audience, &[manifest], sealed.is_some());
     };
     keep_chunk(batch.database, (audience, transfer), hash, &plain)?;

@@ -12,6 +12,7 @@ use circlestore_protocol::{Audience, CircleId, Position};
 
 use super::{
     arrival, continuation,
+    shortcuts::Survey,
     size::ROWS_IN_ORDER_FOR_A_CHANGE,
     transfer,
     work::{Load, Place, Step},
@@ -218,7 +219,7 @@ impl Loader {
                 let transfer = super::work::transfer_of(&syncer.sync_state, Audience::Store)?;
                 let (load, size) = (
                     Load::of_store(&syncer.sync_state, transfer, cursor),
-                    transfer.size(),
+                    transfer::size_of_store_load(&syncer.sync_state),
                 );
                 match run_in_place(syncer, load, size)? {
                     InPlace::Ended => Ok(()),
@@ -229,16 +230,18 @@ impl Loader {
     }
 
     fn begin_store(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<()> {
-        let transfer = syncer.sync_state.transfers.get(&Audience::Store);
-        let Some(transfer) = transfer.filter(|_| syncer.sync_state.rereading.is_none()) else {
+        if !syncer.sync_state.transfers.contains_key(&Audience::Store)
+            || syncer.sync_state.rereading.is_some()
+            || syncer.session.shortcuts != Survey::Over
+        {
             return Ok(());
-        };
+        }
         let (cursor, limit) = cursor_and_limit(syncer)?;
         // The size can only grow as the circles' tails arrive, so a large load need not wait for them.
-        if transfer.size() > limit {
+        if transfer::size_of_store_load(&syncer.sync_state) > limit {
             syncer.session.wake_by(now_ms);
             stage_store(syncer, cursor)
-        } else if transfer.is_downloaded() && transfer.gaps.are_filled() {
+        } else if transfer::is_store_load_downloaded(&syncer.sync_state) {
             self.announce_or_complete(syncer, now_ms)
         } else {
             Ok(())
@@ -449,10 +452,10 @@ impl StagingCopy {
     /// Whether it is a short load of the store, with nothing left to download, to scrub or to check.
     fn is_soon_done(&self, syncer: &Syncer) -> bool {
         let transfer = syncer.sync_state.transfers.get(&Audience::Store);
-        let is_short = transfer.is_some_and(|it| {
-            let is_here = it.is_downloaded() && it.gaps.are_filled();
-            is_here && !it.is_from_nothing() && syncer.size_rule().is_short(it.size())
-        });
+        let size = transfer::size_of_store_load(&syncer.sync_state);
+        let is_short = transfer.is_some_and(|it| !it.is_from_nothing())
+            && syncer.size_rule().is_short(size)
+            && transfer::is_store_load_downloaded(&syncer.sync_state);
         is_short && !self.is_resumed && self.load.only_advances_the_store()
     }
 
@@ -676,8 +679,12 @@ pub(super) fn blame(
                 .filter(|it| at_fault.is_none_or(|one| one == **it));
             syncer.transact(|batch| {
                 at_fault.try_for_each(|audience| match *audience {
-                    Audience::Store => transfer::drop_transfer(batch, Audience::Store),
-                    Audience::Circle(circle) => circles::reload(batch, circle, None),
+                    Audience::Circle(circle) if !audiences.contains(&Audience::Store) => {
+                        circles::reload(batch, circle, None)
+                    }
+                    Audience::Store | Audience::Circle(_) => {
+                        transfer::drop_transfer(batch, Audience::Store)
+                    }
                 })?;
                 abandon_staging(batch)
             })?;

@@ -11,6 +11,7 @@
 //! | `offer` | checking the load plan that a relay offers |
 //! | `first_trim_points` | what a device that loads a circle again can hold a relay to |
 //! | `transfer`, `download` | the record of a load plan, and fetching its chunks |
+//! | `shortcuts` | the checkpoints by which circles in view follow the store |
 //! | `tails` | fetching circles' tails |
 //! | `work`, `arrival` | the steps of a load, and its last, which are the same wherever they run |
 //! | `size` | the rule |
@@ -31,6 +32,7 @@ pub(super) mod offer;
 pub(super) mod progress;
 pub(super) mod rereading;
 pub(super) mod retry_state;
+pub(super) mod shortcuts;
 pub(super) mod size;
 pub(super) mod tails;
 pub(super) mod transfer;

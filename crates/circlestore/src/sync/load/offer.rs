@@ -48,12 +48,7 @@ pub(in crate::sync) fn read_offer(
     entries: &[Verified],
 ) -> Result<()> {
     let audience = offer.audience;
-    let (load_plan, vouch) = match entries {
-        [load_plan @ .., last] if last.1.write().is_some_and(|write| write.vouch().is_some()) => {
-            (load_plan, Some(last))
-        }
-        load_plan => (load_plan, None),
-    };
+    let (load_plan, vouch) = split_off_vouch(entries);
     let start = match audience.circle() {
         None if rereading::is_overtaken(batch)? => return Ok(()),
         None => batch.database.progress().data.position,
@@ -155,6 +150,42 @@ pub(in crate::sync) fn read_offer(
             Ok(())
         }
     }
+}
+
+fn split_off_vouch(entries: &[Verified]) -> (&[Verified], Option<&Verified>) {
+    match entries {
+        [load_plan @ .., last] if last.1.write().is_some_and(|write| write.vouch().is_some()) => {
+            (load_plan, Some(last))
+        }
+        load_plan => (load_plan, None),
+    }
+}
+
+/// The transfer that takes a circle in view on from `start`, if the offer is of use.
+pub(super) fn check_shortcut(
+    batch: &ReceiveBatch<'_>,
+    offer: &Offer,
+    entries: &[Verified],
+    start: Position,
+) -> Result<Option<Transfer>> {
+    let (load_plan, vouch) = split_off_vouch(entries);
+    // A device that has the circle's rows takes no trim point as a reason to do without a vouch.
+    let Some(last) = load_plan.last().filter(|_| offer.trimmed <= start) else {
+        return Ok(None);
+    };
+    if check_vouched(batch, offer, last, vouch, start)? != Grounds::Confirmed {
+        return Ok(None);
+    }
+    let (database, sync_state) = (&*batch.database, &*batch.sync_state);
+    let checked = check_load_plan(
+        database,
+        sync_state,
+        &batch.identity,
+        offer,
+        load_plan,
+        start,
+    )?;
+    Ok(checked.ok().flatten())
 }
 
 /// A circle that has no checkpoint to start from has no transfer either.

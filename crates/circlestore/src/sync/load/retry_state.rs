@@ -2,7 +2,7 @@
 
 use circlestore_protocol::{Audience, Chain, Epoch, OfferTerms, Position, limits};
 
-use super::transfer;
+use super::{shortcuts, transfer};
 use crate::{
     Error, Event, Result,
     sync::{
@@ -141,7 +141,10 @@ fn refuse_manifests(
         .or_default()
         .refuse(manifests, are_false);
     match audience {
-        Audience::Circle(circle) => circles::reload(batch, circle, None),
+        Audience::Circle(circle) => match shortcuts::of(batch.sync_state, audience) {
+            Some(_) => shortcuts::fall_back(batch, circle),
+            None => circles::reload(batch, circle, None),
+        },
         Audience::Store => {
             batch.session.end(EndReason::NewOfferNeeded);
             transfer::drop_transfer(batch, audience)

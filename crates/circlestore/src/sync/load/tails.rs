@@ -13,7 +13,7 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{download, rereading};
+use super::{download, rereading, shortcuts::Survey};
 use crate::{
     CheckpointRules, Device, Result, Tampering,
     storage::{Database, Sql},
@@ -88,6 +88,19 @@ impl Gaps {
         self.too_long.contains(&circle)
     }
 
+    /// Where a circle's gap starts, unless some of it has been fetched or skipped.
+    pub(super) fn start_if_untouched(&self, circle: CircleId) -> Option<Position> {
+        let gap = self.unfilled.get(&circle)?;
+        (gap.after == gap.start).then_some(gap.start)
+    }
+
+    /// Leaves the circle's writes up to `position` to its shortcut. False if that is not within its gap.
+    pub(super) fn skip_to(&mut self, circle: CircleId, position: Position) -> bool {
+        let gap = self.unfilled.get_mut(&circle);
+        let gap = gap.filter(|it| it.after < position && position < it.through);
+        gap.map(|it| it.after = position).is_some()
+    }
+
     pub fn are_filled(&self) -> bool {
         self.unfilled.is_empty()
     }
@@ -103,7 +116,7 @@ pub(in crate::sync) fn fetch_tails(
     device: &Device,
     rules: &CheckpointRules,
 ) -> Result<()> {
-    if session.passes_over_for_a_load() {
+    if session.passes_over_for_a_load() && session.shortcuts == Survey::Over {
         fetch_gaps(session, sync_state);
     }
     if session.is_passing_over(sync_state) {
@@ -243,6 +256,21 @@ pub(in crate::sync) fn forget_gap(batch: &mut ReceiveBatch<'_>, circle: CircleId
         batch.unsaved.transfers.insert(Audience::Store);
         let delete = "DELETE FROM circlestore__tails WHERE audience = 'store' AND circle = ?";
         batch.database.run(delete, [circle.to_string()])?;
+    }
+    Ok(())
+}
+
+/// Has a circle's gap fetched again from its start.
+pub(super) fn reopen_gap(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
+    forget_gap(batch, circle)?;
+    let Some(store) = batch.sync_state.transfers.get(&Audience::Store) else {
+        return Ok(());
+    };
+    let target = store.through.position;
+    let mut whole = gaps(batch.database, batch.sync_state, &batch.identity, target);
+    if let Some(store) = batch.sync_state.transfers.get_mut(&Audience::Store) {
+        store.gaps.too_long.remove(&circle);
+        (store.gaps.unfilled).extend(whole.unfilled.remove_entry(&circle));
     }
     Ok(())
 }

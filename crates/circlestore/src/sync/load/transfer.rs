@@ -9,7 +9,7 @@ use circlestore_rows::{Import, ImportMode, PublishedNumbers};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::{loader, rereading, size::ROWS_IN_ORDER_FOR_A_CHANGE, tails::Gaps};
+use super::{loader, rereading, shortcuts, size::ROWS_IN_ORDER_FOR_A_CHANGE, tails::Gaps};
 use crate::{
     Result,
     storage::{CheckpointState, Database, Schedule, Sql, staging},
@@ -34,7 +34,7 @@ pub(in crate::sync) struct ManifestRun {
 #[derive(Serialize, Deserialize)]
 pub(in crate::sync) struct Transfer {
     pub runs: Vec<ManifestRun>,
-    /// Where the audience's rows are now. Only the store's can be further than the start.
+    /// Where the audience's rows are now. A circle's are further than the start only for a [shortcut](shortcuts).
     pub from: Position,
     pub through: Mark,
     pub digest: Hash,
@@ -154,6 +154,22 @@ fn bytes<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> u64 {
     chunks.map(|chunk| u64::from(chunk.bytes)).sum()
 }
 
+/// The transfers that a load of the store uses: its own, and its circles' shortcuts.
+pub(in crate::sync) fn of_store_load(sync_state: &SyncState) -> impl Iterator<Item = &Transfer> {
+    let store = sync_state.transfers.get(&Audience::Store);
+    (store.into_iter()).chain(shortcuts::all(sync_state).map(|(_, it)| it))
+}
+
+/// As [`Transfer::size`], for all of them.
+pub(super) fn size_of_store_load(sync_state: &SyncState) -> u64 {
+    (of_store_load(sync_state).map(Transfer::size)).fold(0, u64::saturating_add)
+}
+
+/// Whether all their chunks and tails are here.
+pub(super) fn is_store_load_downloaded(sync_state: &SyncState) -> bool {
+    of_store_load(sync_state).all(|it| it.is_downloaded() && it.gaps.are_filled())
+}
+
 /// Forgets a transfer. If it was the store's first, the app's tables are no longer on their way.
 pub(in crate::sync) fn drop_transfer(
     batch: &mut ReceiveBatch<'_>,
@@ -174,6 +190,9 @@ pub(in crate::sync) fn take_transfer(
     batch: &mut ReceiveBatch<'_>,
     audience: Audience,
 ) -> Result<Option<Transfer>> {
+    if audience == Audience::Store {
+        shortcuts::drop_all(batch)?;
+    }
     batch.session.downloads.forget_need(audience);
     batch.sync_state.applied.remove(&audience);
     // A staging copy has the downloads of other loads as they were, and would bring them back.

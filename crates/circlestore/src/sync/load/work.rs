@@ -15,7 +15,7 @@ use circlestore_rows::{Import, ImportStep, Loss};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::{progress::Applied, transfer::Transfer};
+use super::{progress::Applied, shortcuts, transfer::Transfer};
 use crate::{
     Device, Error, Event, Result, Tampering,
     storage::{
@@ -139,6 +139,8 @@ impl Load {
                 load.add(circle, held, CirclePhase::Behind(reached));
             }
         }
+        let shortcuts = shortcuts::all(sync_state);
+        (load.audiences).extend(shortcuts.map(|(circle, _)| Audience::from(circle)));
         load
     }
 
@@ -302,10 +304,21 @@ impl Load {
         }
         let is_downloaded = gaps.is_none_or(|it| it.is_filled(circle));
         match &mut work.phase {
-            CirclePhase::Behind(reached) => {
-                rows.lag(circle, *reached)?;
-                work.phase = CirclePhase::Folding(Position::START);
-            }
+            CirclePhase::Behind(reached) => match shortcuts::of(batch.sync_state, circle.into()) {
+                Some(shortcut) => {
+                    let migrations = rows.schema().into_iter().flat_map(|it| it.migrations());
+                    if migrations.map(|(at, _)| at).max() > Some(*reached) {
+                        let why = "a circle's rows cannot be taken across a migration";
+                        return Err(circlestore_rows::Error::BadCheckpoint(why).into());
+                    }
+                    rows.lag(circle, shortcut.through.position)?;
+                    work.phase = CirclePhase::Importing(shortcut.import(circle.into()).into());
+                }
+                None => {
+                    rows.lag(circle, *reached)?;
+                    work.phase = CirclePhase::Folding(Position::START);
+                }
+            },
             CirclePhase::Importing(import) => {
                 let (step, applied) = import_step(batch, circle.into(), import, place)?;
                 work.applied = applied;
@@ -314,10 +327,9 @@ impl Load {
                 }
                 let transfer = transfer_of(batch.sync_state, circle.into())?;
                 transfer.hand_on(&mut work.held.checkpoint_state, &mut work.held.chain);
-                work.held
-                    .checkpoint_state
-                    .schedule
-                    .leave_seconding_to_others();
+                if transfer.is_from_nothing() {
+                    (work.held.checkpoint_state.schedule).leave_seconding_to_others();
+                }
                 // With the tail's changes noted, this device can publish a delta checkpoint that
                 // joins on. Otherwise its first would have to be a full one.
                 let through = transfer.through.position;

@@ -26,7 +26,7 @@ use crate::{
         connection::{handshake, session::Session},
         copies::{self, hidden_circles},
         legacy_restarts,
-        load::{download, loader, offer, size::SizeRule, tails, transfer},
+        load::{download, loader, offer, shortcuts, size::SizeRule, tails, transfer},
         recovery, revocation, send,
         sync_state::SyncState,
     },
@@ -145,6 +145,7 @@ impl<'a> ReceiveBatch<'a> {
                 tails::read_history(self, circle, after, through, entries)
             }
             InboundAction::Offer(offer) => offer::read_offer(self, &offer, &entries),
+            InboundAction::Shortcut(offer) => shortcuts::read(self, offer.as_deref(), &entries),
             InboundAction::Chunk(hash, sealed) => {
                 download::read_chunk(self, hash, sealed.as_deref())
             }

@@ -31,6 +31,7 @@ pub(in crate::sync) enum InboundAction {
         through: Mark,
     },
     Offer(Box<Offer>),
+    Shortcut(Option<Box<Offer>>),
     Trimmed(CircleId),
     Chunk(Hash, Option<bytes::Bytes>),
     History {
