@@ -3,12 +3,13 @@
 //! TCP's own window is no help, since it fills every buffer on the way, and an answer would wait
 //! behind all of that. So the relay puts probes among the data, and the device acknowledges each
 //! once it has dealt with all that came before. The window is kept as large as the device can take
-//! in within [`TARGET_DELAY`] beyond a round trip. Answers are not counted, and never held back.
+//! in within [`target_delay`] beyond a round trip. Answers are not counted, and never held back.
 
 use std::{collections::VecDeque, time::Duration};
 
 /// The longest that data should stand in queues, and so the longest that an answer waits behind it.
 const TARGET_DELAY: Duration = Duration::from_millis(250);
+const TARGET_DELAY_FROM_AFAR: Duration = Duration::from_millis(700);
 /// Reading an acknowledgement costs the relay about as much as sending two blocks, so a device that
 /// keeps up is asked for one only this often.
 const PROBE_PERIOD: Duration = Duration::from_secs(2);
@@ -18,8 +19,6 @@ const FIRST_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A lost packet holds up what is behind it for a round trip or two, although the link goes on carrying it. A queue
 /// holds up everything. So the window shrinks only as far as the best probe of so many round trips says.
 const ROUND_TRIPS_JUDGED: u32 = 20;
-/// The round trips that TCP may take to repair a loss, before a probe counts as overdue.
-const ROUND_TRIPS_OF_REPAIR: u32 = 2;
 /// A device could otherwise have any number remembered, by claiming a long round trip.
 const MOST_PROBES_JUDGED: usize = 64;
 
@@ -66,6 +65,11 @@ struct Probe {
     at: Duration,
 }
 
+/// TCP itself takes a few round trips to speed up, or to repair a loss.
+fn target_delay(round_trip: Duration) -> Duration {
+    (3 * round_trip).clamp(TARGET_DELAY, TARGET_DELAY_FROM_AFAR)
+}
+
 impl Window {
     pub fn new(first_size: usize, now: Duration) -> Self {
         let first_size = first_size.max(64);
@@ -108,7 +112,7 @@ impl Window {
             let round_trip = self.base_round_trip.unwrap_or(FIRST_ROUND_TRIP);
             (
                 self.received - oldest.received,
-                now > oldest.at + (1 + ROUND_TRIPS_OF_REPAIR) * round_trip + 2 * TARGET_DELAY,
+                now > oldest.at + round_trip + 2 * target_delay(round_trip),
             )
         });
         // A device that sends much has its acknowledgements queued behind its own writes, and is
@@ -211,11 +215,11 @@ impl Window {
 
     fn resize(&mut self, in_flight: u64, base: Duration, round_trip: Duration, now: Duration) {
         // What would have been taken in within the target, at the rate that this took.
-        let fitting = in_flight as f64 * (base + TARGET_DELAY).div_duration_f64(round_trip);
+        let fitting = in_flight as f64 * (base + target_delay(base)).div_duration_f64(round_trip);
         self.fitting.truncate(MOST_PROBES_JUDGED - 1);
         (self.fitting).retain(|(at, _)| now.saturating_sub(*at) < ROUND_TRIPS_JUDGED * base);
         self.fitting.push_front((now, fitting as usize));
-        if round_trip - base > TARGET_DELAY {
+        if round_trip - base > target_delay(base) {
             let best = self.fitting.iter().map(|(_, size)| *size).max();
             self.size = (best.unwrap_or_default()).clamp(self.small_size() / 2, self.size);
         } else if self.size < self.usual_size() || self.was_full {
@@ -314,7 +318,7 @@ mod tests {
         ] {
             let (used, queued) = saturate_losing(percent, bytes_a_second, round_trip_ms);
             assert!(
-                used > 0.6 && queued < Duration::from_secs(2),
+                used > 0.75 && queued < Duration::from_millis(1400 + 2 * round_trip_ms),
                 "{percent}%, {bytes_a_second} B/s, {round_trip_ms} ms: {used}, {queued:?}"
             );
         }
