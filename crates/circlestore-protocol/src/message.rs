@@ -537,4 +537,7 @@ pub enum ToDevice {
     },
     /// Answers `SurveyGaps`: once for each circle that has a load plan, and then with `None`.
     Shortcut(Option<Box<Offer>>),
+    /// Begins a revoked device's greeting, in a store that has resumed. It is sent no checkpoint and no later resume, so
+    /// it could not otherwise tell which of its rows are the last copy.
+    Kept(Vec<crate::KeptWrites>),
 }

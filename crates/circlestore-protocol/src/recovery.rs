@@ -130,6 +130,23 @@ pub struct Resume {
     pub source: Option<DeviceId>,
 }
 
+/// Which writes the log has of an audience that has resumed, and waits for no source.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptWrites {
+    /// The audience.
+    pub audience: Audience,
+    /// The cut and the position of each of its resumes. The writes between the two were dropped.
+    pub gaps: Vec<(Position, Position)>,
+}
+
+impl KeptWrites {
+    /// Whether a resume has kept the write that the log's history has at this position.
+    pub fn include(&self, position: Position) -> bool {
+        let later = self.gaps.iter().filter(|(_, resumed)| position < *resumed);
+        later.map(|(cut, _)| *cut).min() >= Some(position)
+    }
+}
+
 /// What a device has, and what it asks of a relay that may have lost the end of its log.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {

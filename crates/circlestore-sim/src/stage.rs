@@ -51,6 +51,15 @@ pub struct Player {
 }
 
 impl Player {
+    /// The error with which a sync would fail now.
+    pub fn obstacle(&self) -> Option<&'static str> {
+        self.syncer.obstacle().map(|it| it.name())
+    }
+
+    pub fn call_for_a_sync(&mut self) {
+        self.syncer.confirm();
+    }
+
     pub fn is_current(&self) -> bool {
         self.connection.is_some() && self.syncer.standing() == SyncStatus::Current
     }

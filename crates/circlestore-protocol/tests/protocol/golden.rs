@@ -515,7 +515,11 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
         + &vectors_of_version_6()
         + &vectors_of_recovery()
         + &vectors_of_uploads()
-        + &vectors_of_shortcuts();
+        + &vectors_of_shortcuts()
+        + &line(ToDevice::Kept(vec![KeptWrites {
+            audience: STORE,
+            gaps: vec![(Position(9), Position(300))],
+        }]));
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

@@ -305,6 +305,11 @@ async fn follows_this_log(
     if let Some(restart) = earlier_restart(log, hello, known.is_some() && !is_revoked) {
         outlet.send(&ToDevice::EarlierRestart(restart)).await?;
     }
+    if let Some(kept) = (known.filter(|_| is_revoked))
+        .and_then(|it| super::parted::kept_writes(log, it.reader.user, it.head))
+    {
+        outlet.send(&kept).await?;
+    }
     Ok(true)
 }
 

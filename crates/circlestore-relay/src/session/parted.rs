@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Position, PublicKeys, Report, StoreStanding, Submission, UserId,
+    Audience, KeptWrites, Position, PublicKeys, Report, StoreStanding, Submission, UserId,
     codec::decode,
     message::{CloseReason, Hello, Mark, ToDevice, ToRelay},
 };
@@ -140,6 +140,23 @@ pub(super) async fn report(
         Ok(ToDevice::Standing(standing).into())
     };
     Ok(answer.boxed())
+}
+
+/// What a user's device that was revoked at `end` may erase, if the store has ever resumed.
+pub(super) fn kept_writes(log: &StoreLog, user: UserId, end: Position) -> Option<ToDevice> {
+    let view = log.view();
+    let (state, rosters) = (&view.state, view.state.rosters());
+    rosters.latest_resume(Audience::Store)?;
+    let circles = rosters.circles_of(user, Position(end.0.saturating_sub(1)));
+    let audiences = circles.map(Audience::from).chain([Audience::Store]);
+    let kept = audiences
+        .filter(|it| !state.is_resuming(*it))
+        .map(|audience| {
+            let resumes = rosters.resumes(audience).iter();
+            let gaps = resumes.map(|it| (it.resume.cut, it.position)).collect();
+            KeptWrites { audience, gaps }
+        });
+    Some(ToDevice::Kept(kept.collect()))
 }
 
 /// Whether the log has the record that a mark is of.

@@ -371,6 +371,7 @@ impl Story {
     /// The admin reopens each audience that a doubt holds, without looking at its members.
     pub fn confirm_unseen(&mut self) -> Checked {
         self.stage.device(ADMIN).ask_restart_status()?;
+        self.stage.players[ADMIN].call_for_a_sync();
         self.let_pass(20)?;
         (ledger::unconfirmed(&self.stage.device(ADMIN))?.into_iter())
             .try_for_each(|it| self.confirm(ADMIN, it))

@@ -1,6 +1,7 @@
 //! The histories that broke the restarts of format 6, each with the rule or the limit that now covers it.
 //! The names in brackets are those of `journal/bugs/`. Every scene also ends with all the story's checks.
 
+mod absent;
 mod sources;
 
 use std::collections::BTreeSet;

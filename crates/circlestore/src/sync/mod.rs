@@ -463,7 +463,11 @@ impl Syncer {
             {
                 Some(circlestore_protocol::Rejection::Unconfirmed.into())
             }
-            SyncStatus::BadCheckpoint(audience) if self.sync_state.recovery.waits(audience) => {
+            SyncStatus::BadCheckpoint(audience)
+                if self.sync_state.recovery.waits(audience)
+                    || (self.sync_state.retry_states.get(&audience))
+                        .is_some_and(|it| it.awaits_a_source()) =>
+            {
                 Some(crate::Error::RelayRestored)
             }
             SyncStatus::Working if has_read_all => self.session.sender.obstacle(),

@@ -79,6 +79,7 @@ impl Light {
             }
             ToDevice::Wait
             | ToDevice::EarlierRestart(_)
+            | ToDevice::Kept(_)
             | ToDevice::OwnProofs(_)
             | ToDevice::SnapshotsDue(_) => {}
             ToDevice::Behind => return Ok(Heard::Again),

@@ -133,6 +133,10 @@ impl RecoveryDesk {
                 self.keep_doubts(state, device, &report.doubts);
                 self.advise(state, device, &report, &mut standing, now);
             }
+            // A device that is about to read its revocation must not take every source to have published.
+            StoreStanding::Serving if state.is_any_resuming() => {
+                standing.waiting.push((Audience::Store, Wait::Source(None)));
+            }
             StoreStanding::Serving | StoreStanding::Resumed | StoreStanding::Unproven => {}
         }
         (standing, place)

@@ -34,6 +34,8 @@ pub(in crate::sync) struct Session {
     pub sender: Sender,
     pub own_signatures: OwnSignatures,
     pub parted: Parted,
+    /// What the relay has told a revoked device of the store's resumes.
+    pub kept_writes: Option<Vec<circlestore_protocol::KeptWrites>>,
     pub reporter: Reporter,
 
     pub publisher: Publisher,

@@ -90,6 +90,13 @@ pub(in crate::sync) fn read_offer(
         }
     }
     if load_plan.is_empty() && (offer.trimmed > start || audience == Audience::Store) {
+        let resume = batch
+            .sync_state
+            .rosters
+            .latest_resume(audience)
+            .map(|it| it.resume);
+        let is_cut = resume.is_some_and(|it| it.source.is_some() && it.cut == offer.trimmed);
+        (batch.sync_state.retry_states.entry(audience).or_default()).note_empty_offer(is_cut);
         retry_state::wait_for_a_route(batch, audience);
         return Ok(());
     }

@@ -28,7 +28,9 @@ pub(in crate::sync) struct RetryState {
     needs_key: Option<Epoch>,
     /// The relay has no other route, and has trimmed what a replay would need.
     is_stuck: bool,
-    /// How often that has been so.
+    /// That is only because a source has yet to publish, after a resume.
+    awaits_a_source: bool,
+    /// How often it has been stuck.
     rests: u32,
 }
 
@@ -94,9 +96,20 @@ impl RetryState {
         self.is_stuck
     }
 
+    pub fn awaits_a_source(&self) -> bool {
+        self.awaits_a_source
+    }
+
+    /// Follows an offer with no route. `lacks_resumed_writes` says that only a resume keeps the log from being replayed.
+    pub fn note_empty_offer(&mut self, lacks_resumed_writes: bool) {
+        self.awaits_a_source =
+            lacks_resumed_writes && self.refused.is_empty() && !self.only_trim_point;
+    }
+
     /// The relay has a route after all.
     pub fn note_route(&mut self) {
         self.is_stuck = false;
+        self.awaits_a_source = false;
     }
 }
 

@@ -317,11 +317,11 @@ pub(super) fn leave_rosters(batch: &mut ReceiveBatch<'_>, lost: &[LostChanges]) 
     batch.database.keys().keep_rosters(&sync_state.rosters)
 }
 
-/// Ends a device that the log has revoked. It is shown no resume, so it lists all that the log may lack.
+/// Ends a device that the log has revoked. It lists all that may be lost, except what the relay says is kept.
 pub(super) fn end_revoked(batch: &mut ReceiveBatch<'_>, parting: Parting) -> Result<()> {
     // Otherwise an earlier resume, which it is shown, would count as having kept those writes.
-    let shared = parting.shared.min(parting.cut);
-    note_what_may_be_lost(batch, Parting { shared, ..parting })?;
+    batch.session.kept_writes.get_or_insert_default();
+    note_what_may_be_lost(batch, parting)?;
     own_writes::question(batch, parting, parting.cut)?;
     revocation::end_revoked_id(batch)
 }

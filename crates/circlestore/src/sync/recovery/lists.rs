@@ -145,7 +145,8 @@ pub(super) fn review(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     };
     let has_news = batch.events.iter().any(is_news) || batch.unsaved.has_resumes;
     for (audience, before) in batch.sync_state.recovery.listed.clone() {
-        if has_news {
+        // A device that has ended has forgotten which sources were awaited.
+        if has_news && !batch.database.progress().revoked {
             strike_authors(batch, audience)?;
         }
         let count = missing_authors::count(batch.database, audience)?;
@@ -174,33 +175,28 @@ fn strike_authors(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()
     let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
     let chain = chain_in_view(database, batch.sync_state, audience);
     let is_out = (rosters.access(batch.identity.id(), audience, Rosters::NOW)).is_none();
-    let is_revoked = (rosters.access(batch.identity.id(), Audience::Store, Rosters::NOW)).is_none();
     // A source may yet fail to publish. So its word counts only once a relay no longer waits for it, and these rows
-    // have its writes, or cannot get them. A revoked device is told nothing, but may have read past the source's pin and
-    // manifest.
-    let is_published = !is_revoked && !batch.sync_state.recovery.waits(audience);
+    // have its writes, or cannot get them.
+    let is_published = !batch.sync_state.recovery.waits(audience);
     let is_settled = |it: &Resumption| {
         let has_its_writes = chain.is_some_and(|chain| chain.last() >= it.resume.cut);
-        let has_read_on = chain.is_some_and(|chain| {
-            chain.last() > it.position && chain.head().length > it.resume.head.length + 2
-        });
         match it.resume.source {
-            Some(_) if is_revoked && has_read_on => true,
             Some(source) if source == batch.identity.id() => is_published && !is_out,
             Some(_) => is_published && (is_out || has_its_writes),
             None => is_out || has_its_writes,
         }
     };
-    let has_resumed =
-        !rosters.awaits_resume(audience) && rosters.latest_resume(audience).is_some_and(is_settled);
+    let settled = (rosters.latest_resume(audience))
+        .filter(|it| !rosters.awaits_resume(audience) && is_settled(it));
+    let is_kept = |position| match &batch.session.kept_writes {
+        Some(kept) => (kept.iter()).any(|it| it.audience == audience && it.include(position)),
+        None => {
+            settled.is_some_and(|it| it.position > position)
+                && !rosters.has_dropped(audience, position)
+        }
+    };
     for missing in missing_authors::of(database, audience)? {
-        let is_judged =
-            (rosters.latest_resume(audience)).is_some_and(|it| it.position > missing.position);
-        if has_resumed
-            && is_judged
-            && !missing.is_gone
-            && !rosters.has_dropped(audience, missing.position)
-        {
+        if !missing.is_gone && is_kept(missing.position) {
             missing_authors::strike(database, audience, &missing)?;
         } else if chain.is_some() && missing.is_listed {
             missing_authors::strike_if_back(database, audience, missing.author)?;

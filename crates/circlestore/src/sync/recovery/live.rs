@@ -274,6 +274,12 @@ pub(super) fn keep_waiting(syncer: &mut Syncer, waiting: Vec<(Audience, Wait)>) 
         batch.unsaved.has_resumes = true;
         let held = batch.sync_state.held.keys().map(|it| Audience::from(*it));
         batch.session.vouching.review(held);
+        // A checkpoint that could not be offered a moment ago can be now.
+        for (audience, retry_state) in &mut batch.sync_state.retry_states {
+            if retry_state.awaits_a_source() && !waiting.iter().any(|(of, _)| of == audience) {
+                retry_state.note_route();
+            }
+        }
         batch
             .sync_state
             .recovery

@@ -32,6 +32,7 @@ use crate::{
             inbound::{InboundAction, verify},
             rosters, snapshots,
         },
+        sync_state::SyncState,
     },
 };
 
@@ -104,6 +105,7 @@ pub(in crate::sync) fn intercept(
             return Err(Error::RelayRolledBack);
         }
         (_, message @ ToDevice::Bye(_)) => return Ok(Some(message)),
+        (_, ToDevice::Kept(kept)) if !is_welcome => syncer.session.kept_writes = Some(kept),
         (Parted::No | Parted::Unchecked, ToDevice::Parted) if !is_welcome => {
             report(syncer, Reporting::default(), &[])?;
         }
@@ -112,10 +114,9 @@ pub(in crate::sync) fn intercept(
         }
         (Parted::Unchecked, ToDevice::Rosters { entries, .. })
             if !is_welcome
-                && entries.iter().any(|it| {
-                    let is_new = it.position > syncer.sync_state.recovery.record.followed;
-                    is_new && it.entry.roster().is_some_and(is_the_stores_resume)
-                }) =>
+                && entries
+                    .iter()
+                    .any(|it| is_a_resume_to_follow(&syncer.sync_state, it)) =>
         {
             let cursor = syncer.cursors()?.roster.position;
             read_rosters(
@@ -149,6 +150,14 @@ pub(in crate::sync) fn intercept(
         (Parted::Reading(log), message) => log.read(message, &syncer.sync_state.rosters)?,
     }
     Ok(None)
+}
+
+/// Its position does not say, since the same backup can be resumed again at the same one, or an earlier one.
+fn is_a_resume_to_follow(sync_state: &SyncState, sent: &PositionedEntry) -> bool {
+    let mut known = sync_state.rosters.resumes(Audience::Store).iter();
+    let is_followed = sent.position <= sync_state.recovery.record.followed
+        && known.any(|it| (it.position, it.id) == (sent.position, sent.entry.stamp.id));
+    sent.entry.roster().is_some_and(is_the_stores_resume) && !is_followed
 }
 
 fn is_the_stores_resume(roster: &RosterChange) -> bool {

@@ -1,0 +1,74 @@
+//! Scenes of a device that misses part of a recovery.
+
+use circlestore::Audience;
+
+use super::{ADMIN, ANN, BEA, CY, Restore, play};
+
+#[test]
+fn a_member_who_comes_between_a_resume_and_its_checkpoint_is_never_told_of_a_bad_one() {
+    for delay in [10, 40, 70] {
+        play(|it| {
+            let note = it.write(BEA, it.team, "")?;
+            it.sync(&[ANN, BEA])?;
+            it.lose(Restore::Declared)?;
+            it.sync(&[ANN])?;
+            it.story.restart(ADMIN, Audience::Store, None)?;
+            it.story.restart(ADMIN, it.team, Some(ANN))?;
+            it.sync(&[ADMIN])?;
+            it.story.stage.set_online(CY, true);
+            let mut errors = std::collections::BTreeSet::new();
+            for step in 0..400 {
+                it.story.stage.set_online(ANN, step >= 100 + delay);
+                it.story.stage.players[CY].call_for_a_sync();
+                it.story.let_pass(1 + 9 * usize::from(step % 20 == 0))?;
+                errors.extend(it.story.stage.players[CY].obstacle());
+            }
+            assert_eq!(Vec::from_iter(errors), ["RelayRestored"]);
+            it.end_with_applied(note)
+        });
+    }
+}
+
+#[test]
+fn a_device_follows_a_second_resume_of_one_backup_however_much_it_had_read_of_the_first() {
+    for steps in (1..12).chain([150]) {
+        play(|it| {
+            it.sync(&[])?;
+            // The admin's device is restored along with the relay, so nobody returns the first resume.
+            let mut folder = None;
+            for steps in [steps, 0] {
+                folder = Some(it.story.stage.crash(ADMIN, folder)?);
+                it.lose(Restore::Declared)?;
+                it.story.restart(ADMIN, Audience::Store, None)?;
+                it.sync(&[ADMIN])?;
+                it.story.stage.set_online(CY, true);
+                it.story.let_pass(steps)?;
+                it.story.stage.set_online(CY, false);
+            }
+            let note = it.write(CY, it.team, "")?;
+            it.end_with_applied(note)
+        });
+    }
+}
+
+#[test]
+fn a_revoked_device_erases_a_circle_whose_source_has_published_while_it_was_away() {
+    for has_followed in [false, true] {
+        play(|it| {
+            let note = it.write(BEA, it.team, "")?;
+            it.sync(&[ADMIN, ANN, BEA, CY])?;
+            it.write(BEA, it.team, "")?;
+            it.sync(&[ADMIN, ANN, BEA])?;
+            it.lose(Restore::Declared)?;
+            it.story.restart(ADMIN, Audience::Store, None)?;
+            it.sync(&[ADMIN, if has_followed { CY } else { ADMIN }])?;
+            it.put_out(ADMIN, Audience::Store, CY)?;
+            it.sync(&[ADMIN])?;
+            it.sync(&[ANN, BEA])?;
+            it.sync(&[CY])?;
+            assert!(it.story.stage.players[CY].is_gone);
+            assert_eq!(it.story.view(CY)?.listed, Default::default());
+            it.end_with_applied(note)
+        });
+    }
+}
