@@ -20,6 +20,7 @@ pub mod targets {
     pub mod fold;
 
     pub mod migration;
+    pub mod mirror;
     pub mod records;
     pub mod rosters;
     pub mod schema;
@@ -46,6 +47,6 @@ macro_rules! listed {
 
 /// Every target.
 pub const TARGETS: &[Target] = listed![
-    audit, checkpoint, code, fold, migration, records, rosters, schema, statements, to_device,
-    to_relay
+    audit, checkpoint, code, fold, migration, mirror, records, rosters, schema, statements,
+    to_device, to_relay
 ];

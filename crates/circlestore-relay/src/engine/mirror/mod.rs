@@ -21,6 +21,8 @@ mod copies;
 mod engine;
 mod error;
 mod folder;
+#[cfg(feature = "testing")]
+pub mod forging;
 mod layout;
 mod leaving;
 mod metrics;
