@@ -117,6 +117,7 @@ impl RecoveryDesk {
         });
         let changes = runs.kmerge_by(|a, b| a.change.position < b.change.position);
         let store_is_whole_through = self.store_roster_is_whole_through(state, history);
+        let has_outlasted_resumes = self.outlasting_resumes(state, history);
         let (mut returned, mut broken) = (Vec::new(), BTreeSet::new());
         let mut last = state.tip().position;
         for it in changes {
@@ -126,7 +127,9 @@ impl RecoveryDesk {
                 && position < FURTHEST
                 && !broken.contains(&Audience::Store)
                 && !broken.contains(&roster.audience)
-                && (roster.audience == Audience::Store || position <= store_is_whole_through);
+                && (roster.audience == Audience::Store
+                    || (position <= store_is_whole_through
+                        && has_outlasted_resumes(roster.audience, position)));
             let is_left_out = match &roster.change {
                 Change::Snapshot(snapshot) if snapshots == Snapshots::WithinTheLog => {
                     let is_readable =
@@ -155,6 +158,29 @@ impl RecoveryDesk {
             rosters: Cow::Owned(rosters),
             position: last.max(history.through),
         })
+    }
+
+    /// Whether a circle's change is known to have been in the log at the history's last resume, if it came before that.
+    /// One that was left out then must stay out, since devices have read past its position without it.
+    fn outlasting_resumes(
+        &self,
+        state: &LogState,
+        history: &Followed,
+    ) -> impl Fn(Audience, Position) -> bool + use<> {
+        let run = (self.reports).run_of(Audience::Store, state.rosters(), &history.terms);
+        let resumes = run
+            .filter(|it| (it.change.entry.roster()).is_some_and(|it| it.change.resume().is_some()));
+        let resumed_at = resumes
+            .last()
+            .map_or(Position::START, |it| it.change.position);
+        let claims = self.reports.about(Audience::Store).map(|(_, claim)| claim);
+        let followers = claims.filter(|it| {
+            Position::START < resumed_at && resumed_at <= it.followed.shared_with(&history.terms)
+        });
+        let lasts = (followers.flat_map(|it| it.later_rosters.iter().copied()))
+            .into_grouping_map()
+            .max();
+        move |circle, position| position > resumed_at || lasts.get(&circle) >= Some(&position)
     }
 
     /// How far some device has read a history, and has seen no change to the store's roster that would

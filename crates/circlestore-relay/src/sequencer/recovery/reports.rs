@@ -128,8 +128,10 @@ impl Reports {
         previous: Position,
         terms: &LogTerms,
     ) -> Option<&ReturnedChange> {
-        let mut candidates = self.changes.get(&(audience, previous))?.iter();
-        candidates.find(|it| terms.through(it.change.position).last() == it.term.as_ref())
+        let candidates = self.changes.get(&(audience, previous))?.iter();
+        // If there are two, a resume between them has left the earlier out.
+        (candidates.filter(|it| terms.through(it.change.position).last() == it.term.as_ref()))
+            .max_by_key(|it| it.change.position)
     }
 
     /// The unbroken run of changes that continues a roster of the log in one history.

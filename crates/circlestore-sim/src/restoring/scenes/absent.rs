@@ -2,7 +2,7 @@
 
 use circlestore::Audience;
 
-use super::{ADMIN, ANN, BEA, CY, Restore, play};
+use super::{ADMIN, ANN, BEA, CY, DAN, EVE, Restore, play};
 
 #[test]
 fn a_member_who_comes_between_a_resume_and_its_checkpoint_is_never_told_of_a_bad_one() {
@@ -71,4 +71,44 @@ fn a_revoked_device_erases_a_circle_whose_source_has_published_while_it_was_away
             it.end_with_applied(note)
         });
     }
+}
+
+#[test]
+fn a_device_that_is_revoked_while_a_source_has_yet_to_publish_lists_what_the_backup_lacks() {
+    play(|it| {
+        let note = it.write(ANN, Audience::Store, "")?;
+        it.sync(&[ANN, CY])?;
+        it.lose(Restore::Declared)?;
+        it.sync(&[ANN])?;
+        it.story.stage.players[ANN].is_gone = true;
+        it.story.restart(ADMIN, Audience::Store, Some(ANN))?;
+        it.sync(&[ADMIN])?;
+        it.story.stage.set_online(CY, true);
+        it.story.let_pass(50)?;
+        it.put_out(ADMIN, Audience::Store, CY)?;
+        it.sync(&[ADMIN, CY])?;
+        assert!(it.story.stage.players[CY].is_gone);
+        assert!(it.story.view(CY)?.listed.contains(&(note, Audience::Store)));
+        it.end().map(drop)
+    });
+}
+
+#[test]
+fn a_change_that_one_resume_has_left_out_does_not_come_back_with_the_next() {
+    play(|it| {
+        it.add(ANN, DAN, false)?;
+        it.sync(&[ANN])?;
+        // Only an outsider, who has no change of the circle, tells the relay of that history.
+        it.write(EVE, Audience::Store, "")?;
+        it.sync(&[EVE])?;
+        for reporters in [&[EVE][..], &[ANN, CY]] {
+            it.lose(Restore::Declared)?;
+            it.sync(reporters)?;
+            it.story.restart(ADMIN, Audience::Store, None)?;
+            it.sync(&[ADMIN, CY])?;
+        }
+        it.end()?;
+        assert_eq!(it.members(), [ANN, BEA, CY]);
+        Ok(())
+    });
 }
