@@ -145,12 +145,8 @@ impl FirstSigned {
 }
 
 impl Change {
-    /// Whether another device can give it back. Epochs, anchors and snapshots are made anew, and a retraction names
+    /// `None` unless another device could give it back. Epochs, anchors and snapshots are made anew, and a retraction names
     /// a position of the lost log.
-    pub fn can_be_returned(&self) -> bool {
-        self.meaning().is_some()
-    }
-
     fn meaning(&self) -> Option<Self> {
         let mut change = self.clone();
         match &mut change {
@@ -234,14 +230,6 @@ pub struct CoveredWrites {
     pub write_sequence: u64,
     /// How many it had made.
     pub count: u64,
-}
-
-impl CoveredWrites {
-    /// The highest sequence number that relays let restated rows cover at a position. No honest device gets
-    /// near it, and a device that is falsely said to have reached it still has numbers left.
-    pub fn highest_at(position: Position) -> u64 {
-        position.0.saturating_mul(1 << 24).min(1 << 62)
-    }
 }
 
 impl Entry {

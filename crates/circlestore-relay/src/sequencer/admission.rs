@@ -429,10 +429,7 @@ impl Admission {
             roster_snapshots::check_terms(state, &self.trim_points, audience, &snapshot.terms)?;
         }
         self.rosters().check_change(entry, self.next())?;
-        // A join that another device gives back was made while its code was good.
-        if let Change::Store(StoreChange::Join { invite, .. }) = roster.change
-            && entry.actor() == entry.author
-        {
+        if let Change::Store(StoreChange::Join { invite, .. }) = roster.change {
             let has_expired = self
                 .rosters()
                 .store()

@@ -9,9 +9,8 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, AuthorSequences, Chain, Change, Denial, DeviceId, GivenBack, Hash, Manifest,
-    Position, Rosters, SequenceNumbers, SourceState, StoreChange, UserId, Vouch, WriteKind,
-    message::Mark,
+    Audience, AuthorSequences, Chain, Change, Denial, DeviceId, Hash, Manifest, Position, Rosters,
+    SequenceNumbers, SourceState, StoreChange, UserId, Vouch, WriteKind, message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -176,12 +175,9 @@ impl Catalogue {
     ) -> Result<(), Denial> {
         let audience_checkpoints = || self.audience_checkpoints(audience);
         match kind {
-            WriteKind::Changes | WriteKind::Withdrawn | WriteKind::Pin | WriteKind::Restated(_) => {
-                Ok(())
-            }
-            WriteKind::Returned(write) => {
-                let numbers = self.numbers(audience, rosters.enrolment(write.author));
-                numbers.take_back(GivenBack::of(write)).map(drop)
+            WriteKind::Changes | WriteKind::Withdrawn | WriteKind::Pin => Ok(()),
+            WriteKind::Returned(_) | WriteKind::Restated(_) | WriteKind::Handover => {
+                Err(Denial::Invalid)
             }
             WriteKind::Manifest(manifest) => {
                 let is_store = audience == Audience::Store;
@@ -213,10 +209,9 @@ impl Catalogue {
             {
                 Err(Denial::Redundant)
             }
-            WriteKind::AskFullCheckpoint
-            | WriteKind::Forget(_)
-            | WriteKind::RejectionNotice
-            | WriteKind::Handover => Ok(()),
+            WriteKind::AskFullCheckpoint | WriteKind::Forget(_) | WriteKind::RejectionNotice => {
+                Ok(())
+            }
         }
     }
 
