@@ -287,13 +287,7 @@ impl Stage {
             .enumerate()
             .filter(|(_, it)| is_behind(it));
         let behind: Vec<_> = behind
-            .map(|(index, it)| {
-                (
-                    index,
-                    it.syncer.standing(),
-                    it.syncer.obstacle().map(|it| it.name()),
-                )
-            })
+            .map(|(index, it)| (index, it.syncer.standing(), it.obstacle()))
             .collect();
         Err(violation!(
             Liveness,
