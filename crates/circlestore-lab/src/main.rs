@@ -14,6 +14,7 @@ mod check;
 mod contents;
 mod control;
 mod data;
+mod feed;
 mod fleet;
 mod history;
 mod latency;
@@ -57,6 +58,8 @@ enum Command {
     /// One of those imports
     #[command(hide = true)]
     ImportOnce(moving_in::import::ImportOrder),
+    /// Times the change feed into a PostgreSQL, and compares every row
+    Feed(feed::Arguments),
     /// Compares the size of a synced folder with that of plain SQLite's file
     Sizes(moving_in::sizes::Arguments),
     /// Sends a fleet's traffic between machines with nothing of Circlestore in it
@@ -89,6 +92,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::StorageApp { order } => phone::storage::app::run(&order)?,
         Command::Import(arguments) => moving_in::import::run(&arguments)?,
         Command::ImportOnce(order) => moving_in::import::once(&order)?,
+        Command::Feed(arguments) => feed::run(&arguments)?,
         Command::Sizes(arguments) => moving_in::sizes::run(&arguments)?,
         Command::Replay {
             database,
