@@ -168,6 +168,44 @@ fn beyond_its_bound_a_consumer_starts_again_with_every_row() {
 }
 
 #[test]
+fn a_device_with_a_consumer_replays_what_others_would_load() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    take(&ben);
+    ada.write(&many_items("many", 3000, 150));
+    for _ in 0..5 {
+        ada.write("UPDATE item SET body = randomblob(150)");
+    }
+    ada.sync();
+    ada.spawn(&["keeper"]).await_text(r#""event":"published""#);
+    ben.sync();
+    let kinds = Vec::from_iter(take(&ben).iter().map(|it| it["kind"].clone()));
+    assert_eq!(kinds, ["write"; 6]);
+}
+
+#[test]
+fn a_follower_ends_once_it_has_said_that_its_device_is_revoked() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    let mut following = ben.spawn(&["feed", "payroll", "--follow"]);
+    following.await_text("\"replace\"");
+    ada.write(&item("a secret item"));
+    ada.sync();
+    following.await_text("a secret item");
+    assert_eq!(ada.change(&["revoke", "ben"]), "applied");
+    let ended = following.wait();
+    assert!(
+        ended.status.success() && ended.stdout.contains("\"hidden\""),
+        "{ended:?}"
+    );
+    assert_eq!(told(&batches(&ben)), ["schema", "hidden"]);
+}
+
+#[test]
 fn a_cursor_that_this_consumer_never_gave_acknowledges_nothing() {
     let site = Site::new();
     let relay = site.relay();

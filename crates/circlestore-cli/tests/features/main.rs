@@ -45,7 +45,8 @@ fn every_feature_works_on_a_cluster() {
         "recovery",
         "encryption",
         "local-tables",
-        "audits"
+        "audits",
+        "change-feed"
     ];
     for (name, guide) in guides {
         let site = Site::new();

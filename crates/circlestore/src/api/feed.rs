@@ -4,12 +4,12 @@ use circlestore_protocol::{Audience, limits};
 use circlestore_rows::{Feed, FeedCursor, FeedPage};
 
 use crate::{
-    AudienceState, Device, Error, Result,
+    Device, Error, Result,
     storage::{Database, rebase, suspension},
 };
 
 /// How many audiences one read replaces or hides at most. It holds the write lock meanwhile.
-const AUDIENCES_A_READ: usize = 512;
+const AUDIENCES_A_READ: u32 = 512;
 
 /// Which batches [`Device::feed`] gives.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -19,13 +19,6 @@ pub struct FeedQuery {
     pub after: Option<FeedCursor>,
     /// No more than so many. A page also ends at about a megabyte.
     pub limit: Option<usize>,
-}
-
-/// The stale audiences about which a consumer can be told now. The others are still loading.
-#[derive(Default)]
-struct Due {
-    replaced: Vec<Audience>,
-    hidden: Vec<Audience>,
 }
 
 impl Device {
@@ -50,7 +43,7 @@ impl Device {
         let ready = self.lock().read(|database| {
             suspension::require_none(database)?;
             Ok(match database.rows().feed(name)? {
-                Some(feed) if feed.is_durable() && due(database, &feed, 1)?.count() == 0 => {
+                Some(feed) if feed.is_durable() && due(database, &feed, 1)?.is_empty() => {
                     Some(page(&feed)?)
                 }
                 Some(_) | None => None,
@@ -72,7 +65,7 @@ impl Device {
             database.rows_mut().feed_or_new(name)?.note_durable()?;
             let feed = existing(database, name)?;
             let mut page = page(&feed)?;
-            page.more |= due(database, &feed, 1)?.count() > 0;
+            page.more |= !due(database, &feed, 1)?.is_empty();
             Ok(page)
         })
     }
@@ -101,8 +94,13 @@ impl Device {
 
     fn bring_up_to_date(&self, database: &mut Database, name: &str) -> Result<()> {
         let (position, mut feed) = (database.rows_position()?, existing(database, name)?);
-        let Due { replaced, hidden } = due(database, &feed, AUDIENCES_A_READ)?;
-        (hidden.into_iter()).try_for_each(|audience| feed.hide(audience, position))?;
+        let mut replaced = Vec::new();
+        for audience in due(database, &feed, AUDIENCES_A_READ)? {
+            match is_lost(database, audience)? {
+                true => feed.hide(audience, position)?,
+                false => replaced.push(audience),
+            }
+        }
         if !replaced.is_empty() {
             self.leave_former_id(database)?;
             rebase::take_writes_off(database)?;
@@ -113,33 +111,22 @@ impl Device {
     }
 }
 
-impl Due {
-    fn count(&self) -> usize {
-        self.replaced.len() + self.hidden.len()
+/// The stale audiences about which a consumer can be told now. The others are still loading.
+fn due(database: &Database, feed: &Feed<'_>, limit: u32) -> Result<Vec<Audience>> {
+    let is_loading = database.rows().schema().is_none() || database.is_reading_again()?;
+    if is_loading && !database.progress().revoked {
+        return Ok(Vec::new());
     }
+    let has_loaded =
+        "NOT EXISTS (SELECT 1 FROM circlestore_circles WHERE id = audience AND state <> 'ready')";
+    Ok(feed.stale_where(has_loaded, limit)?)
 }
 
-fn due(database: &Database, feed: &Feed<'_>, most: usize) -> Result<Due> {
-    let (mut due, mut last) = (Due::default(), None);
-    let is_revoked = database.progress().revoked;
-    if !is_revoked && (database.rows().schema().is_none() || database.is_reading_again()?) {
-        return Ok(due);
-    }
-    while due.count() < most
-        && let Some(audience) = feed.stale_after(last)?
-    {
-        last = Some(audience);
-        let state = match audience {
-            Audience::Store => (!is_revoked).then_some(AudienceState::Ready),
-            Audience::Circle(circle) => database.directory().circle_state(circle)?,
-        };
-        match state {
-            Some(AudienceState::Ready) => due.replaced.push(audience),
-            Some(AudienceState::Reloading) => {}
-            None => due.hidden.push(audience),
-        }
-    }
-    Ok(due)
+fn is_lost(database: &Database, audience: Audience) -> Result<bool> {
+    Ok(match audience {
+        Audience::Store => database.progress().revoked,
+        Audience::Circle(circle) => database.directory().circle_state(circle)?.is_none(),
+    })
 }
 
 fn existing<'a>(database: &'a Database, name: &str) -> Result<Feed<'a>> {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use circlestore_protocol::{Audience, Position};
-use rusqlite::OptionalExtension;
 
 use super::{
     DAMAGED, FeedBatch, FeedChange, FeedCursor, FeedKind, FeedPage,
@@ -67,21 +66,17 @@ impl<'a> Feed<'a> {
         self.consumer.save()
     }
 
-    /// The next audience whose changes are not being recorded. The store comes first.
-    pub fn stale_after(&self, last: Option<Audience>) -> Result<Option<Audience>> {
-        if last.is_none() && self.consumer.is_stale(Audience::Store)? {
-            return Ok(Some(Audience::Store));
-        }
-        let mut select = self.tables.connection().prepare_cached(
-            "SELECT audience FROM circlestore__feed_stale
-             WHERE consumer = ? AND audience > ? AND audience <> 'store' ORDER BY audience LIMIT 1",
-        )?;
-        let last = last.and_then(|it| it.circle()).map(|it| it.to_string());
-        let next = select.query_row((self.consumer.id, last.unwrap_or_default()), |row| {
-            row.get(0)
-        });
-        let next: Option<String> = next.optional()?;
-        next.map(|it| it.parse().or(Err(DAMAGED))).transpose()
+    /// At most `limit` of the audiences whose changes are not being recorded, the store first. Each meets
+    /// `condition`, which is SQL about its `audience`.
+    pub fn stale_where(&self, condition: &str, limit: u32) -> Result<Vec<Audience>> {
+        // A circle's id is hexadecimal, so it sorts before 'store'.
+        let mut select = self.tables.connection().prepare_cached(&format!(
+            "SELECT audience FROM circlestore__feed_stale WHERE consumer = ? AND {condition} ORDER BY audience DESC LIMIT ?"
+        ))?;
+        let stale = select.query_and_then((self.consumer.id, limit), |row| {
+            row.get::<_, String>(0)?.parse().or(Err(DAMAGED))
+        })?;
+        stale.collect()
     }
 
     /// Records that a stale audience is one that the device has lost.
