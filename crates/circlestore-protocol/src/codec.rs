@@ -32,8 +32,36 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Growing a buffer from nothing costs more than encoding a small value into it.
 fn encode_with_room(value: &impl Serialize, bytes: usize) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(bytes))
+    append(Vec::with_capacity(bytes), value)
+}
+
+/// Adds a value's encoding to `bytes`. It panics where [`encode`] does.
+pub fn append(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::serialize_with_flavor(value, Appending(bytes))
         .expect("every sequence has a known length")
+}
+
+/// postcard's own way to append costs a call for each byte of a hash or a key.
+struct Appending(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 /// Decodes bytes that may come from anyone.

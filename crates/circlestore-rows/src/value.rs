@@ -212,5 +212,5 @@ pub(crate) fn memory_of(row: &Row) -> usize {
 
 /// Appends postcard's encoding, which cannot fail for this crate's types.
 pub(crate) fn pack(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, bytes).expect("every sequence knows its length, and a Vec has room")
+    circlestore_protocol::codec::append(bytes, value)
 }

@@ -140,9 +140,10 @@ impl Lost<'_> {
         through: Position,
         n: usize,
     ) -> Result<Option<Position>> {
+        // With bare parameters SQLite would compile it again for each value, because of the partial index.
         let mut select = self.0.prepare_cached(
             "SELECT position FROM circlestore__lost INDEXED BY circlestore__lost_at_great_cost \
-             WHERE loss = 'TooCostly' AND audience = ? AND device = ? AND position <= ? ORDER BY position DESC",
+             WHERE loss = 'TooCostly' AND audience = +? AND device = +? AND position <= +? ORDER BY position DESC",
         )?;
         let params = (audience.to_string(), device.0, sql(through));
         let mut positions = select.query_map(params, |row| position_at(row, 0))?;
