@@ -425,6 +425,7 @@ impl RunWriter {
         changed_after: Position,
         room: &mut Room,
     ) -> Result<()> {
+        rows.sequences().save()?;
         self.write_selected(rows, NUMBERS, (Position::START, changed_after), room)
     }
 

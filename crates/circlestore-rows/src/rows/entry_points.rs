@@ -47,7 +47,7 @@ impl Rows {
 
     /// Each author's latest sequence numbers and count of writes, in each audience.
     pub fn sequences(&self) -> Sequences<'_> {
-        Sequences::new(&self.connection)
+        Sequences::new(&self.connection, &self.counts)
     }
 
     /// Each migration as its admin signed it.

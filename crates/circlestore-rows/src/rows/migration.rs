@@ -185,6 +185,7 @@ impl Rows {
         // What is in memory from here on is then the migration's alone.
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
+        self.sequences().save()?;
         self.flush_feeds()?;
         self.run("SAVEPOINT circlestore_migration")?;
         let mut failure = self.try_migration(schema, steps, rules)?;

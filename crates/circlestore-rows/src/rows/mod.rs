@@ -18,7 +18,7 @@ use crate::{
     schema::{SchemaChecker, clock},
     state::{
         self, catalog::Catalog, changes::Changes, digest::Digests, imposters::Imposters,
-        index_edits::UnsortedEdits, tables::Tables,
+        index_edits::UnsortedEdits, sequences::UnsavedCounts, tables::Tables,
     },
 };
 
@@ -58,6 +58,7 @@ pub struct Rows {
     abandoned_migrations: BTreeSet<[u8; 32]>,
     digests: Digests,
     changes: Changes,
+    counts: UnsavedCounts,
     index_edits: UnsortedEdits,
     imposters: Imposters,
     fold: FoldState,
@@ -94,6 +95,7 @@ impl Rows {
             abandoned_migrations: BTreeSet::new(),
             digests: Digests::default(),
             changes: Changes::default(),
+            counts: UnsavedCounts::default(),
             index_edits: UnsortedEdits::default(),
             imposters: Imposters::default(),
             fold: FoldState::default(),
@@ -283,6 +285,7 @@ impl Rows {
         self.changes_at_begin = None;
         self.digests = Digests::default();
         self.changes = Changes::default();
+        self.counts = UnsavedCounts::default();
         self.index_edits = UnsortedEdits::default();
         self.fold.end_transaction();
         self.sandbox.stop_recording();
@@ -308,6 +311,7 @@ impl Rows {
     fn flush_records(&mut self) -> Result<()> {
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
+        self.sequences().save()?;
         self.flush_feeds()?;
         self.index_edits.flush(&self.connection)?;
         self.fold.save_replays(&self.connection)?;

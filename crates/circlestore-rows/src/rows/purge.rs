@@ -60,6 +60,7 @@ impl Rows {
         self.note_unrecorded(audience)?;
         self.digests.forget(audience);
         self.changes.forget(audience);
+        self.sequences().save()?;
         match audience {
             Audience::Circle(_) => self.clear_circle(audience)?,
             Audience::Store => self.clear_store()?,

@@ -4,6 +4,11 @@
 //! They are no part of the digest, which would cost every write two more hashes. A relay states
 //! theirs instead. It cannot state the times that are kept beside them, which it is not shown.
 
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, btree_map::Entry},
+};
+
 use circlestore_protocol::{
     Audience, AuthorSequences, GivenBack, Position, SequenceNumbers, WritesHash,
 };
@@ -30,14 +35,47 @@ impl MadeAt {
     }
 }
 
+/// A longer transaction saves its counts more than once.
+const MOST_UNSAVED: usize = 4_096;
+
+/// The writes that the open transaction has counted, and has yet to store. An author's run of writes
+/// then costs one read and one write of her row.
+#[derive(Default)]
+pub(crate) struct UnsavedCounts(RefCell<BTreeMap<(Audience, Position), Count>>);
+
+struct Count {
+    numbers: SequenceNumbers,
+    times: [i64; 2],
+    through: Position,
+}
+
 /// Each author's latest sequence numbers and count of writes, in each audience.
 pub struct Sequences<'a> {
     connection: &'a Connection,
+    unsaved: &'a UnsavedCounts,
 }
 
 impl<'a> Sequences<'a> {
-    pub(crate) fn new(connection: &'a Connection) -> Self {
-        Self { connection }
+    pub(crate) fn new(connection: &'a Connection, unsaved: &'a UnsavedCounts) -> Self {
+        Self {
+            connection,
+            unsaved,
+        }
+    }
+
+    /// Brings the table up to date. It must come before any statement on that, and before a savepoint under which one runs.
+    pub(crate) fn save(&self) -> Result<()> {
+        let mut unsaved = self.unsaved.0.borrow_mut();
+        for (&(audience, author), count) in unsaved.iter() {
+            self.store(audience, author, count)?;
+        }
+        unsaved.clear();
+        Ok(())
+    }
+
+    fn prepare(&self, sql: &str) -> Result<rusqlite::CachedStatement<'a>> {
+        self.save()?;
+        Ok(self.connection.prepare_cached(sql)?)
     }
 
     /// Notes the write at `position`, by the author that enrolled at `author`. False, and nothing
@@ -51,11 +89,25 @@ impl<'a> Sequences<'a> {
         made: MadeAt,
         position: Position,
     ) -> Result<bool> {
-        let Ok(next) = self.sequence_numbers(audience, author)?.advance(write) else {
+        let Ok(numbers) = self.sequence_numbers(audience, author)?.advance(write) else {
             return Ok(false);
         };
-        self.set_sequence_numbers(audience, author, next, made.times(), position)
-            .map(|()| true)
+        if self.unsaved.0.borrow().len() >= MOST_UNSAVED {
+            self.save()?;
+        }
+        let mut count = Count {
+            numbers,
+            times: made.times(),
+            through: position,
+        };
+        match self.unsaved.0.borrow_mut().entry((audience, author)) {
+            Entry::Vacant(first) => _ = first.insert(count),
+            Entry::Occupied(mut earlier) => {
+                count.times = [0, 1].map(|it| count.times[it].max(earlier.get().times[it]));
+                earlier.insert(count);
+            }
+        }
+        Ok(true)
     }
 
     /// Notes that the write at `position` brings writes of an author back. False, and nothing changes,
@@ -86,7 +138,7 @@ impl<'a> Sequences<'a> {
         write_sequence: u64,
         time: u64,
     ) -> Result<bool> {
-        let mut select = self.connection.prepare_cached(
+        let mut select = self.prepare(
             "SELECT 1 FROM circlestore__numbers \
              WHERE audience = ? AND author = ? AND write_sequence >= ? AND made_unchecked >= ?",
         )?;
@@ -97,9 +149,8 @@ impl<'a> Sequences<'a> {
     /// When the latest of the author's writes in the audience was made, in the ticks of its device's clock. That may be
     /// the word of a checkpoint's publisher.
     pub fn latest_write_time(&self, audience: Audience, author: Position) -> Result<u64> {
-        let mut select = self.connection.prepare_cached(
-            "SELECT made FROM circlestore__numbers WHERE audience = ? AND author = ?",
-        )?;
+        let mut select = self
+            .prepare("SELECT made FROM circlestore__numbers WHERE audience = ? AND author = ?")?;
         let found = select.query_row((audience.to_string(), sql(author)), |row| row.get(0));
         Ok(found.optional()?.map_or(0, i64::cast_unsigned))
     }
@@ -110,6 +161,9 @@ impl<'a> Sequences<'a> {
         audience: Audience,
         author: Position,
     ) -> Result<SequenceNumbers> {
+        if let Some(count) = self.unsaved.0.borrow().get(&(audience, author)) {
+            return Ok(count.numbers);
+        }
         let select = "SELECT number, write_sequence, writes, writes_hash FROM circlestore__numbers WHERE audience = ? AND author = ?";
         let mut select = self.connection.prepare_cached(select)?;
         Ok(select
@@ -125,7 +179,7 @@ impl<'a> Sequences<'a> {
         position: Position,
     ) -> Result<Vec<(Position, Position)>> {
         let select = "SELECT author, position FROM circlestore__numbers WHERE audience = ? AND position > ? AND writes > 0";
-        let mut select = self.connection.prepare_cached(select)?;
+        let mut select = self.prepare(select)?;
         let read = |row: &Row<'_>| Ok((position_at(row, 0)?, position_at(row, 1)?));
         let authors = select.query_map((audience.to_string(), sql(position)), read)?;
         Ok(authors.collect::<Result<_, _>>()?)
@@ -134,7 +188,7 @@ impl<'a> Sequences<'a> {
     /// Those of all the audience's authors.
     pub fn author_sequences(&self, audience: Audience) -> Result<AuthorSequences> {
         let select = "SELECT number, write_sequence, writes, writes_hash, author FROM circlestore__numbers WHERE audience = ?";
-        let mut select = self.connection.prepare_cached(select)?;
+        let mut select = self.prepare(select)?;
         let read = |row: &Row<'_>| Ok((position_at(row, 4)?, read_numbers(row)?));
         Ok(select
             .query_map([audience.to_string()], read)?
@@ -147,9 +201,27 @@ impl<'a> Sequences<'a> {
         audience: Audience,
         author: Position,
         numbers: SequenceNumbers,
-        [made, made_unchecked]: [i64; 2],
+        times: [i64; 2],
         through: Position,
     ) -> Result<()> {
+        self.save()?;
+        self.store(
+            audience,
+            author,
+            &Count {
+                numbers,
+                times,
+                through,
+            },
+        )
+    }
+
+    fn store(&self, audience: Audience, author: Position, count: &Count) -> Result<()> {
+        let Count {
+            numbers,
+            times: [made, made_unchecked],
+            through,
+        } = *count;
         let mut upsert = self.connection.prepare_cached(
             "INSERT INTO circlestore__numbers VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) \
              ON CONFLICT DO UPDATE SET number = ?3, write_sequence = ?4, writes = ?5, writes_hash = ?6, \

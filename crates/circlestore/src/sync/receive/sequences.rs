@@ -4,8 +4,10 @@
 //! Every audience has its own numbers, which its checkpoints carry. They stop a repeat, by whatever
 //! route the audience came. Live writes are also held in order across audiences.
 
+use std::collections::{BTreeMap, btree_map::Entry};
+
 use circlestore_protocol::{
-    Audience, Denial, Epoch, Part, Position, SequenceNumbers, VerifiedEntry, Write,
+    Audience, Denial, DeviceId, Epoch, Part, Position, SequenceNumbers, VerifiedEntry, Write,
 };
 use circlestore_rows::MadeAt;
 
@@ -64,39 +66,65 @@ fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -
     }
 }
 
-/// Checks that live changes are later than their author's last in the store, and than the last
-/// that were in circles alone.
-pub(in crate::sync) fn check_order(
-    database: &Database,
-    sync_state: &SyncState,
-    position: Position,
-    entry: &VerifiedEntry,
-    write: &Write,
-) -> Result<()> {
-    // After a resume an author sends again the parts that a circle lacks, behind her later writes to other audiences.
-    if !write.has_sequence() || !sync_state.rosters.resumes(Audience::Store).is_empty() {
-        return Ok(());
+/// Each author's last write that was in circles alone, for the authors of one block.
+#[derive(Default)]
+pub(super) struct LiveOrder(BTreeMap<DeviceId, LastInCircles>);
+
+struct LastInCircles {
+    sequence: u64,
+    is_saved: bool,
+}
+
+impl LiveOrder {
+    /// Checks that live changes are later than their author's last in the store, and than the last
+    /// that were in circles alone.
+    pub fn check(
+        &mut self,
+        database: &Database,
+        sync_state: &SyncState,
+        position: Position,
+        entry: &VerifiedEntry,
+        write: &Write,
+    ) -> Result<()> {
+        // After a resume an author sends again the parts that a circle lacks, behind her later writes to other audiences.
+        if !write.has_sequence() || !sync_state.rosters.resumes(Audience::Store).is_empty() {
+            return Ok(());
+        }
+        let in_circles = match self.0.entry(entry.author) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let sql = "SELECT write_sequence FROM circlestore__authors WHERE device = ?";
+                let stored = database
+                    .select(sql, [entry.author.0], |row| row.get(0))?
+                    .pop();
+                new.insert(LastInCircles {
+                    sequence: stored.map_or(0, i64::cast_unsigned),
+                    is_saved: true,
+                })
+            }
+        };
+        let (mut last, next) = (in_circles.sequence, SequenceNumbers::of(entry));
+        // A write with a part in the store is compared with the store's numbers when that part is
+        // counted.
+        if !write.in_store {
+            let author = sync_state.rosters.enrolment(entry.author);
+            let sequences = database.rows().sequences();
+            last = last.max(sequences.sequence_numbers(Audience::Store, author)?.write);
+            *in_circles = LastInCircles {
+                sequence: next.write,
+                is_saved: false,
+            };
+        }
+        Ok(SequenceNumbers::check_write_order(last, next)
+            .map_err(|denial| Tampering::Entry(position, denial))?)
     }
-    let next = SequenceNumbers::of(entry);
-    let sql = "SELECT write_sequence FROM circlestore__authors WHERE device = ?";
-    let mut last = database
-        .select(sql, [entry.author.0], |row| row.get(0))?
-        .pop()
-        .map_or(0, i64::cast_unsigned);
-    // A write with a part in the store is compared with the store's numbers when that part is
-    // counted.
-    if !write.in_store {
-        let author = sync_state.rosters.enrolment(entry.author);
-        last = last.max(
-            database
-                .rows()
-                .sequences()
-                .sequence_numbers(Audience::Store, author)?
-                .write,
-        );
+
+    /// Ends the block.
+    pub fn save(self, database: &Database) -> Result<()> {
         let sql = "INSERT INTO circlestore__authors VALUES (?1, ?2) ON CONFLICT DO UPDATE SET write_sequence = ?2";
-        database.run(sql, (entry.author.0, next.write.cast_signed()))?;
+        for (author, last) in self.0.into_iter().filter(|(_, last)| !last.is_saved) {
+            database.run(sql, (author.0, last.sequence.cast_signed()))?;
+        }
+        Ok(())
     }
-    Ok(SequenceNumbers::check_write_order(last, next)
-        .map_err(|denial| Tampering::Entry(position, denial))?)
 }

@@ -9,7 +9,11 @@ use circlestore_protocol::{
 use circlestore_rows::Verdicts;
 
 use super::{
-    batch::ReceiveBatch, circles, inbound::Verified, migrations, own_entries, rosters, sequences,
+    batch::ReceiveBatch,
+    circles,
+    inbound::Verified,
+    migrations, own_entries, rosters,
+    sequences::{self, LiveOrder},
 };
 use crate::{
     Event, Result, Tampering,
@@ -110,12 +114,14 @@ pub(in crate::sync) fn fold_block(
     if after == Position::START {
         install_first_schema(batch)?;
     }
+    let mut order = LiveOrder::default();
     for (position, entry, write) in writes {
-        fold(batch, position, entry, write)?;
+        fold(batch, &mut order, position, entry, write)?;
         if batch.session.is_over() && !was_over {
             return Ok(());
         }
     }
+    order.save(batch.database)?;
     batch.move_data_cursor(through)
 }
 
@@ -186,6 +192,7 @@ fn install_first_schema(batch: &mut ReceiveBatch<'_>) -> Result<()> {
 
 fn fold(
     batch: &mut ReceiveBatch<'_>,
+    order: &mut LiveOrder,
     position: Position,
     entry: &VerifiedEntry,
     write: &Write,
@@ -201,7 +208,7 @@ fn fold(
     {
         return Ok(());
     }
-    sequences::check_order(batch.database, batch.sync_state, position, entry, write)?;
+    order.check(batch.database, batch.sync_state, position, entry, write)?;
 
     let opened = open_ready_parts(batch, position, entry, write)?;
     if batch.sync_state.withheld.is_some() {
