@@ -242,26 +242,8 @@ impl SyncState {
             .map_err(|denial| Tampering::Entry(position, denial))
     }
 
-    /// Checks a part against the roster and its audience's chain, and opens it. Its key must be
+    /// Checks an [unsealed](Self::unseal) part against the roster and its audience's chain. Its key must be
     /// here, or void.
-    pub fn open(
-        &self,
-        position: Position,
-        entry: &VerifiedEntry,
-        part: &Part,
-        chain: &Chain,
-        schema: Option<&Schema>,
-    ) -> Result<PartBody, Tampering> {
-        self.check_unsealed(
-            position,
-            entry,
-            (part, self.unseal(entry, part)),
-            chain,
-            schema,
-        )
-    }
-
-    /// The same, for a part that has been [unsealed](Self::unseal) already.
     pub fn check_unsealed(
         &self,
         position: Position,

@@ -70,7 +70,7 @@ pub(in crate::sync) fn open_if_ready(
     circle: CircleId,
     position: Position,
     entry: &VerifiedEntry,
-    part: &Part,
+    (part, unsealed): (&Part, PartBody),
 ) -> Result<Option<PartBody>> {
     if batch.sync_state.loading.contains(&circle)
         || !holds_at(batch.sync_state, &batch.identity, circle, position)
@@ -85,7 +85,6 @@ pub(in crate::sync) fn open_if_ready(
         }
         return Ok(None);
     }
-    let unsealed = batch.sync_state.unseal(entry, part);
     let body = open_in_circle(batch, circle, position, entry, (part, unsealed))?;
     if body.is_none() {
         // The data cursor moves only at the end of the block.

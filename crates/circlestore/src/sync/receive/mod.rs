@@ -15,5 +15,6 @@ mod repeats;
 pub(super) mod rosters;
 pub(super) mod sequences;
 pub(super) mod snapshots;
+mod unsealing;
 pub(super) mod verdicts;
 pub(super) mod writes;

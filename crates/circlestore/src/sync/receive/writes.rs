@@ -14,6 +14,7 @@ use super::{
     inbound::Verified,
     migrations, own_entries, rosters,
     sequences::{self, LiveOrder},
+    unsealing::unseal_ahead,
 };
 use crate::{
     Event, Result, Tampering,
@@ -115,8 +116,9 @@ pub(in crate::sync) fn fold_block(
         install_first_schema(batch)?;
     }
     let mut order = LiveOrder::default();
-    for (position, entry, write) in writes {
-        fold(batch, &mut order, position, entry, write)?;
+    let unsealed = unseal_ahead(batch.sync_state, &writes);
+    for ((position, entry, write), unsealed) in writes.into_iter().zip(unsealed) {
+        fold(batch, &mut order, position, entry, write, unsealed)?;
         if batch.session.is_over() && !was_over {
             return Ok(());
         }
@@ -196,6 +198,7 @@ fn fold(
     position: Position,
     entry: &VerifiedEntry,
     write: &Write,
+    unsealed: Vec<PartBody>,
 ) -> Result<()> {
     if write.in_store != write.part(Audience::Store).is_some() {
         return Err(Tampering::Entry(position, Denial::Invalid).into());
@@ -210,7 +213,7 @@ fn fold(
     }
     order.check(batch.database, batch.sync_state, position, entry, write)?;
 
-    let opened = open_ready_parts(batch, position, entry, write)?;
+    let opened = open_ready_parts(batch, position, entry, write, unsealed)?;
     if batch.sync_state.withheld.is_some() {
         return Ok(());
     }
@@ -256,16 +259,18 @@ fn open_ready_parts(
     position: Position,
     entry: &VerifiedEntry,
     write: &Write,
+    unsealed: Vec<PartBody>,
 ) -> Result<OpenedWrite> {
-    let mut opened = Vec::new();
+    let (mut opened, mut unsealed) = (Vec::new(), unsealed.into_iter());
     for part in write.parts() {
+        let body = (unsealed.next()).unwrap_or_else(|| batch.sync_state.unseal(entry, part));
         let body = match part.audience {
             Audience::Store if super::on_hold::passes_over(batch, position, part.epoch)? => None,
             Audience::Store => {
-                let body = batch.sync_state.open(
+                let body = batch.sync_state.check_unsealed(
                     position,
                     entry,
-                    part,
+                    (part, body),
                     &batch.database.progress().chain,
                     batch.database.rows().schema(),
                 )?;
@@ -285,7 +290,7 @@ fn open_ready_parts(
                 Some(body)
             }
             Audience::Circle(circle) => {
-                circles::open_if_ready(batch, circle, position, entry, part)?
+                circles::open_if_ready(batch, circle, position, entry, (part, body))?
             }
         };
         opened.extend(body.map(|body| (part.audience, body)));
