@@ -17,7 +17,7 @@ pub fn map_on_all_cores<T: Send, U: Send>(
     items.into_iter().map(map).collect()
 }
 
-/// Likewise, for work that is cheaper in batches. `map` returns one result for each item.
+/// Likewise, for work that is cheaper in batches. The results of `map` are joined in order.
 ///
 /// It uses four threads at most. Those verify signatures faster than a device can fold the writes,
 /// and each further one would keep memory of its own.

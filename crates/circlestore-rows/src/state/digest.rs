@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Audience, Hash};
+use circlestore_protocol::{Audience, Hash, map_batches_on_a_few_cores};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{
@@ -33,6 +33,8 @@ type Lanes = [u16; LANES];
 
 /// As many as fit in a page of 4 kB beside the lanes.
 const MOST_PENDING: usize = 56;
+/// In memory so many gather, which is worth several cores' while.
+const MOST_GATHERED: usize = 2_048;
 const PENDING_SIZE: usize = 1 + blake3::OUT_LEN;
 const STORED_SIZE: usize = size_of::<Lanes>() + MOST_PENDING * PENDING_SIZE;
 /// The lanes, the pending elements, and zeros. The size never changes, so that SQLite overwrites it
@@ -99,7 +101,7 @@ impl Sum {
 
     fn count(&mut self, sign: Sign, element: &[u8]) {
         self.pending.push((sign, blake3::hash(element).into()));
-        if self.pending.len() > MOST_PENDING {
+        if self.pending.len() >= MOST_GATHERED {
             self.settle();
         }
     }
@@ -117,20 +119,18 @@ impl Sum {
     /// Adds the pending elements to the lanes.
     fn settle(&mut self) -> &mut Lanes {
         let lanes = self.lanes.get_or_insert_with(|| Box::new([0; LANES]));
-        let mut bytes = [0; size_of::<Lanes>()];
-        for (sign, hash) in self.pending.drain(..) {
-            let mut expansion = blake3::Hasher::new_keyed(&hash).finalize_xof();
-            expansion.fill(&mut bytes);
-            let terms = bytes.as_chunks().0.iter().copied().map(u16::from_le_bytes);
-            let pairs = lanes.iter_mut().zip(terms);
-            match sign {
-                Sign::Plus => pairs.for_each(|(lane, term)| *lane = lane.wrapping_add(term)),
-                Sign::Minus => pairs.for_each(|(lane, term)| *lane = lane.wrapping_sub(term)),
-            }
+        let pending = std::mem::take(&mut self.pending);
+        let shares = match pending.len() < MOST_GATHERED / 4 {
+            true => vec![expand(pending)],
+            false => map_batches_on_a_few_cores(pending, |share| vec![expand(share)]),
+        };
+        for share in &shares {
+            (lanes.iter_mut().zip(share)).for_each(|(lane, term)| *lane = lane.wrapping_add(*term));
         }
         lanes
     }
 
+    /// It must have been [added to](Self::add) or settled last, so that few elements are pending.
     fn to_stored(&self) -> Stored {
         let mut stored = [0; STORED_SIZE];
         let (lanes, pending) = stored.split_at_mut(size_of::<Lanes>());
@@ -159,6 +159,22 @@ impl Sum {
             pending: pending.as_chunks().0.iter().map_while(element).collect(),
         }
     }
+}
+
+/// The lanes of these elements alone.
+fn expand(elements: Vec<(Sign, [u8; blake3::OUT_LEN])>) -> Lanes {
+    let (mut lanes, mut bytes) = ([0_u16; LANES], [0; size_of::<Lanes>()]);
+    for (sign, hash) in elements {
+        let mut expansion = blake3::Hasher::new_keyed(&hash).finalize_xof();
+        expansion.fill(&mut bytes);
+        let terms = bytes.as_chunks().0.iter().copied().map(u16::from_le_bytes);
+        let pairs = lanes.iter_mut().zip(terms);
+        match sign {
+            Sign::Plus => pairs.for_each(|(lane, term)| *lane = lane.wrapping_add(term)),
+            Sign::Minus => pairs.for_each(|(lane, term)| *lane = lane.wrapping_sub(term)),
+        }
+    }
+    lanes
 }
 
 /// Leaves out what equals the column's default, so that adding a column changes no row's element.
