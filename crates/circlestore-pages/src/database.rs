@@ -138,7 +138,7 @@ impl Database {
             {
                 Some(page) => piece.copy_from_slice(&page[range]),
                 None => {
-                    let version = self.versions.read(self.location(number)?)?;
+                    let version = self.versions.read_page(number, self.location(number)?)?;
                     piece.copy_from_slice(&version.bytes[range]);
                 }
             }
@@ -183,7 +183,7 @@ impl Database {
     /// bytes that [`Self::read_committed`] gives.
     pub fn note_original(&mut self, number: u32, bytes: &Page) -> Result<bool> {
         let location = self.map()?.committed(number);
-        let version = self.versions.read(location)?;
+        let version = self.versions.read_expecting(number, location, bytes)?;
         let is_committed = version.bytes == *bytes;
         if is_committed {
             self.versions.remember_original(location, version);

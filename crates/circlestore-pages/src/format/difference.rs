@@ -48,11 +48,11 @@ impl Source {
 }
 
 /// Where in the old page each string of eight bytes was last seen, for every fourth position.
-struct Index([u16; 4096]);
+struct Index(Vec<u16>);
 
 impl Index {
     fn of(page: &Page) -> Self {
-        let mut positions = [0; 4096];
+        let mut positions = vec![0; 4096];
         for (number, bytes) in page.array_windows().step_by(4).enumerate() {
             positions[Self::slot(bytes)] = 4 * number as u16;
         }

@@ -3,6 +3,7 @@
 
 mod cache;
 mod encoding;
+mod known;
 mod rebuilding;
 mod workers;
 
@@ -12,6 +13,7 @@ pub use self::rebuilding::Version;
 use self::{
     cache::VersionCache,
     encoding::{Encoder, Record},
+    known::KnownVersions,
     rebuilding::{Lineage, Rebuilder},
     workers::Workers,
 };
@@ -40,6 +42,7 @@ pub struct Versions {
     settings: Settings,
     /// A location always means the same bytes. If frames are taken back, all of this is dropped.
     cache: VersionCache,
+    known: KnownVersions,
     similar: SimilarPages,
     /// The database that `similar` was last given pages of.
     database: u64,
@@ -53,6 +56,7 @@ impl Versions {
             log,
             settings,
             cache: VersionCache::default(),
+            known: KnownVersions::default(),
             similar: SimilarPages::default(),
             database: 0,
         })
@@ -66,6 +70,25 @@ impl Versions {
         let version = rebuilder.read(self.workers.first(), location)?;
         self.cache.insert(location, version.clone());
         Ok(version)
+    }
+
+    /// The same, for a page that SQLite may keep.
+    pub fn read_page(&mut self, number: u32, location: Location) -> Result<Arc<Version>> {
+        let version = self.read(location)?;
+        self.known.note(number, location, &version);
+        Ok(version)
+    }
+
+    /// The same, for a page that is likely to have these bytes.
+    pub fn read_expecting(
+        &mut self,
+        number: u32,
+        location: Location,
+        bytes: &Page,
+    ) -> Result<Arc<Version>> {
+        let cached = self.cache.get(location);
+        let at_hand = cached.or_else(|| self.known.recognise(number, location, bytes));
+        at_hand.map_or_else(|| self.read(location), Ok)
     }
 
     /// Reads many versions that will not be wanted again.
@@ -106,6 +129,7 @@ impl Versions {
                 lineage: source.followed_by(location),
             });
             self.similar.remember(location, &version.bytes);
+            self.known.note(number, location, &version);
             self.cache.insert(location, version);
         }
         Ok(())
