@@ -5,7 +5,7 @@
 //! [`Sealer`] can seal. It draws its own salt, is never stored, and only moves forwards, so writing
 //! again over a torn frame or on a restored backup cannot repeat a nonce.
 
-use aes_gcm::{AeadInOut, Aes256Gcm, KeyInit};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, UnboundKey};
 use zeroize::Zeroizing;
 
 use crate::disk::Disk;
@@ -38,19 +38,20 @@ pub enum Purpose<'a> {
 
 impl Purpose<'_> {
     /// These cannot be confused, since a prefix is longer than any of the words.
-    fn associated_data(&self) -> &[u8] {
-        match self {
-            Self::Record => b"record",
+    fn associated_data(&self) -> Aad<&[u8]> {
+        Aad::from(match self {
+            Self::Record => &b"record"[..],
             Self::Summary(prefix) => prefix,
             Self::MapPointer => b"map",
             Self::SyncMark => b"synced",
-        }
+        })
     }
 }
 
 /// Seals and opens the contents of one file.
 pub struct Cipher {
-    aes: Aes256Gcm,
+    /// "Less safe" means that its user chooses the nonces.
+    aes: LessSafeKey,
     mask: Zeroizing<blake3::OutputReader>,
     fingerprint: [u8; 32],
 }
@@ -69,7 +70,9 @@ impl Cipher {
         };
         let file_key = first_bytes("circlestore 2027-01 key of a page file");
         Self {
-            aes: Aes256Gcm::new((&*file_key).into()),
+            aes: LessSafeKey::new(
+                UnboundKey::new(&AES_256_GCM, &*file_key).expect("it has 32 bytes"),
+            ),
             mask: derive("circlestore 2027-01 mask of a page file"),
             fingerprint: *first_bytes("circlestore 2027-01 fingerprint of a page file"),
         }
@@ -102,11 +105,8 @@ impl Cipher {
         purpose: Purpose<'_>,
         sealed: &'a mut [u8],
     ) -> Option<&'a [u8]> {
-        let (bytes, tag) = sealed.split_last_chunk_mut::<TAG_SIZE>()?;
         let (nonce, data) = (nonce(salt, offset), purpose.associated_data());
-        let opened =
-            (self.aes).decrypt_inout_detached(&nonce.into(), data, bytes.into(), &(*tag).into());
-        opened.is_ok().then_some(bytes)
+        Some(self.aes.open_in_place((&nonce).into(), data, sealed).ok()?)
     }
 }
 
@@ -165,9 +165,9 @@ impl Sealer {
         let bytes = &mut output[start..];
         // The tag makes even an empty message move the offset on.
         self.offset += (bytes.len() + TAG_SIZE) as u64;
-        let tag = (cipher.aes).encrypt_inout_detached(&nonce.into(), data, bytes.into());
-        let tag: Tag = tag.expect("a frame is far shorter than GCM's limit").into();
-        output.extend_from_slice(&tag);
+        let tag = (cipher.aes).seal_in_place_separate_tag((&nonce).into(), data, bytes);
+        let tag = tag.expect("a frame is far shorter than GCM's limit");
+        output.extend_from_slice(tag.as_ref());
     }
 }
 

@@ -361,8 +361,8 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
 
     Mutant { name: "keys-encrypt-nothing", breaks: Secrecy, edits: &[
-        edit(CIPHER, "output.extend_from_slice(&tag);", "cipher.aes.encrypt_inout_detached(&nonce.into(), data, (&mut output[start..]).into()).unwrap(); output.extend_from_slice(&tag);"),
-        edit(CIPHER, "let (nonce, data) = (nonce(salt, offset), purpose.associated_data());", "let (nonce, data) = (nonce(salt, offset), purpose.associated_data()); self.aes.encrypt_inout_detached(&nonce.into(), data, (&mut *bytes).into()).ok()?;"),
+        edit(CIPHER, "output.extend_from_slice(tag.as_ref());", "let _ = cipher.aes.seal_in_place_separate_tag((&nonce).into(), Aad::empty(), &mut output[start..]); output.extend_from_slice(tag.as_ref());"),
+        edit(CIPHER, "let (nonce, data) = (nonce(salt, offset), purpose.associated_data());", "let (nonce, data) = (nonce(salt, offset), purpose.associated_data()); let _ = self.aes.seal_in_place_separate_tag((&nonce).into(), Aad::empty(), sealed.split_last_chunk_mut::<TAG_SIZE>()?.0);"),
     ]},
     Mutant { name: "purge-ends-with-no-merge", breaks: Secrecy, edits: &[
         edit("circlestore/src/storage/traces.rs", "else if database.is_append_only()", "else if false"),
