@@ -37,8 +37,11 @@ impl OtherCopies {
         position: Position,
     ) -> Option<Self> {
         let store = rosters.store();
-        let first_id = store.first_id(author);
         let principals = &store.user(store.principal(author)?.user)?.principals;
+        principals
+            .iter()
+            .find_map(|id| store.principal(*id)?.origin.as_ref()?.moved)?;
+        let first_id = store.first_id(author);
         let ids = principals
             .iter()
             .copied()

@@ -179,8 +179,9 @@ impl Filing<'_> {
     }
 
     fn next_ordinal(&self, position: Position) -> Result<u32> {
+        // With bare parameters SQLite would compile it again for each value, because of the partial indexes.
         let select = format!(
-            "SELECT coalesce(max(ordinal) + 1, 0) FROM {} WHERE audience = ? AND position = ?",
+            "SELECT coalesce(max(ordinal) + 1, 0) FROM {} WHERE audience = +? AND position = +?",
             table_for(self.audience)
         );
         let mut select = self.tables.connection().prepare_cached(&select)?;
