@@ -13,7 +13,7 @@ use crate::{
     ClusterStorage, Clustered, JoinClusterError, Peering,
     conversion::convert_when_ready,
     engine::OpenLogs,
-    sequencing::{ByLease, LeaseHolder, RENEW_EVERY, serve_peers},
+    sequencing::{ByLease, LeaseHolder, PeerServer, RENEW_EVERY},
     tls::Credentials,
     upkeep::Upkeep,
 };
@@ -57,13 +57,19 @@ impl ClusteredRelay {
             logs.etcd.clone(),
             logs.metrics.clone(),
         ));
-        let router = Arc::new(ByLease::new(holder.clone(), connector));
-        let relay = Relay::start_with(config, Arc::new(engine), router).await?;
+        let router = Arc::new(ByLease::new(holder.clone()));
+        let relay = Relay::start_with(config, Arc::new(engine), router.clone()).await?;
         let (hub, renewing) = (relay.hub().clone(), holder.clone());
         logs.metrics.register(&hub);
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(serve_peers(port, acceptor, hub.clone()));
+        let server = PeerServer {
+            tls: acceptor,
+            hub: hub.clone(),
+            readiness: holder.readiness.clone(),
+        };
+        tasks.spawn(server.run(port));
+        tasks.spawn(router.follow_peers(connector));
         tasks.spawn(Upkeep::new(logs.clone(), holder.clone(), hub.clone(), open_stores).run());
         tasks.spawn(convert_when_ready(
             logs.clone(),

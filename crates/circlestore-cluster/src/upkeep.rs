@@ -135,16 +135,25 @@ impl Upkeep {
     /// A relay with a store open takes over without reading anything, and takes in a device without
     /// the archive.
     async fn keep_open(&self, store: StoreId) {
-        let _spare = self.spare_stores.acquire().await;
-        let _open = loop {
-            let place = self.opening.acquire().await;
-            match self.hub.local_sequencer(store).await {
-                Ok(open) => break open,
-                Err(error) => tracing::debug!(%store, %error, "cannot open a store ahead of need"),
+        let opening = async {
+            let spare = self.spare_stores.acquire().await;
+            loop {
+                let place = self.opening.acquire().await;
+                match self.hub.local_sequencer(store).await {
+                    Ok(open) => break (spare, open),
+                    Err(error) => {
+                        tracing::debug!(%store, %error, "cannot open a store ahead of need")
+                    }
+                }
+                drop(place);
+                sleep(RETRY_AFTER).await;
             }
-            drop(place);
-            sleep(RETRY_AFTER).await;
         };
+        let _open = self
+            .holder
+            .readiness
+            .attempt(store, Box::pin(opening))
+            .await;
         std::future::pending().await
     }
 }

@@ -7,6 +7,7 @@ use circlestore_protocol::{
     DeviceId, Position, PublicKeys, Report, Standing, StoreId, Submission,
     message::{EntryReceipt, Refusal},
 };
+use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -122,6 +123,11 @@ pub trait Router: Send + Sync + 'static {
     /// are sent away.
     fn is_in_touch(&self, _store: StoreId) -> bool {
         true
+    }
+
+    /// Ends once [`Self::is_in_touch`] is false.
+    fn until_out_of_touch(&self, _store: StoreId) -> BoxFuture<'_, ()> {
+        Box::pin(std::future::pending())
     }
 }
 

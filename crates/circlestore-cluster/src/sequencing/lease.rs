@@ -22,7 +22,10 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::roll::{Address, Lease, Roll, SequencerRank};
+use super::{
+    Readiness,
+    roll::{Address, Lease, Roll, SequencerRank},
+};
 use crate::{
     etcd::{Etcd, FORMAT_KEY, TransactionOutcome, pack, unpack},
     fault::Fault,
@@ -37,17 +40,15 @@ pub(super) const LAPSE: Duration = Duration::from_millis(750);
 const SETTLING: Duration = Duration::from_secs(3);
 /// Longer than an election in etcd, so that one of those sends no device away.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(2);
-/// How long a relay goes on saying that it could not reach a sequencer.
+/// How long a relay goes on saying that it could not reach another.
 const COMPLAINT: Duration = Duration::from_secs(30);
 
 pub(crate) struct LeaseHolder {
     pub address: Address,
     pub metrics: ClusterMetrics,
+    pub readiness: Arc<Readiness>,
     etcd: Arc<Etcd>,
     roll: watch::Sender<Roll>,
-    /// How many times each store is open: one that is being closed can overlap with its next
-    /// opening.
-    open: Mutex<BTreeMap<StoreId, usize>>,
     complaints: Mutex<BTreeMap<Address, Instant>>,
     renewed_at: Mutex<Instant>,
     is_draining: AtomicBool,
@@ -65,14 +66,14 @@ struct Watchman {
 
 impl LeaseHolder {
     pub fn new(address: Address, etcd: Arc<Etcd>, metrics: ClusterMetrics) -> Self {
-        let (roll, open, complaints, is_draining, has_news) = Default::default();
+        let (roll, readiness, complaints, is_draining, has_news) = Default::default();
         let renewed_at = Mutex::new(Instant::now());
         Self {
             address,
             metrics,
             etcd,
             roll,
-            open,
+            readiness,
             complaints,
             renewed_at,
             is_draining,
@@ -92,17 +93,6 @@ impl LeaseHolder {
 
     pub fn is_in_touch(&self) -> bool {
         self.renewed_at.lock().elapsed() < OUT_OF_TOUCH
-    }
-
-    pub fn opened(&self, store: StoreId) {
-        *self.open.lock().entry(store).or_default() += 1;
-        self.renew_now();
-    }
-
-    pub fn closed(&self, store: StoreId) {
-        let mut open = self.open.lock();
-        open.entry(store).and_modify(|count| *count -= 1);
-        open.retain(|_, count| *count > 0);
     }
 
     pub fn complain_of(&self, sequencer: &Address) {
@@ -138,7 +128,7 @@ impl LeaseHolder {
             .await
     }
 
-    /// Renews for ever, offering to sequence each open store that is not among those `stopped`.
+    /// Renews for ever, declining the stores that are `stopped` or do not open.
     pub async fn hold(&self, stopped: impl Fn() -> BTreeSet<StoreId>) {
         let mut watchman = Watchman::default();
         loop {
@@ -213,31 +203,19 @@ impl LeaseHolder {
         };
         let mut complaints = self.complaints.lock();
         complaints.retain(|_, at| at.elapsed() < COMPLAINT);
-        let open = self
-            .open
-            .lock()
-            .keys()
-            .copied()
-            .filter(|store| !stopped.contains(store))
-            .collect();
+        let declined = match self.log_format() < MARK {
+            true => BTreeSet::new(),
+            false => &self.readiness.declined() | stopped,
+        };
         Lease {
             log_format: MARK,
             standing,
-            open,
+            declined,
             unreachable: complaints.keys().cloned().collect(),
         }
     }
 
     fn publish(&self, roll: Roll) {
-        let open = roll
-            .leases
-            .get(&self.address)
-            .into_iter()
-            .flat_map(|lease| &lease.open);
-        self.metrics.sequencing.set(
-            open.filter(|&&it| roll.sequencer(it) == Some(&self.address))
-                .count() as i64,
-        );
         self.metrics.log_format.set(self.log_format());
         self.metrics.relays.set(roll.leases.len() as i64);
         let settled = roll

@@ -6,67 +6,68 @@
 
 mod lease;
 mod link;
+mod peers;
+mod readiness;
 mod roll;
 mod route;
+mod serving;
+mod wire;
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-};
+use std::sync::Arc;
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::MARK;
 use circlestore_relay::sequencer::{Router, Sequencer};
-use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use futures_util::future::BoxFuture;
+use tokio::{runtime::Handle, sync::watch};
 use tokio_rustls::TlsConnector;
 
-use self::route::SequencerRoute;
 pub(crate) use self::{
     lease::{LeaseHolder, RENEW_EVERY},
-    link::serve_peers,
+    readiness::Readiness,
+    serving::PeerServer,
 };
+use self::{peers::Peers, route::SequencerRoute};
 
 /// Sends each store's requests to the relay that the leases name.
 pub(crate) struct ByLease {
     holder: Arc<LeaseHolder>,
-    tls: Option<TlsConnector>,
-    routes: Mutex<BTreeMap<StoreId, Weak<SequencerRoute>>>,
+    peers: watch::Sender<Peers>,
     /// A session opens a store, but its route must not run among the sessions.
     upkeep: Handle,
 }
 
 impl ByLease {
-    pub fn new(holder: Arc<LeaseHolder>, tls: Option<TlsConnector>) -> Self {
+    pub fn new(holder: Arc<LeaseHolder>) -> Self {
         Self {
             holder,
-            tls,
-            routes: Mutex::default(),
+            peers: watch::Sender::default(),
             upkeep: Handle::current(),
         }
+    }
+
+    /// Keeps the links to the other relays, for ever.
+    pub async fn follow_peers(self: Arc<Self>, tls: Option<TlsConnector>) {
+        peers::follow_peers(&self.holder, tls, &self.peers).await;
     }
 }
 
 impl Router for ByLease {
     fn route(&self, store: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
         let _threads = self.upkeep.enter();
-        let route = Arc::new(SequencerRoute::start(
-            store,
-            local,
-            self.holder.clone(),
-            self.tls.clone(),
-        ));
-        let mut routes = self.routes.lock();
-        routes.retain(|_, route| route.strong_count() > 0);
-        routes.insert(store, Arc::downgrade(&route));
-        route
+        let (holder, peers) = (self.holder.clone(), self.peers.subscribe());
+        Arc::new(SequencerRoute::start(store, local, holder, peers))
     }
 
     /// No store is served until the cluster has been converted, since earlier relays could not read what this one writes.
     fn is_in_touch(&self, store: StoreId) -> bool {
-        let route = self.routes.lock().get(&store).and_then(Weak::upgrade);
         self.holder.log_format() == MARK
             && self.holder.is_in_touch()
-            && !route.is_some_and(|route| route.is_cut_off())
+            && !self.peers.borrow().is_cut_off(store)
+    }
+
+    fn until_out_of_touch(&self, store: StoreId) -> BoxFuture<'_, ()> {
+        let mut peers = self.peers.subscribe();
+        Box::pin(async move { while self.is_in_touch(store) && peers.changed().await.is_ok() {} })
     }
 }

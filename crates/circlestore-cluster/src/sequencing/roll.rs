@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// A relay is known by the address that the others dial.
 pub(crate) type Address = String;
 
-/// A relay is chosen only if none of a higher standing has the store open.
+/// A relay is chosen only if all of a higher standing decline the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum SequencerRank {
     Draining,
@@ -30,9 +30,10 @@ pub(crate) struct Lease {
     /// The newest log format that it reads.
     pub log_format: i64,
     pub standing: SequencerRank,
-    /// The stores whose state it has in memory, so that it could take over at once.
-    pub open: BTreeSet<StoreId>,
-    /// The sequencers that it has lately been unable to reach.
+    /// The stores that it cannot sequence now. Until format 7 this listed those that it could, so it stays
+    /// empty while earlier relays run.
+    pub declined: BTreeSet<StoreId>,
+    /// The relays that it has lately been unable to reach.
     pub unreachable: BTreeSet<Address>,
 }
 
@@ -47,10 +48,10 @@ pub(crate) struct Roll {
 
 impl Roll {
     pub fn sequencer(&self, store: StoreId) -> Option<&Address> {
-        self.best_of(store, |lease| lease.open.contains(&store))
+        self.best_of(store, |lease| !lease.declined.contains(&store))
     }
 
-    /// The relay that would be the sequencer if all had the store open. Once it has, the store does
+    /// The relay that would be the sequencer if none declined the store. Once it has the store open, that does
     /// not move when another opens it.
     pub fn lasting_sequencer(&self, store: StoreId) -> Option<&Address> {
         self.best_of(store, |_| true)
@@ -97,7 +98,7 @@ mod tests {
         let lease = Lease {
             log_format: circlestore_relay::engine::MARK,
             standing: SequencerRank::Settled,
-            open: stores().collect(),
+            declined: BTreeSet::new(),
             unreachable: BTreeSet::new(),
         };
         Roll {
@@ -132,18 +133,22 @@ mod tests {
     fn the_lasting_sequencer_does_not_depend_on_who_has_the_store_open() {
         let (all, mut one) = (roll(), roll());
         for relay in ["b", "c"] {
-            one.leases.get_mut(relay).unwrap().open.clear();
+            one.leases.get_mut(relay).unwrap().declined.extend(stores());
         }
         assert!(stores().all(|store| one.lasting_sequencer(store) == all.sequencer(store)));
     }
 
     #[test]
-    fn a_draining_relay_keeps_only_the_stores_that_no_other_has_open() {
+    fn a_draining_relay_keeps_only_the_stores_that_all_others_decline() {
         let mut roll = roll();
         roll.leases.get_mut("a").unwrap().standing = SequencerRank::Draining;
         assert_eq!(share(&roll, "a"), 0);
         for relay in ["b", "c"] {
-            roll.leases.get_mut(relay).unwrap().open.pop_first();
+            roll.leases
+                .get_mut(relay)
+                .unwrap()
+                .declined
+                .extend(stores().next());
         }
         assert_eq!(share(&roll, "a"), 1);
     }

@@ -154,7 +154,7 @@ impl Default for Limits {
             metrics_name_users: false,
             max_connections: 100_000,
             device_sessions: 8,
-            open_stores: 1024,
+            open_stores: 100_000,
             handshake_ms: 10_000,
             user_messages_per_second: 20_000,
             user_bytes_per_second: 32 << 20,

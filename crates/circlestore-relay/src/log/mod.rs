@@ -184,13 +184,12 @@ impl StoreLog {
     /// failed yet.
     pub async fn heed_router(self: Arc<Self>) {
         loop {
-            self.context
-                .host()
-                .sleep(self.context.limits().beat() / 2)
-                .await;
-            if self.progress().is_serving && !self.context.router().is_in_touch(self.id) {
+            self.context.router().until_out_of_touch(self.id).await;
+            if self.progress().is_serving {
                 self.dismiss();
             }
+            let pause = self.context.limits().beat() / 2;
+            self.context.host().sleep(pause).await;
         }
     }
 
