@@ -26,7 +26,7 @@ pub(crate) const HEADS: &str = "/circlestore/head/";
 const MESSAGE_BYTES: usize = 64 << 20;
 const CHECK_BYTES: usize = 8;
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
-const PACE: Pace = Pace {
+pub(crate) const PACE: Pace = Pace {
     hedge_after: Duration::from_millis(200),
     limit: Duration::from_secs(10),
     overlaps: true,
@@ -64,23 +64,31 @@ pub(crate) struct TransactionOutcome {
 
 impl From<TxnResponse> for TransactionOutcome {
     fn from(response: TxnResponse) -> Self {
-        let found = response
-            .op_responses()
-            .into_iter()
-            .filter_map(|response| match response {
-                TxnOpResponse::Get(mut got) => Some(got.take_kvs()),
-                _ => None,
-            });
-        let revision = response.header().map_or(0, |header| header.revision());
+        Self::new(
+            response.succeeded(),
+            revision_of(&response),
+            response.op_responses(),
+        )
+    }
+}
+
+pub(crate) fn revision_of(response: &TxnResponse) -> i64 {
+    response.header().map_or(0, |header| header.revision())
+}
+
+impl TransactionOutcome {
+    pub fn new(held: bool, revision: i64, responses: Vec<TxnOpResponse>) -> Self {
+        let found = responses.into_iter().filter_map(|response| match response {
+            TxnOpResponse::Get(mut got) => Some(got.take_kvs()),
+            _ => None,
+        });
         Self {
-            held: response.succeeded(),
+            held,
             revision,
             found: found.collect(),
         }
     }
-}
 
-impl TransactionOutcome {
     /// What one of the reads found.
     pub fn read(&self, index: usize) -> &[KeyValue] {
         self.found.get(index).map_or(&[], Vec::as_slice)
@@ -132,7 +140,8 @@ impl Etcd {
         interpret: impl Fn(TransactionOutcome) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
         self.check_format().await?;
-        self.ask(txn, bytes, interpret).await
+        self.ask(txn, bytes, |response| interpret(response.into()))
+            .await
     }
 
     /// Marks an etcd that has no store yet as this version's.
@@ -147,7 +156,11 @@ impl Etcd {
                 ])
                 .or_else([TxnOp::get(FORMAT_KEY, None)]);
             self.ask(txn, 0, |found| {
-                found.read(0).first().map(unpack).transpose()
+                TransactionOutcome::from(found)
+                    .read(0)
+                    .first()
+                    .map(unpack)
+                    .transpose()
             })
             .await
         };
@@ -173,11 +186,12 @@ impl Etcd {
         Ok(())
     }
 
-    async fn ask<T>(
+    /// As [`Self::run`], for a caller that has checked the format.
+    pub async fn ask<T>(
         &self,
         txn: Txn,
         bytes: usize,
-        interpret: impl Fn(TransactionOutcome) -> Result<T, Fault>,
+        interpret: impl Fn(TxnResponse) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
         let pace = Pace {
             hedge_after: PACE.hedge_after + PER_BYTE * bytes as u32,
@@ -186,7 +200,7 @@ impl Etcd {
         let (txn, interpret) = (&txn, &interpret);
         self.members
             .ask(pace, |member| async move {
-                interpret(member.kv.clone().txn(txn.clone()).await?.into())
+                interpret(member.kv.clone().txn(txn.clone()).await?)
             })
             .await
     }

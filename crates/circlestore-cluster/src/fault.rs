@@ -38,6 +38,9 @@ pub(crate) enum Fault {
     RolledBack { archived: Position, head: Position },
     #[error("the tail has reached its bound")]
     Full,
+    /// A transaction that several requests were part of has failed.
+    #[error(transparent)]
+    Shared(std::sync::Arc<Fault>),
     #[error(transparent)]
     Format(#[from] UnknownFormat),
 }

@@ -59,14 +59,14 @@ impl Archiver {
             .after(self.store, before.position, PAGE_BYTES)
             .await?
         {
-            Sequel::End { head, .. } if head == before => (before, false),
-            Sequel::Records { batch, level_at } if batch[0].record.previous == before => {
+            Sequel::End(head) if head == before => (before, false),
+            Sequel::Records { batch, is_all } if batch[0].record.previous == before => {
                 let after = logs.archive.extend(self.store, &batch).await?;
                 // If another archiver has got further, its tip is checked in the next round.
                 let is_checked = batch
                     .iter()
                     .any(|full_record| full_record.record.tip() == after);
-                (if is_checked { after } else { before }, level_at.is_none())
+                (if is_checked { after } else { before }, !is_all)
             }
             Sequel::Trimmed(start) => return Err(Fault::Behind(start)),
             _ => return Err(logs.stop(self.store, before).await),

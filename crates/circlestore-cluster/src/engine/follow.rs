@@ -1,24 +1,19 @@
-//! Following a log: pages from the archive, then pages from the tail, then a watch.
-//!
-//! A watch only ever starts at the present. One that started in the past could arrive as a single
-//! huge message.
+//! Following a log: pages from the archive, then pages from the tail, then the shared watch.
 
 use std::sync::Arc;
 
 use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::engine::Batch;
-use tokio::time::{Duration, Instant, sleep_until};
+use tokio::sync::watch;
 
 use super::OpenLogs;
 use crate::{
     archive::AtLeast,
     fault::Fault,
-    tail::{EtcdWatch, Sequel},
+    tail::{Sequel, Subscription},
 };
 
 const PAGE_BYTES: usize = 2 << 20;
-/// The least time between watches, in case each ends as soon as it starts.
-const WATCH_GAP: Duration = Duration::from_millis(50);
 
 pub(super) struct TailFollowing {
     logs: Arc<OpenLogs>,
@@ -26,10 +21,11 @@ pub(super) struct TailFollowing {
     after: Position,
     /// The archive is read up to here before the tail is looked at again.
     trimmed: Position,
-    /// The revision at which the log ended at `after`, if a watch is yet to start there.
-    level_at: Option<i64>,
-    watch: Option<EtcdWatch>,
-    next_watch_at: Instant,
+    /// It begins before the tail is read, so that it has whatever that read does not.
+    subscription: Option<Subscription>,
+    /// Whether all that is still to come is in the subscription.
+    has_caught_up: bool,
+    is_level: watch::Sender<bool>,
 }
 
 impl TailFollowing {
@@ -39,10 +35,15 @@ impl TailFollowing {
             store,
             after,
             trimmed: Position::START,
-            level_at: None,
-            watch: None,
-            next_watch_at: Instant::now(),
+            subscription: None,
+            has_caught_up: false,
+            is_level: watch::Sender::new(false),
         }
+    }
+
+    /// True while it has yielded all that the watch has seen, and the watch is level with etcd.
+    pub fn is_level(&self) -> watch::Receiver<bool> {
+        self.is_level.subscribe()
     }
 
     pub async fn next(&mut self) -> Result<Batch, Fault> {
@@ -57,19 +58,26 @@ impl TailFollowing {
     }
 
     async fn step(&mut self) -> Result<Option<Batch>, Fault> {
-        if let Some(watch) = &mut self.watch {
-            let batch = watch.next(self.after).await;
+        let Some(subscription) = &mut self.subscription else {
+            self.subscription = Some(self.logs.tail.watch.subscribe(self.store));
+            self.has_caught_up = self.logs.tail.head(self.store).await?.position <= self.after;
+            return Ok(None);
+        };
+        if self.has_caught_up {
+            let mut watch_is_level = self.logs.tail.watch.is_level();
+            let batch = loop {
+                set(&self.is_level, *watch_is_level.borrow_and_update());
+                tokio::select! {
+                    biased;
+                    batch = subscription.next(self.after) => break batch,
+                    Ok(()) = watch_is_level.changed() => {}
+                }
+            };
             if batch.is_none() {
-                self.watch = None;
-                self.logs.metrics.ended_watches.inc();
-                sleep_until(self.next_watch_at).await;
+                set(&self.is_level, false);
+                self.subscription = None;
             }
             return Ok(batch);
-        }
-        if let Some(revision) = self.level_at.take() {
-            self.next_watch_at = Instant::now() + WATCH_GAP;
-            self.watch = self.logs.tail.watch(self.store, revision).await?;
-            return Ok(None);
         }
         if self.after < self.trimmed {
             let at_least = AtLeast {
@@ -90,13 +98,18 @@ impl TailFollowing {
             .after(self.store, self.after, PAGE_BYTES)
             .await?
         {
-            Sequel::Records { batch, level_at } => {
-                self.level_at = level_at;
+            Sequel::Records { batch, is_all } => {
+                self.has_caught_up = is_all;
                 return Ok(Some(batch));
             }
             Sequel::Trimmed(start) => self.trimmed = start.max(self.after.next()),
-            Sequel::End { revision, .. } => self.level_at = Some(revision),
+            Sequel::End(_) => self.has_caught_up = true,
         }
         Ok(None)
     }
+}
+
+/// Wakes those who wait only if that is news.
+fn set(flag: &watch::Sender<bool>, value: bool) {
+    flag.send_if_modified(|was| std::mem::replace(was, value) != value);
 }

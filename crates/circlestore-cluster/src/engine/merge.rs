@@ -100,7 +100,7 @@ impl OpenLogs {
             let batch = match self.tail.after(store, reached, SCAN_BYTES).await? {
                 Sequel::Records { batch, .. } => batch,
                 Sequel::Trimmed(start) => return Err(Fault::Behind(start)),
-                Sequel::End { .. } => break,
+                Sequel::End(_) => break,
             };
             reached = batch.last().map_or(reached, |it| it.record.position());
             search.in_batch(&batch, &mut page.items);

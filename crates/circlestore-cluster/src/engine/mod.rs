@@ -20,7 +20,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use circlestore_protocol::{DeviceId, Position, StoreId};
 use circlestore_relay::{
-    engine::{Batch, Engine, EngineError, LogRange, MARK, Page, Restrictions, StoreSize},
+    engine::{
+        Batch, Engine, EngineError, Following, LogRange, MARK, Page, Restrictions, StoreSize,
+    },
     record::{FiledWrap, Record, Tip},
 };
 use futures_util::{
@@ -79,11 +81,12 @@ impl Clustered {
     pub async fn connect(storage: &ClusterStorage) -> Result<Self, JoinClusterError> {
         let credentials = Credentials::load(storage)?;
         let etcd = Arc::new(Etcd::new(&storage.etcd, credentials.as_ref()).await?);
+        let metrics = ClusterMetrics::default();
         let logs = Arc::new(OpenLogs {
-            tail: EtcdTail::new(etcd.clone()),
+            tail: EtcdTail::new(etcd.clone(), &metrics),
             etcd,
             archive: Archive::new(storage)?,
-            metrics: ClusterMetrics::default(),
+            metrics,
             tail_limit: storage.etcd_limit_bytes,
             retention: Duration::from_millis(storage.etcd_retention_ms),
             is_full: AtomicBool::new(false),
@@ -315,10 +318,18 @@ impl Engine for Clustered {
         store: StoreId,
         after: Position,
     ) -> BoxStream<'static, Result<Batch, EngineError>> {
+        self.follow_checked(store, after).batches
+    }
+
+    fn follow_checked(&self, store: StoreId, after: Position) -> Following {
+        let following = TailFollowing::new(self.logs.clone(), store, after);
         let step = |mut following: TailFollowing| async move {
             Ok(Some((following.next().await?, following)))
         };
-        stream::try_unfold(TailFollowing::new(self.logs.clone(), store, after), step).boxed()
+        Following {
+            is_level: following.is_level(),
+            batches: stream::try_unfold(following, step).boxed(),
+        }
     }
 
     async fn read(

@@ -3,6 +3,7 @@
 //! ```text
 //! /circlestore/head/STORE              the log's tip: every append is conditional on it
 //! /circlestore/batch/STORE/LAST-BYTES  one append
+//! /circlestore/batch/moved             the last store whose head moved with no batch, so that watches hear of it
 //! /circlestore/recent/STORE            the tip again, but only while the store has any batch
 //! /circlestore/edition/STORE           how fresh a PostgreSQL node must be to answer for the store
 //! ```
@@ -16,6 +17,8 @@ use etcd_client::KeyValue;
 
 use crate::{etcd::HEADS, fault::Fault};
 
+pub(super) const BATCHES: &str = "/circlestore/batch/";
+pub(super) const MOVED: &str = "/circlestore/batch/moved";
 pub(super) const RECENT: &str = "/circlestore/recent/";
 
 pub(super) fn head(store: StoreId) -> String {
@@ -31,7 +34,7 @@ pub(super) fn edition(store: StoreId) -> String {
 }
 
 pub(super) fn batches(store: StoreId) -> String {
-    format!("/circlestore/batch/{store}/")
+    format!("{BATCHES}{store}/")
 }
 
 pub(super) fn batch(store: StoreId, last: Position, bytes: usize) -> String {
@@ -45,6 +48,20 @@ pub(super) fn boundary(store: StoreId, position: Position) -> String {
 
 pub(super) fn bytes_of(batch: &KeyValue) -> Result<usize, Fault> {
     ending(batch, '-')
+}
+
+/// A batch's store, and its last position.
+pub(super) fn store_and_end_of(batch: &KeyValue) -> Result<(StoreId, Position), Fault> {
+    let parse = |key: &str| {
+        let (store, name) = key.strip_prefix(BATCHES)?.split_once('/')?;
+        let end = u64::from_str_radix(name.split_once('-')?.0, 16).ok()?;
+        Some((store.parse().ok()?, Position(end)))
+    };
+    batch
+        .key_str()
+        .ok()
+        .and_then(parse)
+        .ok_or(Fault::DamagedCopy)
 }
 
 pub(super) fn store_of(kept: &KeyValue) -> Result<StoreId, Fault> {

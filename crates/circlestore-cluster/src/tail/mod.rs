@@ -1,6 +1,7 @@
 //! The order of each log, and its latest batches, in etcd.
 
 mod batches;
+mod combining;
 mod keys;
 mod watch;
 
@@ -10,42 +11,63 @@ use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::{engine::Batch, record::Tip};
 use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp};
 
-pub(crate) use self::watch::EtcdWatch;
+pub(crate) use self::watch::Subscription;
+use self::{combining::Combiner, watch::SharedWatch};
 use crate::{
     archive::Edition,
     etcd::{Etcd, HEADS, TransactionOutcome, pack, restore_mark, unpack},
     fault::Fault,
+    metrics::ClusterMetrics,
 };
 
 const PAGE_BATCHES: i64 = 2048;
 /// etcd counts every key in a range, whatever the limit. No batch has this many records.
 const PAGE_POSITIONS: u64 = 1 << 16;
 
-#[derive(Clone)]
 pub(crate) struct EtcdTail {
     etcd: Arc<Etcd>,
+    pub watch: SharedWatch,
+    /// Apart from the changes, since a transaction that only reads waits for no disk.
+    reads: Combiner,
+    appends: Combiner,
+    /// Apart from the appends, since an etcd that is over its quota refuses a transaction that puts anything.
+    trims: Combiner,
 }
 
 /// What the tail holds after some position.
 pub(crate) enum Sequel {
-    /// The very next records, and if they are all, the revision as of which they are.
-    Records { batch: Batch, level_at: Option<i64> },
-    /// Nothing, as of this revision.
-    End { head: Tip, revision: i64 },
+    /// The very next records, and whether they are all.
+    Records { batch: Batch, is_all: bool },
+    /// Nothing: the log ends here.
+    End(Tip),
     /// The next record has been trimmed, and so has every one up to this position.
     Trimmed(Position),
 }
 
 impl EtcdTail {
-    pub fn new(etcd: Arc<Etcd>) -> Self {
-        Self { etcd }
+    pub fn new(etcd: Arc<Etcd>, metrics: &ClusterMetrics) -> Self {
+        Self {
+            watch: SharedWatch::new(etcd.clone(), metrics.ended_watches.clone()),
+            reads: Combiner::start(etcd.clone()),
+            appends: Combiner::start(etcd.clone()),
+            trims: Combiner::start(etcd.clone()),
+            etcd,
+        }
+    }
+
+    /// Makes some reads, of about so many `bytes`, at one revision.
+    async fn read<T>(
+        &self,
+        reads: impl Into<Vec<TxnOp>>,
+        bytes: usize,
+        interpret: impl Fn(TransactionOutcome) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        self.reads.run(None, reads.into(), bytes, interpret).await
     }
 
     pub async fn head(&self, store: StoreId) -> Result<Tip, Fault> {
-        let txn = Txn::new().and_then([TxnOp::get(keys::head(store), None)]);
-        self.etcd
-            .run(txn, 0, |outcome| tip_in(outcome.read(0)))
-            .await
+        let head = [TxnOp::get(keys::head(store), None)];
+        self.read(head, 0, |outcome| tip_in(outcome.read(0))).await
     }
 
     pub async fn stores(&self) -> Result<Vec<StoreId>, Fault> {
@@ -89,9 +111,8 @@ impl EtcdTail {
         ];
         // If etcd has been wiped under this relay, a new store with no mark would pass for an old
         // one.
-        puts.extend(
-            (first.record.previous == Tip::default()).then(|| restore_mark(&self.etcd.format)),
-        );
+        let is_first = first.record.previous == Tip::default();
+        puts.extend(is_first.then(|| restore_mark(&self.etcd.format)));
         // An earlier try may have written the batch in the previous format, with another length in its key.
         let ending_here = TxnOp::get(
             keys::boundary(store, last.record.previous.position),
@@ -114,7 +135,16 @@ impl EtcdTail {
                 Ok(outcome.held
                     || kept.is_some_and(|kept| batches::pack_batch(&kept, format) == value))
             };
-        self.etcd.run(txn, value.len(), is_in_log).await
+        let (append, bytes) = (vec![TxnOp::txn(txn)], value.len());
+        match is_first {
+            // Two of these would both put the mark, which etcd refuses.
+            true => self.appends.run_alone(append, bytes, is_in_log).await,
+            false => {
+                self.appends
+                    .run(Some(store), append, bytes, is_in_log)
+                    .await
+            }
+        }
     }
 
     /// At most about `page_bytes` of records, unless one batch is more.
@@ -127,53 +157,49 @@ impl EtcdTail {
         let start = keys::boundary(store, after);
         let near = Position(after.0.saturating_add(PAGE_POSITIONS));
         let names = |through, most| self.page_names(store, (after, through), most, page_bytes);
-        let (mut head, mut revision, mut page) = names(near, PAGE_BATCHES).await?;
+        let (mut head, mut page) = names(near, PAGE_BATCHES).await?;
         // Positions skip where records have been lost, so the next batch may end much further on.
         if page.is_none() && head.position > near {
-            (head, revision, page) = names(head.position, 1).await?;
+            (head, page) = names(head.position, 1).await?;
         }
         if head.position <= after {
-            return Ok(Sequel::End { head, revision });
+            return Ok(Sequel::End(head));
         }
         if let Some((end, bytes)) = page {
-            let txn =
-                Txn::new().and_then([TxnOp::get(start, Some(GetOptions::new().with_range(end)))]);
+            let page = [TxnOp::get(start, Some(GetOptions::new().with_range(end)))];
             let batch = self
-                .etcd
-                .run(txn, bytes, |found| full_records_after(after, found.read(0)))
+                .read(page, bytes, |found| {
+                    full_records_after(after, found.read(0))
+                })
                 .await?;
             if let Some(last) = batch.last() {
-                let level_at = (last.record.tip() == head).then_some(revision);
-                return Ok(Sequel::Records { batch, level_at });
+                let is_all = last.record.tip() == head;
+                return Ok(Sequel::Records { batch, is_all });
             }
         }
         Ok(Sequel::Trimmed(self.start(store).await?))
     }
 
-    /// The head, the revision, and the [end of a page](page_end) of the batches that end between two positions.
+    /// The head, and the [end of a page](page_end) of the batches that end between two positions.
     async fn page_names(
         &self,
         store: StoreId,
         (after, through): (Position, Position),
         most: i64,
         page_bytes: usize,
-    ) -> Result<(Tip, i64, Option<(Vec<u8>, usize)>), Fault> {
+    ) -> Result<(Tip, Option<(Vec<u8>, usize)>), Fault> {
         let names = GetOptions::new()
             .with_range(keys::boundary(store, through))
             .with_keys_only()
             .with_limit(most);
-        let txn = Txn::new().and_then([
+        let reads = [
             TxnOp::get(keys::head(store), None),
             TxnOp::get(keys::boundary(store, after), Some(names)),
-        ]);
+        ];
         let measure = |found: TransactionOutcome| {
-            Ok((
-                tip_in(found.read(0))?,
-                found.revision,
-                page_end(found.read(1), page_bytes)?,
-            ))
+            Ok((tip_in(found.read(0))?, page_end(found.read(1), page_bytes)?))
         };
-        self.etcd.run(txn, 0, measure).await
+        self.read(reads, 0, measure).await
     }
 
     /// The position after which the tail holds every record.
@@ -209,7 +235,9 @@ impl EtcdTail {
             .when([head_is(store, through)])
             .and_then([batches.clone(), TxnOp::delete(keys::recent(store), None)])
             .or_else([batches]);
-        self.etcd.run(txn, 0, |_| Ok(())).await
+        self.trims
+            .run(Some(store), vec![TxnOp::txn(txn)], 0, |_| Ok(()))
+            .await
     }
 
     /// Makes a log that has no batch here end at `to`, if it ends at `from`. Returns whether it
@@ -217,7 +245,10 @@ impl EtcdTail {
     pub async fn move_head(&self, store: StoreId, from: Tip, to: Tip) -> Result<bool, Fault> {
         let txn = Txn::new()
             .when([head_is(store, from)])
-            .and_then([TxnOp::put(keys::head(store), pack(&to), None)])
+            .and_then([
+                TxnOp::put(keys::head(store), pack(&to), None),
+                TxnOp::put(keys::MOVED, pack(&store), None),
+            ])
             .or_else([TxnOp::get(keys::head(store), None)]);
         self.etcd
             .run(txn, 0, |outcome| {
@@ -264,12 +295,7 @@ impl EtcdTail {
             Some(kept) => Ok((unpack(kept)?, kept.mod_revision())),
             None => Ok(Default::default()),
         };
-        self.etcd
-            .run(
-                Txn::new().and_then([TxnOp::get(keys::edition(store), None)]),
-                0,
-                read,
-            )
+        self.read([TxnOp::get(keys::edition(store), None)], 0, read)
             .await
     }
 }

@@ -97,6 +97,14 @@ impl EngineError {
     }
 }
 
+/// A log's new records, from an engine that may itself check that none is missing.
+pub struct Following {
+    /// As from [`Engine::follow`].
+    pub batches: BoxStream<'static, Result<Batch, EngineError>>,
+    /// True while the engine knows that the stream, which is being polled, lacks nothing but the last moment's appends.
+    pub is_level: tokio::sync::watch::Receiver<bool>,
+}
+
 /// The durable logs of many stores.
 ///
 /// No method shows a record that is not durable. Once any method has shown a position, or `append`
@@ -144,6 +152,15 @@ pub trait Engine: Chunks + Trimming {
         store: StoreId,
         after: Position,
     ) -> BoxStream<'static, Result<Batch, EngineError>>;
+
+    /// As [`Self::follow`]. An engine for which [`Self::head`] is costly can check all its streams at once,
+    /// and so spare the follower of each quiet log from asking.
+    fn follow_checked(&self, store: StoreId, after: Position) -> Following {
+        Following {
+            batches: self.follow(store, after),
+            is_level: tokio::sync::watch::channel(false).1,
+        }
+    }
 
     /// The records that are in any of the ranges, once each, in order, until they reach
     /// `page_bytes`.

@@ -92,6 +92,7 @@ impl FanOut {
         self.groups
             .send_if_modified(|known| std::mem::replace(known, groups) != groups);
         drop(schedule);
+        self.log.wake();
         Subscription::new(self, user, slot)
     }
 

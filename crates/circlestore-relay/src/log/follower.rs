@@ -9,18 +9,25 @@ use std::{
 };
 
 use circlestore_protocol::{Audience, StoreId};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, future::Either};
+use tokio::sync::watch;
 
 use super::{
     LogView, OUT_OF_TOUCH, StoreLog, TailRecord,
     rebuilding::{Rebuilt, rebuild},
 };
-use crate::{Alarm, Unserved, context::RelayContext, engine::Batch};
+use crate::{
+    Alarm, Unserved,
+    context::RelayContext,
+    engine::{Batch, Following},
+};
 
 /// A long tail is for when thousands return at once. The engine can serve the few devices of a
 /// small store.
 const LEAST_TAIL: usize = 24 << 20;
 const TAIL_A_DEVICE: usize = 4 << 10;
+/// A store that dozes still gives up the memory of its tail when others need it.
+const LONGEST_DOZE: Duration = Duration::from_secs(10);
 
 pub(crate) struct LogFollower {
     log: Arc<StoreLog>,
@@ -81,15 +88,25 @@ impl LogFollower {
     /// moved.
     async fn follow(&mut self) -> Result<std::convert::Infallible, Unserved> {
         let context = self.log.context.clone();
-        let mut batches = context
+        let Following {
+            mut batches,
+            mut is_level,
+        } = context
             .engine()
-            .follow(self.log.id, self.log.head().position);
-        let mut is_behind = false;
+            .follow_checked(self.log.id, self.log.head().position);
+        let (mut is_behind, mut is_dozing) = (false, false);
         loop {
-            let next = tokio::select! {
+            let event = tokio::select! {
                 biased;
-                next = batches.next() => next,
-                probe = self.probe(is_behind) => {
+                next = batches.next() => Either::Left(next),
+                probe = self.probe(is_behind, &mut is_level, &mut is_dozing) => Either::Right(probe),
+            };
+            if std::mem::take(&mut is_dozing) {
+                self.in_touch = context.host().now();
+            }
+            let next = match event {
+                Either::Left(next) => next,
+                Either::Right(probe) => {
                     is_behind = probe?;
                     if !is_behind {
                         self.beat();
@@ -108,7 +125,15 @@ impl LogFollower {
     }
 
     /// After a quiet beat, whether the engine has records that its stream has not shown.
-    async fn probe(&self, was_behind: bool) -> Result<bool, Unserved> {
+    ///
+    /// It asks for the head unless the engine has said, ever since it last did, that the stream `is_level`. If no
+    /// session needs heartbeats either, the store dozes, and so costs nothing.
+    async fn probe(
+        &self,
+        was_behind: bool,
+        is_level: &mut watch::Receiver<bool>,
+        is_dozing: &mut bool,
+    ) -> Result<bool, Unserved> {
         let context = &self.log.context;
         context.host().sleep(context.limits().beat()).await;
         if was_behind {
@@ -120,6 +145,25 @@ impl LogFollower {
                 .await;
             return Err(Unserved::Closed);
         }
+        let has_all_it_knows_of =
+            self.log.head().position.0 >= self.log.highest_read.load(Ordering::Relaxed);
+        if has_all_it_knows_of && *is_level.borrow() && is_level.has_changed().is_ok_and(|it| !it) {
+            *is_dozing = self.log.subscribers.get() == 0 && self.log.progress().is_serving;
+            if *is_dozing {
+                // Sessions that were dismissed get a beat's time to see it.
+                let woken = async {
+                    self.log.needs_beats.notified().await;
+                    context.host().sleep(context.limits().beat()).await;
+                };
+                tokio::select! {
+                    _ = is_level.changed() => is_level.mark_changed(),
+                    () = woken => {}
+                    () = context.host().sleep(LONGEST_DOZE) => {}
+                }
+            }
+            return Ok(false);
+        }
+        is_level.mark_unchanged();
         let head = context
             .host()
             .within(OUT_OF_TOUCH, self.log.read_head())

@@ -24,7 +24,7 @@ use std::{
 use circlestore_protocol::{Position, StoreId};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 pub(crate) use self::kept_reports::KeptReport;
 use self::{removals::Removals, shared_read::SharedRead};
@@ -84,6 +84,8 @@ pub(crate) struct StoreLog {
     grown_bytes: AtomicU64,
     view: RwLock<LogView>,
     head_reads: SharedRead<Tip>,
+    /// The highest position at which the engine has said that the log ends.
+    highest_read: AtomicU64,
     trim_point_reads: SharedRead<()>,
     /// After a restore many devices report at once, and their changes to the halts would conflict.
     halt_changes: tokio::sync::Mutex<()>,
@@ -93,6 +95,7 @@ pub(crate) struct StoreLog {
     progress: watch::Sender<Progress>,
     /// The same as in the progress, for the sessions, which must not be woken as the log grows.
     is_serving: watch::Sender<bool>,
+    needs_beats: Notify,
     alarm: std::sync::OnceLock<Alarm>,
 }
 
@@ -113,12 +116,14 @@ impl StoreLog {
             subscribers: Gauge::default(),
             grown_bytes: AtomicU64::new(0),
             head_reads: SharedRead::default(),
+            highest_read: AtomicU64::new(0),
             trim_point_reads: SharedRead::default(),
             halt_changes: Default::default(),
             counted_as_stopped: Mutex::default(),
             reported_at: Mutex::default(),
             progress: watch::Sender::new(progress),
             is_serving: watch::Sender::new(true),
+            needs_beats: Notify::new(),
             alarm: Default::default(),
         }
     }
@@ -234,6 +239,11 @@ impl StoreLog {
                 .into(),
             ));
         }
+        if head.position > seen.position {
+            self.highest_read
+                .fetch_max(head.position.0, Ordering::Relaxed);
+            self.wake();
+        }
         Ok(head)
     }
 
@@ -273,6 +283,13 @@ impl StoreLog {
             self.is_serving.send_replace(false);
         });
         self.removals.wake_all();
+        // Only a beat has it serve again.
+        self.wake();
+    }
+
+    /// Has a store that dozes beat again.
+    pub fn wake(&self) {
+        self.needs_beats.notify_one();
     }
 
     fn beat(&self) {
