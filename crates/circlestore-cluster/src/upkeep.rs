@@ -3,8 +3,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use circlestore_protocol::StoreId;
-use circlestore_relay::{Hub, record::Tip};
+use circlestore_protocol::{Position, StoreId};
+use circlestore_relay::Hub;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
     time::{Instant, sleep},
@@ -13,31 +15,48 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     engine::{Archiver, OpenLogs},
+    fault::Fault,
     sequencing::LeaseHolder,
 };
 
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
+/// The watch tells of appends. Only etcd's list of the stores that have a tail shows which no longer do.
+const LIST_EVERY: Duration = Duration::from_secs(5);
 /// Every relay archives every store this often, in case the one whose job it is cannot reach
 /// PostgreSQL.
 const STAND_IN_EVERY: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-const ARCHIVING_AT_ONCE: usize = 8;
-const OPENING_AT_ONCE: usize = 4;
+const STORES_IN_A_ROUND: usize = 60;
+const ARCHIVING_AT_ONCE: usize = 4;
+const OPENING_AT_ONCE: usize = 8;
+
+/// Where the logs that have a tail end.
+type Heads = BTreeMap<StoreId, Position>;
 
 pub(crate) struct Upkeep {
     logs: Arc<OpenLogs>,
     holder: Arc<LeaseHolder>,
     hub: Arc<Hub>,
+    /// Where each store's archive ended after its last round that succeeded.
+    archived: Mutex<Heads>,
     archiving: Semaphore,
     opening: Semaphore,
     /// Stores kept open only in case of a takeover must not crowd out those that devices ask for.
     spare_stores: Semaphore,
 }
 
+/// A store's archiver, and how its last round went.
 struct Tended {
-    head: watch::Sender<Tip>,
-    archived: watch::Receiver<Option<Tip>>,
-    _task: AbortOnDropHandle<()>,
+    archiver: Archiver,
+    last_round: Instant,
+    last_outcome: Outcome,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Level,
+    FarBehind,
+    Failed,
 }
 
 impl Upkeep {
@@ -56,6 +75,7 @@ impl Upkeep {
             logs,
             holder,
             hub,
+            archived: Mutex::default(),
             archiving,
             opening,
             spare_stores,
@@ -63,78 +83,130 @@ impl Upkeep {
     }
 
     pub async fn run(self: Arc<Self>) {
-        let mut tended = BTreeMap::<StoreId, Tended>::new();
+        let (heads, swept) = watch::channel(Heads::new());
+        tokio::join!(self.clone().sweep(heads), self.archive(swept));
+    }
+
+    /// Keeps the heads up to date, and their stores open.
+    async fn sweep(self: Arc<Self>, heads: watch::Sender<Heads>) {
+        let (tail, mut kept_open) = (&self.logs.tail, BTreeMap::new());
+        let (mut is_level, mut list_at) = (tail.watch.is_level(), Instant::now());
         loop {
-            if let Ok(recent) = self.logs.tail.recent().await {
-                let (mut before, mut unarchived) = (std::mem::take(&mut tended), 0);
-                for (store, head) in recent {
-                    let one = before
-                        .remove(&store)
-                        .unwrap_or_else(|| self.clone().tend(store, head));
-                    one.head.send_replace(head);
-                    if self.archives(store) {
-                        let archived = one.archived.borrow().unwrap_or(head);
-                        unarchived += head.position.0.saturating_sub(archived.position.0);
-                    }
-                    tended.insert(store, one);
-                }
-                self.logs.metrics.unarchived.set(unarchived as i64);
-            }
             sleep(SWEEP_EVERY).await;
+            let may_have_missed = is_level.has_changed().unwrap_or(true) || !*is_level.borrow();
+            is_level.mark_unchanged();
+            let mut news = Vec::new();
+            if may_have_missed || Instant::now() >= list_at {
+                list_at = Instant::now();
+                if let Ok(listed) = tail.recent().await {
+                    list_at += LIST_EVERY;
+                    let listed = Heads::from_iter(listed.iter().map(|it| (it.0, it.1.position)));
+                    kept_open.retain(|store, _| listed.contains_key(store));
+                    news.extend(listed.keys().copied());
+                    heads.send_replace(listed);
+                }
+            }
+            let appended = tail.watch.take_appended();
+            for store in news.into_iter().chain(appended.keys().copied()) {
+                let open = || AbortOnDropHandle::new(tokio::spawn(self.clone().keep_open(store)));
+                kept_open.entry(store).or_insert_with(open);
+            }
+            heads.send_modify(|heads| heads.extend(appended));
+            self.count_backlog(&heads.borrow());
         }
     }
 
-    fn archives(&self, store: StoreId) -> bool {
-        self.holder.roll().borrow().archiver(store) == Some(&self.holder.address)
-    }
-
-    fn tend(self: Arc<Self>, store: StoreId, head: Tip) -> Tended {
-        let ((head, heads), (progress, archived)) = (watch::channel(head), watch::channel(None));
-        let task = tokio::spawn(async move {
-            tokio::join!(self.archive(store, heads, progress), self.keep_open(store));
+    fn count_backlog(&self, heads: &Heads) {
+        let (roll, mut unarchived) = (self.holder.roll().borrow().clone(), 0);
+        self.archived.lock().retain(|store, archived| {
+            let head = heads.get(store);
+            if let Some(head) = head.filter(|head| *head > archived)
+                && roll.archiver(*store) == Some(&self.holder.address)
+            {
+                unarchived += head.0 - archived.0;
+            }
+            head.is_some()
         });
-        Tended {
-            head,
-            archived,
-            _task: AbortOnDropHandle::new(task),
+        self.logs.metrics.unarchived.set(unarchived as i64);
+    }
+
+    async fn archive(&self, mut heads: watch::Receiver<Heads>) {
+        let mut tended = BTreeMap::<StoreId, Tended>::new();
+        while heads.changed().await.is_ok() {
+            let due = self.take_due(&mut tended, &heads.borrow_and_update());
+            // Alone, a store that is far behind gets a larger page.
+            let (mut behind, mut others): (Vec<_>, Vec<_>) =
+                (due.into_iter()).partition(|it| it.last_outcome == Outcome::FarBehind);
+            let groups = behind
+                .chunks_mut(1)
+                .chain(others.chunks_mut(STORES_IN_A_ROUND));
+            let rounds = Vec::from_iter(groups.map(|group| self.archive_group(group)));
+            if join_all(rounds).await.contains(&true) {
+                heads.mark_changed();
+            }
         }
     }
 
-    async fn archive(
+    /// The stores that need a round.
+    fn take_due<'a>(
         &self,
-        store: StoreId,
-        mut heads: watch::Receiver<Tip>,
-        progress: watch::Sender<Option<Tip>>,
-    ) {
-        let (mut archiver, mut last_round, mut was_failing) =
-            (Archiver::new(store), Instant::now(), false);
-        while heads.changed().await.is_ok() {
-            let is_due = self.archives(store) || last_round.elapsed() >= STAND_IN_EVERY;
-            if !is_due || !archiver.has_work(&self.logs, *heads.borrow()) {
+        tended: &'a mut BTreeMap<StoreId, Tended>,
+        heads: &Heads,
+    ) -> Vec<&'a mut Tended> {
+        if !tended.keys().eq(heads.keys()) {
+            tended.retain(|store, _| heads.contains_key(store));
+            for store in heads.keys() {
+                tended.entry(*store).or_insert_with(|| Tended::new(*store));
+            }
+        }
+        let (roll, now) = (self.holder.roll().borrow().clone(), Instant::now());
+        let mut due = Vec::new();
+        for ((store, one), head) in tended.iter_mut().zip(heads.values()) {
+            if !one.archiver.has_work(&self.logs, *head, now) {
                 continue;
             }
-            let place = self.archiving.acquire().await;
-            let outcome = archiver.round(&self.logs).await;
-            drop(place);
-            progress.send_replace(archiver.archived());
-            let is_first_failure = !std::mem::replace(&mut was_failing, outcome.is_err());
-            match outcome {
-                Ok(true) => heads.mark_changed(),
-                Ok(false) => last_round = Instant::now(),
-                Err(fault) => {
-                    if is_first_failure {
-                        tracing::warn!(%store, %fault, "cannot archive, so the tail grows");
-                    }
-                    self.logs.metrics.failed_archivings.inc();
-                    sleep(RETRY_AFTER).await;
-                }
+            let is_own = roll.archiver(*store) == Some(&self.holder.address);
+            let pause = match one.last_outcome {
+                Outcome::Failed => RETRY_AFTER,
+                Outcome::Level if !is_own => STAND_IN_EVERY,
+                Outcome::Level | Outcome::FarBehind => Duration::ZERO,
+            };
+            if now >= one.last_round + pause {
+                due.push(one);
             }
         }
+        due
+    }
+
+    /// Returns whether any of the stores is still far behind.
+    async fn archive_group(&self, group: &mut [&mut Tended]) -> bool {
+        let _place = self.archiving.acquire().await;
+        let mut archivers = Vec::from_iter(group.iter_mut().map(|it| &mut it.archiver));
+        match Archiver::round_together(&mut archivers, &self.logs).await {
+            Ok(outcomes) => {
+                for (one, outcome) in group.iter_mut().zip(outcomes) {
+                    one.note(outcome.as_ref(), &self.logs);
+                }
+            }
+            // What PostgreSQL refuses of one store must not keep the others out.
+            Err(Fault::Postgres(error)) if error.as_db_error().is_some() && group.len() > 1 => {
+                for one in group.iter_mut() {
+                    let outcome = one.archiver.round(&self.logs).await;
+                    one.note(outcome.as_ref(), &self.logs);
+                }
+            }
+            Err(fault) => group
+                .iter_mut()
+                .for_each(|one| one.note(Err(&fault), &self.logs)),
+        }
+        let end = |it: &&mut Tended| Some((it.archiver.store(), it.archiver.archived()?.position));
+        self.archived.lock().extend(group.iter().filter_map(end));
+        group.iter().any(|it| it.last_outcome == Outcome::FarBehind)
     }
 
     /// A relay with a store open takes over without reading anything, and takes in a device without
     /// the archive.
-    async fn keep_open(&self, store: StoreId) {
+    async fn keep_open(self: Arc<Self>, store: StoreId) {
         let opening = async {
             let spare = self.spare_stores.acquire().await;
             loop {
@@ -155,5 +227,31 @@ impl Upkeep {
             .attempt(store, Box::pin(opening))
             .await;
         std::future::pending().await
+    }
+}
+
+impl Tended {
+    fn new(store: StoreId) -> Self {
+        Self {
+            archiver: Archiver::new(store),
+            last_round: Instant::now(),
+            last_outcome: Outcome::Level,
+        }
+    }
+
+    fn note(&mut self, is_far_behind: Result<&bool, &Fault>, logs: &OpenLogs) {
+        self.last_round = Instant::now();
+        self.last_outcome = match is_far_behind {
+            Ok(true) => Outcome::FarBehind,
+            Ok(false) => Outcome::Level,
+            Err(fault) => {
+                if self.last_outcome != Outcome::Failed {
+                    let store = self.archiver.store();
+                    tracing::warn!(%store, %fault, "cannot archive, so the tail grows");
+                }
+                logs.metrics.failed_archivings.inc();
+                Outcome::Failed
+            }
+        };
     }
 }

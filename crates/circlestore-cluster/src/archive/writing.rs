@@ -1,42 +1,48 @@
 //! Changes to the archive. Each is on two disks when it returns.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use circlestore_protocol::{Position, StoreId, codec::encode};
 use circlestore_relay::record::{FiledWrap, FullRecord, Tip};
 
 use super::{
-    Archive, ArchiveConnection, BULK_PACE, Edition, index_rows, number, pieces::Whole, tip_in,
+    Archive, ArchiveConnection, BULK_PACE, Edition, array_in, index_rows, number, pieces::Whole,
+    tip_in,
 };
 use crate::fault::Fault;
 
 /// It writes even if it changes nothing: a transaction that only reads waits for no standby, so it
-/// could vouch for records that are on one disk.
-const LOCK: &str = "INSERT INTO archived VALUES ($1, 0, $2)
-    ON CONFLICT (store) DO UPDATE SET position = archived.position RETURNING position, link";
-const ADVANCE: &str = "UPDATE archived SET position = $2, link = $3 WHERE store = $1";
-const RECORDS: &str =
-    "INSERT INTO records SELECT $1, * FROM unnest($2::bigint[], $3::integer[], $4::bytea[])";
-const STREAMS: &str = "INSERT INTO streams SELECT $1, * FROM unnest($2::bytea[], $3::bigint[])";
+/// could vouch for records that are on one disk. Rows are locked in order, so archivers cannot deadlock.
+const LOCK: &str =
+    "INSERT INTO archived SELECT store, 0, $2 FROM unnest($1::bytea[]) AS store ORDER BY store
+    ON CONFLICT (store) DO UPDATE SET position = archived.position RETURNING position, link, store";
+const ADVANCE: &str =
+    "INSERT INTO archived SELECT * FROM unnest($1::bytea[], $2::bigint[], $3::bytea[])
+    ON CONFLICT (store) DO UPDATE SET position = excluded.position, link = excluded.link";
+const RECORDS: &str = "INSERT INTO records SELECT * FROM unnest($1::bytea[], $2::bigint[], $3::integer[], $4::bytea[])";
+const STREAMS: &str =
+    "INSERT INTO streams SELECT * FROM unnest($1::bytea[], $2::bytea[], $3::bigint[])";
 const WRAPS: &str = "INSERT INTO wraps SELECT $1, * FROM unnest($2::bigint[], $3::integer[], $4::bytea[], $5::bytea[])";
 const END_CODES: &str = "DELETE FROM wraps WHERE store = $1 AND recipient = ANY($2)";
 const SNAPSHOT: &str = "INSERT INTO snapshots VALUES ($1, $2) ON CONFLICT (store)
     DO UPDATE SET position = $2 WHERE snapshots.position < $2 RETURNING 1";
 const LATE_SNAPSHOT: &str = "DELETE FROM snapshots WHERE store = $1 AND position > $2 RETURNING 1";
 
+/// Some consecutive records of one store.
+type Addition<'a> = (StoreId, &'a [Arc<FullRecord>]);
+
 impl Archive {
-    /// Adds those of the records that follow what the archive holds, and returns where it then
-    /// ends. Given none, it confirms that end on two disks. Any number of relays may do this at
-    /// once.
+    /// For each store, adds those of the records that follow what the archive holds, and returns where it
+    /// then ends. Given none, it confirms that end on two disks. Any number of relays may do this at once.
     pub async fn extend(
         &self,
-        store: StoreId,
-        full_records: &[Arc<FullRecord>],
-    ) -> Result<Tip, Fault> {
-        self.add(store, full_records, |tip| {
-            full_records
-                .iter()
-                .position(|full_record| full_record.record.previous == tip)
+        additions: &[Addition<'_>],
+    ) -> Result<BTreeMap<StoreId, Tip>, Fault> {
+        if additions.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        self.add(additions, |full_records, tip| {
+            full_records.iter().position(|it| it.record.previous == tip)
         })
         .await
     }
@@ -49,7 +55,7 @@ impl Archive {
         full_records: &[Arc<FullRecord>],
     ) -> Result<bool, Fault> {
         // An import that was interrupted has left the archive ahead of the head.
-        let first_new = |tip: Tip| {
+        let first_new = |full_records: &[Arc<FullRecord>], tip: Tip| {
             let first = full_records
                 .partition_point(|full_record| full_record.record.position() <= tip.position);
             full_records[..first]
@@ -57,7 +63,7 @@ impl Archive {
                 .is_none_or(|kept| kept.record.tip() == tip)
                 .then_some(first)
         };
-        let tip = self.add(store, full_records, first_new).await?;
+        let tip = self.add(&[(store, full_records)], first_new).await?[&store];
         Ok(full_records
             .last()
             .is_none_or(|last| last.record.tip() == tip || last.record.position() < tip.position))
@@ -65,23 +71,38 @@ impl Archive {
 
     async fn add(
         &self,
-        store: StoreId,
-        full_records: &[Arc<FullRecord>],
-        first_new: impl Fn(Tip) -> Option<usize>,
-    ) -> Result<Tip, Fault> {
-        let (store, first_new) = (&store.0[..], &first_new);
+        additions: &[Addition<'_>],
+        first_new: fn(&[Arc<FullRecord>], Tip) -> Option<usize>,
+    ) -> Result<BTreeMap<StoreId, Tip>, Fault> {
         let work = |node: ArchiveConnection| async move {
             node.script("BEGIN").await?;
-            let mut tip = tip_in(&node.one(LOCK, &[&store, &&Tip::default().link[..]]).await?)?;
-            if let Some(new @ [.., last]) = first_new(tip).map(|first| &full_records[first..]) {
-                tip = last.record.tip();
-                insert_records(&node, store, new).await?;
-                insert_wraps(&node, store, new).await?;
-                node.query(ADVANCE, &[&store, &number(tip.position), &&tip.link[..]])
-                    .await?;
+            let stores = Vec::from_iter(additions.iter().map(|(store, _)| &store.0[..]));
+            let mut tips = BTreeMap::new();
+            for row in node
+                .query(LOCK, &[&stores, &&Tip::default().link[..]])
+                .await?
+            {
+                tips.insert(StoreId(array_in(&row, 2)?), tip_in(&row)?);
+            }
+            let mut new = Vec::new();
+            for &(store, full_records) in additions {
+                let tip = tips.get_mut(&store).ok_or(Fault::DamagedCopy)?;
+                if let Some(rest @ [.., last]) =
+                    first_new(full_records, *tip).map(|first| &full_records[first..])
+                {
+                    *tip = last.record.tip();
+                    new.push((store, rest));
+                }
+            }
+            if !new.is_empty() {
+                insert_records(&node, &new).await?;
+                for (store, full_records) in &new {
+                    insert_wraps(&node, &store.0, full_records).await?;
+                }
+                advance(&node, &tips).await?;
             }
             node.script("COMMIT").await?;
-            Ok(tip)
+            Ok(tips)
         };
         self.on_primary(BULK_PACE, work).await
     }
@@ -125,25 +146,42 @@ impl Archive {
     }
 }
 
-async fn insert_records(
-    node: &ArchiveConnection,
-    store: &[u8],
-    full_records: &[Arc<FullRecord>],
-) -> Result<(), Fault> {
-    let row = |FullRecord { record, wraps }: &FullRecord| {
-        (
-            number(record.position()),
-            wraps.iter().map(FiledWrap::bytes).sum::<usize>() as i32,
-            encode(record),
-        )
-    };
-    let (positions, wrap_bytes, records): (Vec<_>, Vec<_>, Vec<_>) =
-        full_records.iter().map(|it| row(it)).collect();
-    let (streams, in_streams) =
-        index_rows(full_records.iter().map(|full_record| &full_record.record));
-    node.query(RECORDS, &[&store, &positions, &wrap_bytes, &records])
+async fn advance(node: &ArchiveConnection, tips: &BTreeMap<StoreId, Tip>) -> Result<(), Fault> {
+    let rows = tips
+        .iter()
+        .map(|(store, tip)| (&store.0[..], number(tip.position), &tip.link[..]));
+    let (stores, positions, links): (Vec<_>, Vec<_>, Vec<_>) = rows.collect();
+    node.query(ADVANCE, &[&stores, &positions, &links])
+        .await
+        .map(drop)
+}
+
+async fn insert_records(node: &ArchiveConnection, additions: &[Addition<'_>]) -> Result<(), Fault> {
+    let mut records = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let mut streams = (Vec::new(), (Vec::new(), Vec::new()));
+    for (StoreId(store), full_records) in additions {
+        for FullRecord { record, wraps } in full_records.iter().map(Arc::as_ref) {
+            let wrap_bytes = wraps.iter().map(FiledWrap::bytes).sum::<usize>() as i32;
+            records.extend([(
+                &store[..],
+                number(record.position()),
+                wrap_bytes,
+                encode(record),
+            )]);
+        }
+        let (names, positions) = index_rows(full_records.iter().map(|it| &it.record));
+        streams.extend(
+            names
+                .into_iter()
+                .zip(positions)
+                .map(|row| (&store[..], row)),
+        );
+    }
+    let (stores, positions, wrap_bytes, records) = records;
+    node.query(RECORDS, &[&stores, &positions, &wrap_bytes, &records])
         .await?;
-    node.query(STREAMS, &[&store, &streams, &in_streams])
+    let (stores, (names, positions)) = streams;
+    node.query(STREAMS, &[&stores, &names, &positions])
         .await
         .map(drop)
 }

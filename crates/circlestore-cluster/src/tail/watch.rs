@@ -55,6 +55,7 @@ pub(crate) struct SharedWatch {
 struct Watcher {
     etcd: Arc<Etcd>,
     subscribers: Mutex<BTreeMap<StoreId, Vec<Subscriber>>>,
+    appended: Mutex<BTreeMap<StoreId, Position>>,
     is_level: watch::Sender<bool>,
     ended_watches: Counter,
 }
@@ -76,6 +77,7 @@ impl SharedWatch {
         let watcher = Watcher {
             etcd,
             subscribers: Mutex::default(),
+            appended: Mutex::default(),
             is_level: watch::Sender::new(false),
             ended_watches,
         };
@@ -103,6 +105,11 @@ impl SharedWatch {
     /// Whether subscriptions have been sent all that was appended until a moment ago.
     pub fn is_level(&self) -> watch::Receiver<bool> {
         self.started().is_level.subscribe()
+    }
+
+    /// The logs that it has seen grow since the last call, and where they then ended.
+    pub fn take_appended(&self) -> BTreeMap<StoreId, Position> {
+        std::mem::take(&mut self.started().appended.lock())
     }
 
     fn started(&self) -> &Arc<Watcher> {
@@ -169,7 +176,8 @@ impl Watcher {
             self.subscribers.lock().remove(&unpack::<StoreId>(batch)?);
             return Ok(());
         }
-        let (store, _) = keys::store_and_end_of(batch)?;
+        let (store, end) = keys::store_and_end_of(batch)?;
+        self.appended.lock().insert(store, end);
         let takes_it = |subscriber: &Subscriber| {
             let room = subscriber.room.clone();
             let room = room.try_acquire_many_owned(batch.value().len() as u32);

@@ -7,5 +7,6 @@ mod log;
 mod nodes;
 mod outages;
 mod paging;
+mod sharing;
 mod trimming;
 mod upgrades;
