@@ -92,6 +92,14 @@ impl Stepped {
         &self.hub
     }
 
+    /// Has it follow these restrictions, as if it had just read them.
+    pub fn restrict(&self, restrictions: crate::engine::Restrictions) {
+        self.hub
+            .context()
+            .restricted()
+            .set_restrictions(restrictions);
+    }
+
     /// Opens a connection, whose first message is the challenge.
     pub fn connect(&mut self) -> ConnectionId {
         let ((to_relay, mut incoming), (outgoing, to_device)) =

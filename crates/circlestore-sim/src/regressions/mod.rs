@@ -18,6 +18,7 @@ mod rights;
 mod scene;
 mod shortcuts;
 mod snapshots;
+mod suspensions;
 mod withheld_keys;
 
 use circlestore::{Audience::Store, Device, Invitation, NewStore};
