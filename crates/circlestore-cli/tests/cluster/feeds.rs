@@ -219,6 +219,8 @@ fn through_migrations_and_lost_access(target: &Target) {
         assert_equal(joined);
         assert_eq!(target.rows("SELECT count(*) FROM note"), [notes]);
     }
+    target.rows("DROP TABLE note");
+    assert_equal(joined);
 }
 
 fn through_a_load(target: &Target) {

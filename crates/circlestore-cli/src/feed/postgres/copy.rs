@@ -140,7 +140,8 @@ impl PostgresCopy {
         self.layout = serde_json::from_str(row.get(4)).map_err(|error| {
             PostgresError::Refused(format!("{STATE} has been edited ({error})"))
         })?;
-        Ok(row.get::<_, &str>(2).parse().ok())
+        let is_whole = self.layout.forget_missing(server)?;
+        Ok(row.get::<_, &str>(2).parse().ok().filter(|_| is_whole))
     }
 
     fn apply(&mut self, batches: Vec<FeedBatch>) -> Result<()> {

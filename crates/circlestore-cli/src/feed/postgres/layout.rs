@@ -69,6 +69,19 @@ impl Layout {
         Ok(())
     }
 
+    /// Forgets the tables that someone has dropped. Returns whether all were there.
+    pub fn forget_missing(&mut self, server: &Server) -> Result<bool> {
+        let count = self.0.len();
+        for table in std::mem::take(&mut self.0) {
+            let found = server.query(
+                "SELECT WHERE to_regclass($1) IS NOT NULL",
+                &[&table.path(server)],
+            )?;
+            self.0.extend((!found.is_empty()).then_some(table));
+        }
+        Ok(self.0.len() == count)
+    }
+
     /// Gives each converted column its declared type, if all its values fit that.
     pub fn finish_conversions(&mut self, server: &Server) -> Result<()> {
         for table in &mut self.0 {
