@@ -4,10 +4,9 @@ import struct
 
 import zstandard
 from blake3 import blake3
+from blocks import LAYOUTS, is_of_format_7, read_block
 from grammar import Cursor, decode, encode
 from keys import derive, unseal
-
-LAYOUTS = ["0000-00-00", "0000-00-00 00:00:00", "0000-00-00T00:00:00Z", "0000-00-00T00:00:00.000Z"]
 
 
 def read_body(body, is_of_store, format):
@@ -65,7 +64,7 @@ class Audience:
         return derive("circlestore 2027-01 digest of an audience", struct.pack("<1024H", *lanes) + no_loss)
 
 
-def read_column(tags, data, count):
+def read_earlier_column(tags, data, count):
     integer, time, last_uuid = 0, 0, bytes(16)
     for _ in range(count):
         kind, tag = tags.read("ValueTag")
@@ -92,7 +91,7 @@ def read_column(tags, data, count):
 
 def read_run(key, chunks):
     """Each record of a run, as its section, whether it is deleted, and its values."""
-    packed = b""
+    packed, dictionaries = b"", []
     for chunk in chunks:
         opened = unseal(key, "Chunk", decode("Sealed", chunk))
         packed += opened[1:]
@@ -101,9 +100,12 @@ def read_run(key, chunks):
         blocks = Cursor(zstandard.ZstdDecompressor().stream_reader(packed, read_across_frames=True).read())
         packed = b""
         while blocks.has_more():
+            if is_of_format_7(blocks):
+                yield from read_block(blocks, dictionaries)
+                continue
             header = blocks.read("BlockHeader")
             deleted = blocks.take(header["records"])
             streams = [(Cursor(blocks.take(tags)), Cursor(blocks.take(data))) for tags, data in header["columns"]]
-            columns = [read_column(tags, data, len(deleted)) for tags, data in streams]
+            columns = [read_earlier_column(tags, data, len(deleted)) for tags, data in streams]
             for is_deleted, *values in zip(deleted, *columns):
                 yield header["section"], bool(is_deleted), values

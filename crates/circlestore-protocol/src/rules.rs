@@ -40,8 +40,6 @@ rules! {
     pads: SIX,
     /// A withdrawn write can say that no other copy of it applies, and a write can tell of a rejection.
     losses_are_final: SIX,
-    /// Checkpoints hold times as numbers.
-    packs_times: SIX,
 
     // Format 6: rosters.
     /// A call for consent covers migrations that erase data in circles.

@@ -1,8 +1,14 @@
 //! Compressing blocks into chunks.
 //!
-//! A chunk is one byte and a zstd frame, or several if it is [padded](super::padding). A frame that is too long for one chunk, because of one
-//! huge row, is cut into several, and that byte says whether the next chunk goes on with it.
+//! A chunk is one byte and some zstd frames, which are read as one. If they are too long for one chunk, because of one
+//! huge row, they are cut into several, and that byte says whether the next chunk goes on with them.
 
+use zstd::{
+    bulk::Compressor,
+    zstd_safe::{CParameter, Strategy},
+};
+
+use super::block::Slice;
 use crate::{Error, Result};
 
 const MAX_CHUNK_BYTES: usize = 2 << 20;
@@ -12,15 +18,32 @@ const LEVEL: i32 = 3;
 const LAST: u8 = 0;
 const CONTINUED: u8 = 1;
 
-pub(super) fn frame_of(blocks: &[u8]) -> Result<Vec<u8>> {
-    let frame = zstd::bulk::compress(blocks, LEVEL)
+pub(super) fn frame_of(slice: &Slice) -> Result<Vec<u8>> {
+    let frames = frames_of(slice)
         .ok()
-        .filter(|_| blocks.len() <= MAX_PLAIN_BYTES);
-    frame.ok_or(Error::BadCheckpoint("a row is too large"))
+        .filter(|_| slice.bytes().len() <= MAX_PLAIN_BYTES);
+    frames.ok_or(Error::BadCheckpoint("a row is too large"))
 }
 
-pub(super) fn compress(blocks: &[u8]) -> Result<Vec<Vec<u8>>> {
-    Ok(cut(&frame_of(blocks)?, MAX_CHUNK_BYTES))
+/// In random digits or letters, short repeats occur by chance and cost more than they save. So each piece is also
+/// compressed with only long ones.
+fn frames_of(slice: &Slice) -> std::io::Result<Vec<u8>> {
+    let (mut usual, mut sparing) = (Compressor::new(LEVEL)?, Compressor::new(1)?);
+    sparing.set_parameter(CParameter::Strategy(Strategy::ZSTD_fast))?;
+    sparing.set_parameter(CParameter::MinMatch(7))?;
+    let mut frames = Vec::new();
+    for piece in slice.pieces() {
+        frames.extend(std::cmp::min_by_key(
+            usual.compress(piece)?,
+            sparing.compress(piece)?,
+            Vec::len,
+        ));
+    }
+    Ok(frames)
+}
+
+pub(super) fn compress(slice: &Slice) -> Result<Vec<Vec<u8>>> {
+    Ok(cut(&frame_of(slice)?, MAX_CHUNK_BYTES))
 }
 
 /// Chunks that each have so many bytes of the frame, or the rest of it.

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, thread::JoinHandle};
 
-use super::chunk;
+use super::{block::Slice, chunk};
 use crate::Result;
 
 /// Slices come out in the order in which they went in, so the threads change no byte of a checkpoint.
@@ -22,7 +22,7 @@ impl Compressors {
     }
 
     /// Takes a slice. Returns the chunks of the earliest one, if there is no room to leave that running.
-    pub(super) fn push(&mut self, blocks: Vec<u8>) -> Result<Vec<Vec<u8>>> {
+    pub(super) fn push(&mut self, blocks: Slice) -> Result<Vec<Vec<u8>>> {
         if self.threads == 0 {
             return chunk::compress(&blocks);
         }

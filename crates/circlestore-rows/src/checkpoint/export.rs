@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use circlestore_protocol::{Audience, Position, StoreFormat};
+use circlestore_protocol::{Audience, Position};
 
 use super::{
-    block::{self, BlockWriter},
+    block::{self, BlockWriter, Dictionaries, KnownValues, Slice},
     compressors::Compressors,
     padding::PaddedRun,
     section::Section,
@@ -63,7 +63,9 @@ struct RunWriter {
     slice_records: usize,
     /// Set once a migration has rewritten a circle table, if the audience is a circle.
     padded: Option<PaddedRun>,
-    format: StoreFormat,
+    known: KnownValues,
+    /// Those of a loader, for reading each slice back.
+    read_back: Dictionaries,
 }
 
 /// The block being written, and the room that its slice had left when it began.
@@ -97,19 +99,13 @@ impl Export {
 
     /// Ends each slice at this many records, for a device on which the usual 8,192 take too long.
     pub fn with_slices_of(mut self, records: usize) -> Self {
-        self.run.slice_records = records.max(1);
+        self.run.slice_records = records.clamp(1, block::MAX_RECORDS);
         self
     }
 
     /// Compresses on this many other threads. A browser has none.
     pub fn with_threads(mut self, threads: usize) -> Self {
         self.run.compressors = Compressors::new(threads);
-        self
-    }
-
-    /// Writes it for a store of this format, and not of the first.
-    pub fn in_format(mut self, format: StoreFormat) -> Self {
-        self.run.format = format;
         self
     }
 
@@ -185,7 +181,8 @@ impl RunWriter {
             rows: 0,
             slice_records: SLICE_RECORDS,
             padded: None,
-            format: StoreFormat::FIRST,
+            known: KnownValues::default(),
+            read_back: Dictionaries::default(),
         }
     }
 
@@ -215,14 +212,14 @@ impl RunWriter {
         if !self.collect_changes(rows)? {
             return Ok(VecDeque::new());
         }
-        let (mut blocks, mut records) = (Vec::new(), self.slice_records);
+        let (mut blocks, mut records) = (Slice::default(), self.slice_records);
         while let Some(section) = self
             .section
-            .filter(|_| blocks.len() < SLICE_BYTES && records > 0)
+            .filter(|_| blocks.bytes().len() < SLICE_BYTES && records > 0)
         {
             let mut room = Room {
-                block: BlockWriter::new(section, self.format),
-                bytes: SLICE_BYTES - blocks.len(),
+                block: BlockWriter::new(section, std::mem::take(&mut self.known)),
+                bytes: SLICE_BYTES - blocks.bytes().len(),
                 records,
             };
             self.write(rows, section, &mut room)?;
@@ -235,15 +232,15 @@ impl RunWriter {
                 self.section = Some(section.next()).filter(exists);
             }
             records -= room.block.records();
-            room.block.finish(&mut blocks);
+            self.known = room.block.finish(&mut blocks);
         }
-        if !block::can_be_read(&blocks) {
+        if !block::can_be_read(blocks.bytes(), &mut self.read_back) {
             return Err(Error::BadCheckpoint(
                 "this device cannot read what it has written",
             ));
         }
         match &mut self.padded {
-            _ if blocks.is_empty() => Ok(VecDeque::new()),
+            _ if blocks.bytes().is_empty() => Ok(VecDeque::new()),
             Some(padded) => padded.push(&blocks),
             None => Ok(self.compressors.push(blocks)?.into()),
         }

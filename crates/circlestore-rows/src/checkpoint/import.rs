@@ -5,6 +5,7 @@ use circlestore_protocol::{Audience, Hash, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    block::Dictionaries,
     load::SectionLoader,
     merge::{ChunkSource, MergedItem, RunMerge},
     section::{Section, history_key, table_key},
@@ -153,6 +154,7 @@ impl Import {
                 MergedItem::Needs(run, index) => return Ok(ImportStep::Needs(run, index)),
                 MergedItem::Busy => continue,
                 MergedItem::End => {
+                    Dictionaries::forget_saved(rows.connection())?;
                     self.stage = ImportPhase::Finishing;
                     return self.finish_some(rows);
                 }

@@ -4,7 +4,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    block::BlockReader,
+    block::{BlockReader, Dictionaries},
     chunk::Frame,
     section::{Section, SectionRecord},
 };
@@ -31,7 +31,8 @@ pub(super) enum MergedItem {
     End,
 }
 
-/// Saved, it is only each run's chunk and the last key. The rest is read again from the chunks.
+/// Saved, it is only each run's chunk and the last key. The runs' dictionaries are in the database, as they were
+/// before those chunks. The rest is read again from the chunks.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RunMerge {
     runs: Vec<RunReader>,
@@ -60,6 +61,8 @@ struct Open {
     partial: Frame,
     blocks: Vec<u8>,
     block: Option<BlockReader>,
+    /// `None` until its first chunk, and after a restart.
+    dictionaries: Option<Dictionaries>,
     /// The next record, if it has been decoded. It is of `block`'s section.
     head: Option<(SortKey, SectionRecord)>,
     /// Whether the run has passed the last key that was merged before a restart.
@@ -113,17 +116,13 @@ impl RunMerge {
                 .min()
                 .map_or(MergedItem::End, MergedItem::Section));
         };
-        let held: usize = self
-            .runs
-            .iter()
-            .map(|run| run.open.blocks.len() + run.open.partial.len())
-            .sum();
-        let room = MAX_HELD_BYTES
-            .checked_sub(held)
-            .ok_or(Error::BadCheckpoint("it unpacks to too much"))?;
+        let room = self.room()?;
         let run = &mut self.runs[waiting];
         self.effort += 1;
-        if run.next_block()? {
+        if run.open.dictionaries.is_none() && run.index > 0 {
+            run.open.dictionaries = Some(Dictionaries::restore(connection, waiting)?);
+        }
+        if run.next_block(connection, waiting)? {
             return Ok(MergedItem::Busy);
         }
         let index = run.index + run.open.taken;
@@ -136,6 +135,18 @@ impl RunMerge {
         run.take_chunk(&chunk, room)?;
         self.effort += (chunk.len() + run.open.blocks.len()) / (4 * BYTES_PER_EFFORT);
         Ok(MergedItem::Busy)
+    }
+
+    /// How much more the runs may hold in memory.
+    fn room(&self) -> Result<usize> {
+        let held = |RunReader { open, .. }: &RunReader| {
+            open.blocks.len()
+                + open.partial.len()
+                + open.block.as_ref().map_or(0, BlockReader::memory)
+                + open.dictionaries.as_ref().map_or(0, Dictionaries::bytes)
+        };
+        (MAX_HELD_BYTES.checked_sub(self.runs.iter().map(held).sum()))
+            .ok_or(Error::BadCheckpoint("it unpacks to too much"))
     }
 
     /// The next record of the section that [`next`](Self::next) named, whose key is in these
@@ -201,18 +212,24 @@ impl RunReader {
     }
 
     /// Moves to the frame's next block, or past the frame. False if it needs a chunk.
-    fn next_block(&mut self) -> Result<bool> {
+    fn next_block(&mut self, connection: &Connection, run: usize) -> Result<bool> {
         let open = &mut self.open;
         if open.taken == 0 || open.partial.len() > 0 {
             return Ok(false);
         }
-        let start = open.block.take().map_or(0, |block| block.end);
+        let (last, dictionaries) = (open.block.take(), open.dictionaries.get_or_insert_default());
+        let start = last.as_ref().map_or(0, |block| block.end);
         if start < open.blocks.len() {
-            let block = BlockReader::new(&open.blocks, start);
+            let block = BlockReader::new(&open.blocks, start, dictionaries);
             open.block = Some(block.ok_or(Error::BadCheckpoint("a block does not parse"))?);
         } else {
             self.index += std::mem::take(&mut open.taken);
             (open.blocks, open.caught_up) = (Vec::new(), true);
+            if self.index == self.chunks {
+                *dictionaries = Dictionaries::default();
+            } else if last.is_some_and(|it| matches!(it.section, Section::Table(_))) {
+                dictionaries.save(connection, run)?;
+            }
         }
         Ok(true)
     }
@@ -233,7 +250,12 @@ impl RunReader {
         };
         let has_key =
             |record: &SectionRecord| key.iter().all(|key| key.column < record.values.len());
-        let record = block.read(&self.open.blocks).filter(has_key);
+        let record = block
+            .read(
+                &self.open.blocks,
+                self.open.dictionaries.get_or_insert_default(),
+            )
+            .filter(has_key);
         let record = record.ok_or(Error::BadCheckpoint("a record does not parse"))?;
         let bytes: usize = record.values.iter().map(crate::Value::size).sum();
         self.open.head = Some((SortKey::new(key.iter().copied(), &record.values), record));

@@ -15,7 +15,6 @@
 //! | --- | --- |
 //! | `section` | the kinds of record, and their order |
 //! | `block` | the bytes of some records, column by column |
-//! | `times` | the texts that a block stores as numbers |
 //! | `chunk` | compression, and the bounds on what a chunk may unpack to |
 //! | `padding` | hiding the size of a circle's checkpoint |
 //! | `export` | reading records from the tables |
@@ -36,7 +35,6 @@ mod merge;
 mod numbers;
 mod padding;
 mod section;
-mod times;
 mod versions;
 
 pub use export::Export;

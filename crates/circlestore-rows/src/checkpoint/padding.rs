@@ -6,7 +6,10 @@
 
 use std::collections::VecDeque;
 
-use super::chunk::{cut, frame_of};
+use super::{
+    block::Slice,
+    chunk::{cut, frame_of},
+};
 use crate::Result;
 
 const SMALLEST: usize = 32 << 10;
@@ -29,8 +32,8 @@ pub(super) struct PaddedRun {
 
 impl PaddedRun {
     /// Takes a slice, and returns any chunks that are now complete.
-    pub(super) fn push(&mut self, blocks: &[u8]) -> Result<VecDeque<Vec<u8>>> {
-        let frame = frame_of(blocks)?;
+    pub(super) fn push(&mut self, slice: &Slice) -> Result<VecDeque<Vec<u8>>> {
+        let (frame, blocks) = (frame_of(slice)?, slice.bytes());
         let fits = self.frames.len() + frame.len() + SKIPPABLE_HEADER <= LARGEST
             && self.plain_bytes + blocks.len() <= PLAIN_BYTES;
         let complete = match fits || self.frames.is_empty() {

@@ -30,7 +30,11 @@ const REFERENCE_HISTORY: [&str; 2] = [
     "circlestore__reference_history",
     "circlestore__reference_history_start",
 ];
-const OTHERS: [&str; 1] = ["circlestore__tracked"];
+const OTHERS: [&str; 3] = [
+    "circlestore__tracked",
+    "circlestore__dictionaries",
+    "circlestore__index_edits",
+];
 
 impl Rows {
     /// Forgets everything about a circle. Tentative writes must be undone.

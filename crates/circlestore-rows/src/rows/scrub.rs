@@ -15,13 +15,14 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 7] = [
+const OWN: [&str; 8] = [
     crate::state::removed::REMOVED,
     deletions::OF_CIRCLES,
     "circlestore_conflicts",
     "circlestore__changes",
     "circlestore__index_edits",
     "circlestore__lifted",
+    "circlestore__dictionaries",
     "circlestore__versions",
 ];
 

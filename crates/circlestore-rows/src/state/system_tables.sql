@@ -173,6 +173,10 @@ CREATE TABLE IF NOT EXISTS circlestore__resolved (
 -- Rows that an import has taken out until their unique values are free. Empty between imports.
 CREATE TABLE IF NOT EXISTS circlestore__lifted (edit BLOB NOT NULL);
 
+-- Pieces of the dictionaries of an import's runs, by the place of their columns. Empty between imports.
+CREATE TABLE IF NOT EXISTS circlestore__dictionaries (run INTEGER NOT NULL, place INTEGER NOT NULL, cells BLOB NOT NULL);
+CREATE INDEX IF NOT EXISTS circlestore__dictionaries_in_order ON circlestore__dictionaries (run, place);
+
 -- The edits that an import owes to indexes, as sorted runs of blocks. Empty between imports. See index_edits.rs.
 CREATE TABLE IF NOT EXISTS circlestore__index_edits (block BLOB NOT NULL);
 

@@ -171,7 +171,6 @@ fn exporter_of<'a, 'r>(
     batch: &'a mut ReceiveBatch<'r>,
 ) -> (&'a mut Publisher, ExportContext<'a, 'r>) {
     let context = ExportContext {
-        format: batch.sync_state.rosters.store().format(),
         database: batch.database,
         random: &mut batch.random,
         events: &mut batch.events,

@@ -42,7 +42,6 @@ pub(super) struct PublishContext<'a> {
 
 /// What an export may use of the open transaction.
 pub(super) struct ExportContext<'a, 'r> {
-    pub format: circlestore_protocol::StoreFormat,
     pub database: &'a mut Database,
     pub random: &'a mut Random<'r>,
     pub events: &'a mut Vec<Event>,
@@ -472,7 +471,6 @@ impl Publisher {
                 Export::new(audience, from, now, publication.reference_history_after)
                     .with_slices_of(records)
                     .with_threads(unpublished_rows.map_or(0, |_| THREADS_OF_AN_IMPORT))
-                    .in_format(context.format)
             }
         };
         let slice = match export.next_slice(rows) {

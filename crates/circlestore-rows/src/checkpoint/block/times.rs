@@ -11,7 +11,7 @@ const LAYOUTS: [&str; 4] = [
 ];
 
 /// The layout that a text fits, and its digits.
-pub(super) fn digits_of(text: &str) -> Option<(u8, i64)> {
+fn digits_of(text: &str) -> Option<(u8, i64)> {
     let (number, layout) = (0..).zip(LAYOUTS).find(|(_, it)| it.len() == text.len())?;
     let add = |digits: i64, (byte, expected): (u8, u8)| match expected {
         b'0' => byte
@@ -31,6 +31,37 @@ pub(super) fn text_of(layout: u8, digits: i64) -> Option<String> {
         left /= 10;
     }
     String::from_utf8(text).ok().filter(|_| left == 0)
+}
+
+/// By what each layout's digits must be multiplied to have those of the longest.
+const SCALES: [i64; 4] = [1_000_000_000, 1000, 1000, 1];
+
+/// The layout that a text fits, the digits of its date, and its milliseconds since midnight.
+pub(super) fn split(text: &str) -> Option<(u8, i64, i64)> {
+    let (layout, digits) = digits_of(text)?;
+    let digits = digits * SCALES[usize::from(layout)];
+    let (hours, minutes, ms) = (
+        digits / 10_000_000 % 100,
+        digits / 100_000 % 100,
+        digits % 100_000,
+    );
+    (minutes < 60 && ms < 60_000).then_some((
+        layout,
+        digits / 1_000_000_000,
+        (hours * 60 + minutes) * 60_000 + ms,
+    ))
+}
+
+/// The reverse of [`split`].
+pub(super) fn join(layout: u8, day: i64, ms: i64) -> Option<String> {
+    if !(0..100_000_000).contains(&day) || !(0..100 * 3_600_000).contains(&ms) {
+        return None;
+    }
+    let time = ms / 3_600_000 * 10_000_000 + ms / 60_000 % 60 * 100_000 + ms % 60_000;
+    text_of(
+        layout,
+        (day * 1_000_000_000 + time) / SCALES.get(usize::from(layout))?,
+    )
 }
 
 #[cfg(test)]
