@@ -90,7 +90,7 @@ def read_earlier_column(tags, data, count):
 
 
 def read_run(key, chunks):
-    """Each record of a run, as its section, whether it is deleted, and its values."""
+    """Each record of a run, as its section, its shape, and its values."""
     packed, dictionaries = b"", []
     for chunk in chunks:
         opened = unseal(key, "Chunk", decode("Sealed", chunk))
@@ -108,4 +108,4 @@ def read_run(key, chunks):
             streams = [(Cursor(blocks.take(tags)), Cursor(blocks.take(data))) for tags, data in header["columns"]]
             columns = [read_earlier_column(tags, data, len(deleted)) for tags, data in streams]
             for is_deleted, *values in zip(deleted, *columns):
-                yield header["section"], bool(is_deleted), values
+                yield header["section"], {"deleted": bool(is_deleted)}, values

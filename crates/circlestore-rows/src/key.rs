@@ -41,6 +41,14 @@ impl Key {
         Self::new(reference.parent, &reference.parent_columns, values.iter())
     }
 
+    /// The key with these bytes before its last value, whose collation is binary.
+    pub(crate) fn ending_in(start: &[u8], value: &Value) -> Self {
+        let canonical = canonical(value, Collation::Binary);
+        let mut bytes = Vec::with_capacity(start.len() + 17);
+        bytes.extend(start);
+        Self(pack(bytes, canonical.as_ref().unwrap_or(value)))
+    }
+
     /// The table of a primary key.
     pub(crate) fn table<'s>(&self, schema: &'s Schema) -> &'s Table {
         &schema[postcard::from_bytes::<TableId>(&self.0).expect("a key begins with its table")]

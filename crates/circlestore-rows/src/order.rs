@@ -30,6 +30,13 @@ impl SortKey {
         key
     }
 
+    /// Of one value, under the binary collation.
+    pub(crate) fn of_binary(value: &Value) -> Self {
+        let mut key = Self(Vec::with_capacity(40));
+        key.push(value, Collation::Binary);
+        key
+    }
+
     pub(crate) fn from_bytes(bytes: Vec<u8>) -> Self {
         Self(bytes)
     }

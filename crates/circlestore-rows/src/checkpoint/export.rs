@@ -5,16 +5,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use circlestore_protocol::{Audience, Position};
 
 use super::{
+    births::Births,
     block::{self, BlockWriter, Dictionaries, KnownValues, Slice},
     compressors::Compressors,
     padding::PaddedRun,
     section::Section,
+    table_records::TableRecords,
     versions,
 };
 use crate::{
     Error, Result, Rows, Value,
     order::SortKey,
-    schema::{LATEST, Table, TableId},
+    schema::{LATEST, TableId},
     state::{
         changes::Bookmark,
         deletions::carrying,
@@ -24,7 +26,6 @@ use crate::{
         tables::read_row,
         versions::Versioned,
     },
-    value::Row,
 };
 
 /// A slice ends at this many bytes before compression, or this many records.
@@ -63,6 +64,8 @@ struct RunWriter {
     slice_records: usize,
     /// Set once a migration has rewritten a circle table, if the audience is a circle.
     padded: Option<PaddedRun>,
+    /// Set once the store's reference history is being written.
+    births: Option<Births>,
     known: KnownValues,
     /// Those of a loader, for reading each slice back.
     read_back: Dictionaries,
@@ -181,6 +184,7 @@ impl RunWriter {
             rows: 0,
             slice_records: SLICE_RECORDS,
             padded: None,
+            births: None,
             known: KnownValues::default(),
             read_back: Dictionaries::default(),
         }
@@ -231,7 +235,7 @@ impl RunWriter {
                 };
                 self.section = Some(section.next()).filter(exists);
             }
-            records -= room.block.records();
+            records = room.records.saturating_sub(room.block.records());
             self.known = room.block.finish(&mut blocks);
         }
         if !block::can_be_read(blocks.bytes(), &mut self.read_back) {
@@ -302,9 +306,7 @@ impl RunWriter {
             Section::Resolved => self.write_history(rows, RESOLVED, from, room),
             Section::Lost => self.write_history(rows, LOST, self.lost_after, room),
             Section::Numbers => self.write_numbers(rows, from, room),
-            Section::ReferenceHistory => {
-                self.write_history(rows, REFERENCE_HISTORY, self.horizon, room)
-            }
+            Section::ReferenceHistory => self.write_reference_history(rows, room),
             Section::Deletions => {
                 let select = carrying::select_changed(self.audience, self.from);
                 // A record can change long after its position, and the first of all has none.
@@ -339,10 +341,18 @@ impl RunWriter {
             },
             Section::Table(id) => {
                 let table = &rows.catalog().schema()[id];
-                match self.from {
+                let mut records = TableRecords {
+                    tables: rows.tables(),
+                    table,
+                    audience: self.audience,
+                    births: self.births.as_mut(),
+                    room,
+                };
+                match (self.from, self.changed.get_mut(&id)) {
                     _ if !table.can_hold(self.audience) => {}
-                    None => self.write_all_rows(rows, table, room)?,
-                    Some(_) => self.write_changed_rows(rows, table, room)?,
+                    (None, _) => self.last = records.write_all(self.last.as_ref())?,
+                    (Some(_), Some(changed)) => records.write_changed(changed)?,
+                    (Some(_), None) => {}
                 }
                 self.rows += room.block.records() as u64;
                 Ok(())
@@ -412,7 +422,7 @@ impl RunWriter {
         after: Position,
         room: &mut Room,
     ) -> Result<()> {
-        self.write_selected(rows, select, (after, self.through), room)
+        self.write_selected(rows, select, (after, self.through), room, |_| None)
     }
 
     /// Like rows, they are written as they are when their slice is read.
@@ -423,15 +433,23 @@ impl RunWriter {
         room: &mut Room,
     ) -> Result<()> {
         rows.sequences().save()?;
-        self.write_selected(rows, NUMBERS, (Position::START, changed_after), room)
+        self.write_selected(
+            rows,
+            NUMBERS,
+            (Position::START, changed_after),
+            room,
+            |_| None,
+        )
     }
 
+    /// `take` may keep a record out of the block. It then says how many keys that had.
     fn write_selected(
         &mut self,
         rows: &Rows,
         select: &str,
         (after, bound): (Position, Position),
         room: &mut Room,
+        mut take: impl FnMut(&[Value]) -> Option<usize>,
     ) -> Result<()> {
         let last = self
             .last
@@ -441,7 +459,10 @@ impl RunWriter {
         let params = (self.audience.to_string(), &last[0], &last[1], sql(bound));
         for record in select.query_and_then(params, read_row)? {
             let record = record?;
-            room.block.push(false, &record);
+            match take(&record) {
+                Some(keys) => room.records = room.records.saturating_sub(keys.div_ceil(4)),
+                None => room.block.push(false, &record),
+            }
             if room.is_full() {
                 self.last = Some(record);
                 break;
@@ -450,48 +471,44 @@ impl RunWriter {
         Ok(())
     }
 
-    fn write_all_rows(&mut self, rows: &Rows, table: &Table, room: &mut Room) -> Result<()> {
-        let last =
-            rows.tables()
-                .scan_in_order(table, self.audience, self.last.as_ref(), |row| {
-                    push_row(&mut room.block, table, false, row);
-                    Ok(!room.is_full())
-                })?;
-        self.last = last;
-        Ok(())
-    }
-
-    fn write_changed_rows(&mut self, rows: &Rows, table: &Table, room: &mut Room) -> Result<()> {
-        let Some(keys) = self.changed.get_mut(&table.id) else {
-            return Ok(());
-        };
-        let mut like = vec![Value::Null; table.columns.len()];
-        table
-            .audience
-            .iter()
-            .for_each(|audience| like[audience.column] = self.audience.to_string().into());
-        while !room.is_full()
-            && let Some(key) = keys.pop_first()
-        {
-            let values = key.values().ok_or(Error::Damaged("record of changes"))?;
-            table
-                .sort_columns()
-                .zip(values)
-                .for_each(|(key, value)| like[key.column] = value);
-            let row = rows.tables().row(table, &like)?;
-            push_row(
-                &mut room.block,
-                table,
-                row.is_none(),
-                row.as_ref().unwrap_or(&like),
-            );
+    /// Leaves out the pages whose births the rows' records can carry.
+    fn write_reference_history(&mut self, rows: &Rows, room: &mut Room) -> Result<()> {
+        let mut births = self
+            .births
+            .take()
+            .unwrap_or_else(|| Births::new(rows.catalog(), self.horizon));
+        self.write_selected(
+            rows,
+            REFERENCE_HISTORY,
+            (self.horizon, self.through),
+            room,
+            |page| match page {
+                [
+                    Value::Integer(position),
+                    Value::Integer(ordinal),
+                    Value::Blob(body),
+                ] => births.take_page((Position(position.cast_unsigned()), *ordinal), body),
+                _ => None,
+            },
+        )?;
+        if !room.is_full() {
+            births.sort();
+            // A delta checkpoint has these keys anyway, unless a migration has given birth to them.
+            for table in rows
+                .catalog()
+                .schema()
+                .tables
+                .iter()
+                .filter(|_| self.from.is_some())
+            {
+                for key in births.keys(table.id) {
+                    self.changed.entry(table.id).or_default().insert(key);
+                }
+            }
         }
+        self.births = Some(births);
         Ok(())
     }
-}
-
-fn push_row(block: &mut BlockWriter, table: &Table, deleted: bool, row: &Row) {
-    block.push(deleted, table.sent_columns(LATEST).map(|id| &row[id]));
 }
 
 // Each takes the audience, the position and the ordinal after which to begin, and a bound on

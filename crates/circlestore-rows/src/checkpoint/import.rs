@@ -5,6 +5,7 @@ use circlestore_protocol::{Audience, Hash, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    births::ReadBirths,
     block::Dictionaries,
     load::SectionLoader,
     merge::{ChunkSource, MergedItem, RunMerge},
@@ -145,6 +146,24 @@ impl Import {
     }
 
     fn merge_some(&mut self, rows: &mut Rows, chunks: &mut ChunkSource<'_>) -> Result<ImportStep> {
+        let mut births = ReadBirths::default();
+        let step = self.merge_records(rows, chunks, &mut births)?;
+        births.set_aside(rows)?;
+        if step != ImportStep::Done {
+            return Ok(step);
+        }
+        Dictionaries::forget_saved(rows.connection())?;
+        self.stage = ImportPhase::Finishing;
+        self.finish_some(rows)
+    }
+
+    /// It is done at the end of the runs.
+    fn merge_records(
+        &mut self,
+        rows: &mut Rows,
+        chunks: &mut ChunkSource<'_>,
+        births: &mut ReadBirths,
+    ) -> Result<ImportStep> {
         self.merge.effort = 0;
         self.load.indexes.prepare(rows)?;
         let mut key: Option<(Section, Vec<KeyColumn>)> = None;
@@ -153,17 +172,16 @@ impl Import {
                 MergedItem::Section(section) => section,
                 MergedItem::Needs(run, index) => return Ok(ImportStep::Needs(run, index)),
                 MergedItem::Busy => continue,
-                MergedItem::End => {
-                    Dictionaries::forget_saved(rows.connection())?;
-                    self.stage = ImportPhase::Finishing;
-                    return self.finish_some(rows);
-                }
+                MergedItem::End => return Ok(ImportStep::Done),
             };
             let (_, columns) = match &mut key {
                 Some(known) if known.0 == section => known,
                 unknown => unknown.insert((section, self.enter_section(rows, section)?)),
             };
-            let Some(record) = self.merge.take(section, columns)? else {
+            let record = self.merge.take(section, columns)?;
+            (self.merge.births.drain(..))
+                .try_for_each(|it| self.load.note_births(rows, births, it))?;
+            let Some(record) = record else {
                 continue;
             };
             if let Section::Table(id) = section {

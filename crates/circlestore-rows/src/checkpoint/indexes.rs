@@ -14,6 +14,7 @@
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
 
+use super::births::{self, Chaining, HISTORY};
 use crate::{
     Error, Result, Rows, Value,
     order::SortKey,
@@ -22,10 +23,11 @@ use crate::{
         edit::{RowEdit, refusal},
         imposters::{IMPOSTER, KeyIndex},
         index_edits::{IndexEdit, SortedEdits, UnsortedEdits},
+        reference_history::ReferenceHistory,
         statements::Statements,
         tables::{Tables, primary_key},
     },
-    value::Row,
+    value::{Row, memory_of},
 };
 
 /// The indexes that an import has left for later.
@@ -194,11 +196,12 @@ impl DeferredIndexes {
         Ok(())
     }
 
-    /// Makes up to `limit` of the edits, or creates one index again. True once every index is whole.
+    /// Makes up to `limit` of the edits, or creates one index again. True once every index is whole,
+    /// and the [reference history](super::births) too.
     /// After an error, roll back.
     pub(crate) fn catch_up(&mut self, rows: &mut Rows, limit: usize) -> Result<bool> {
         self.table = None;
-        if !self.indexes.is_empty() && !self.edit_some(rows, limit)? {
+        if !self.edit_some(rows, limit)? {
             return Ok(false);
         }
         self.indexes.clear();
@@ -219,6 +222,9 @@ impl DeferredIndexes {
         target.index_edits().flush(connection)?;
         let indexes = &self.indexes;
         let key_of = |edit: &IndexEdit| {
+            if edit.index == HISTORY {
+                return births::sort_key(edit);
+            }
             let index = indexes.get(edit.index as usize)?;
             (edit.entry.len() == index.terms.len()).then(|| index.key_of(edit))
         };
@@ -227,6 +233,9 @@ impl DeferredIndexes {
             let Some(edit) = self.edits.next(rows.connection(), &key_of)? else {
                 return Ok(true);
             };
+            if edit.index == HISTORY {
+                return chain_some(rows.connection(), (edit, &mut self.edits), limit);
+            }
             let index = &indexes[edit.index as usize];
             let (_, statements) = match &mut in_hand {
                 Some(known) if known.0 == edit.index => known,
@@ -245,6 +254,25 @@ impl DeferredIndexes {
             }
         }
         Ok(false)
+    }
+}
+
+/// Appends about `limit` pages to the reference history, beginning with `edit`. True once there are no more.
+fn chain_some(
+    connection: &Connection,
+    (mut edit, edits): (IndexEdit, &mut SortedEdits),
+    limit: usize,
+) -> Result<bool> {
+    let (mut chaining, mut effort) = (Chaining::new(ReferenceHistory(connection))?, 0);
+    loop {
+        effort += 1 + memory_of(&edit.entry) / 400;
+        if chaining.add(&edit, edits.peek())? && effort >= limit {
+            return Ok(false);
+        }
+        match edits.next(connection, &births::sort_key)? {
+            Some(next) => edit = next,
+            None => return Ok(true),
+        }
     }
 }
 

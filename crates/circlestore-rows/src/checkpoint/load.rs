@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ImportMode, PublishedNumbers,
+    births::{self, ReadBirths},
     indexes::DeferredIndexes,
     section::{Section, SectionRecord},
     versions,
@@ -17,6 +18,7 @@ use super::{
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::check_value,
+    key::Key,
     order::SortKey,
     schema::{LATEST, Schema, Table, TableId, TextRules},
     state::{
@@ -25,6 +27,7 @@ use crate::{
         edit::RowEdit,
         lost::{Ends, LossLink, LossPoint, Lost, name_of_loss},
         reference_history::{HistoryPage, PageChain, ReferenceHistory},
+        sql,
         tables::Tables,
     },
     value::{Row, pack},
@@ -78,7 +81,7 @@ impl SectionLoader {
             Section::Versions => self
                 .held_through()
                 .and_then(|_| versions::apply(rows, self.audience, &record)),
-            _ if record.deleted => Err(MISSHAPEN),
+            _ if record.shape.deleted => Err(MISSHAPEN),
             _ => self.apply_history(rows, section, record.values),
         }
     }
@@ -250,20 +253,38 @@ impl SectionLoader {
         }
     }
 
+    /// The position up to which the device already has the reference history, or needs none.
+    fn history_held_through(&self) -> Result<Position> {
+        self.full_checkpoint.map_or_else(|| self.held_through(), Ok)
+    }
+
     fn extend_reference_history(
         &self,
-        rows: &Rows,
-        place: (Position, i64),
+        rows: &mut Rows,
+        (position, ordinal): (Position, i64),
         body: &[u8],
     ) -> Result<()> {
-        if place.0
-            > self
-                .full_checkpoint
-                .map_or_else(|| self.held_through(), Ok)?
-        {
+        if position > self.history_held_through()? {
             HistoryPage::checked(rows.catalog(), body).ok_or(MISSHAPEN)?;
-            let reference_history = ReferenceHistory(rows.connection());
-            reference_history.append(reference_history.head()?, place, body)?;
+            births::set_aside(rows, (sql(position), ordinal), body.into())?;
+        }
+        Ok(())
+    }
+
+    /// Takes the births that a record has carried.
+    pub(super) fn note_births(
+        &self,
+        rows: &mut Rows,
+        read: &mut ReadBirths,
+        (key, positions): (Key, Vec<i64>),
+    ) -> Result<()> {
+        for position in positions {
+            if self.audience != Audience::Store || position > sql(self.through) {
+                return Err(MISSHAPEN);
+            }
+            if position > sql(self.history_held_through()?) {
+                read.add(rows, position, &key)?;
+            }
         }
         Ok(())
     }
@@ -280,7 +301,7 @@ impl SectionLoader {
             target.tables().connection(),
             self.catalog_in(target.tables().catalog()),
         );
-        let (table, deleted) = (&tables.catalog().schema()[id], record.deleted);
+        let (table, deleted) = (&tables.catalog().schema()[id], record.shape.deleted);
         if deleted && self.full_checkpoint.is_some() {
             return Ok(());
         }
@@ -324,7 +345,7 @@ impl SectionLoader {
         );
         for value in record.values {
             let id = columns.next().ok_or(MISSHAPEN)?;
-            if !record.deleted {
+            if !record.shape.deleted {
                 check_value(tables, table, id, &value)?;
             }
             row[id] = value;
@@ -345,7 +366,7 @@ impl SectionLoader {
         if too_short || table.sort_columns().any(|key| row[key.column].is_null()) {
             return Err(MISSHAPEN);
         }
-        if !record.deleted && table.references.iter().any(strays) {
+        if !record.shape.deleted && table.references.iter().any(strays) {
             return Err(Error::BadCheckpoint("a row references another audience"));
         }
         Ok(row)

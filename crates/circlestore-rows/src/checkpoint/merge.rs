@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     block::{BlockReader, Dictionaries},
     chunk::Frame,
+    load::MISSHAPEN,
     section::{Section, SectionRecord},
 };
-use crate::{Error, Result, order::SortKey, schema::KeyColumn};
+use crate::{Error, Result, key::Key, order::SortKey, schema::KeyColumn};
 
 /// Each record is looked for in every run.
 const MAX_RUNS: usize = 1024;
@@ -16,6 +17,9 @@ const MAX_RUNS: usize = 1024;
 const MAX_HELD_BYTES: usize = 192 << 20;
 /// Decoding, hashing and writing this many bytes costs about as much as one small row.
 const BYTES_PER_EFFORT: usize = 400;
+
+/// So many births of one record can wait until the other runs' records are decoded.
+const FEW_BIRTHS: usize = 1024;
 
 /// Gives the chunk of a run, by their indexes, or `None` if it has not arrived.
 pub type ChunkSource<'a> = dyn FnMut(&Connection, usize, usize) -> Result<Option<Vec<u8>>> + 'a;
@@ -43,6 +47,9 @@ pub(super) struct RunMerge {
     /// Whether it has merged a record since it was made or restored.
     #[serde(skip)]
     under_way: bool,
+    /// The births that the records decoded so far have carried. Those of an overridden record count too.
+    #[serde(skip)]
+    pub(super) births: Vec<(Key, Vec<i64>)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -83,6 +90,7 @@ impl RunMerge {
             last: None,
             effort: 0,
             under_way: false,
+            births: Vec::new(),
         }
     }
 
@@ -150,7 +158,7 @@ impl RunMerge {
     }
 
     /// The next record of the section that [`next`](Self::next) named, whose key is in these
-    /// columns. `None` for one that was merged before a restart.
+    /// columns. With `None`, ask again: it was merged before a restart, or there are many births to take first.
     pub(super) fn take(
         &mut self,
         section: Section,
@@ -162,7 +170,10 @@ impl RunMerge {
             .iter_mut()
             .filter(|run| run.section() == Some(section))
         {
-            self.effort += run.decode_head(key)?;
+            self.effort += run.decode_head(key, &mut self.births)?;
+            if self.births.last().is_some_and(|it| it.1.len() > FEW_BIRTHS) {
+                return Ok(None);
+            }
             let is_merged =
                 |(at, last): &(Section, SortKey)| (section, run.key()) <= (*at, Some(last));
             if self.last.as_ref().is_some_and(is_merged) {
@@ -244,7 +255,11 @@ impl RunReader {
     }
 
     /// Returns the effort that the record stands for.
-    fn decode_head(&mut self, key: &[KeyColumn]) -> Result<usize> {
+    fn decode_head(
+        &mut self,
+        key: &[KeyColumn],
+        births: &mut Vec<(Key, Vec<i64>)>,
+    ) -> Result<usize> {
         let (None, Some(block)) = (&self.open.head, &mut self.open.block) else {
             return Ok(0);
         };
@@ -256,9 +271,16 @@ impl RunReader {
                 self.open.dictionaries.get_or_insert_default(),
             )
             .filter(has_key);
-        let record = record.ok_or(Error::BadCheckpoint("a record does not parse"))?;
+        let mut record = record.ok_or(Error::BadCheckpoint("a record does not parse"))?;
+        let born = std::mem::take(&mut record.births);
+        let effort = 1 + born.len() / 4;
+        if !born.is_empty() {
+            let value = key.first().map(|it| &record.values[it.column]);
+            let value = value.filter(|it| it.size() <= 40).ok_or(MISSHAPEN)?;
+            births.push((Key::ending_in(&record.shape.key_start, value), born));
+        }
         let bytes: usize = record.values.iter().map(crate::Value::size).sum();
         self.open.head = Some((SortKey::new(key.iter().copied(), &record.values), record));
-        Ok(1 + bytes / BYTES_PER_EFFORT)
+        Ok(effort + bytes / BYTES_PER_EFFORT)
     }
 }

@@ -18,12 +18,15 @@
 //! | `chunk` | compression, and the bounds on what a chunk may unpack to |
 //! | `padding` | hiding the size of a circle's checkpoint |
 //! | `export` | reading records from the tables |
+//! | `table_records` | writing the records of a table's rows |
 //! | `versions` | the records of rows' versions, written and loaded |
+//! | `births` | the reference history's births, as a part of their rows' records |
 //! | `numbers` | the records of authors' sequence numbers |
 //! | `merge` | reading several runs as one |
 //! | `indexes` | leaving a table's indexes until its rows are loaded |
 //! | `import`, `load` | the steps of a load, and what each record does |
 
+mod births;
 mod block;
 mod chunk;
 mod compressors;
@@ -35,6 +38,7 @@ mod merge;
 mod numbers;
 mod padding;
 mod section;
+mod table_records;
 mod versions;
 
 pub use export::Export;

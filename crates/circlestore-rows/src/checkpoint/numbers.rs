@@ -42,6 +42,7 @@ impl PublishedNumbers {
                 MergedItem::Busy => continue,
             };
             let record = merge.take(section, &key)?;
+            merge.births.clear();
             if let Some(record) = record.filter(|_| section == Section::Numbers) {
                 found.push(Self::of_record(&record.values).ok_or(MISSHAPEN)?);
             }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::block::Shape;
 use crate::{
     Value,
     schema::{Collation, KeyColumn, LATEST, Table, TableId},
@@ -39,9 +40,10 @@ pub(super) enum Section {
     Table(TableId),
 }
 
-/// A record that is `deleted` has only its key's values. The others are NULL.
 pub(super) struct SectionRecord {
-    pub(super) deleted: bool,
+    pub(super) shape: Shape,
+    /// The positions at which its key was born, until the merge takes them.
+    pub(super) births: Vec<i64>,
     pub(super) values: Vec<Value>,
 }
 

@@ -97,7 +97,7 @@ pub(super) fn apply(rows: &mut Rows, audience: Audience, record: &SectionRecord)
     };
     let table = TableId(u16::try_from(*table).map_err(|_| MISSHAPEN)?);
     let new = match body {
-        _ if record.deleted => None,
+        _ if record.shape.deleted => None,
         Value::Blob(body) => Some(Version::decode(body).ok_or(MISSHAPEN)?),
         _ => return Err(MISSHAPEN),
     };

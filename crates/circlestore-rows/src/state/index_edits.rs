@@ -3,7 +3,7 @@
 //! Edits gather in memory, and are stored as a sorted run when there are many, and at each commit.
 //! The runs are then read as one. So memory is bounded, and an import can resume at any commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ fn runs(connection: &Connection) -> Result<i64> {
     Ok(last.map_or(0, |last| last / BLOCKS_A_RUN + 1))
 }
 
-/// Gives the stored edits in order, and deletes each block once it has given all that is in it.
+/// Gives the stored edits in order, one for each key, and deletes each block once it has given all that is in it.
 /// Saved, it is only the last key.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SortedEdits {
@@ -121,6 +121,11 @@ impl SortedEdits {
         Ok(Some(edit))
     }
 
+    /// The edit that follows the one which it has just given.
+    pub(crate) fn peek(&self) -> Option<&IndexEdit> {
+        Some(&self.heads.as_ref()?.first_key_value()?.1.0)
+    }
+
     /// Finds a run's first edit after the last key, if it has one.
     fn read_on(
         &mut self,
@@ -135,10 +140,11 @@ impl SortedEdits {
                     postcard::take_from_bytes(&block.bytes[block.read..]).or(Err(DAMAGED))?;
                 block.read = block.bytes.len() - rest.len();
                 let key = key_of(&edit).ok_or(DAMAGED)?;
-                if key > self.last {
-                    self.heads
-                        .get_or_insert_default()
-                        .insert(key, (edit, block));
+                let heads = self.heads.get_or_insert_default();
+                if key > self.last
+                    && let Entry::Vacant(place) = heads.entry(key)
+                {
+                    place.insert((edit, block));
                     return Ok(());
                 }
             }

@@ -25,7 +25,7 @@ use crate::{
 
 /// Few enough for a page to stay inside one of SQLite's. Pages are hashed, so every device uses
 /// this number.
-const EVENTS_IN_A_PAGE: usize = 32;
+pub(crate) const EVENTS_IN_A_PAGE: usize = 32;
 
 /// A value that no row has any more, as one reference to it sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

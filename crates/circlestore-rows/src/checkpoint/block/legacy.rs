@@ -11,7 +11,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{MAX_COLUMNS, times};
+use super::{MAX_COLUMNS, Shape, times};
 use crate::{
     Value,
     checkpoint::section::{Section, SectionRecord},
@@ -95,7 +95,11 @@ impl BlockReader {
         for column in &mut self.columns {
             values.push(column.read(chunk)?);
         }
-        Some(SectionRecord { deleted, values })
+        Some(SectionRecord {
+            shape: Shape::plain(deleted),
+            births: Vec::new(),
+            values,
+        })
     }
 }
 

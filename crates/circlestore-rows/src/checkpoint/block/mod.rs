@@ -57,6 +57,7 @@ pub(super) struct BlockWriter {
     shapes: BTreeMap<Shape, i64>,
     /// The number of each record's shape.
     records: Vec<i64>,
+    births: Vec<i64>,
     columns: Vec<ColumnWriter>,
     known: KnownValues,
     bytes: usize,
@@ -69,6 +70,7 @@ impl BlockWriter {
             section,
             shapes: BTreeMap::new(),
             records: Vec::new(),
+            births: Vec::new(),
             columns: Vec::new(),
             known: known.worth_keeping_for(section),
             bytes: 0,
@@ -77,7 +79,19 @@ impl BlockWriter {
 
     /// Every record has the same number of values.
     pub(super) fn push<'v>(&mut self, deleted: bool, values: impl IntoIterator<Item = &'v Value>) {
-        let (shape, next) = (Shape { deleted }, self.shapes.len() as i64);
+        self.push_shaped(Shape::plain(deleted), &[], values);
+    }
+
+    /// The same, with the positions of as many births as the shape says.
+    pub(super) fn push_shaped<'v>(
+        &mut self,
+        shape: Shape,
+        births: &[i64],
+        values: impl IntoIterator<Item = &'v Value>,
+    ) {
+        let next = self.shapes.len() as i64;
+        self.births.extend(births);
+        self.bytes += births.len();
         for (index, value) in values.into_iter().enumerate() {
             if index == self.columns.len() {
                 self.columns.push(ColumnWriter::new(self.known.of(index)));
@@ -112,6 +126,7 @@ impl BlockWriter {
         shapes.sort_by_key(|it| it.1);
         shapes.iter().for_each(|it| to.put(&it.0));
         write_series(to, &self.records);
+        write_series(to, &self.births);
         self.columns.iter().for_each(|it| it.finish(to));
         self.known
     }
@@ -135,6 +150,7 @@ struct StreamsReader {
     /// Where each shape begins.
     shapes: Vec<usize>,
     records: SeriesReader,
+    births: SeriesReader,
     columns: Vec<ColumnReader>,
 }
 
@@ -159,16 +175,18 @@ impl BlockReader {
         }
         let shape = |_| {
             let at = source.at;
-            source.value::<Shape>().map(|_| at)
+            source.value().filter(Shape::is_bounded).map(|_| at)
         };
         let shapes = (0..start.shapes).map(shape).collect::<Option<_>>()?;
         let records = SeriesReader::new(&mut source)?;
+        let births = SeriesReader::new(&mut source)?;
         let columns = dictionaries.of_columns(start.columns as usize).iter_mut();
         let columns = columns.map(|it| ColumnReader::new(&mut source, it));
         let reader = StreamsReader {
             left: start.records,
             shapes,
             records,
+            births,
             columns: columns.collect::<Option<_>>()?,
         };
         Some(Self {
@@ -208,12 +226,16 @@ impl BlockReader {
             .shapes
             .get(usize::try_from(reader.records.next(chunk)?).ok()?)?;
         let shape: Shape = postcard::from_bytes(&chunk[at..]).ok()?;
+        let births = (0..shape.births)
+            .map(|_| reader.births.next(chunk))
+            .collect::<Option<_>>()?;
         let mut values = Vec::with_capacity(reader.columns.len());
         for (index, column) in reader.columns.iter_mut().enumerate() {
             values.push(column.read(chunk, dictionaries.of(index))?);
         }
         dictionaries.are_bounded().then_some(SectionRecord {
-            deleted: shape.deleted,
+            shape,
+            births,
             values,
         })
     }
