@@ -50,6 +50,9 @@ class Column:
             return "Null", ()
         if tag == 1:
             return "Integer", next(self.series["integers"])
+        if tag in (6, 7):
+            digits = f"{next(self.series['starts']):012x}" if tag == 6 else self.uuid_start().hex()
+            return "Text", "".join(it + "-" for it in (digits[:8], digits[8:12], digits[12:]) if it)
         if 9 <= tag <= 12:
             return "Text", self.time(LAYOUTS[tag - 9])
         if tag <= 5:
@@ -92,5 +95,6 @@ def read_block(blocks: Cursor, dictionaries: list[list[Value]]) -> Iterator[tupl
     dictionaries[:] = (dictionaries + [[] for _ in range(start["columns"])])[: start["columns"]]
     columns = [Column(blocks, it) for it in dictionaries]
     for shape in (shapes[it] for it in records):
-        values = [it.read() for it in columns]
+        unchanged = int.from_bytes(shape["unchanged"], "little")
+        values = [None if unchanged >> place & 1 else it.read() for place, it in enumerate(columns)]
         yield start["section"], shape | {"births": list(itertools.islice(births, shape["births"]))}, values

@@ -7,8 +7,9 @@ from pathlib import Path
 from unittest import mock
 
 from blake3 import blake3
+from blocks import read_block
 from cryptography.exceptions import InvalidSignature
-from grammar import TYPES, decode, encode
+from grammar import TYPES, Cursor, decode, encode
 from keys import Identity, digest, read_code, unseal, verify
 from log import STORE, Log, parts_of, write_of
 from rows import Audience, read_body, read_run
@@ -89,6 +90,19 @@ class GoldenVectors(unittest.TestCase):
             self.assertEqual((holds, list(audience.rows)), ("Changes", [(1, ("Integer", 6))]))
             if place != (True, 6):
                 self.assertRaises(AssertionError, read_body, retiring, *place)
+
+    def test_a_delta_checkpoints_blocks_give_changed_columns_short_keys_and_births(self) -> None:
+        blocks = Cursor(bytes.fromhex((ROOT / "compatibility/reader/blocks.txt").read_text()))
+        items, shelves = ([(it["is_short"], it["births"], row) for _, it, row in read_block(blocks, [])] for _ in range(2))
+        key, time = bytes.fromhex("0190000000037abc8000000000000001"), "2027-01-31T23:59:58.123Z"
+        expected = [
+            (True, [], [("Text", "01900000-0001-"), ("Integer", -30), None, ("Real", 1.5)]),
+            (True, [], [("Text", "01900000-0002-7001-"), ("Integer", 600), None, ("Real", 1.5)]),
+            (False, [2], [("Uuid", key), ("Null", ()), ("Text", time), ("Blob", b"\0\xff")]),
+        ]
+        self.assertEqual(items, expected)
+        names = enumerate([*range(1, 71), 70, 65], 1)
+        self.assertEqual(shelves, [(False, [2], [("Integer", key), ("Text", f"v{name}")]) for key, name in names])
 
     def test_the_hello_answers_the_challenge(self):
         check_hello(dict(self.values("ToRelay"))["Hello"], dict(self.values("ToDevice"))["Challenge"]["nonce"])

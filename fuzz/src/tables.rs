@@ -30,7 +30,8 @@ const FIRST_ROWS: &str = "
     INSERT INTO t (id, code, n, parent) VALUES (1, 'a', 5, NULL), (2, 'b', -1.5, 1);
     INSERT INTO list VALUES ('store', 'l', 2), ($C, 'm', 1);
     INSERT INTO item VALUES ($C, 'i', 'store', 'l', 'b'), ($C, 'j', $C, 'm', NULL);
-    INSERT INTO stock VALUES ('store', 's', NULL, 5, 0.5), ($C, 's', 'Ada', 1, NULL);
+    INSERT INTO stock VALUES ('store', 's', NULL, 5, 0.5), ($C, 's', 'Ada', 1, NULL),
+      ('store', '01900000-0000-7000-8000-000000000001', NULL, 1, NULL);
     INSERT INTO typed VALUES (x'01', '{\"a\":1}', 1, NULL), (x'02', NULL, 'x', x'01');";
 
 pub fn empty() -> Rows {

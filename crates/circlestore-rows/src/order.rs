@@ -45,6 +45,11 @@ impl SortKey {
         &self.0
     }
 
+    /// The bytes of its first value, if that is a text. They need not be UTF-8, or be properly ended.
+    pub(crate) fn text_bytes(&self) -> Option<Vec<u8>> {
+        take_string(&mut &[self.0.strip_prefix(&[TEXT])?, &[0, 0]].concat()[..])
+    }
+
     /// Values that compare equal to those from which it was made.
     pub(crate) fn values(&self) -> Option<Vec<Value>> {
         let (mut values, mut rest) = (Vec::new(), &self.0[..]);

@@ -14,6 +14,9 @@ use crate::{
 const FROM: Position = Position(1);
 const THROUGH: Position = Position(4);
 
+/// A deleted record of the first table, with the one value 1.
+const BLOCK_OF_FORMAT_6: [u8; 9] = [9, 0, 1, 1, 2, 0, 1, 1, 2];
+
 type Way = (Audience, ImportMode);
 const WAYS: [Way; 4] = [
     (Audience::Store, ImportMode::Advance(FROM)),
@@ -137,5 +140,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
     (0..)
         .zip(WAYS.map(|(audience, _)| audience))
         .flat_map(seeds_of)
+        .chain([frames::join(&[vec![0], BLOCK_OF_FORMAT_6.into()])])
         .collect()
 }

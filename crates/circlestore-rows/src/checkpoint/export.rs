@@ -18,7 +18,7 @@ use crate::{
     order::SortKey,
     schema::{LATEST, TableId},
     state::{
-        changes::Bookmark,
+        changes::{Bookmark, ChangedColumns},
         deletions::carrying,
         lost::{Lost, sql_length},
         reference_history::{PageChain, ReferenceHistory},
@@ -53,7 +53,7 @@ struct RunWriter {
     lost_after: Position,
     /// Set while a delta checkpoint has changed keys to collect.
     bookmark: Option<Bookmark>,
-    changed: BTreeMap<TableId, BTreeSet<SortKey>>,
+    changed: BTreeMap<TableId, BTreeMap<SortKey, ChangedColumns>>,
     /// `None` once it is complete.
     section: Option<Section>,
     /// The key of the section's last record.
@@ -259,7 +259,10 @@ impl RunWriter {
             let (table, keys) = (&schema[id], self.changed.entry(id).or_default());
             rows.tables()
                 .scan_in_order(table, self.audience, None, |row| {
-                    keys.insert(SortKey::new(table.sort_columns(), row));
+                    keys.insert(
+                        SortKey::new(table.sort_columns(), row),
+                        ChangedColumns::WHOLE_ROW,
+                    );
                     Ok(true)
                 })?;
         }
@@ -284,8 +287,9 @@ impl RunWriter {
         while let Some(bookmark) = self.bookmark.as_mut().filter(|_| collected < SLICE_KEYS) {
             let (keys, is_last) = rows.next_changes(self.audience, bookmark)?;
             collected += keys.len();
-            for (table, key) in keys {
-                self.changed.entry(table).or_default().insert(key);
+            for (table, key, columns) in keys {
+                let keys = self.changed.entry(table).or_default();
+                keys.entry(key).or_insert(columns).add(columns);
             }
             self.bookmark.take_if(|_| is_last);
         }
@@ -351,7 +355,11 @@ impl RunWriter {
                 match (self.from, self.changed.get_mut(&id)) {
                     _ if !table.can_hold(self.audience) => {}
                     (None, _) => self.last = records.write_all(self.last.as_ref())?,
-                    (Some(_), Some(changed)) => records.write_changed(changed)?,
+                    (Some(from), Some(changed)) => {
+                        // A loader passes over a migration's statements, so it has only some of what they make of a row.
+                        let spans_a_migration = rows.catalog().schema().latest_position() > from;
+                        records.write_changed(changed, spans_a_migration)?
+                    }
                     (Some(_), None) => {}
                 }
                 self.rows += room.block.records() as u64;
@@ -502,7 +510,10 @@ impl RunWriter {
                 .filter(|_| self.from.is_some())
             {
                 for key in births.keys(table.id) {
-                    self.changed.entry(table.id).or_default().insert(key);
+                    self.changed
+                        .entry(table.id)
+                        .or_default()
+                        .insert(key, ChangedColumns::WHOLE_ROW);
                 }
             }
         }

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     births::ReadBirths,
     block::Dictionaries,
-    load::SectionLoader,
+    load::{MISSHAPEN, SectionLoader},
     merge::{ChunkSource, MergedItem, RunMerge},
     section::{Section, history_key, table_key},
+    table_loader::TableInHand,
 };
 use crate::{
     Error, Result, Rows,
@@ -166,7 +167,7 @@ impl Import {
     ) -> Result<ImportStep> {
         self.merge.effort = 0;
         self.load.indexes.prepare(rows)?;
-        let mut key: Option<(Section, Vec<KeyColumn>)> = None;
+        let mut key: Option<(Section, Vec<KeyColumn>, Option<TableInHand>)> = None;
         while !self.merge.has_spent(STEP) {
             let section = match self.merge.next(rows.connection(), chunks)? {
                 MergedItem::Section(section) => section,
@@ -174,20 +175,31 @@ impl Import {
                 MergedItem::Busy => continue,
                 MergedItem::End => return Ok(ImportStep::Done),
             };
-            let (_, columns) = match &mut key {
+            let (_, columns, table) = match &mut key {
                 Some(known) if known.0 == section => known,
-                unknown => unknown.insert((section, self.enter_section(rows, section)?)),
+                unknown => unknown.insert(self.enter_section(rows, section)?),
             };
-            let record = self.merge.take(section, columns)?;
+            let mut stored = |start: &str, after: &_| {
+                table
+                    .as_ref()
+                    .ok_or(MISSHAPEN)?
+                    .key_after(rows, start, after)
+            };
+            let records = self.merge.take(section, columns, &mut stored)?;
             (self.merge.births.drain(..))
                 .try_for_each(|it| self.load.note_births(rows, births, it))?;
-            let Some(record) = record else {
-                continue;
-            };
-            if let Section::Table(id) = section {
-                self.count_row(rows, id)?;
+            match (section, table) {
+                _ if records.is_empty() => continue,
+                (Section::Table(id), Some(table)) => {
+                    if self.count_row(rows, id)? {
+                        *table = self.load.take_in_hand(rows, id)?;
+                    }
+                    self.load
+                        .apply_row(rows, table, records)
+                        .map_err(super::load::blame)?;
+                }
+                _ => (records.into_iter()).try_for_each(|it| self.load.apply(rows, section, it))?,
             }
-            self.load.apply(rows, section, record)?;
             match section {
                 Section::Table(_) if !self.load.has_full_checkpoint() => {
                     self.merge.effort += CHANGE
@@ -199,7 +211,8 @@ impl Import {
         Ok(ImportStep::More)
     }
 
-    fn count_row(&mut self, rows: &mut Rows, id: TableId) -> Result<()> {
+    /// Returns whether the table's indexes may be left for later from this row on.
+    fn count_row(&mut self, rows: &mut Rows, id: TableId) -> Result<bool> {
         let so_far = self
             .table
             .filter(|(table, _)| *table == id)
@@ -212,22 +225,27 @@ impl Import {
             let has_all_rows = self.load.is_whole_store() && table.audience.is_none();
             self.load.indexes.defer(rows, table, has_all_rows)?;
         }
-        Ok(())
+        Ok(so_far == self.defers_indexes_after)
     }
 
     /// Returns where its records have their key.
-    fn enter_section(&self, rows: &Rows, section: Section) -> Result<Vec<KeyColumn>> {
+    fn enter_section(
+        &self,
+        rows: &Rows,
+        section: Section,
+    ) -> Result<(Section, Vec<KeyColumn>, Option<TableInHand>)> {
         let Section::Table(id) = section else {
-            return Ok(history_key());
+            return Ok((section, history_key(), None));
         };
         let table = rows
             .catalog()
             .schema()
             .table(id)
             .filter(|table| table.can_hold(self.load.audience));
-        table.map(table_key).ok_or(Error::BadCheckpoint(
+        let key = table.map(table_key).ok_or(Error::BadCheckpoint(
             "it has rows of a table that is not its audience's",
-        ))
+        ))?;
+        Ok((section, key, Some(self.load.take_in_hand(rows, id)?)))
     }
 
     fn finish_some(&mut self, rows: &mut Rows) -> Result<ImportStep> {

@@ -141,6 +141,12 @@ impl DeferredIndexes {
         })
     }
 
+    /// The quoted name under which the table can be searched by its key, with no index that is out of date.
+    pub(crate) fn name_of(&self, table: &Table) -> String {
+        let bare = self.table.as_ref().filter(|it| it.id == table.id);
+        quote(&bare.map_or_else(|| table.name.clone(), BareTable::imposter))
+    }
+
     /// The stored row with the primary key of `like`, found by no index that is out of date.
     pub(crate) fn row(
         &mut self,

@@ -5,7 +5,6 @@
 //! a broken constraint.
 
 use circlestore_protocol::{Audience, Position};
-use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -16,21 +15,16 @@ use super::{
     versions,
 };
 use crate::{
-    Error, Loss, LossDetail, Result, Rows, Value,
-    fold::check_value,
+    Error, Result, Rows, Value,
     key::Key,
-    order::SortKey,
-    schema::{LATEST, Schema, Table, TableId, TextRules},
+    schema::{Schema, TextRules},
     state::{
         catalog::Catalog,
         conflicts,
-        edit::RowEdit,
         lost::{Ends, LossLink, LossPoint, Lost, name_of_loss},
         reference_history::{HistoryPage, PageChain, ReferenceHistory},
         sql,
-        tables::Tables,
     },
-    value::{Row, pack},
 };
 
 pub(super) const MISSHAPEN: Error =
@@ -70,6 +64,7 @@ impl SectionLoader {
         self.held_through().is_ok() && !rows.catalog().schema().history().is_empty()
     }
 
+    /// Takes a record of any section but a table's.
     pub(super) fn apply(
         &mut self,
         rows: &mut Rows,
@@ -77,7 +72,7 @@ impl SectionLoader {
         record: SectionRecord,
     ) -> Result<()> {
         match section {
-            Section::Table(id) => self.apply_row(rows, id, record).map_err(blame),
+            _ if !record.shape.is_whole() => Err(MISSHAPEN),
             Section::Versions => self
                 .held_through()
                 .and_then(|_| versions::apply(rows, self.audience, &record)),
@@ -87,7 +82,7 @@ impl SectionLoader {
     }
 
     /// The position up to which the device already has the audience's conflicts and lost parts.
-    fn held_through(&self) -> Result<Position> {
+    pub(super) fn held_through(&self) -> Result<Position> {
         match (self.full_checkpoint, self.mode) {
             (Some(_), _) => Ok(Position::START),
             (None, ImportMode::Advance(from)) => Ok(from),
@@ -293,139 +288,10 @@ impl SectionLoader {
     pub(super) fn catalog_in<'c>(&self, latest: &'c Catalog) -> &'c Catalog {
         latest.at(self.through)
     }
-
-    fn apply_row(&mut self, rows: &mut Rows, id: TableId, record: SectionRecord) -> Result<()> {
-        let mut target = rows.load_target();
-        self.held_through()?;
-        let tables = Tables::new(
-            target.tables().connection(),
-            self.catalog_in(target.tables().catalog()),
-        );
-        let (table, deleted) = (&tables.catalog().schema()[id], record.shape.deleted);
-        if deleted && self.full_checkpoint.is_some() {
-            return Ok(());
-        }
-        let row = self.row_of(tables, table, record)?;
-        let old = if self.full_checkpoint.is_some() {
-            None
-        } else {
-            self.indexes.row(tables, table, &row)?
-        };
-        if old.is_none() && self.full_checkpoint.is_none() {
-            tables.forget_displaced(table, &row)?;
-        }
-        // SQLite finds the row 1 by the key '1' too. That sorts elsewhere, so a row could come twice.
-        let key = |row: &Row| SortKey::new(table.sort_columns(), row);
-        if deleted && old.as_ref().is_some_and(|old| key(old) != key(&row)) {
-            return Err(MISSHAPEN);
-        }
-        let edit = RowEdit {
-            table: id,
-            old,
-            new: (!deleted).then_some(row),
-        };
-        if edit.old == edit.new {
-            return Ok(());
-        }
-        target.digest(self.audience).follow(tables.catalog(), &edit);
-        match self.indexes.write(tables, target.index_edits(), &edit) {
-            Err(Error::Rule(LossDetail {
-                loss: Loss::UniqueTaken,
-                ..
-            })) if self.full_checkpoint.is_none() => lift(tables, edit),
-            outcome => outcome,
-        }
-    }
-
-    /// A record from before a column was added leaves it at its default.
-    fn row_of(&self, tables: Tables<'_>, table: &Table, record: SectionRecord) -> Result<Row> {
-        let (mut row, mut columns) = (
-            tables.catalog().blank_row(table, self.audience),
-            table.sent_columns(LATEST),
-        );
-        for value in record.values {
-            let id = columns.next().ok_or(MISSHAPEN)?;
-            if !record.shape.deleted {
-                check_value(tables, table, id, &value)?;
-            }
-            row[id] = value;
-        }
-        for (value, column) in row.iter_mut().zip(&table.columns) {
-            if column.place.is_none() {
-                *value = Value::Null;
-            }
-        }
-        let too_short = columns
-            .next()
-            .is_some_and(|id| table.columns[id].since == table.since);
-        let strays = |reference: &crate::schema::Reference| {
-            reference.holds_at(self.through)
-                && reference.parent_audience(&row, self.audience).is_none()
-                && reference.values(&row).is_some()
-        };
-        if too_short || table.sort_columns().any(|key| row[key.column].is_null()) {
-            return Err(MISSHAPEN);
-        }
-        if !record.shape.deleted && table.references.iter().any(strays) {
-            return Err(Error::BadCheckpoint("a row references another audience"));
-        }
-        Ok(row)
-    }
-
-    /// Puts back up to `limit` lifted rows. True once there are none.
-    pub(super) fn put_back(&self, rows: &mut Rows, limit: usize) -> Result<bool> {
-        let mut target = rows.load_target();
-        let (connection, latest) = (target.tables().connection(), target.tables().catalog());
-        let tables = Tables::new(connection, self.catalog_in(latest));
-        let mut pop = connection.prepare_cached(
-            "DELETE FROM circlestore__lifted WHERE rowid = (SELECT min(rowid) FROM circlestore__lifted) RETURNING edit",
-        )?;
-        for _ in 0..limit {
-            let Some(edit) = pop
-                .query_row([], |row| row.get::<_, Vec<u8>>(0))
-                .optional()?
-            else {
-                return Ok(true);
-            };
-            let edit: RowEdit =
-                postcard::from_bytes(&edit).map_err(|_| Error::Damaged("record of an import"))?;
-            let Some(displaced) = edit.old else {
-                tables.write_one(&edit).map_err(blame)?;
-                continue;
-            };
-            let table = &tables.catalog().schema()[edit.table];
-            if let Some(insert) = tables.put_back_displaced(table, displaced)? {
-                (target.digest(self.audience)).follow(tables.catalog(), &insert);
-            }
-        }
-        Ok(false)
-    }
 }
 
 fn whole_hash(bytes: &[u8]) -> Result<[u8; 32]> {
     bytes.try_into().map_err(|_| MISSHAPEN)
-}
-
-/// A row may claim a value that a row later in key order has yet to give up, so it waits outside
-/// the table.
-fn lift(tables: Tables<'_>, RowEdit { table, old, new }: RowEdit) -> Result<()> {
-    tables.write_one(&RowEdit {
-        table,
-        old,
-        new: None,
-    })?;
-    let mut insert = tables
-        .connection()
-        .prepare_cached("INSERT INTO circlestore__lifted VALUES (?)")?;
-    insert.execute([pack(
-        Vec::new(),
-        &RowEdit {
-            table,
-            old: None,
-            new,
-        },
-    )])?;
-    Ok(())
 }
 
 /// Checks the definitions as if they had come in the log. Those that the device has must be the

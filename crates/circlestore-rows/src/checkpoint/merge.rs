@@ -1,4 +1,4 @@
-//! Reading several runs as one: each key once, in order, as the newest run that has it says.
+//! Reading several runs as one: each key once, in order, with the newest whole record that it has and the later changes to that.
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
@@ -8,8 +8,14 @@ use super::{
     chunk::Frame,
     load::MISSHAPEN,
     section::{Section, SectionRecord},
+    short_keys,
 };
-use crate::{Error, Result, key::Key, order::SortKey, schema::KeyColumn};
+use crate::{
+    Error, Result,
+    key::Key,
+    order::SortKey,
+    schema::{Collation, KeyColumn},
+};
 
 /// Each record is looked for in every run.
 const MAX_RUNS: usize = 1024;
@@ -23,6 +29,9 @@ const FEW_BIRTHS: usize = 1024;
 
 /// Gives the chunk of a run, by their indexes, or `None` if it has not arrived.
 pub type ChunkSource<'a> = dyn FnMut(&Connection, usize, usize) -> Result<Option<Vec<u8>>> + 'a;
+
+/// Given a short key, finds the table's first key after another. It may pass over keys that start otherwise.
+pub(super) type StoredKeys<'a> = dyn FnMut(&str, &SortKey) -> Result<Option<SortKey>> + 'a;
 
 /// What comes next in the merged runs.
 pub(super) enum MergedItem {
@@ -71,9 +80,23 @@ struct Open {
     /// `None` until its first chunk, and after a restart.
     dictionaries: Option<Dictionaries>,
     /// The next record, if it has been decoded. It is of `block`'s section.
-    head: Option<(SortKey, SectionRecord)>,
+    head: Option<Head>,
     /// Whether the run has passed the last key that was merged before a restart.
     caught_up: bool,
+}
+
+struct Head {
+    record: SectionRecord,
+    /// Its key. If that is short, the [end](short_keys::end_of) of the keys that start so.
+    end: SortKey,
+    short: Option<Short>,
+}
+
+/// A record with a short key stays at the head of its run until the merge has passed every key that starts so.
+struct Short {
+    start: SortKey,
+    /// The next such key that a stored row has, as far as that has been looked up.
+    next: SortKey,
 }
 
 impl RunMerge {
@@ -157,58 +180,109 @@ impl RunMerge {
             .ok_or(Error::BadCheckpoint("it unpacks to too much"))
     }
 
-    /// The next record of the section that [`next`](Self::next) named, whose key is in these
-    /// columns. With `None`, ask again: it was merged before a restart, or there are many births to take first.
+    /// The records of the next key in the section that [`next`](Self::next) named, oldest first. Only the first can be
+    /// whole. The key is in these columns. If there are none, ask again.
     pub(super) fn take(
         &mut self,
         section: Section,
-        key: &[KeyColumn],
-    ) -> Result<Option<SectionRecord>> {
-        let mut newest: Option<&mut RunReader> = None;
+        columns: &[KeyColumn],
+        stored: &mut StoredKeys<'_>,
+    ) -> Result<Vec<SectionRecord>> {
+        let last = self.last.as_ref();
+        let mut first: Option<&SortKey> = None;
         for run in self
             .runs
             .iter_mut()
             .filter(|run| run.section() == Some(section))
         {
-            self.effort += run.decode_head(key, &mut self.births)?;
+            self.effort += run.decode_head(columns, &mut self.births)?;
             if self.births.last().is_some_and(|it| it.1.len() > FEW_BIRTHS) {
-                return Ok(None);
+                return Ok(Vec::new());
             }
-            let is_merged =
-                |(at, last): &(Section, SortKey)| (section, run.key()) <= (*at, Some(last));
-            if self.last.as_ref().is_some_and(is_merged) {
-                run.open.head = None;
-                let out_of_order = Error::BadCheckpoint("its records are out of order");
-                return if run.open.caught_up {
-                    Err(out_of_order)
-                } else {
-                    Ok(None)
+            let is_merged = |head: &mut Head| {
+                last.is_some_and(|(at, last)| (section, &head.end) <= (*at, last))
+            };
+            if run.open.head.take_if(is_merged).is_some() {
+                return match run.open.caught_up {
+                    true => Err(Error::BadCheckpoint("its records are out of order")),
+                    false => Ok(Vec::new()),
                 };
             }
             run.open.caught_up = true;
-            if newest
-                .as_ref()
-                .is_none_or(|newest| run.key() <= newest.key())
-            {
-                newest = Some(run);
+            if let Some(head) = &mut run.open.head {
+                let last = last.filter(|it| it.0 == section).map(|it| &it.1);
+                let key = head.next_key(columns, last, stored)?;
+                first = Some(first.map_or(key, |it| it.min(key)));
             }
         }
-        let Some((key, record)) = newest.and_then(|run| run.open.head.take()) else {
-            return Ok(None);
+        let Some(key) = first.cloned() else {
+            return Ok(Vec::new());
         };
-        for run in self
-            .runs
-            .iter_mut()
-            .filter(|run| run.section() == Some(section) && run.key() == Some(&key))
-        {
-            run.open.head = None;
-        }
         if !std::mem::replace(&mut self.under_way, true) {
             self.effort = 0;
         }
+        let mut records = Vec::with_capacity(1);
+        for run in self
+            .runs
+            .iter_mut()
+            .filter(|run| run.section() == Some(section))
+        {
+            let record = match run.open.head.take_if(|head| head.end == key) {
+                Some(head) => Some(head.record).filter(|it| !it.shape.is_short),
+                None => (run
+                    .open
+                    .head
+                    .as_ref()
+                    .and_then(|head| head.lengthened(columns, &key)))
+                .inspect(|it| self.effort += effort_of(it)),
+            };
+            if record.as_ref().is_some_and(|it| it.shape.is_whole()) {
+                records.clear();
+            }
+            records.extend(record);
+        }
         self.last = Some((section, key));
-        Ok(Some(record))
+        Ok(records)
     }
+}
+
+impl Head {
+    /// The first key after `last` for which it has to be looked at.
+    fn next_key(
+        &mut self,
+        columns: &[KeyColumn],
+        last: Option<&SortKey>,
+        stored: &mut StoredKeys<'_>,
+    ) -> Result<&SortKey> {
+        let Some(Short { start, next }) = &mut self.short else {
+            return Ok(&self.end);
+        };
+        let after = last.map_or(&*start, |it| it.max(start));
+        if *next <= *after {
+            let text = self.record.values[columns[0].column]
+                .as_text()
+                .ok_or(MISSHAPEN)?;
+            *next = stored(text, after)?
+                .filter(|it| *it < self.end)
+                .unwrap_or_else(|| self.end.clone());
+        }
+        Ok(next)
+    }
+
+    /// Its record with this key, if its own is short and the start of that.
+    fn lengthened(&self, columns: &[KeyColumn], key: &SortKey) -> Option<SectionRecord> {
+        self.short
+            .as_ref()
+            .filter(|it| it.start < *key && *key < self.end)?;
+        let (value, mut record) = (key.values()?.pop()?, self.record.clone());
+        record.values[columns[0].column] = value;
+        Some(record)
+    }
+}
+
+fn effort_of(record: &SectionRecord) -> usize {
+    let bytes = record.values.iter().map(|it| it.size().max(4));
+    1 + bytes.sum::<usize>() / BYTES_PER_EFFORT
 }
 
 impl RunReader {
@@ -216,10 +290,6 @@ impl RunReader {
     fn section(&self) -> Option<Section> {
         let block = self.open.block.as_ref()?;
         (self.open.head.is_some() || !block.is_finished()).then_some(block.section)
-    }
-
-    fn key(&self) -> Option<&SortKey> {
-        self.open.head.as_ref().map(|(key, _)| key)
     }
 
     /// Moves to the frame's next block, or past the frame. False if it needs a chunk.
@@ -273,14 +343,33 @@ impl RunReader {
             .filter(has_key);
         let mut record = record.ok_or(Error::BadCheckpoint("a record does not parse"))?;
         let born = std::mem::take(&mut record.births);
-        let effort = 1 + born.len() / 4;
+        let effort = effort_of(&record) + born.len() / 4;
         if !born.is_empty() {
             let value = key.first().map(|it| &record.values[it.column]);
             let value = value.filter(|it| it.size() <= 40).ok_or(MISSHAPEN)?;
             births.push((Key::ending_in(&record.shape.key_start, value), born));
         }
-        let bytes: usize = record.values.iter().map(crate::Value::size).sum();
-        self.open.head = Some((SortKey::new(key.iter().copied(), &record.values), record));
-        Ok(effort + bytes / BYTES_PER_EFFORT)
+        let (mut end, mut short) = (SortKey::new(key.iter().copied(), &record.values), None);
+        if record.shape.is_short {
+            let &[
+                KeyColumn {
+                    column,
+                    collation: Collation::Binary,
+                },
+            ] = key
+            else {
+                return Err(MISSHAPEN);
+            };
+            let start = std::mem::replace(
+                &mut end,
+                short_keys::end_of(&record.values[column]).ok_or(MISSHAPEN)?,
+            );
+            short = Some(Short {
+                next: start.clone(),
+                start,
+            });
+        }
+        self.open.head = Some(Head { record, end, short });
+        Ok(effort)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A checkpoint is a list of **runs**, and a run is a list of chunks that hold records in one
 //! order: by `section`, then by key. A **full checkpoint** has everything. A **delta checkpoint**
-//! has the final value of every key touched in a range, so it applies to the state at any position
+//! has the final value of every row or column touched in a range, so it applies to the state at any position
 //! in that range. Later runs override earlier ones, so a loader merges all the runs of its load
 //! plan and writes each key once, in key order.
 //!
@@ -18,7 +18,8 @@
 //! | `chunk` | compression, and the bounds on what a chunk may unpack to |
 //! | `padding` | hiding the size of a circle's checkpoint |
 //! | `export` | reading records from the tables |
-//! | `table_records` | writing the records of a table's rows |
+//! | `table_records`, `table_loader` | the records of a table's rows, written and loaded |
+//! | `short_keys` | naming a row by the start of its key |
 //! | `versions` | the records of rows' versions, written and loaded |
 //! | `births` | the reference history's births, as a part of their rows' records |
 //! | `numbers` | the records of authors' sequence numbers |
@@ -38,6 +39,8 @@ mod merge;
 mod numbers;
 mod padding;
 mod section;
+mod short_keys;
+mod table_loader;
 mod table_records;
 mod versions;
 

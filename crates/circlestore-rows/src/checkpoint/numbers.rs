@@ -41,7 +41,7 @@ impl PublishedNumbers {
                 MergedItem::Needs(..) => return Err(Error::BadCheckpoint("a chunk is missing")),
                 MergedItem::Busy => continue,
             };
-            let record = merge.take(section, &key)?;
+            let record = merge.take(section, &key, &mut |_, _| Ok(None))?.pop();
             merge.births.clear();
             if let Some(record) = record.filter(|_| section == Section::Numbers) {
                 found.push(Self::of_record(&record.values).ok_or(MISSHAPEN)?);

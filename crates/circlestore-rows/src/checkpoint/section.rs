@@ -40,6 +40,7 @@ pub(super) enum Section {
     Table(TableId),
 }
 
+#[derive(Clone)]
 pub(super) struct SectionRecord {
     pub(super) shape: Shape,
     /// The positions at which its key was born, until the merge takes them.

@@ -1,15 +1,20 @@
 //! Writing the records of one table's rows.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use circlestore_protocol::Audience;
 
-use super::{births::Births, block::Shape, export::Room};
+use super::{
+    births::Births,
+    block::Shape,
+    export::Room,
+    short_keys::{self, KeyFinder},
+};
 use crate::{
     Error, Result, Value,
     order::SortKey,
     schema::{LATEST, Table},
-    state::tables::Tables,
+    state::{changes::ChangedColumns, tables::Tables},
     value::Row,
 };
 
@@ -54,18 +59,58 @@ impl TableRecords<'_> {
         }
     }
 
-    /// Takes keys out of `changed`, and writes their rows.
-    pub(super) fn write_changed(&mut self, changed: &mut BTreeSet<SortKey>) -> Result<()> {
+    /// Takes keys out of `changed`, and writes their rows. Unless they `must_be_whole`, one that has only been updated
+    /// has only its changed columns.
+    pub(super) fn write_changed(
+        &mut self,
+        changed: &mut BTreeMap<SortKey, ChangedColumns>,
+        must_be_whole: bool,
+    ) -> Result<()> {
+        let finder = KeyFinder::new(
+            self.table,
+            &self.tables.statements(self.table).name,
+            self.audience,
+        );
         while !self.room.is_full()
-            && let Some(key) = changed.pop_first()
+            && let Some((key, columns)) = changed.pop_first()
         {
             let like = self.row_with(key.values().ok_or(Error::Damaged("record of changes"))?);
             match self.tables.row(self.table, &like)? {
-                Some(row) => self.push(Shape::default(), &row),
                 None => self.push(Shape::plain(true), &like),
+                Some(row) if must_be_whole || columns == ChangedColumns::WHOLE_ROW => {
+                    self.push(Shape::default(), &row)
+                }
+                Some(mut row) => {
+                    let mut shape = self.shape_with_only(columns);
+                    // The next record may be that of a deleted row whose key starts alike, and must sort after this one.
+                    if let Some(finder) = &finder
+                        && let Some(start) =
+                            finder.shorten(self.tables.connection(), &row[finder.column])?
+                        && changed
+                            .keys()
+                            .next()
+                            .is_none_or(|next| Some(next) > short_keys::end_of(&start).as_ref())
+                    {
+                        row[finder.column] = start;
+                        shape.is_short = true;
+                    }
+                    self.push(shape, &row);
+                }
             }
         }
         Ok(())
+    }
+
+    fn shape_with_only(&self, columns: ChangedColumns) -> Shape {
+        let mut unchanged = vec![0; self.table.columns.len().div_ceil(8)];
+        for (place, id) in self.table.sent_columns(LATEST).enumerate() {
+            unchanged[place / 8] |=
+                u8::from(!self.table.is_key(id) && !columns.has(id)) << (place % 8);
+        }
+        Shape {
+            unchanged,
+            ..Shape::default()
+        }
     }
 
     /// A row that has only its key.

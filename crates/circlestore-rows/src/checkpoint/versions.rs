@@ -1,9 +1,6 @@
 //! The records of rows' versions: a table, a key and a version.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-};
+use std::{collections::BTreeMap, ops::Bound};
 
 use circlestore_protocol::Audience;
 
@@ -13,6 +10,7 @@ use crate::{
     order::SortKey,
     schema::TableId,
     state::{
+        changes::ChangedColumns,
         retired_keys,
         versions::{Revision, Version, Versioned, Versions},
     },
@@ -37,7 +35,7 @@ pub(super) fn write_all(
 pub(super) fn write_changed(
     rows: &Rows,
     audience: Audience,
-    changed: &BTreeMap<TableId, BTreeSet<SortKey>>,
+    changed: &BTreeMap<TableId, BTreeMap<SortKey, ChangedColumns>>,
     last: &mut Option<Versioned>,
     room: &mut Room,
 ) -> Result<()> {
@@ -61,7 +59,7 @@ pub(super) fn write_changed(
         if definition.versioned_since.is_none() {
             continue;
         }
-        for key in keys.range((
+        for (key, _) in keys.range((
             start.map_or(Bound::Unbounded, Bound::Excluded),
             Bound::Unbounded,
         )) {

@@ -21,8 +21,7 @@ use crate::{
     },
     fold::{Folding, tentative},
     local::{Searches, edits},
-    order::SortKey,
-    schema::{Schema, TableId},
+    schema::Schema,
     state::{
         catalog::Catalog,
         changes::{self, Bookmark},
@@ -533,7 +532,7 @@ impl Rows {
         &self,
         audience: Audience,
         bookmark: &mut Bookmark,
-    ) -> Result<(Vec<(TableId, SortKey)>, bool)> {
+    ) -> Result<(Vec<changes::Change>, bool)> {
         self.changes
             .next_changes(&self.connection, audience, bookmark)
     }

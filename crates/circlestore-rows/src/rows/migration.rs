@@ -404,8 +404,8 @@ impl Rows {
         })
     }
 
-    /// Puts the older rows into a rebuilt table as they are. One that does not fit must have been changed
-    /// or deleted since, so the checkpoint has the last word on it, and it is left out.
+    /// Puts the older rows into a rebuilt table as they are. One that does not fit is
+    /// [displaced](crate::state::displaced).
     fn refill(&mut self, earlier: EarlierRows) -> Result<()> {
         let catalog = self.catalog.clone();
         let table = &catalog.schema()[earlier.table];
@@ -433,12 +433,9 @@ impl Rows {
             match insert() {
                 Ok(()) if new == old => {}
                 Ok(()) => digest.follow(&catalog, &edit(Some(old), Some(new))),
-                Err(Error::Rule(failure)) => {
+                Err(Error::Rule(_)) => {
                     digest.follow(&catalog, &edit(Some(old), None));
-                    // A constraint with a conflict clause is no index, and could not be made plain.
-                    if failure.loss == Loss::UniqueTaken {
-                        tables.keep_displaced(table, new)?;
-                    }
+                    tables.keep_displaced(table, new)?;
                 }
                 Err(error) => return Err(error),
             }

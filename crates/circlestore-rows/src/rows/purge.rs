@@ -30,8 +30,9 @@ const REFERENCE_HISTORY: [&str; 2] = [
     "circlestore__reference_history",
     "circlestore__reference_history_start",
 ];
-const OTHERS: [&str; 3] = [
+const OTHERS: [&str; 4] = [
     "circlestore__tracked",
+    "circlestore__displaced",
     "circlestore__dictionaries",
     "circlestore__index_edits",
 ];

@@ -1,7 +1,7 @@
 //! Which rows have changed since when, so that a delta checkpoint can be written without comparing
 //! two states.
 //!
-//! It is a journal of keys, one batch for each transaction, because appending costs the fold almost
+//! It is a journal of keys and their changed columns, one batch for each transaction, because appending costs the fold almost
 //! nothing. Sorting is left to the export. A batch may begin before the range that is asked for,
 //! which does no harm: a delta checkpoint holds final values.
 
@@ -11,10 +11,48 @@ use circlestore_protocol::{Audience, Position};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{catalog::Catalog, edit::RowEdit, lost::Losses, position_at, sql, tables::Tables};
-use crate::{Error, Result, order::SortKey, schema::TableId, value::pack};
+use crate::{
+    Error, Result,
+    order::SortKey,
+    schema::{ColumnId, TableId},
+    value::pack,
+};
 
 /// A longer transaction writes several batches.
 const BATCH_BYTES: usize = 64 << 10;
+
+/// The journal has the table and the columns in one number. An earlier library noted only the table.
+pub(crate) type Change = (TableId, SortKey, ChangedColumns);
+
+/// A bit for each column of a row that has been updated. From the 48th on they share one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ChangedColumns(u64);
+
+impl ChangedColumns {
+    /// The row may have been inserted or deleted.
+    pub(crate) const WHOLE_ROW: Self = Self(0);
+
+    fn of(edit: &RowEdit) -> Self {
+        let Some((old, new)) = edit.old.as_ref().zip(edit.new.as_ref()) else {
+            return Self::WHOLE_ROW;
+        };
+        let changed = (0..new.len()).filter(|&id| old.get(id) != new.get(id));
+        Self(changed.fold(0, |bits, id| bits | 1 << id.min(47)))
+    }
+
+    pub(crate) fn add(&mut self, more: Self) {
+        let is_whole = [*self, more].contains(&Self::WHOLE_ROW);
+        *self = if is_whole {
+            Self::WHOLE_ROW
+        } else {
+            Self(self.0 | more.0)
+        };
+    }
+
+    pub(crate) fn has(self, id: ColumnId) -> bool {
+        self.0 >> id.min(47) & 1 == 1
+    }
+}
 
 /// The keys that the open transaction has yet to write. `None` for an audience that is not tracked.
 #[derive(Default)]
@@ -46,7 +84,13 @@ impl Changes {
         for edit in edits {
             let Some(row) = edit.row() else { continue };
             let key = SortKey::new(catalog.schema()[edit.table].sort_columns(), row);
-            batch.keys = pack(std::mem::take(&mut batch.keys), &(edit.table, key));
+            batch.keys = pack(
+                std::mem::take(&mut batch.keys),
+                &(
+                    ChangedColumns::of(edit).0 << 16 | u64::from(edit.table.0),
+                    key,
+                ),
+            );
             if batch.keys.len() >= BATCH_BYTES {
                 batch.save(connection, audience)?;
             }
@@ -131,7 +175,7 @@ impl Changes {
         connection: &Connection,
         audience: Audience,
         bookmark: &mut Bookmark,
-    ) -> Result<(Vec<(TableId, SortKey)>, bool)> {
+    ) -> Result<(Vec<Change>, bool)> {
         let mut select = connection.prepare_cached(
             "SELECT position, rowid, keys FROM circlestore__changes \
              WHERE audience = ? AND (position, rowid) > (?, ?) ORDER BY position, rowid LIMIT 1",
@@ -185,12 +229,12 @@ pub(crate) fn since(connection: &Connection, audience: Audience) -> Result<Optio
         .optional()?)
 }
 
-fn unpack(mut bytes: &[u8]) -> Result<Vec<(TableId, SortKey)>> {
+fn unpack(mut bytes: &[u8]) -> Result<Vec<Change>> {
     let mut keys = Vec::new();
     while !bytes.is_empty() {
-        let (key, rest) =
+        let ((number, key), rest): ((u64, _), _) =
             postcard::take_from_bytes(bytes).map_err(|_| Error::Damaged("record of changes"))?;
-        keys.push(key);
+        keys.push((TableId(number as u16), key, ChangedColumns(number >> 16)));
         bytes = rest;
     }
     Ok(keys)

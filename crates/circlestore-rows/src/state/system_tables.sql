@@ -173,6 +173,9 @@ CREATE TABLE IF NOT EXISTS circlestore__resolved (
 -- Rows that an import has taken out until their unique values are free. Empty between imports.
 CREATE TABLE IF NOT EXISTS circlestore__lifted (edit BLOB NOT NULL);
 
+-- The store's rows that do not yet fit a table which an import has rebuilt. Empty between imports. See displaced.rs.
+CREATE TABLE IF NOT EXISTS circlestore__displaced (table_id INTEGER, key BLOB, row BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID;
+
 -- Pieces of the dictionaries of an import's runs, by the place of their columns. Empty between imports.
 CREATE TABLE IF NOT EXISTS circlestore__dictionaries (run INTEGER NOT NULL, place INTEGER NOT NULL, cells BLOB NOT NULL);
 CREATE INDEX IF NOT EXISTS circlestore__dictionaries_in_order ON circlestore__dictionaries (run, place);

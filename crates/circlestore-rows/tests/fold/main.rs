@@ -1,6 +1,7 @@
 //! The fold and the app's sandbox, through the public API and real SQLite.
 
 mod capture;
+mod changed_columns;
 mod checkpoints;
 mod costs;
 mod counters;

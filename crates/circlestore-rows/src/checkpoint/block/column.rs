@@ -7,7 +7,7 @@ use super::{
     streams::{Planes, PlanesReader, SeriesReader, Slice, Source, Stream, write_series},
     times,
 };
-use crate::Value;
+use crate::{Value, checkpoint::short_keys};
 
 const NULL: u8 = 0;
 const INTEGER: u8 = 1;
@@ -15,6 +15,9 @@ const REAL: u8 = 2;
 const TEXT: u8 = 3;
 const BLOB: u8 = 4;
 const UUID: u8 = 5;
+/// The text of a UUID up to its second hyphen, and up to its third.
+const UUID_6: u8 = 6;
+const UUID_8: u8 = 7;
 /// A value of the dictionary, by its number.
 const KNOWN: u8 = 8;
 /// And the next three, one for each layout.
@@ -62,6 +65,26 @@ fn expected_counter(last_uuid: u64, start: u64) -> u16 {
     }
 }
 
+/// The tag and the first eight bytes of a text that is the start of a UUID's.
+fn uuid_start(text: &str) -> Option<(u8, u64)> {
+    let tag = UUID_6
+        + short_keys::LENGTHS
+            .iter()
+            .position(|it| *it == text.len())? as u8;
+    let rest = text
+        .ends_with('-')
+        .then(|| &"00000000-0000-0000-0000-000000000000"[text.len()..])?;
+    let uuid = Value::Text([text, rest].concat()).as_uuid()?;
+    Some((tag, u64::from_be_bytes(*uuid.first_chunk()?)))
+}
+
+/// The reverse of [`uuid_start`].
+fn text_of_start(tag: u8, first: u64) -> Value {
+    let uuid = Uuid::from_u64_pair(first, 0).hyphenated();
+    uuid.encode_lower(&mut Uuid::encode_buffer())[..short_keys::LENGTHS[usize::from(tag - UUID_6)]]
+        .into()
+}
+
 #[derive(Default)]
 pub(super) struct ColumnWriter {
     /// Whether its dictionary starts empty.
@@ -98,6 +121,14 @@ impl ColumnWriter {
             Value::Text(text) => {
                 if let Some((layout, day, time)) = times::split(text) {
                     return self.push_numbers(TIME + layout, [(DAYS, day), (TIMES_OF_DAY, time)]);
+                }
+                match uuid_start(text) {
+                    Some((UUID_6, first)) => {
+                        return self
+                            .push_numbers(UUID_6, [(UUID_STARTS, (first >> 16).cast_signed())]);
+                    }
+                    Some((tag, first)) => return self.push_uuid_start(tag, first),
+                    None => {}
                 }
                 uuid = value.as_uuid();
                 uuid.as_ref()
@@ -203,6 +234,13 @@ impl ColumnReader {
                 );
                 return times::join(tag - TIME, day, time).map(Value::Text);
             }
+            UUID_6 => {
+                return Some(text_of_start(
+                    UUID_6,
+                    self.lists[UUID_STARTS].next(chunk)?.cast_unsigned() << 16,
+                ));
+            }
+            UUID_8 => return Some(text_of_start(UUID_8, self.read_uuid_start(chunk)?)),
             KNOWN => self.lists[NUMBERS_OF_KNOWN].next(chunk)?.try_into().ok()?,
             tag @ RECENT..EARLY => self.recent.0[usize::from(tag - RECENT)],
             tag @ EARLY.. => (tag - EARLY).into(),

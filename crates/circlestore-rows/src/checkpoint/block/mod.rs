@@ -96,7 +96,9 @@ impl BlockWriter {
             if index == self.columns.len() {
                 self.columns.push(ColumnWriter::new(self.known.of(index)));
             }
-            self.bytes += self.columns[index].push(value, self.known.of(index));
+            if !shape.leaves_out(index) {
+                self.bytes += self.columns[index].push(value, self.known.of(index));
+            }
         }
         self.records.push(*self.shapes.entry(shape).or_insert(next));
     }
@@ -175,7 +177,7 @@ impl BlockReader {
         }
         let shape = |_| {
             let at = source.at;
-            source.value().filter(Shape::is_bounded).map(|_| at)
+            source.value().filter(Shape::is_sound).map(|_| at)
         };
         let shapes = (0..start.shapes).map(shape).collect::<Option<_>>()?;
         let records = SeriesReader::new(&mut source)?;
@@ -231,7 +233,10 @@ impl BlockReader {
             .collect::<Option<_>>()?;
         let mut values = Vec::with_capacity(reader.columns.len());
         for (index, column) in reader.columns.iter_mut().enumerate() {
-            values.push(column.read(chunk, dictionaries.of(index))?);
+            values.push(match shape.leaves_out(index) {
+                true => Value::Null,
+                false => column.read(chunk, dictionaries.of(index))?,
+            });
         }
         dictionaries.are_bounded().then_some(SectionRecord {
             shape,

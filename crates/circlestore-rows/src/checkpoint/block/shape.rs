@@ -16,6 +16,12 @@ pub(in crate::checkpoint) struct Shape {
     /// What the reference history has before the key's value.
     #[serde(with = "serde_bytes")]
     pub key_start: Vec<u8>,
+    /// A bit for each value that is left out because it has not changed, from the lowest of the first byte. With no
+    /// bytes, the record is whole.
+    #[serde(with = "serde_bytes")]
+    pub unchanged: Vec<u8>,
+    /// Whether it has a [short key](crate::checkpoint::short_keys).
+    pub is_short: bool,
 }
 
 impl Shape {
@@ -26,7 +32,23 @@ impl Shape {
         }
     }
 
-    pub(super) fn is_bounded(&self) -> bool {
-        self.births as usize <= MOST_BIRTHS && self.key_start.len() <= LONGEST_KEY_START
+    pub fn is_whole(&self) -> bool {
+        self.unchanged.is_empty()
+    }
+
+    pub fn leaves_out(&self, place: usize) -> bool {
+        (self.unchanged.get(place / 8)).is_some_and(|it| it >> (place % 8) & 1 == 1)
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        let is_coherent = if self.is_whole() {
+            !self.is_short
+        } else {
+            !self.deleted
+        };
+        is_coherent
+            && self.unchanged.len() <= super::MAX_COLUMNS / 8
+            && self.births as usize <= MOST_BIRTHS
+            && self.key_start.len() <= LONGEST_KEY_START
     }
 }

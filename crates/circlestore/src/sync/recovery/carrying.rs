@@ -132,8 +132,7 @@ fn export(
     // An export checks that changes are noted from its position on, although this one will see none.
     rows.stop_tracking(audience)?;
     rows.track(audience, through)?;
-    let mut export = Export::new(audience, None, through, Position::START)
-        .in_format(batch.sync_state.rosters.store().format());
+    let mut export = Export::new(audience, None, through, Position::START);
     let slices = std::iter::from_fn(|| export.next_slice(rows).transpose());
     let mut chunks = match slices.collect::<Result<Vec<_>, _>>() {
         Err(circlestore_rows::Error::BadCheckpoint(_)) => return Ok(None),
