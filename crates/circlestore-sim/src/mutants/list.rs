@@ -298,6 +298,12 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "delta-checkpoints-forget-nothing", breaks: Soundness, edits: &[
         edit("circlestore-rows/src/state/deletions/carrying.rs", "return self.forget_as_loaded(record.kept_from);", "return self.forget_as_loaded(position);"),
     ]},
+    Mutant { name: "a-delta-has-only-a-rows-last-changed-columns", breaks: Soundness, edits: &[
+        edit("circlestore-rows/src/checkpoint/export.rs", "keys.entry(key).or_insert(columns).add(columns);", "keys.insert(key, columns);"),
+    ]},
+    Mutant { name: "a-load-drops-the-births-of-records", breaks: Soundness, edits: &[
+        edit("circlestore-rows/src/checkpoint/import.rs", "births.set_aside(rows)?;", ""),
+    ]},
     Mutant { name: "a-load-adds-no-index-entries", breaks: Soundness, edits: &[
         edit("circlestore-rows/src/checkpoint/indexes.rs", "[(false, &edit.old), (true, &edit.new)]", "[(false, &edit.old)]"),
     ]},
