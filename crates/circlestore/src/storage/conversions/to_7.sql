@@ -192,6 +192,11 @@ DELETE FROM circlestore__meta WHERE name GLOB 'write marks*' OR name GLOB 'spare
   'own writes lost from', 'own writes back whole', 'former deletes', 'rewound as no admin', 'kept out',
   'former managers', 'first order', 'forgotten authors', 'restatings');
 
+-- What an import keeps while it runs.
+CREATE TABLE IF NOT EXISTS circlestore__displaced (table_id INTEGER, key BLOB, row BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS circlestore__dictionaries (run INTEGER NOT NULL, place INTEGER NOT NULL, cells BLOB NOT NULL);
+CREATE INDEX IF NOT EXISTS circlestore__dictionaries_in_order ON circlestore__dictionaries (run, place);
+
 -- Copies of a device.
 
 -- The users who have come back with a paper key, and whom the store or a circle has yet to confirm.
