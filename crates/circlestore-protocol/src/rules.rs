@@ -101,6 +101,8 @@ rules! {
     paper_keys_need_confirming: SEVEN,
     /// An admin's appointment names her devices and codes. One that had ended by then signs no snapshot.
     appointments_name_devices: SEVEN,
+    /// An invite need not have seen its author's previous change, so that many can be sent at once.
+    invites_go_together: SEVEN,
 
     // Admins.
     /// A store that has never chosen otherwise requires consent as soon as it has two admins.

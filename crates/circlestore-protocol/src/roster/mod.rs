@@ -594,8 +594,16 @@ impl Rosters {
         {
             require(latest.number < number, Denial::OutOfOrder)?;
             // An opening may follow a revocation at once, and its epoch can open only once. A change
-            // that is given back is signed anew by whoever has it.
-            if roster.change.opening().is_none() && roster.returned.is_none() {
+            // that is given back is signed anew by whoever has it. An invite's keys are new only once.
+            let is_invite = self.store.rules_at(position).invites_go_together
+                && matches!(
+                    roster.change,
+                    Change::Store(crate::StoreChange::Invite {
+                        invitee: crate::Invitee::NewUser { admin: false, .. },
+                        ..
+                    })
+                );
+            if roster.change.opening().is_none() && roster.returned.is_none() && !is_invite {
                 must_have_seen = must_have_seen.max(latest.length);
             }
         }

@@ -48,6 +48,11 @@ impl NewCode {
         }
     }
 
+    /// Whether it is an invite for a new user who will be no admin.
+    pub fn invites_a_member(&self) -> bool {
+        matches!(self.holder, CodeHolder::NewUser { admin: false, .. })
+    }
+
     pub fn kind(&self) -> CodeKind {
         match self.holder {
             CodeHolder::OwnDevice => CodeKind::Link,

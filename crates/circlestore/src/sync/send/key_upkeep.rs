@@ -175,6 +175,12 @@ impl KeyUpkeep {
         upkeep_task
     }
 
+    /// The first task that is left, if it is to go out with the last one.
+    pub(super) fn next_task_if(&mut self, joins: impl FnOnce(&Intent) -> bool) -> Option<Intent> {
+        let list = self.list.as_mut()?;
+        joins(&list.first()?.1).then(|| list.remove(0).1)
+    }
+
     /// Nothing depends on a snapshot, so it waits until the device has nothing else to send.
     fn next_snapshot(&mut self, pipeline: &Pipeline, moment: UpkeepMoment) -> Option<Intent> {
         let is_idle = !moment.outbox_waits && !moment.owes_first_rows && pipeline.is_empty();

@@ -26,6 +26,7 @@ mod raising;
 mod receipts;
 mod rejections;
 mod resumes;
+mod runs;
 mod sealing;
 mod sender;
 mod unasked;

@@ -188,7 +188,10 @@ fn send_batch(
         })?;
     }
     let mut last = None;
-    for item in batch.items {
+    let mut items = batch.items.into_iter();
+    while let Some(item) = items.next()
+        && !syncer.session.sender.pipeline.has_a_full_run()
+    {
         let basis = Basis {
             served: Some((item.lane, item.id)),
             ..basis
@@ -198,6 +201,7 @@ fn send_batch(
             Err(Unready::NeedsEpoch(audience)) => {
                 let (sender, mut context) = sender_of(syncer);
                 sender.open_epoch(&mut context, basis, audience);
+                sender.open_epochs_for_passes(&mut context, basis, items.as_slice());
                 Outcome::HoldsUpTheRest
             }
             Err(Unready::Denied(denial)) => follow_denial(syncer, basis, &item, denial)?,

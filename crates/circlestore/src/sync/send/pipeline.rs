@@ -12,6 +12,7 @@ use super::{
     pauses::{LONGEST_PAUSE_MS, Pauses, ServedItem},
     plan::{SentWrites, Situation},
     receipts::Receipts,
+    runs::RUN_BYTES,
 };
 use crate::sync::connection::outgoing::Outgoing;
 
@@ -185,6 +186,11 @@ impl Pipeline {
     /// Whether anything else may.
     pub fn is_open(&self) -> bool {
         self.is_open_to_urgent() && !self.pauses.holds_ordinary() && self.room().0 > 0
+    }
+
+    /// Whether the [run](super::runs) that is being sent must end.
+    pub fn has_a_full_run(&self) -> bool {
+        !self.is_open_to_urgent() && self.bytes >= RUN_BYTES
     }
 
     /// Whether no write can be got into the log: epochs keep ending, or entries are refused for no cause that

@@ -8,6 +8,8 @@ use circlestore_protocol::{
 use super::{
     pauses::ServedItem,
     pipeline::{Flight, FlightKind},
+    plan::{Planned, SendPlan},
+    runs::RUN_ENTRIES,
     sender::Sender,
     uploads::Submit,
 };
@@ -94,11 +96,8 @@ impl Sender {
     /// Follows an item's end unsent. If it is an add, the key that it was sent with is replaced.
     pub(super) fn note_rejected(&mut self, id: WriteId) {
         self.pipeline.pauses.forget(id);
-        if let Some(Exposure {
-            key: (audience, _), ..
-        }) = self.exposure.take_if(|exposure| exposure.item == id)
-        {
-            self.key_upkeep.rotate(audience);
+        for exposure in self.exposures.extract_if(.., |it| it.item == id) {
+            self.key_upkeep.rotate(exposure.key.0);
         }
     }
 
@@ -186,13 +185,41 @@ impl Sender {
         );
     }
 
+    /// Opens the epochs that the rest of a run would otherwise wait for one by one. A pass needs an open one.
+    pub(super) fn open_epochs_for_passes(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        rest: &[Planned],
+    ) {
+        let rosters = &context.sync_state.rosters;
+        for item in rest {
+            if let SendPlan::Change(Intent::Add {
+                circle, invited, ..
+            }) = &item.plan
+                && !invited.is_empty()
+                && rosters.open_epoch((*circle).into(), Rosters::NOW).is_none()
+                && !self.pipeline.has_a_full_run()
+            {
+                let (audience, void) = ((*circle).into(), Vec::new());
+                // If this fails, the add is rejected in its turn.
+                let _ = self.send_change(
+                    context,
+                    basis,
+                    context.new_id(),
+                    &Intent::Open { audience, void },
+                );
+            }
+        }
+    }
+
     fn note_exposure(&mut self, item: WriteId, wraps: &[Wrap]) -> Result<(), Unready> {
         let Some(key) = wraps.first().map(|wrap| (wrap.audience, wrap.epoch)) else {
             return Ok(());
         };
         let recipients: Vec<_> = wraps.iter().map(|wrap| wrap.recipient).collect();
         let earlier = self
-            .exposure
+            .exposures
             .iter()
             .filter(|earlier| earlier.item == item && earlier.key == key);
         if earlier
@@ -201,7 +228,11 @@ impl Sender {
         {
             return Err(Unready::NeedsEpoch(key.0));
         }
-        self.exposure = Some(Exposure {
+        self.exposures.retain(|it| it.item != item);
+        // Adds are sent in order, so any before these have ended.
+        self.exposures
+            .drain(..self.exposures.len().saturating_sub(2 * RUN_ENTRIES));
+        self.exposures.push(Exposure {
             item,
             key,
             recipients,

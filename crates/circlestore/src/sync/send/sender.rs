@@ -21,7 +21,7 @@ pub(in crate::sync) struct Sender {
     pub(super) migrations: AppliedMigrations,
     pub(super) backlog: Backlog,
     pub(super) cutting_in: CuttingIn,
-    pub(super) exposure: Option<Exposure>,
+    pub(super) exposures: Vec<Exposure>,
     /// In each lane, the item for whose sake the relay was last asked where the log ends.
     pub(super) asked_for: [i64; 3],
     /// Held while new writes are signed as soon as they are made. The database watches it.
@@ -35,7 +35,7 @@ impl Sender {
             pipeline: self.pipeline.for_next_session(),
             backlog: std::mem::take(&mut self.backlog),
             cutting_in: std::mem::take(&mut self.cutting_in),
-            exposure: self.exposure.take(),
+            exposures: std::mem::take(&mut self.exposures),
             ..Self::default()
         }
     }

@@ -1,12 +1,14 @@
 //! The entries that are in no outbox: the upkeep of keys, anchors, and the steps of checkpoints.
 
-use circlestore_protocol::{SchemaStanding, Unready, WriteKind};
+use circlestore_protocol::{Audience, Intent, SchemaStanding, Unready, WriteKind};
 
 use super::{
     anchoring,
     key_upkeep::UpkeepMoment,
     plan::{Batch, plain_part},
-    sealing::{Basis, sender_of},
+    runs::Run,
+    sealing::{Basis, SendContext, sender_of},
+    sender::Sender,
 };
 use crate::{
     Result,
@@ -68,14 +70,34 @@ fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bo
         .key_upkeep
         .next_task(&mut context, &sender.pipeline, moment)
     {
-        let id = context.new_id();
-        let is_held =
-            (context.sync_state.recovery).holds_change(&context.sync_state.rosters, &task);
-        if !is_held && sender.send_change(&mut context, basis, id, &task).is_ok() {
-            return true;
+        if !try_task(sender, &mut context, basis, &task) {
+            continue;
         }
+        let mut run = Run::default();
+        let mut joins = |task: &Intent| matches!(task, Intent::Open { audience: Audience::Circle(it), .. } if run.takes_change_to(*it));
+        if joins(&task) {
+            while !sender.pipeline.has_a_full_run()
+                && sender.pipeline.room().0 > 0
+                && let Some(task) = sender.key_upkeep.next_task_if(&mut joins)
+            {
+                try_task(sender, &mut context, basis, &task);
+            }
+        }
+        return true;
     }
     false
+}
+
+/// Returns whether it was sent.
+fn try_task(
+    sender: &mut Sender,
+    context: &mut SendContext<'_>,
+    basis: Basis,
+    task: &Intent,
+) -> bool {
+    let (state, id) = (context.sync_state, context.new_id());
+    !state.recovery.holds_change(&state.rosters, task)
+        && sender.send_change(context, basis, id, task).is_ok()
 }
 
 /// Sends the next entry about a checkpoint. Returns whether another may follow it at once.

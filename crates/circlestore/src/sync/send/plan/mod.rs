@@ -27,7 +27,7 @@ pub(super) use self::{
     order::{SentWrites, Setback},
     parts::plain_part,
 };
-use super::pauses::Pauses;
+use super::{pauses::Pauses, runs::Run};
 use crate::{
     Result,
     storage::{Database, Item, Lane, NewCode, Task},
@@ -64,7 +64,7 @@ pub(super) struct Planned {
     pub plan: SendPlan,
 }
 
-/// What is to be sent now: one urgent item, or a run of writes that may end with a roster change.
+/// What is to be sent now: urgent items, or writes that may end with roster changes.
 #[derive(Default)]
 pub(super) struct Batch {
     pub items: Vec<Planned>,
@@ -125,6 +125,9 @@ impl Planner<'_> {
                 && let Some(plan) = self.plan_item(item, false)?
             {
                 batch.add(item, plan);
+                self.add_run(&mut batch, item, |it| {
+                    heads.is_ready(it) && !passed_over.contains(&it.id)
+                })?;
                 return Ok(batch);
             }
         }
@@ -193,6 +196,7 @@ impl Planner<'_> {
             {
                 batch.awaits_the_anchor.get_or_insert(item.id);
             }
+            let is_change = matches!(plan, Some(SendPlan::Change(_) | SendPlan::Code(_)));
             match &plan {
                 None => waiting.push(item.id),
                 Some(SendPlan::Write {
@@ -204,6 +208,35 @@ impl Planner<'_> {
                 Some(SendPlan::Change(_) | SendPlan::Code(_) | SendPlan::Reject(_)) => bytes = 0,
             }
             plan.into_iter().for_each(|plan| batch.add(item, plan));
+            if is_change {
+                self.add_run(batch, item, |it| {
+                    heads.precedes_other_lanes(it) && !waiting.contains(&it.id)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the items behind `first` in its lane, for as long as they make a [run](Run) with it.
+    fn add_run(
+        &self,
+        batch: &mut Batch,
+        first: &Item,
+        is_ready: impl Fn(&Item) -> bool,
+    ) -> Result<()> {
+        let creator = self.sync_state.rosters.store().first_id(self.identity.id());
+        let mut run = Run::default();
+        let mut joins = |item: &Item| self.setback(item.id).is_none() && run.takes(item, creator);
+        if !joins(first) {
+            return Ok(());
+        }
+        let behind = self.database.outbox().pending(first.turn.lane, first.seq);
+        let room = self.situation.room.0.saturating_sub(batch.items.len());
+        for item in behind.take(room).take_while(|it| is_ready(it) && joins(it)) {
+            match self.plan_item(item, false)? {
+                Some(plan @ (SendPlan::Change(_) | SendPlan::Code(_))) => batch.add(item, plan),
+                _ => break,
+            }
         }
         Ok(())
     }

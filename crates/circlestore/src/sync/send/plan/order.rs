@@ -59,6 +59,12 @@ impl<'a> Heads<'a> {
         !self.heads.iter().flatten().any(|head| item.follows(head))
     }
 
+    /// Whether an item is older than all that the other lanes have yet to send.
+    pub fn precedes_other_lanes(&self, item: &Item) -> bool {
+        let mut heads = self.heads.iter().flatten();
+        heads.all(|head| head.turn.lane == item.turn.lane || item.seq < head.seq)
+    }
+
     /// The urgent items that are ready, in the order in which to try them. No number of items that the relay
     /// holds back, or that are on their way to being rejected, delays one that is yet to be tried.
     pub fn urgent(
