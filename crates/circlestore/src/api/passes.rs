@@ -53,9 +53,11 @@ impl Device {
 
 /// Those of the users who have yet to use their invites, as far as this device knows.
 pub(super) fn invited_among(database: &Database, users: &[UserId]) -> Result<Vec<UserId>> {
-    let sql = "SELECT user FROM circlestore_codes WHERE kind = 'invite'";
-    let mut invited: Vec<UserId> =
-        database.select(sql, [], |row| crate::storage::parsed(row, 0))?;
-    invited.retain(|user| users.contains(user));
+    // A user's id is that of her invite.
+    let sql = "SELECT 1 FROM circlestore_codes WHERE id = ? AND kind = 'invite'";
+    let mut invited = Vec::new();
+    for &user in std::collections::BTreeSet::from_iter(users) {
+        invited.extend(database.select(sql, [user.to_string()], |_| Ok(user))?);
+    }
     Ok(invited)
 }

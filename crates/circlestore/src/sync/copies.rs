@@ -28,7 +28,9 @@ use super::{
     connection::{handshake, phase::EndReason},
     load::{loader, transfer},
     receive::{batch::ReceiveBatch, circles, expected_writes, receipt_gap::ReceiptGap, verdicts},
-    revocation, send,
+    revocation,
+    scope::Scope,
+    send,
     sync_state::SyncState,
 };
 use crate::{
@@ -489,7 +491,7 @@ fn carry_audiences_over(batch: &mut ReceiveBatch<'_>, enrolled: Position) {
             checkpoint_state.own = Default::default();
         }
     }
-    batch.sync_state.unsettled = batch.sync_state.unsettled.max(Some(enrolled));
+    batch.sync_state.unsettle(enrolled, Scope::All);
 }
 
 /// Whether this device made the entry with this id, under its present id or, if the item has

@@ -30,6 +30,7 @@ mod relay_clock;
 mod reloading;
 
 mod revocation;
+mod scope;
 mod send;
 mod shrinker;
 mod strays;

@@ -9,6 +9,7 @@ use circlestore_protocol::{
 use circlestore_rows::schema::{Schema, TrueSummary};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::scope::Scope;
 use super::{
     body::{PartBody, may_be_tagged_as_an_undo},
     copies::hidden_circles::Tally,
@@ -64,6 +65,8 @@ pub(super) struct SyncState {
     /// The latest roster change that the data cursor may not have passed yet: it can start or end a
     /// membership period.
     pub unsettled: Option<Position>,
+    /// The circles that those changes can concern.
+    pub unsettled_scope: Scope,
     /// The rosters that have had a snapshot since they were last complete. It is not on disk.
     pub freshly_pruned: BTreeSet<Audience>,
     /// As in [`crate::storage::ReadProgress`].
@@ -131,6 +134,7 @@ impl SyncState {
                 .collect(),
             held,
             unsettled,
+            unsettled_scope: Scope::All,
             freshly_pruned: BTreeSet::new(),
             store_missing: database.progress().missing,
             withheld: database.withheld()?.map(|(_, epoch)| epoch),
@@ -198,6 +202,12 @@ impl SyncState {
             .map(|epoch| (Audience::Store, epoch))
             .into_iter()
             .chain(circles)
+    }
+
+    /// Notes a change after which the circles that the device holds may have to follow the rosters.
+    pub fn unsettle(&mut self, position: Position, scope: Scope) {
+        self.unsettled = self.unsettled.max(Some(position));
+        self.unsettled_scope.add(scope);
     }
 
     /// Whether an epoch's parts can be decided: its key is here, or a reset has given it up.

@@ -185,8 +185,7 @@ impl StoreRoster {
         if self.is_admin(user) {
             return false;
         }
-        let mut live = (self.principals()).filter(|(_, it)| it.span.holds(Rosters::NOW));
-        live.any(|(_, it)| it.user != user && self.is_admin(it.user))
+        self.current_admins().next().is_some()
     }
 
     pub(super) fn decide_anchor(

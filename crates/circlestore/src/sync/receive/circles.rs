@@ -17,6 +17,7 @@ use crate::{
         copies::hidden_circles,
         load::{first_trim_points, loader, retry_state, tails, transfer},
         revocation,
+        scope::Scope,
         sync_state::{CircleLoad, CircleState, SyncState},
     },
 };
@@ -255,29 +256,26 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
         return Ok(());
     };
     batch.sync_state.unsettled = (cursor < unsettled).then_some(unsettled);
+    let scope = match batch.sync_state.unsettled {
+        Some(_) => batch.sync_state.unsettled_scope.clone(),
+        None => std::mem::replace(&mut batch.sync_state.unsettled_scope, Scope::STORE),
+    };
 
     let rosters = &batch.sync_state.rosters;
     // A suspended device keeps its circles.
     let access = rosters.access(me, Audience::Store, Rosters::NOW);
-    let current: BTreeSet<_> = (access.and(batch.sync_state.user_of(me)))
-        .into_iter()
-        .flat_map(|user| rosters.circles_of(user, Rosters::NOW))
-        .collect();
-    let has_ended = |(circle, held): &(&CircleId, &CircleState)| {
-        !holds_at(
-            batch.sync_state,
-            &batch.identity,
-            **circle,
-            cursor.max(held.since),
-        )
+    let current: BTreeSet<_> = match (access.and(batch.sync_state.user_of(me)), &scope) {
+        (None, _) => BTreeSet::new(),
+        (Some(user), Scope::All) => rosters.circles_of(user, Rosters::NOW).collect(),
+        (Some(user), Scope::Only(circles)) => (circles.iter().copied())
+            .filter(|it| rosters.role(user, (*it).into(), Rosters::NOW).is_some())
+            .collect(),
     };
-    let ended: Vec<_> = batch
-        .sync_state
-        .held
-        .iter()
-        .filter(has_ended)
-        .map(|(circle, _)| *circle)
-        .collect();
+    let mut ended = scope.among(&batch.sync_state.held);
+    ended.retain(|circle| {
+        let position = cursor.max(batch.sync_state.held[circle].since);
+        !holds_at(batch.sync_state, &batch.identity, *circle, position)
+    });
     ended
         .into_iter()
         .try_for_each(|circle| purge(batch, circle))?;

@@ -30,6 +30,7 @@ use crate::{
         load::{rereading, retry_state},
         publish::witness,
         recovery,
+        scope::Scope,
         sync_state::OWED_TO_CODES,
     },
 };
@@ -112,7 +113,8 @@ pub(in crate::sync) fn read_rosters(
 ) -> Result<()> {
     (terms.iter()).try_for_each(|it| stamped_changes::keep_terms(batch.database, it))?;
     batch.session.expect_more_rosters();
-    batch.session.sender.review_keys();
+    let wrapped = wraps.iter().filter_map(|it| it.audience.circle());
+    (batch.session.sender).review_keys_of(Scope::Only(wrapped.collect()));
     let mut order = RosterOrder::default();
     for (position, entry) in entries {
         if !is_known(&batch.sync_state.rosters, position, &entry) {
@@ -178,7 +180,12 @@ fn read_change(
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
     batch.unsaved.rosters.extend(rows);
-    batch.sync_state.unsettled = batch.sync_state.unsettled.max(Some(position));
+    let scope = match revoked.is_empty() {
+        true => Scope::of_change(entry, batch.identity.id()),
+        false => Scope::All,
+    };
+    batch.session.sender.review_keys_of(scope.clone());
+    batch.sync_state.unsettle(position, scope);
     // Each opening of the store looks at every device, so a run of those would decode them all each time.
     if *audience != Audience::Store {
         batch.sync_state.rosters.release_decoded();
@@ -448,7 +455,10 @@ fn note_keys_owed_to_codes(
     if let Change::Key(KeyChange::Rewrap(epoch, devices)) = change
         && audience != Audience::Store
         && devices.contains(&me)
-        && (state.rosters.store().unused_invites()).any(|(_, code)| Some(code.user) == user)
+        && (user
+            .into_iter()
+            .flat_map(|it| state.rosters.store().principals_of(it)))
+        .any(|(_, it)| !it.is_device() && it.span.until.is_none())
     {
         state.owed_to_codes.insert((audience, *epoch));
     } else if entry.author == me && change.opening().is_some() {

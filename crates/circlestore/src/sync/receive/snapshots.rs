@@ -11,7 +11,7 @@ use super::{batch::ReceiveBatch, circles, rosters};
 use crate::{
     Error, Event, ItemState, OutboxItem, Result, Tampering, UserDevice,
     storage::{FirstSchema, Item, Task, cancelled_adds},
-    sync::{connection::phase::EndReason, copies, load::tails},
+    sync::{connection::phase::EndReason, copies, load::tails, scope::Scope},
 };
 
 /// Takes snapshots in place of the changes that this device has not had.
@@ -91,7 +91,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     copies::give_up_changes_behind(batch, audience, position)?;
 
     batch.unsaved.rosters.extend(rows);
-    batch.sync_state.unsettled = batch.sync_state.unsettled.max(Some(position));
+    batch.sync_state.unsettle(position, Scope::All);
     rosters::drop_false_keys(batch, audience, Epoch(0))?;
     batch.session.publisher.consider([audience]);
     batch.session.vouching.review([audience]);

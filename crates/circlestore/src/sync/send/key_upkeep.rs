@@ -9,7 +9,7 @@ use circlestore_protocol::{
 };
 
 use super::{pipeline::Pipeline, sealing::SendContext};
-use crate::sync::sync_state::SyncState;
+use crate::sync::{scope::Scope, sync_state::SyncState};
 
 /// Every holder of a key hears an ask for it. Each waits up to this long for each other one, so
 /// that few answer.
@@ -18,6 +18,8 @@ const LONGEST_SPREAD_MS: u64 = 60_000;
 /// An admin leaves an expired code to its maker for this long, which also allows for one relay's
 /// wrong clock.
 const ADMINS_GRACE_MS: u64 = 24 * 60 * 60 * 1000;
+/// An admin's device goes through no more unused codes than this in a second, however often the roster changes.
+const CODES_A_SECOND: usize = 256;
 /// A member can answer every ask with a bad wrap. After this many asks for one key the pause before
 /// the next starts to double, so that she cannot use up the asker's daily budget.
 pub(super) const PROMPT_ASKS: u32 = 4;
@@ -46,6 +48,10 @@ pub(super) struct KeyUpkeep {
     /// Each upkeep task with the time when it is due. `None` if the rosters have changed since they
     /// were looked over.
     list: Option<Vec<(u64, Intent)>>,
+    /// The audiences that may have tasks: those that have changed, or had some, since the list was made.
+    scope: Scope,
+    /// Until then an admin's device does not look for expired codes again.
+    next_look_at_codes: u64,
     /// When to answer each ask. It outlasts the list, so that a busy roster does not put the answer
     /// off for ever.
     answer_at: BTreeMap<(Audience, Epoch), u64>,
@@ -74,7 +80,8 @@ impl KeyUpkeep {
         self.is_sync_wanted = true;
     }
 
-    pub fn review(&mut self) {
+    pub fn review(&mut self, scope: Scope) {
+        self.scope.add(scope);
         self.list = None;
     }
 
@@ -194,15 +201,21 @@ impl KeyUpkeep {
         moment: UpkeepMoment,
     ) -> Vec<(u64, Intent)> {
         let (me, sync_state, now_ms) = (context.device.id(), context.sync_state, moment.now_ms);
-        let mut list: Vec<_> = asks(sync_state, me)
+        let circles = std::mem::replace(&mut self.scope, Scope::STORE).among(&sync_state.held);
+        let audiences = &Vec::from_iter(
+            [Audience::Store]
+                .into_iter()
+                .chain(circles.into_iter().map(Into::into)),
+        );
+        let mut list: Vec<_> = asks(sync_state, audiences, me)
             .into_iter()
             .chain(openings_for_codes(sync_state))
-            .chain(openings_after_a_restart(sync_state))
-            .chain(openings_after_joining(sync_state, me))
+            .chain(openings_after_a_restart(sync_state, audiences))
+            .chain(openings_after_joining(sync_state, audiences, me))
             .map(|ask| (now_ms, ask))
             .collect();
         let earlier = std::mem::take(&mut self.answer_at);
-        for ((audience, epoch), devices) in answerable_asks(sync_state) {
+        for ((audience, epoch), devices) in answerable_asks(sync_state, audiences) {
             let due = earlier.get(&(audience, epoch)).copied().unwrap_or_else(|| {
                 let principals = sync_state.rosters.recipients(audience, Rosters::NOW).len() as u64;
                 now_ms
@@ -220,26 +233,62 @@ impl KeyUpkeep {
                 },
             ));
         }
+        for (_, task) in &list {
+            if let Intent::AskKey { audience, .. }
+            | Intent::Open { audience, .. }
+            | Intent::Rewrap { audience, .. } = *task
+            {
+                self.scope.add(audience.into());
+            }
+        }
         // This goes last, since a restored relay holds it back.
-        list.extend(expired_codes(sync_state, me, moment.relay_unix_ms).map(|it| (now_ms, it)));
+        list.extend(
+            self.expired_codes(sync_state, me, moment)
+                .map(|it| (now_ms, it)),
+        );
         list
     }
-}
 
-fn audiences(sync_state: &SyncState) -> impl Iterator<Item = Audience> {
-    [Audience::Store].into_iter().chain(
-        sync_state
-            .held
-            .keys()
-            .map(|circle| Audience::Circle(*circle)),
-    )
+    /// An expired code opens no session, but would go on being given every new key.
+    fn expired_codes(
+        &mut self,
+        sync_state: &SyncState,
+        me: DeviceId,
+        moment: UpkeepMoment,
+    ) -> Option<Intent> {
+        let (store, now) = (sync_state.rosters.store(), moment.relay_unix_ms);
+        let user = store.principal(me)?.user;
+        let is_admin = store.is_admin(user);
+        let codes = match is_admin {
+            true if moment.now_ms < self.next_look_at_codes => return None,
+            true => Vec::from_iter(store.unused_invites()),
+            false => Vec::from_iter(
+                store
+                    .principals_of(user)
+                    .filter(|(_, it)| it.span.until.is_none()),
+            ),
+        };
+        let is_ours_to_end = |code: &Principal| match code.kind {
+            PrincipalKind::Invite { maker, .. } if maker == me => code.has_expired(now),
+            _ => is_admin && code.has_expired(now.saturating_sub(ADMINS_GRACE_MS)),
+        };
+        let expired = codes.iter().filter(|(_, code)| is_ours_to_end(code));
+        let (users, devices) = (Vec::new(), Vec::from_iter(expired.map(|(id, _)| *id)));
+        if devices.is_empty() {
+            self.next_look_at_codes = moment.now_ms + (codes.len() / CODES_A_SECOND) as u64 * 1000;
+            return None;
+        }
+        Some(Intent::Revoke { users, devices })
+    }
 }
 
 /// The keys that this device is waiting for, and newest ones that it would be waiting for at
 /// the next write.
-fn asks(sync_state: &SyncState, me: DeviceId) -> Vec<Intent> {
-    let newest =
-        audiences(sync_state).filter_map(|it| Some((it, sync_state.rosters.epochs(it)?.newest()?)));
+fn asks(sync_state: &SyncState, audiences: &[Audience], me: DeviceId) -> Vec<Intent> {
+    let newest = audiences
+        .iter()
+        .copied()
+        .filter_map(|it| Some((it, sync_state.rosters.epochs(it)?.newest()?)));
     let lacking = newest.filter(|(audience, epoch)| !sync_state.can_decide(*audience, *epoch));
     let is_unasked = |(audience, epoch): &(Audience, Epoch)| {
         sync_state
@@ -265,7 +314,10 @@ fn openings_for_codes(sync_state: &SyncState) -> impl Iterator<Item = Intent> {
 }
 
 /// The openings that bring a circle's keys to members whose adds may have come back without them.
-fn openings_after_a_restart(sync_state: &SyncState) -> impl Iterator<Item = Intent> {
+fn openings_after_a_restart(
+    sync_state: &SyncState,
+    audiences: &[Audience],
+) -> impl Iterator<Item = Intent> {
     let (rosters, store) = (&sync_state.rosters, sync_state.rosters.store());
     let is_due = move |audience: &Audience| {
         let newest = rosters.epochs(*audience).and_then(|it| it.newest());
@@ -277,7 +329,7 @@ fn openings_after_a_restart(sync_state: &SyncState) -> impl Iterator<Item = Inte
                     .any(|user| it.may_have_come_without_keys(store, user))
             })
     };
-    let due = audiences(sync_state).filter(is_due);
+    let due = audiences.iter().copied().filter(is_due);
     due.map(|audience| Intent::Open {
         audience,
         void: Vec::new(),
@@ -288,10 +340,14 @@ fn openings_after_a_restart(sync_state: &SyncState) -> impl Iterator<Item = Inte
 /// The code's text may be left in a message or a drawer, and a relay can keep those wraps.
 ///
 /// A circle waits while it has a pass out, since that carries only the key of its time.
-fn openings_after_joining(sync_state: &SyncState, me: DeviceId) -> impl Iterator<Item = Intent> {
+fn openings_after_joining(
+    sync_state: &SyncState,
+    audiences: &[Audience],
+    me: DeviceId,
+) -> impl Iterator<Item = Intent> {
     let (rosters, store) = (&sync_state.rosters, sync_state.rosters.store());
-    let code = store.sponsor_of(me).and_then(|it| store.principal(it));
-    let user = code.filter(|it| !it.is_device()).map(|it| it.user);
+    // A copy has used no code. Nor has the founder's first device, but no circle is older than that.
+    let user = (store.principal(me).filter(|it| it.origin.is_none())).map(|it| it.user);
     let joined = rosters.enrolment(me);
     let is_due = move |audience: &Audience| {
         let open = rosters.open_epoch(*audience, Rosters::NOW);
@@ -311,17 +367,20 @@ fn openings_after_joining(sync_state: &SyncState, me: DeviceId) -> impl Iterator
             })
             && !roster.is_some_and(has_a_pass_out)
     };
-    let due = audiences(sync_state).filter(is_due);
+    let due = audiences.iter().copied().filter(is_due);
     due.map(|audience| Intent::Open {
         audience,
         void: Vec::new(),
     })
 }
 
-fn answerable_asks(sync_state: &SyncState) -> BTreeMap<(Audience, Epoch), Vec<DeviceId>> {
+fn answerable_asks(
+    sync_state: &SyncState,
+    audiences: &[Audience],
+) -> BTreeMap<(Audience, Epoch), Vec<DeviceId>> {
     let (rosters, keyring) = (&sync_state.rosters, &sync_state.keyring);
     let mut answerable = BTreeMap::<_, Vec<_>>::new();
-    for audience in audiences(sync_state) {
+    for &audience in audiences {
         for &(epoch, device) in rosters
             .epochs(audience)
             .into_iter()
@@ -338,25 +397,6 @@ fn answerable_asks(sync_state: &SyncState) -> BTreeMap<(Audience, Epoch), Vec<De
         }
     }
     answerable
-}
-
-/// An expired code opens no session, but would go on being given every new key.
-fn expired_codes(sync_state: &SyncState, me: DeviceId, now: u64) -> Option<Intent> {
-    let store = sync_state.rosters.store();
-    let is_admin = store.is_admin(store.principal(me)?.user);
-    let is_ours_to_end = |code: &Principal| match code.kind {
-        PrincipalKind::Invite { maker, .. } if maker == me => code.has_expired(now),
-        _ => is_admin && code.has_expired(now.saturating_sub(ADMINS_GRACE_MS)),
-    };
-    let devices: Vec<_> = store
-        .unused_invites()
-        .filter(|(_, code)| is_ours_to_end(code))
-        .map(|(id, _)| id)
-        .collect();
-    (!devices.is_empty()).then_some(Intent::Revoke {
-        users: Vec::new(),
-        devices,
-    })
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use super::{
     anchoring::AppliedMigrations, backlog::Backlog, cutting_in::CuttingIn, key_upkeep::KeyUpkeep,
     pipeline::Pipeline, receipts::Receipts, sealing::Exposure, uploads::Uploads,
 };
-use crate::Error;
+use crate::{Error, sync::scope::Scope};
 
 #[derive(Default)]
 pub(in crate::sync) struct Sender {
@@ -150,7 +150,7 @@ impl Sender {
     ) -> bool {
         let is_news = self.pipeline.refused(now_ms, attempt, id, refusal, at);
         if is_news {
-            self.key_upkeep.review();
+            self.key_upkeep.review(Scope::All);
         }
         is_news
     }
@@ -168,7 +168,12 @@ impl Sender {
 
     /// The rosters or the keys have changed, so there may be keys to ask for or to give.
     pub fn review_keys(&mut self) {
-        self.key_upkeep.review();
+        self.key_upkeep.review(Scope::All);
+    }
+
+    /// The same, for some audiences only.
+    pub fn review_keys_of(&mut self, scope: Scope) {
+        self.key_upkeep.review(scope);
     }
 
     /// The relay has asked for these snapshots.
