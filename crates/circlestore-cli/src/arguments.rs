@@ -107,6 +107,9 @@ pub enum Command {
     /// Create circles, and change or list their members
     #[command(subcommand)]
     Circle(circle::CircleCommand),
+    /// Make users, circles and members match a staff directory
+    #[command(subcommand)]
+    Directory(crate::directory::DirectoryCommand),
     /// End the access of users or devices to everything, in one change
     #[command(group(ArgGroup::new("whom").required(true).multiple(true)))]
     Revoke {

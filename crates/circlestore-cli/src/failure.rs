@@ -47,6 +47,13 @@ pub enum CommandFailure {
     Usage(String),
     #[error("cannot read {}: {source}; give UTF-8 text that this user may read", path.display())]
     Unreadable { path: PathBuf, source: io::Error },
+    #[error("nothing was changed, since {} is no directory that can be applied:\n{}", .0.display(), .1)]
+    BadDirectory(PathBuf, String),
+    #[error("nothing was changed, since {0}; if that is meant, pass --force")]
+    DoubtfulDirectory(String),
+    /// With the number of changes that have not applied, and the name of the first one's cause.
+    #[error("{} of the changes did not apply, and the rest did: {}; run the command again, which also prints the codes", .0, advice(.1))]
+    DirectoryUnfinished(usize, String),
     #[error("the outbox has no finished item {0}; `circlestore outbox --all` lists what it has")]
     UnknownItem(circlestore::WriteId),
     /// A change that had to be saved before the command returned, with the name of its rejection.
@@ -94,6 +101,9 @@ impl CommandFailure {
             Self::Postgres(error) => error.name(),
             Self::Usage(_) => "BadUsage",
             Self::Unreadable { .. } => "UnreadableFile",
+            Self::BadDirectory(..) => "BadDirectory",
+            Self::DoubtfulDirectory(_) => "DoubtfulDirectory",
+            Self::DirectoryUnfinished(_, name) => name,
             Self::UnknownItem(_) => "UnknownItem",
             Self::NotAKeeper => "NotPermitted",
             Self::Rejected(name) | Self::Unapplied { name, .. } => name,

@@ -9,6 +9,7 @@ mod backup;
 mod circle;
 mod conflicts;
 mod demo;
+mod directory;
 mod doctor;
 mod enrolment;
 mod failure;
@@ -168,6 +169,7 @@ fn run(
         Command::Feed(arguments) => feed::run(&folder.open()?, &arguments, output),
         Command::Export { file } => audit::export(&folder.open()?, &file, output),
         Command::Types { kysely } => types::run(&folder.open()?, kysely, output),
+        Command::Directory(command) => directory::run(&folder.open()?, command, output),
         Command::Users => membership::users(&folder.open()?, output),
         Command::Devices => membership::devices(&folder.open()?, output),
         Command::Circle(command) => circle::run(&folder.open()?, command, output),

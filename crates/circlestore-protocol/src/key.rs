@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
-    Audience, DeviceId, Epoch, Hash, Identity, PublicKeys, StoreFormat, WriteId,
+    Audience, DeviceId, Epoch, Hash, Identity, Label, PublicKeys, StoreFormat, WriteId,
     codec::{digest, encode},
     identity::Kem,
     padding::unpad_name,
@@ -147,15 +147,19 @@ impl AudienceKey {
 
     /// Opens a name or a schema.
     pub fn open_text(&self, purpose: SealPurpose, sealed: &Sealed) -> Option<String> {
-        let opened = self.open(purpose, sealed)?;
-        String::from_utf8(match purpose {
-            SealPurpose::Name => unpad_name(opened),
+        match purpose {
+            SealPurpose::Name => Some(self.open_label(sealed)?.name),
             SealPurpose::Schema
             | SealPurpose::BackChain
             | SealPurpose::Chunk
-            | SealPurpose::Handover => opened,
-        })
-        .ok()
+            | SealPurpose::Handover => String::from_utf8(self.open(purpose, sealed)?).ok(),
+        }
+    }
+
+    /// Opens a name, with what a staff directory has sealed beside it.
+    pub fn open_label(&self, sealed: &Sealed) -> Option<Label> {
+        let opened = unpad_name(self.open(SealPurpose::Name, sealed)?);
+        Some(str::from_utf8(&opened).ok()?.into())
     }
 
     /// Seals the body of one write's part, under a subkey for that write alone.

@@ -179,6 +179,8 @@ pub enum Error {
         "another commit has changed what this transaction read; roll it back, and run it again"
     )]
     ReadIsStale,
+    #[error("other membership changes are queued on this device; sync, and try again")]
+    ChangesQueued,
     #[error("cannot use {}: {source}", path.display())]
     Io {
         path: PathBuf,
@@ -359,7 +361,7 @@ impl Error {
             Self::NewerFormat(_) => "NewerFormat",
             Self::OlderFormat(_) => "OlderFormat",
             Self::WrongKey(_) => "WrongKey",
-            Self::FolderInUse(_) | Self::ReadIsStale => "Busy",
+            Self::FolderInUse(_) | Self::ReadIsStale | Self::ChangesQueued => "Busy",
             Self::KeyChangeUnfinished(_) => "KeyChangeUnfinished",
             Self::CommitInDoubt(_) => "CommitInDoubt",
             Self::Damaged(_) | Self::TwoDatabases(_) => "DatabaseDamaged",

@@ -52,6 +52,7 @@ pub use api::membership::{DraftCode, Invitation};
 pub use api::open_transaction::OpenTransaction;
 pub use api::receipt::{Receipt, Ticket};
 pub use api::repairs::Undone;
+pub use api::staff;
 pub use api::status::{AudienceStatus, Status};
 pub use api::transaction::{Committed, FullRebase, Transaction};
 pub use circlestore_protocol::{

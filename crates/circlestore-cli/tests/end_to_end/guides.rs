@@ -24,6 +24,11 @@ fn the_guide_to_recovery_is_true() {
 }
 
 #[test]
+fn the_guide_to_a_staff_directory_is_true() {
+    follow(include_str!("../../../../docs/guide/directory.md"));
+}
+
+#[test]
 fn the_guide_to_conflicts_is_true() {
     follow(include_str!("../../../../docs/guide/conflicts.md"));
 }

@@ -13,6 +13,7 @@ mod chinook;
 mod connecting;
 mod demo;
 mod destroying;
+mod directory;
 mod disks;
 mod doctor;
 mod error_names;

@@ -102,6 +102,21 @@ impl ExpectedCircles {
 impl Rosters {
     /// What a code with this seed is to say. Only a link has a `user` whose circles it names.
     pub fn known_circles(&self, user: Option<UserId>, seed: &[u8; 32]) -> KnownCircles {
+        self.knowledge_for_codes(user)(seed)
+    }
+
+    /// The same for any number of seeds, with one pass over the store's roster.
+    pub fn knowledge_for_codes(&self, user: Option<UserId>) -> impl Fn(&[u8; 32]) -> KnownCircles {
+        let admins = (self.shows_a_former_admin(self.row_keys())).then(|| self.devices_of_admins());
+        move |seed| self.known_with(admins.as_deref(), user, seed)
+    }
+
+    fn known_with(
+        &self,
+        admins: Option<&[DeviceId]>,
+        user: Option<UserId>,
+        seed: &[u8; 32],
+    ) -> KnownCircles {
         let salted = KnownCircles::default().expected_by(seed);
         let describe = |(id, circle): (CircleId, &CircleRoster)| {
             let manages = |user: &UserId| {
@@ -124,7 +139,7 @@ impl Rosters {
         let mut own: Vec<_> = own.filter(|(_, it)| it.has_had_a_removal()).collect();
         own.sort_by_key(|(_, it)| Reverse(it.record.chain.last()));
         let short = (own.into_iter().map(describe)).filter(|it| it.managers.len() <= MOST_MANAGERS);
-        let store = self.known_store(&salted);
+        let store = admins.and_then(|it| self.known_store(it, &salted));
         let circles: Vec<_> = short.take(MOST_CIRCLES).chain(store).collect();
         if circles.is_empty() {
             return KnownCircles::default();
@@ -145,12 +160,9 @@ impl Rosters {
             || ids.any(|it| self.store.is_cancelled_admin_code(it))
     }
 
-    fn known_store(&self, salted: &ExpectedCircles) -> Option<KnownCircle> {
+    fn known_store(&self, admins: &[DeviceId], salted: &ExpectedCircles) -> Option<KnownCircle> {
         let head = self.store.record.chain.head();
-        let admins =
-            (self.shows_a_former_admin(self.row_keys())).then(|| self.devices_of_admins())?;
-        let barred =
-            (self.barred_copies(&admins).take(MOST_ADMIN_DEVICES)).map(|it| salted.bar(it));
+        let barred = (self.barred_copies(admins).take(MOST_ADMIN_DEVICES)).map(|it| salted.bar(it));
         (admins.len() <= MOST_ADMIN_DEVICES).then(|| KnownCircle {
             id: salted.id_of(Audience::Store),
             length: head.length,

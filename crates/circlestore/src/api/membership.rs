@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use circlestore_protocol::{
-    Audience, CircleId, Code, CodeKind, DeviceId, Identity, Intent, Position, Rejection, Role,
-    Rosters, UserId, WriteId, limits,
+    Audience, CircleId, Code, DeviceId, Identity, Intent, KnownCircles, Label, Position, Rejection,
+    Role, Rosters, UserId, WriteId, limits,
 };
 
 use super::destruction;
@@ -42,6 +42,10 @@ impl DraftCode {
     /// The secret to hand over.
     pub fn code(&self) -> &Code {
         &self.code
+    }
+
+    pub(super) fn id(&self) -> DeviceId {
+        self.new.id()
     }
 }
 
@@ -90,19 +94,22 @@ impl Device {
         check_name(name)?;
         self.enqueue(|database, id| {
             require_creator(database)?;
-            let circle = CircleId::created_by(database.progress().identity.first_id(self.id()), id);
-            push_change(
-                database,
-                id,
-                Intent::Create {
-                    name: name.to_owned(),
-                },
-            )?;
-            database
-                .directory()
-                .show_circle(circle, Some(name), AudienceState::Ready, None)?;
-            Ok(circle)
+            self.push_creation(database, id, name.to_owned())
         })
+    }
+
+    /// Queues a circle's creation, and puts the circle in view.
+    pub(super) fn push_creation(
+        &self,
+        database: &mut Database,
+        id: WriteId,
+        name: String,
+    ) -> Result<CircleId> {
+        let circle = CircleId::created_by(database.progress().identity.first_id(self.id()), id);
+        let shown = Label::from(name.as_str()).name;
+        push_change(database, id, Intent::Create { name })?;
+        (database.directory()).show_circle(circle, Some(&shown), AudienceState::Ready, None)?;
+        Ok(circle)
     }
 
     /// Adds users to a circle that this user manages. They get its whole history.
@@ -354,7 +361,35 @@ impl Device {
     }
 
     pub(super) fn draft_code(&self, valid_for: Duration, holder: CodeHolder) -> Result<DraftCode> {
-        self.lock().read(|database| require_enrolled(database))?;
+        let relays = self.relays()?;
+        self.lock().read(|database| {
+            require_enrolled(database)?;
+            let (user, names_rosters) = match holder {
+                CodeHolder::OwnDevice => (Some(database.user()?), true),
+                CodeHolder::PaperKey | CodeHolder::Custodian(_) => (None, false),
+                _ => (None, database.keys().may_have_a_former_admin_device()?),
+            };
+            let rosters = match names_rosters {
+                true => database.keys().load_rosters(self.store())?,
+                false => Rosters::new(self.store()),
+            };
+            self.draft_code_in(
+                database,
+                (valid_for, relays),
+                holder,
+                rosters.knowledge_for_codes(user),
+            )
+        })
+    }
+
+    /// `known` gives what a code with a given seed says of the rosters.
+    pub(super) fn draft_code_in(
+        &self,
+        database: &Database,
+        (valid_for, relays): (Duration, Vec<String>),
+        holder: CodeHolder,
+        known: impl Fn(&[u8; 32]) -> KnownCircles,
+    ) -> Result<DraftCode> {
         let identity = match holder {
             // It may lie in a drawer through restores and resets, and must then still work.
             CodeHolder::PaperKey | CodeHolder::Custodian(_) => {
@@ -364,58 +399,38 @@ impl Device {
             | CodeHolder::NewUser { .. }
             | CodeHolder::Replacement(_)
             | CodeHolder::SafeReplacement(_) => {
-                Identity::from_seed(self.describe_store()?.to_bytes())
+                let (salt, keys) = (self.random().bytes(), database.keys());
+                let seed = CodeSeed::new(salt, keys.firm_migrations()?, keys.settled_custodian()?);
+                Identity::from_seed(seed.to_bytes())
             }
         };
         let valid_for_ms = valid_for.as_millis().try_into().unwrap_or(u64::MAX);
         let new = NewCode::new(identity.keys(), valid_for_ms, holder);
-        let known = self.lock().read(|database| {
-            let user = match new.kind() {
-                CodeKind::Link => Some(database.user()?),
-                CodeKind::Invite | CodeKind::Replacement
-                    if database.keys().may_have_a_former_admin_device()? =>
-                {
-                    None
-                }
-                CodeKind::Invite | CodeKind::Replacement | CodeKind::PaperKey => {
-                    return Ok(Default::default());
-                }
-            };
-            let rosters = database.keys().load_rosters(self.store())?;
-            Ok(rosters.known_circles(user, identity.seed()))
-        })?;
         let code = Code {
             kind: new.kind(),
             store: self.store(),
             seed: *identity.seed(),
-            relays: self.relays()?,
-            known,
+            relays,
+            known: known(identity.seed()),
         };
         Ok(DraftCode { code, new })
     }
 
     /// Puts a code that this device has drafted in the outbox.
-    pub fn queue_code(&self, DraftCode { code, new }: DraftCode) -> Result<Invitation> {
-        self.note_in_receipt(|| code.to_string());
-        // The outbox does not show the expiry, so any time will do here.
-        let content = describe(&new.intent(0));
-        let id =
-            self.enqueue(|database, id| push_roster_task(database, id, Task::Code(new), &content))?;
-        Ok(Invitation { code, id })
+    pub fn queue_code(&self, draft: DraftCode) -> Result<Invitation> {
+        self.note_in_receipt(|| draft.code.to_string());
+        self.enqueue(|database, id| push_code(database, id, draft))
     }
+}
 
-    /// What this device tells the one that joins with its code.
-    fn describe_store(&self) -> Result<CodeSeed> {
-        let salt = self.random().bytes();
-        self.lock().read(|database| {
-            let keys = database.keys();
-            Ok(CodeSeed::new(
-                salt,
-                keys.firm_migrations()?,
-                keys.settled_custodian()?,
-            ))
-        })
-    }
+pub(super) fn push_code(
+    database: &mut Database,
+    id: WriteId,
+    DraftCode { code, new }: DraftCode,
+) -> Result<Invitation> {
+    // The outbox does not show the expiry, so any time will do here.
+    let content = describe(&new.intent(0));
+    push_roster_task(database, id, Task::Code(new), &content).map(|id| Invitation { code, id })
 }
 
 pub(super) fn push_change(database: &mut Database, id: WriteId, intent: Intent) -> Result<WriteId> {
@@ -442,7 +457,7 @@ fn require_enrolled(database: &Database) -> Result<()> {
     suspension::require_none(database)
 }
 
-fn require_creator(database: &Database) -> Result<()> {
+pub(super) fn require_creator(database: &Database) -> Result<()> {
     let sql = "SELECT custodian FROM circlestore_users, circlestore_settings AS setting
                WHERE id = ? AND setting.name = 'limit_creators'
                  AND (custodian OR value AND NOT admin AND NOT creates_circles)";
@@ -466,7 +481,7 @@ pub(crate) fn require_admin(database: &Database) -> Result<()> {
 }
 
 pub(crate) fn check_name(name: &str) -> Result<()> {
-    if (1..=limits::NAME_BYTES).contains(&name.len()) {
+    if (1..=limits::NAME_BYTES).contains(&name.len()) && Label::from(name).directory_id.is_none() {
         Ok(())
     } else {
         Err(Error::BadName)

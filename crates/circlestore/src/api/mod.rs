@@ -21,6 +21,7 @@ pub(crate) mod repairs;
 mod resets;
 mod restarts;
 mod retrying;
+pub mod staff;
 pub(crate) mod status;
 pub(crate) mod transaction;
 mod waiting_commits;

@@ -1,6 +1,6 @@
 //! How a roster change is shown to the app, in the outbox and among the proposals.
 
-use circlestore_protocol::{CodeKind, Intent, Setting, UserId};
+use circlestore_protocol::{CodeKind, Intent, Label, Setting, UserId};
 use serde_json::json;
 
 /// The outbox's `kind` for a change.
@@ -49,7 +49,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::Invite {
             keys, name, admin, ..
         } => {
-            json!({ "user": UserId::enrolled_by(keys.id()).to_string(), "name": name, "admin": admin })
+            json!({ "user": UserId::enrolled_by(keys.id()).to_string(), "name": Label::from(name.as_str()).name, "admin": admin })
         }
         Intent::Link { keys, .. } | Intent::PaperKey { keys } => {
             json!({ "code": keys.id().to_string() })
@@ -76,7 +76,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
             json!({ "circle": circle.to_string(), "user": user.to_string() })
         }
         Intent::Rename { circle, name, .. } => {
-            json!({ "circle": circle.to_string(), "name": name })
+            json!({ "circle": circle.to_string(), "name": Label::from(name.as_str()).name })
         }
         Intent::Close { circle, closed, .. } => {
             json!({ "circle": circle.to_string(), "closed": closed })
@@ -91,7 +91,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::ConfirmMembers { audience, .. } => json!({ "audience": audience.to_string() }),
         Intent::Anchor(anchor) => json!({ "migration": anchor.applied_at.0 }),
         Intent::Restart(step) => json!({ "step": step.name() }),
-        Intent::Create { name } => json!({ "name": name }),
+        Intent::Create { name } => json!({ "name": Label::from(name.as_str()).name }),
         Intent::Add {
             circle,
             users,

@@ -1,0 +1,253 @@
+//! Reading a staff directory from CSV, as spreadsheets save it.
+
+use std::{collections::BTreeMap, path::Path};
+
+use circlestore::staff::{Listing, Role};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use encoding_rs::Encoding;
+
+use crate::{CommandFailure, Result};
+
+const COLUMNS: [&str; 4] = ["id", "name", "circle", "role"];
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// Together they fit in a sealed name.
+const ID_BYTES: usize = 100;
+const NAME_BYTES: usize = 150;
+/// How many bad lines an error lists.
+const LISTED: usize = 10;
+
+pub fn read(path: &Path, encoding: &'static Encoding) -> Result<Listing> {
+    let bytes = std::fs::read(path).map_err(|source| CommandFailure::Unreadable {
+        path: path.into(),
+        source,
+    })?;
+    parse(&encoding.decode(&bytes).0).map_err(|mut problems| {
+        if problems.len() > LISTED {
+            let more = problems.split_off(LISTED).len();
+            problems.push(format!("and {more} more"));
+        }
+        CommandFailure::BadDirectory(path.into(), problems.join("\n"))
+    })
+}
+
+/// Fails with what is wrong on each bad line.
+fn parse(text: &str) -> Result<Listing, Vec<String>> {
+    // The header is the first row that has the columns. It settles the delimiter, and what is above it is a title.
+    let table = DELIMITERS.into_iter().find_map(|delimiter| {
+        let mut builder = ReaderBuilder::new();
+        builder
+            .delimiter(delimiter)
+            .has_headers(false)
+            .flexible(true)
+            .trim(Trim::All);
+        // Reading text from memory, in rows of any length, cannot fail.
+        let mut rows = builder
+            .from_reader(text.as_bytes())
+            .into_records()
+            .flatten();
+        let header = rows.find_map(Header::of)?;
+        Some((header, rows))
+    });
+    let Some((header, rows)) = table else {
+        return Err(vec![
+            "no line names each of the columns id, name, circle and role once".into(),
+        ]);
+    };
+    let (mut reader, mut problems) = (Reader::default(), Vec::new());
+    let mut lines = Lines {
+        text,
+        offset: 0,
+        line: 1,
+    };
+    for row in rows.filter(|it| *it != header.row && it.iter().any(|it| !it.is_empty())) {
+        let line = lines.of(&row);
+        if let Err(problem) = header.cells(&row).and_then(|it| reader.add(line, it)) {
+            problems.push(format!("line {line}: {problem}"));
+        }
+    }
+    if problems.is_empty() {
+        Ok(reader.listing)
+    } else {
+        Err(problems)
+    }
+}
+
+/// Finds rows' line numbers. A row's own position is before the empty lines above it, and counts only line feeds.
+struct Lines<'a> {
+    text: &'a str,
+    offset: usize,
+    line: usize,
+}
+
+impl Lines<'_> {
+    fn of(&mut self, row: &StringRecord) -> usize {
+        let rest = &self.text[row.position().map_or(self.offset, |it| it.byte() as usize)..];
+        let start = self.text.len() - rest.trim_start_matches(['\r', '\n']).len();
+        let passed = &self.text[std::mem::replace(&mut self.offset, start)..start];
+        self.line += passed.matches(['\r', '\n']).count() - passed.matches("\r\n").count();
+        self.line
+    }
+}
+
+struct Header {
+    row: StringRecord,
+    /// Where each of [`COLUMNS`] is.
+    places: [usize; 4],
+}
+
+impl Header {
+    fn of(row: StringRecord) -> Option<Self> {
+        let [id, name, circle, role] = COLUMNS.map(|column| {
+            let mut places = (0..row.len()).filter(|it| row[*it].eq_ignore_ascii_case(column));
+            places.next().filter(|_| places.next().is_none())
+        });
+        let places = [id?, name?, circle?, role?];
+        Some(Self { row, places })
+    }
+
+    fn cells<'a>(&self, row: &'a StringRecord) -> Result<[&'a str; 4], String> {
+        if let Some(extra) = row.iter().skip(self.row.len()).find(|it| !it.is_empty()) {
+            return Err(format!(
+                "{extra:?} is beyond the last column; put quotes around a value that holds the delimiter"
+            ));
+        }
+        let cells = self.places.map(|it| row.get(it).unwrap_or_default());
+        for (column, cell) in COLUMNS.into_iter().zip(cells) {
+            let most = if column == "id" { ID_BYTES } else { NAME_BYTES };
+            if cell.contains(char::is_control) {
+                return Err(format!(
+                    "the {column} has a line break or a control character; is a quote left open?"
+                ));
+            } else if cell.len() > most {
+                return Err(format!("the {column} has more than {most} bytes"));
+            } else if cell.contains(char::REPLACEMENT_CHARACTER) {
+                return Err(format!(
+                    "{cell:?} is in another encoding; save the file as UTF-8, or pass one such as --encoding windows-1252"
+                ));
+            }
+        }
+        Ok(cells)
+    }
+}
+
+#[derive(Default)]
+struct Reader {
+    listing: Listing,
+    ids: Spellings,
+    circles: Spellings,
+}
+
+impl Reader {
+    fn add(&mut self, line: usize, [id, name, circle, role]: [&str; 4]) -> Result<(), String> {
+        if id.is_empty() {
+            return Err("the id is missing".into());
+        } else if !name.contains(char::is_alphabetic) {
+            return Err(format!("the id {id:?} has no name"));
+        }
+        let first = self.ids.first_line(id, line)?;
+        let known = self
+            .listing
+            .people
+            .entry(id.into())
+            .or_insert_with(|| name.into());
+        if known != name {
+            return Err(format!(
+                "the id {id:?} is {name:?} here, and {known:?} on line {first}"
+            ));
+        }
+        let role = parse_role(role)?;
+        if circle.is_empty() {
+            return match role {
+                Role::Member => Ok(()),
+                _ => Err(format!("the role {} needs a circle", role.name())),
+            };
+        }
+        self.circles.first_line(circle, line)?;
+        let members = self.listing.circles.entry(circle.into()).or_default();
+        match members.insert(id.into(), role).filter(|it| *it != role) {
+            Some(other) => Err(format!(
+                "{name:?} is both {} and {} in {circle:?}",
+                other.name(),
+                role.name()
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+/// How each value was first spelled, and on which line, under its lower case.
+#[derive(Default)]
+struct Spellings(BTreeMap<String, (String, usize)>);
+
+impl Spellings {
+    /// Fails for a second spelling, which may or may not mean the same.
+    fn first_line(&mut self, value: &str, line: usize) -> Result<usize, String> {
+        let (first, at) = self
+            .0
+            .entry(value.to_lowercase())
+            .or_insert_with(|| (value.into(), line));
+        match first == value {
+            true => Ok(*at),
+            false => Err(format!("{value:?} is spelled {first:?} on line {at}")),
+        }
+    }
+}
+
+fn parse_role(text: &str) -> Result<Role, String> {
+    match text.to_lowercase().replace([' ', '-', '_'], "").as_str() {
+        "" | "member" => Ok(Role::Member),
+        "manager" => Ok(Role::Manager),
+        "readonly" => Ok(Role::ReadOnly),
+        _ => Err(format!(
+            "the role {text:?} is not member, manager or read-only"
+        )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAIN: &str =
+        "id,name,circle,role\n7,\"Ruiz, Zoë\",north,manager\n8,Eve,north,read-only\n9,Fay,,\n";
+
+    #[test]
+    fn what_spreadsheets_save_reads_like_a_plain_file() {
+        let plain = parse(PLAIN).unwrap();
+        assert_eq!(plain.people["7"], "Ruiz, Zoë");
+        assert_eq!(
+            Vec::from_iter(plain.circles["north"].values().copied()),
+            [Role::Manager, Role::ReadOnly]
+        );
+        for text in [
+            "sep=;\r\nStaff, May;;\r\n\r\nID;Name;Circle;Role;\r\n7;Ruiz, Zoë;north;Manager;\r\n;;;;\r\n8;Eve;north;Read only\r\n9;Fay",
+            "role\tphone\tcircle\tname\tid\rmanager\t1\tnorth \tRuiz, Zoë\t 7\rread_only\t\tnorth\tEve\t8\r\t\t\tFay\t9\r",
+            &PLAIN.repeat(2),
+        ] {
+            assert_eq!(parse(text).as_ref(), Ok(&plain), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_named_with_its_cause() {
+        for (line, cause) in [
+            (",Gus,north,", "id is missing"),
+            ("Total,3", "has no name"),
+            ("8,Gus,south,", "\"Eve\" on line 3"),
+            ("10,Gus,North,", "spelled \"north\" on line 2"),
+            ("10,Gus,north,boss", "\"boss\" is not"),
+            ("10,Gus,,manager", "needs a circle"),
+            ("8,Eve,north,member", "both read-only and member"),
+            ("10,Hill, Gus,north,member", "beyond the last column"),
+            ("10,\"Gus,north,\n11,Hal,north,", "quote left open"),
+        ] {
+            for end in ["\n", "\r\n", "\r"] {
+                let problems = parse(&format!("{PLAIN}\n{line}\n").replace('\n', end)).unwrap_err();
+                assert!(
+                    matches!(&problems[..], [it] if it.starts_with("line 6:") && it.contains(cause)),
+                    "{problems:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! `directory apply` makes a store match a file, and can be repeated or killed.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
+use crate::rig::{Device, Relay, Site, eventually};
+
+const SCHEMA: &str = "CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, body TEXT NOT NULL, PRIMARY KEY (circle, body));";
+const PLACES: &str = "SELECT concat_ws(' ', circle.name, place.name, role) FROM circlestore_circles AS circle
+    JOIN (SELECT audience, name, role FROM circlestore_members UNION SELECT circle, name, role FROM circlestore_waiting) AS place
+      ON audience = id WHERE place.name <> 'ada' ORDER BY 1";
+
+struct Agency {
+    ada: Device,
+    _relay: Relay,
+    site: Site,
+}
+
+impl Agency {
+    fn new() -> Self {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, SCHEMA);
+        Self {
+            ada,
+            _relay: relay,
+            site,
+        }
+    }
+
+    fn file(&self, rows: &str) -> String {
+        (self.site).file("staff.csv", format!("id,name,circle,role\n{rows}"))
+    }
+
+    fn apply(&self, rows: &str, flags: &[&str]) -> Value {
+        (self.ada).ok(&[&["directory", "apply", &self.file(rows)], flags].concat())
+    }
+
+    fn join(&self, reply: &Value, id: &str) -> Device {
+        let device = self.site.device(id);
+        device.ok(&["join", &codes(reply)[id]]);
+        device
+    }
+}
+
+fn codes(reply: &Value) -> BTreeMap<String, String> {
+    let pair = |it: &Value| {
+        ["id", "code"]
+            .map(|key| it[key].as_str().unwrap_or_default().to_owned())
+            .into()
+    };
+    reply["invited"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(pair)
+        .collect()
+}
+
+/// How many were invited, created, added, changed, removed and revoked.
+fn counts(reply: &Value) -> Vec<u64> {
+    let rest =
+        ["created", "added", "changed", "removed", "revoked"].map(|it| reply[it].as_u64().unwrap());
+    [&[codes(reply).len() as u64], &rest[..]].concat()
+}
+
+fn staff(people: usize) -> String {
+    String::from_iter((0..people).map(|it| format!("{it},Nurse {it},team {},\n", it / 2)))
+}
+
+#[test]
+fn members_and_roles_follow_the_file_and_a_repeat_changes_nothing() {
+    let agency = Agency::new();
+    let ada = &agency.ada;
+    let monday = "1,Dan,north,manager\n2,Dan,north,\n3,Fay,north,read-only\n3,Fay,east,\n4,Gus,,\n";
+    assert_eq!(
+        counts(&agency.apply(monday, &["--dry-run"])),
+        [4, 2, 4, 0, 0, 0]
+    );
+    let first = agency.apply(monday, &[]);
+    assert_eq!(counts(&first), [4, 2, 4, 0, 0, 0]);
+    ada.write("INSERT INTO note SELECT id, name FROM circlestore_circles");
+    ada.sync();
+    let [dan, fay] = ["1", "3"].map(|id| agency.join(&first, id));
+    assert_eq!(
+        fay.rows("SELECT body FROM note ORDER BY 1"),
+        ["east", "north"]
+    );
+
+    // Another device of hers knows the same ids.
+    let tuesday = agency.file("1,Dan,north,member\n2,Dan,south,manager\n4,Gus,north,read-only\n");
+    let laptop = ada.link("laptop");
+    assert_eq!(
+        counts(&laptop.ok(&["directory", "apply", &tuesday])),
+        [0, 1, 2, 1, 3, 0]
+    );
+    assert_eq!(counts(&ada.ok(&["directory", "apply", &tuesday])), [0; 6]);
+    assert_eq!(
+        ada.rows(PLACES),
+        [
+            "north Dan member",
+            "north Gus read-only",
+            "south Dan manager"
+        ]
+    );
+    assert_eq!(
+        agency.join(&first, "4").rows("SELECT body FROM note"),
+        ["north"]
+    );
+    assert_eq!(fay.sync()["revoked"], false);
+    assert_eq!(fay.count("note"), 0);
+
+    assert_eq!(
+        ada.ok(&["directory", "apply", &tuesday, "--revoke"])["revoked"],
+        1
+    );
+    assert_eq!(
+        [&dan, &fay].map(|it| it.sync()["revoked"] == true),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_bad_or_doubtful_file_changes_nothing() {
+    let agency = Agency::new();
+    agency.apply(&staff(12), &[]);
+    let places = agency.ada.rows(PLACES);
+    for (rows, error) in [
+        (staff(14) + "14,Hal,north,boss\n", "BadDirectory"),
+        (String::new(), "DoubtfulDirectory"),
+        (staff(4), "DoubtfulDirectory"),
+        (staff(12).replace("Nurse", "Carer"), "DoubtfulDirectory"),
+    ] {
+        assert_eq!(
+            agency
+                .ada
+                .error(&["directory", "apply", &agency.file(&rows)]),
+            error
+        );
+    }
+    let ben = agency.ada.enrol(&["invite", "ben", "--admin"], "ben");
+    assert_eq!(
+        ben.error(&["directory", "apply", &agency.file(&staff(12))]),
+        "DoubtfulDirectory"
+    );
+    agency.ada.sync();
+    assert_eq!(agency.ada.rows(PLACES), places);
+    assert_eq!(agency.apply(&staff(4), &["--force"])["removed"], 8);
+}
+
+#[test]
+fn a_run_that_is_killed_loses_no_code_and_makes_nothing_twice() {
+    let agency = Agency::new();
+    let (ada, file) = (&agency.ada, agency.file(&staff(400)));
+    let mut run = ada.spawn(&["directory", "apply", &file]);
+    eventually("the plan is queued", || {
+        ada.count("circlestore_circles") > 0 || run.has_ended()
+    });
+    let printed = serde_json::from_str(&run.kill().stdout);
+    let mut all = printed.map_or(BTreeMap::new(), |it| codes(&it));
+    all.extend(codes(&ada.ok(&["directory", "apply", &file])));
+    let tables = [
+        "circlestore_codes",
+        "circlestore_circles",
+        "circlestore_waiting",
+    ];
+    assert_eq!(
+        (all.len(), tables.map(|it| ada.count(it))),
+        (400, [400, 200, 400])
+    );
+    let last = agency.site.device("last");
+    last.ok(&["join", &all["399"]]);
+    assert_eq!(
+        last.rows("SELECT name FROM circlestore_circles"),
+        ["team 199"]
+    );
+}
+
+#[test]
+fn a_branch_manager_applies_her_own_file_and_is_sent_no_staff_for_a_teams_name() {
+    let agency = Agency::new();
+    let dan = agency.join(&agency.apply("1,Dan,,\n2,Eve,,\n", &[]), "1");
+    agency.ada.sync();
+    agency.ada.change(&["creators", "add", "Dan"]);
+    dan.sync();
+    dan.circle("north", &["ada"]);
+    dan.change(&["circle", "add", "north", "ada", "--manager"]);
+    assert_eq!(
+        dan.error(&["directory", "apply", &agency.file("3,Fay,west,\n")]),
+        "NotPermitted"
+    );
+    assert_eq!(agency.apply("2,Eve,north,\n", &[])["created"], 1);
+    dan.ok(&["directory", "apply", &agency.file("2,Eve,west,\n")]);
+    assert_eq!(
+        dan.rows(PLACES),
+        ["north Dan manager", "west Dan manager", "west Eve member"]
+    );
+}
+
+#[test]
+fn someone_with_new_keys_is_added_nowhere_and_holds_up_nobody() {
+    let agency = Agency::new();
+    agency.join(&agency.apply("1,Dan,north,\n", &[]), "1");
+    agency.ada.sync();
+    agency.ada.enrol(&["invite", "--replace", "Dan"], "new");
+    let reply = agency.apply("1,Dan,north,\n1,Dan,south,\n2,Eve,south,\n", &[]);
+    assert!(
+        reply["warnings"][0]
+            .as_str()
+            .unwrap()
+            .contains("circle confirm")
+    );
+    assert_eq!(
+        agency.ada.rows(PLACES),
+        ["north Dan member", "south Eve member"]
+    );
+}

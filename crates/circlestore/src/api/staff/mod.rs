@@ -1,0 +1,210 @@
+//! Making a store's users, circles and members match a staff directory. This is behind `circlestore directory apply`.
+//!
+//! The directory's ids are kept in the rosters, beside the names. So a plan follows from the rosters alone, and any
+//! device of the operator's can make the next one. A plan is queued in one transaction, with its codes.
+
+mod plan;
+mod present;
+
+use std::{collections::BTreeMap, time::Duration};
+
+pub use circlestore_protocol::Role;
+use circlestore_protocol::{CircleId, Code, Intent, Label, UserId, WriteId};
+
+use self::plan::{CirclePlan, Person};
+pub use self::plan::{Plan, Remark, Summary};
+use super::membership::{self, push_change};
+use crate::{
+    Device, Error, Result,
+    storage::{CodeHolder, Database, Sql},
+};
+
+/// The codes that have been queued and not yet handed out, each with its person's id.
+const CODES: &str = "codes of the directory";
+
+/// Who should be in the store and its circles. People go by the directory's own ids.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Listing {
+    /// Each person's name. Someone who was invited by other means goes by her user id.
+    pub people: BTreeMap<String, String>,
+    /// Each circle's members, under its name.
+    pub circles: BTreeMap<String, BTreeMap<String, Role>>,
+}
+
+impl Device {
+    /// Works out what would make the store match `listing`, as far as this device has synced. It changes nothing.
+    ///
+    /// It fails with `Busy` while a membership change is queued, since the plan would repeat it.
+    pub fn plan_directory(&self, listing: &Listing, revokes_leavers: bool) -> Result<Plan> {
+        self.lock_current()?.read(|database| {
+            if (database.outbox().items().iter()).any(|it| it.task.is_roster_change()) {
+                return Err(Error::ChangesQueued);
+            }
+            let plan = Plan::new(database, self.store(), listing, revokes_leavers)?;
+            if !plan.invites.is_empty() || !plan.revoked.is_empty() {
+                membership::require_admin(database)?;
+            }
+            if plan.summary.created > 0 {
+                membership::require_creator(database)?;
+            }
+            Ok(plan)
+        })
+    }
+
+    /// Queues all of a plan or none, and returns its outbox items. It fails with `Busy` if another membership change
+    /// has been queued since the plan was made.
+    pub fn queue_directory(&self, plan: &Plan, valid_for: Duration) -> Result<Vec<WriteId>> {
+        let terms = (valid_for, self.relays()?);
+        self.enqueue(|database, _| {
+            let sql = "SELECT 1 FROM circlestore_outbox WHERE seq > ? AND kind NOT IN ('write', 'migrate')";
+            if !(database.select(sql, [plan.last_seq], |_| Ok(()))?).is_empty() {
+                return Err(Error::ChangesQueued);
+            }
+            let before = database.outbox().items().len();
+            if !plan.revoked.is_empty() {
+                let (users, devices, keep) = (plan.revoked.clone(), Vec::new(), Vec::new());
+                self.push_next_change(database, Intent::RevokeLineage { users, devices, keep })?;
+            }
+            let invited = self.queue_invites(database, plan, &terms)?;
+            self.queue_circles(database, plan, &invited)?;
+            let items = database.outbox().items().iter();
+            Ok(items.skip(before).map(|it| it.id).collect())
+        })
+    }
+
+    /// The unused codes that plans have made on this device, by their people's ids. They are kept until
+    /// [`Self::forget_directory_codes`], so that no crash leaves an invite whose code nobody has.
+    pub fn directory_codes(&self) -> Result<Vec<(String, Code)>> {
+        self.lock_current()?.read(|database| {
+            let mut unused = Vec::new();
+            for (person, text) in kept_codes(database)? {
+                let code: Code = text.parse()?;
+                let sql = "SELECT 1 FROM circlestore_codes WHERE id = ?";
+                if !(database.select(sql, [code.id().to_string()], |_| Ok(()))?).is_empty() {
+                    unused.push((person, code));
+                }
+            }
+            Ok(unused)
+        })
+    }
+
+    /// Follows the handing out of these people's codes.
+    pub fn forget_directory_codes(&self, handed_out: &[(String, Code)]) -> Result<()> {
+        self.write(|database| {
+            let mut codes = kept_codes(database)?;
+            for (person, _) in handed_out {
+                codes.remove(person);
+            }
+            database.put(CODES, &codes)
+        })
+    }
+
+    fn push_next_change(&self, database: &mut Database, intent: Intent) -> Result<WriteId> {
+        let id = self.next_id(database);
+        push_change(database, id, intent)
+    }
+
+    /// Returns the users that the invites will enrol.
+    fn queue_invites(
+        &self,
+        database: &mut Database,
+        plan: &Plan,
+        terms: &(Duration, Vec<String>),
+    ) -> Result<Vec<UserId>> {
+        if plan.invites.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut codes, mut users) = (kept_codes(database)?, Vec::new());
+        let known = plan.rosters.knowledge_for_codes(None);
+        for (person, name) in &plan.invites {
+            let (name, admin) = (label(name, person), false);
+            let holder = CodeHolder::NewUser { name, admin };
+            let draft = self.draft_code_in(database, terms.clone(), holder, &known)?;
+            codes.insert(person.clone(), draft.code().to_string());
+            users.push(UserId::enrolled_by(draft.id()));
+            let id = self.next_id(database);
+            membership::push_code(database, id, draft)?;
+        }
+        database.put(CODES, &codes).map(|()| users)
+    }
+
+    /// Each step is queued for all circles before the next, since changes to different circles are sent together.
+    fn queue_circles(
+        &self,
+        database: &mut Database,
+        plan: &Plan,
+        invited: &[UserId],
+    ) -> Result<()> {
+        let circles = plan
+            .circles
+            .iter()
+            .map(|it| self.queue_circle(database, it));
+        let circles = circles.collect::<Result<Vec<_>>>()?;
+        for role in [Role::Manager, Role::ReadOnly, Role::Member] {
+            for (&circle, changes) in circles.iter().zip(&plan.circles) {
+                let added = changes.added.iter().filter(|(_, it)| *it == role);
+                let users = Vec::from_iter(added.map(|(person, _)| match *person {
+                    Person::Known(user) => user,
+                    Person::New(index) => invited[index],
+                }));
+                if users.is_empty() {
+                    continue;
+                }
+                let has_yet_to_join = |it: &UserId| plan.rosters.store().user(*it).is_none();
+                let add = Intent::Add {
+                    circle,
+                    invited: users.iter().copied().filter(has_yet_to_join).collect(),
+                    users,
+                    role,
+                    decided_at: match changes.existing {
+                        Some((_, seen)) => seen,
+                        None => database.directory().members_seen_at(circle)?,
+                    },
+                };
+                self.push_next_change(database, add)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues all of a circle's changes but its adds.
+    fn queue_circle(&self, database: &mut Database, plan: &CirclePlan) -> Result<CircleId> {
+        let name = label(&plan.name, "");
+        let Some((circle, decided_at)) = plan.existing else {
+            let id = self.next_id(database);
+            return self.push_creation(database, id, name);
+        };
+        if plan.is_adopted {
+            self.push_next_change(
+                database,
+                Intent::Rename {
+                    circle,
+                    name,
+                    decided_at,
+                },
+            )?;
+        }
+        if !plan.removed.is_empty() {
+            let (users, destroy) = (plan.removed.clone(), false);
+            self.push_next_change(
+                database,
+                Intent::Remove {
+                    circle,
+                    users,
+                    decided_at,
+                    destroy,
+                },
+            )?;
+        }
+        Ok(circle)
+    }
+}
+
+fn label(name: &str, id: &str) -> String {
+    let (name, directory_id) = (name.to_owned(), Some(id.to_owned()));
+    Label { name, directory_id }.to_string()
+}
+
+fn kept_codes(database: &Database) -> Result<BTreeMap<String, String>> {
+    Ok(database.get(CODES)?.unwrap_or_default())
+}
