@@ -1,5 +1,7 @@
 //! What each device is sent.
 
+use std::collections::BTreeSet;
+
 use super::{Period, Rosters};
 use crate::{Audience, CircleId, DeviceId, Position, Right, UserId};
 
@@ -101,6 +103,17 @@ impl Rosters {
         cursor: Position,
         head: Position,
     ) -> Vec<VisibleRoster> {
+        self.visible_rosters_among(None, principal, cursor, head)
+    }
+
+    /// The same, and quicker if it is given all the circles whose rosters have `changed` since `cursor`.
+    pub fn visible_rosters_among(
+        &self,
+        changed: Option<BTreeSet<CircleId>>,
+        principal: DeviceId,
+        cursor: Position,
+        head: Position,
+    ) -> Vec<VisibleRoster> {
         // A copy holds the circles of the ids that it had before, and one whose old id was revoked
         // has not been told which of them its user has left.
         let since = self.enrolment(self.store.first_id(principal));
@@ -131,7 +144,9 @@ impl Rosters {
             through,
         };
         if is_admin_at(head) {
-            let all = self.circles.keys().map(|&circle| as_admin(circle, head));
+            let circles = changed.filter(|_| is_admin_at(cursor));
+            let circles = circles.unwrap_or_else(|| self.circles.keys().copied().collect());
+            let all = circles.into_iter().map(|circle| as_admin(circle, head));
             return all.filter(has_news).collect();
         }
         let log_range = |circle: CircleId| {
@@ -160,7 +175,8 @@ impl Rosters {
             .and_then(|user| user.last_with(Right::Admin, head))
             .filter(|last| *last > cursor && *last >= since && is_admin_at(*last));
         let Some(last_as_admin) = last_as_admin else {
-            let own = self.ever_in(principal.user).filter_map(log_range);
+            let circles = changed.unwrap_or_else(|| self.ever_in(principal.user).collect());
+            let own = circles.into_iter().filter_map(log_range);
             return own.filter(has_news).collect();
         };
         let in_either_role = |&circle| {
@@ -173,6 +189,14 @@ impl Rosters {
         };
         let all = self.circles.keys().map(in_either_role);
         all.filter(has_news).collect()
+    }
+
+    /// How many circles [`Self::visible_rosters`] goes through for a user.
+    pub fn circles_in_sight(&self, user: UserId) -> usize {
+        match self.store.is_admin(user) {
+            true => self.circles.len(),
+            false => self.circles_of.get(&user).map_or(0, |it| it.len()),
+        }
     }
 
     fn ever_in(&self, user: UserId) -> impl Iterator<Item = CircleId> {

@@ -210,6 +210,12 @@ impl Tail {
         self.between(after, through).map(|kept| &kept.store_parts)
     }
 
+    /// The circles whose rosters have changed between two positions, as far as it reaches back.
+    pub fn circles_changed(&self, after: Position, through: Position) -> BTreeSet<CircleId> {
+        let changes = (self.between(after, through)).filter_map(|it| it.record().entry.roster());
+        changes.filter_map(|it| it.audience.circle()).collect()
+    }
+
     /// The circles with a write between two positions, as far as it reaches back.
     pub fn circles_written(&self, after: Position, through: Position) -> BTreeSet<CircleId> {
         let writes = (self.between(after, through)).filter_map(|it| it.record().entry.write());

@@ -453,11 +453,12 @@ impl Feed {
     async fn ask_for_snapshots(&mut self, outlet: &mut Outlet<'_>) -> Result<(), End> {
         let (context, now) = (&self.log.context(), self.log.context().host().now());
         self.may_owe_snapshots = false;
-        let may_ask = self.stream != Stream::Heartbeats && now >= self.next_request_for_snapshots;
-        let Some(request) = may_ask
-            .then(|| snapshots_due(&self.log, self.reader))
-            .flatten()
-        else {
+        if self.stream == Stream::Heartbeats || now < self.next_request_for_snapshots {
+            return Ok(());
+        }
+        let Some(request) = snapshots_due(&self.log, self.reader) else {
+            self.next_request_for_snapshots =
+                now + super::rosters::pause_after_looking(&self.log, self.reader);
             return Ok(());
         };
         self.next_request_for_snapshots = now + context.limits().trim_round();

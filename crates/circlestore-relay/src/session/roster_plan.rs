@@ -1,6 +1,8 @@
 //! What takes a reader's rosters from its cursor to the head: changes where the log still has them,
 //! and otherwise snapshots.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{
     Audience, CircleClaim, CircleId, Position, Rosters, SnapshotCopy, VisibleRoster,
 };
@@ -88,7 +90,8 @@ impl RosterPlan {
         let needs_snapshot = cursor == Position::START || is_trimmed(view, Audience::Store, cursor);
         let mut plan = Self::of_store(view, needs_snapshot, cursor, head);
         let from_store_snapshot = plan.store_snapshot.is_some();
-        let visible = rosters.visible_rosters(reader.id, cursor, head);
+        let changed = changed_circles(view, reader, cursor);
+        let visible = rosters.visible_rosters_among(changed, reader.id, cursor, head);
         for &it in &visible {
             match snapshot_for(view, reader, it, cursor, from_store_snapshot) {
                 None => plan.changes.push(changes_of(rosters, it)),
@@ -147,6 +150,14 @@ impl RosterPlan {
         });
         self.circle_snapshots.extend(without_roster);
     }
+}
+
+/// The circles whose rosters have changed since `cursor`, if finding those is quicker than going through the reader's.
+fn changed_circles(view: &LogView, reader: Reader, cursor: Position) -> Option<BTreeSet<CircleId>> {
+    let tip = view.state.tip().position;
+    let circles = view.state.rosters().circles_in_sight(reader.user);
+    (tip.0.checked_sub(cursor.0)? < circles as u64 && view.tail.reaches_back_to(cursor))
+        .then(|| view.tail.circles_changed(cursor, tip))
 }
 
 fn is_trimmed(view: &LogView, audience: Audience, cursor: Position) -> bool {

@@ -1,5 +1,7 @@
 //! Moving a device's roster cursor, at `Hello` and while live alike.
 
+use std::time::Duration;
+
 use circlestore_protocol::{
     Audience, CircleClaim, CircleId, LogTerms, Position, Rosters, SnapshotCopy, Stamps, Wrap,
     codec::encode,
@@ -19,6 +21,9 @@ use crate::{
 const LEAST_PIECE_BYTES: usize = 1 << 10;
 /// The most snapshots that a device is asked for at once.
 const SNAPSHOTS_AT_ONCE: usize = 64;
+/// A session looks for due snapshots in no more circles than this in a second.
+const CIRCLES_A_SECOND: usize = 256;
+
 /// Makes the messages of one reader's changes. The first has the log's terms, if the reader may lack some.
 struct Stamper<'a> {
     log: &'a StoreLog,
@@ -143,6 +148,12 @@ pub(super) fn snapshots_due(log: &StoreLog, reader: Reader) -> Option<ToDevice> 
     };
     let due: Vec<_> = due.take(SNAPSHOTS_AT_ONCE).map(with_terms).collect();
     (!due.is_empty()).then_some(ToDevice::SnapshotsDue(due))
+}
+
+/// How long [`snapshots_due`] is not asked again for a reader, since it goes through all her circles.
+pub(super) fn pause_after_looking(log: &StoreLog, reader: Reader) -> Duration {
+    let circles = log.view().state.rosters().circles_in_sight(reader.user);
+    Duration::from_secs((circles / CIRCLES_A_SECOND) as u64)
 }
 
 /// Returns the last page of changes, which can share a message with wraps. If anything was to be

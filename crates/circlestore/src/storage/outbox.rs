@@ -123,6 +123,12 @@ impl Outbox {
     }
 
     fn index_at(&self, seq: i64) -> Option<usize> {
+        // Items mostly end in order, so the later ones are usually numbered without a gap.
+        let from_back = usize::try_from(self.items.back()?.seq - seq).ok()?;
+        let guess = (self.items.len() - 1).checked_sub(from_back);
+        if let Some(index) = guess.filter(|it| self.items[*it].seq == seq) {
+            return Some(index);
+        }
         self.items.binary_search_by_key(&seq, |item| item.seq).ok()
     }
 

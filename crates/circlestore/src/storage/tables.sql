@@ -113,6 +113,10 @@ CREATE TABLE circlestore_codes (
   made_by TEXT NOT NULL,
   expires INTEGER
 ) WITHOUT ROWID;
+-- A change that names someone is checked for namesakes before it is sent.
+CREATE INDEX circlestore__users_by_name ON circlestore_users (name) WHERE name IS NOT NULL;
+CREATE INDEX circlestore__invites_by_name ON circlestore_codes (name) WHERE kind = 'invite';
+CREATE INDEX circlestore__circles_by_name ON circlestore_circles (name) WHERE name IS NOT NULL;
 CREATE TABLE circlestore_settings (name TEXT PRIMARY KEY, value INTEGER) WITHOUT ROWID;
 CREATE TABLE circlestore_proposals (
   id       INTEGER PRIMARY KEY,

@@ -374,12 +374,13 @@ impl SyncState {
         {
             return Vec::new();
         }
-        let ready = self.held.iter().filter(|(_, held)| held.load.is_none());
-        let left = ready.filter(|(circle, held)| {
-            let period = self.rosters.access(device, (**circle).into(), held.since);
-            period.is_none_or(|period| !period.holds(position.max(held.since)))
+        let mut left = self.unsettled_scope.among(&self.held);
+        left.retain(|circle| {
+            let held = &self.held[circle];
+            let period = self.rosters.access(device, (*circle).into(), held.since);
+            held.load.is_none() && period.is_none_or(|it| !it.holds(position.max(held.since)))
         });
-        left.map(|(circle, _)| *circle).collect()
+        left
     }
 
     /// Downloading a byte counts for half, and applying it for the other half.

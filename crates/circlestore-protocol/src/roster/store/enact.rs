@@ -263,6 +263,7 @@ impl StoreRoster {
             .wrapping_add(principal.is_device().into());
         if principal.code_kind() == Some(CodeKind::Replacement) {
             principal.keys_since = Rosters::NOW;
+            self.replacement_codes.note(keys.id());
         } else if let Some(user) = self.users.get_mut(user) {
             principal.keys_since = user.keys_changed().unwrap_or_default();
             user.principals.push(keys.id());

@@ -7,6 +7,7 @@ mod encoding;
 mod forgetting;
 mod lineage;
 mod migrations;
+mod replacement_codes;
 mod revocation;
 mod suspension;
 
@@ -52,6 +53,8 @@ pub struct StoreRoster {
     /// It is encoded only from format 6 on: see `encoding`.
     #[serde(skip)]
     pub(super) migrations: Vec<MigrationLink>,
+    #[serde(skip)]
+    pub(super) replacement_codes: replacement_codes::ReplacementCodes,
 }
 
 impl StoreRoster {
@@ -135,13 +138,6 @@ impl StoreRoster {
         self.unused
             .iter()
             .filter_map(|id| Some((*id, self.principal(*id)?)))
-    }
-
-    /// The users for whom a replacement code is out.
-    pub fn being_replaced(&self) -> BTreeSet<UserId> {
-        let codes = self.unused_invites().map(|(_, code)| code);
-        let replacements = codes.filter(|it| it.code_kind() == Some(CodeKind::Replacement));
-        replacements.map(|code| code.user).collect()
     }
 
     /// The code with which a device joined, the device that it is a copy of, or the maker of a code.

@@ -206,6 +206,10 @@ CREATE TABLE circlestore__holds (
   role     TEXT NOT NULL,
   PRIMARY KEY (audience, user)
 ) WITHOUT ROWID;
+-- A change that names someone is checked for namesakes before it is sent.
+CREATE INDEX circlestore__users_by_name ON circlestore_users (name) WHERE name IS NOT NULL;
+CREATE INDEX circlestore__invites_by_name ON circlestore_codes (name) WHERE kind = 'invite';
+CREATE INDEX circlestore__circles_by_name ON circlestore_circles (name) WHERE name IS NOT NULL;
 DROP VIEW circlestore_waiting;
 CREATE VIEW circlestore_waiting AS
   SELECT circle, member.user, role, waiting AS reason, coalesce(known.name, invite.name) AS name

@@ -269,6 +269,7 @@ fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         .outbox()
         .items()
         .iter()
+        .filter(|it| it.saved.is_some())
         .filter_map(skipped)
         .collect();
     for (id, lost) in skipped {
