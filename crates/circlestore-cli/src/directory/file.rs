@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, path::Path};
 use circlestore::staff::{Listing, Role};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use encoding_rs::Encoding;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{CommandFailure, Result};
 
@@ -21,7 +22,7 @@ pub fn read(path: &Path, encoding: &'static Encoding) -> Result<Listing> {
         path: path.into(),
         source,
     })?;
-    parse(&encoding.decode(&bytes).0).map_err(|mut problems| {
+    parse(&String::from_iter(encoding.decode(&bytes).0.nfc())).map_err(|mut problems| {
         if problems.len() > LISTED {
             let more = problems.split_off(LISTED).len();
             problems.push(format!("and {more} more"));
@@ -139,6 +140,13 @@ struct Reader {
 
 impl Reader {
     fn add(&mut self, line: usize, [id, name, circle, role]: [&str; 4]) -> Result<(), String> {
+        // A column of numbers may be saved with a decimal point, and pasted text with no-break spaces.
+        let id = id
+            .strip_suffix(".0")
+            .filter(|it| it.parse::<u64>().is_ok())
+            .unwrap_or(id);
+        let words = [name, circle].map(|it| Vec::from_iter(it.split_whitespace()).join(" "));
+        let [name, circle] = words.each_ref().map(String::as_str);
         if id.is_empty() {
             return Err("the id is missing".into());
         } else if !name.contains(char::is_alphabetic) {
@@ -223,6 +231,7 @@ mod tests {
             "sep=;\r\nStaff, May;;\r\n\r\nID;Name;Circle;Role;\r\n7;Ruiz, Zoë;north;Manager;\r\n;;;;\r\n8;Eve;north;Read only\r\n9;Fay",
             "role\tphone\tcircle\tname\tid\rmanager\t1\tnorth \tRuiz, Zoë\t 7\rread_only\t\tnorth\tEve\t8\r\t\t\tFay\t9\r",
             &PLAIN.repeat(2),
+            &PLAIN.replace("7,", "7.0,").replace(' ', "\u{a0}"),
         ] {
             assert_eq!(parse(text).as_ref(), Ok(&plain), "{text}");
         }

@@ -105,6 +105,8 @@ fn doubt(listing: &Listing, plan: &Plan) -> Option<String> {
         dropped,
         kept,
         memberships,
+        staffed,
+        emptied,
         ..
     } = plan.summary;
     let is_much = |part: usize, whole: usize| part > 2 + whole / 4;
@@ -123,6 +125,8 @@ fn doubt(listing: &Listing, plan: &Plan) -> Option<String> {
         Some(format!(
             "the file has {fewer} fewer than the present {memberships} memberships"
         ))
+    } else if is_much(emptied, staffed) {
+        Some(format!("the file lacks {emptied} of {staffed} circles"))
     } else if is_much(renamed, kept) {
         Some(format!(
             "{renamed} of {kept} ids have other names than before, and may be other people's"

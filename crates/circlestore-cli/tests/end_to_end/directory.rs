@@ -129,6 +129,7 @@ fn a_bad_or_doubtful_file_changes_nothing() {
     for (rows, error) in [
         (staff(14) + "14,Hal,north,boss\n", "BadDirectory"),
         (String::new(), "DoubtfulDirectory"),
+        (staff(12).replace("team", "ward"), "DoubtfulDirectory"),
         (staff(4), "DoubtfulDirectory"),
         (staff(12).replace("Nurse", "Carer"), "DoubtfulDirectory"),
     ] {

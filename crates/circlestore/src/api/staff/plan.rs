@@ -56,6 +56,10 @@ pub struct Summary {
     pub kept: usize,
     /// The memberships that the directory's circles have before.
     pub memberships: usize,
+    /// The circles that have any.
+    pub staffed: usize,
+    /// Those of them that the listing lacks.
+    pub emptied: usize,
     /// The listed people are in circles that the operator is not in, and she has none of a directory's.
     pub may_be_anothers: bool,
 }
@@ -212,7 +216,7 @@ impl<'a> Planner<'a> {
     ) -> Result<()> {
         for (name, members) in &listing.circles {
             check_label(name, "")?;
-            let mut bearers = Vec::from_iter(known.get(name).into_iter().flatten());
+            let mut bearers = Vec::from_iter(known.get(&name.to_lowercase()).into_iter().flatten());
             if bearers.iter().any(|it| it.is_marked) {
                 bearers.retain(|it| it.is_marked);
             }
@@ -228,11 +232,9 @@ impl<'a> Planner<'a> {
                 circle => self.match_members(name, circle.copied(), members)?,
             }
         }
+        let listed = BTreeSet::from_iter(listing.circles.keys().map(|it| it.to_lowercase()));
         let is_ours = |it: &&KnownCircle<'_>| it.is_marked && it.is_managed;
-        for (name, circles) in known
-            .iter()
-            .filter(|(it, _)| !listing.circles.contains_key(*it))
-        {
+        for (name, circles) in known.iter().filter(|(it, _)| !listed.contains(*it)) {
             for circle in circles.iter().filter(is_ours) {
                 self.match_members(name, Some(circle), &BTreeMap::new())?;
             }
@@ -267,6 +269,8 @@ impl<'a> Planner<'a> {
             .map(|it| self.places_in(it.roster))
             .unwrap_or_default();
         self.plan.summary.memberships += unlisted.len();
+        self.plan.summary.staffed += usize::from(!unlisted.is_empty());
+        self.plan.summary.emptied += usize::from(!unlisted.is_empty() && members.is_empty());
         for (id, &role) in members {
             let person =
                 *(self.people.get(id.as_str())).ok_or_else(|| Error::UnknownUser(id.clone()))?;

@@ -60,7 +60,7 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
     Ok(people)
 }
 
-/// Under their names. Only circles that the operator or an admin has created count. Otherwise anyone who may create
+/// Under their names in lower case. Only circles that the operator or an admin has created count. Otherwise anyone who may create
 /// one could give it a team's name, and be sent that team's staff.
 pub(super) fn circles<'a>(
     rosters: &'a Rosters,
@@ -80,13 +80,16 @@ pub(super) fn circles<'a>(
             let mut creators = (roster.named())
                 .filter(|it| roster.began_with(*it) && rosters.store().custodian() != Some(*it));
             if creators.all(|it| is_trusted(&it)) {
-                circles.entry(label.name).or_default().push(KnownCircle {
-                    id,
-                    roster,
-                    is_managed: rosters.role(operator, id.into(), Rosters::NOW)
-                        == Some(Role::Manager),
-                    is_marked: label.directory_id.is_some(),
-                });
+                circles
+                    .entry(label.name.to_lowercase())
+                    .or_default()
+                    .push(KnownCircle {
+                        id,
+                        roster,
+                        is_managed: rosters.role(operator, id.into(), Rosters::NOW)
+                            == Some(Role::Manager),
+                        is_marked: label.directory_id.is_some(),
+                    });
             }
         }
     }
