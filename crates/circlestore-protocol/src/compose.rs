@@ -408,6 +408,7 @@ impl Composer<'_> {
         {
             roster.spare_circles();
         }
+        roster.close_circles_if_due(self.rosters);
         self.rosters.decide(author, &roster, Rosters::NOW)?;
         self.rosters.store().check_room(&roster.change)?;
         // Its changes that have come back after a restart can be ahead of its entries.

@@ -103,6 +103,8 @@ rules! {
     appointments_name_devices: SEVEN,
     /// An invite need not have seen its author's previous change, so that many can be sent at once.
     invites_go_together: SEVEN,
+    /// A join can close the epochs of its user's circles.
+    joins_close_circles: SEVEN,
 
     // Admins.
     /// A store that has never chosen otherwise requires consent as soon as it has two admins.

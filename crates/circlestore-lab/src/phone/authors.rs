@@ -59,10 +59,11 @@ impl<'a> Authors<'a> {
         self.stamps
     }
 
-    /// Takes in the epochs that newly installed devices have opened.
+    /// Takes in the epochs that newly installed devices have opened or closed.
     pub async fn read_roster_changes(&mut self, founder: &mut Founder<'_>) -> Result<()> {
         self.access = None;
-        founder.read_roster_changes().await
+        founder.read_roster_changes().await?;
+        founder.open_closed_circles().await
     }
 
     /// Has the writes saved, and returns them in the order of the log.

@@ -226,6 +226,9 @@ impl Rosters {
     fn closed_by(&self, user: UserId, roster: &RosterChange) -> Vec<Audience> {
         let audience = roster.audience;
         match &roster.change {
+            Change::Store(_) if super::snapshot::closes_circles(roster) => {
+                self.circles_listing(user).map(Audience::Circle).collect()
+            }
             Change::Store(StoreChange::Revoke { .. }) => self
                 .circles_of(user, Self::NOW)
                 .map(Audience::Circle)

@@ -26,6 +26,7 @@ mod snapshot;
 mod sorted;
 mod store;
 mod taking_circles;
+mod used_codes;
 mod user;
 mod visibility;
 mod vouching;
@@ -718,6 +719,11 @@ impl Rosters {
             Audience::Store => {
                 if let Change::Store(change) = change {
                     self.store.enact(author, change, position);
+                }
+                if snapshot::closes_circles(roster)
+                    && let Ok(user) = self.store.acting_user(author, position)
+                {
+                    self.store.close_circles_of(user, position);
                 }
                 if snapshot::covers_migrations(roster) {
                     self.store.consent.cover_migrations(position);

@@ -428,6 +428,21 @@ fn a_used_link_opens_no_key_that_seals_a_circles_later_writes() {
 }
 
 #[test]
+fn nor_does_it_if_its_user_has_too_many_circles_to_open_an_epoch_in_each() {
+    let mut stage = Stage::new();
+    let ann = stage.hire("Ann");
+    let circles = Vec::from_iter((0..130).map(|_| ann.create_circle("Team").unwrap()));
+    try_a_used_link(&mut stage, &ann, circles[77].into());
+    let records = stage.engine.full_records(ann.store());
+    let changes = records.iter().filter_map(|it| it.record.entry.roster());
+    assert_eq!(changes.filter_map(|it| it.change.opening()).count(), 1);
+
+    let third = stage.link(&ann);
+    stage.sync(&[&third]);
+    assert_eq!(column(&third, "SELECT body FROM note"), ["later".into()]);
+}
+
+#[test]
 fn a_pass_whose_invite_was_cancelled_does_not_keep_a_used_links_key_in_use() {
     let mut stage = Stage::new();
     let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use circlestore_protocol::{
-    Audience, Identity, Keyring, Stamp, Submission,
+    Audience, Identity, Intent, Keyring, Rosters, Stamp, Submission,
     message::{PositionedEntry, ToDevice},
 };
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,19 @@ impl<'a> Founder<'a> {
         for wrap in &wraps {
             self.keyring.accept(&self.identity, &self.rosters, wrap);
         }
+        Ok(())
+    }
+
+    /// Opens the epochs that a join has closed, as each circle's next writer would.
+    pub async fn open_closed_circles(&mut self) -> Result<()> {
+        let circles = self.directory.circles.iter().map(|it| (*it).into());
+        let closed = circles.filter(|it| self.rosters.open_epoch(*it, Rosters::NOW).is_none());
+        let openings = closed.map(|audience| Intent::Open {
+            audience,
+            void: Vec::new(),
+        });
+        self.change(openings.collect()).await?;
+        self.read = self.head().await?;
         Ok(())
     }
 

@@ -41,6 +41,7 @@ pub(super) const NO_KEYS: Fingerprint = Fingerprint([0; 16]);
 ///   lacks it may have snapshots whose lines show no more than that the signer was a member.
 /// - In a change that requires consent it says that readers hold migrations to that.
 /// - In a revocation it says that relays must refuse it if it takes a circle. That is its author's choice.
+/// - In a join it says that the epochs of its user's circles close. That too is its author's choice.
 const STRICTER_RULE: Option<Fingerprint> = Some(Fingerprint([0xff; 16]));
 
 /// A roster's latest snapshot.
@@ -215,6 +216,9 @@ impl Rosters {
         if spares_circles(roster) {
             return self.store.rules_at(position).proposals_suspend;
         }
+        if closes_circles(roster) {
+            return self.store.rules_at(position).joins_close_circles;
+        }
         let keys = self.first_keys(author, roster.audience, &roster.change, position);
         let may_omit = !self.store.rules_at(position).marks_are_required;
         let without_rule = keys.strip_suffix(&[STRICTER_RULE]).filter(|_| may_omit);
@@ -382,7 +386,22 @@ pub(super) fn spares_circles(roster: &RosterChange) -> bool {
         && roster.first_keys == [STRICTER_RULE]
 }
 
+/// Whether it is a join that closes the epochs of its user's circles.
+pub(super) fn closes_circles(roster: &RosterChange) -> bool {
+    matches!(roster.change, Change::Store(StoreChange::Join { .. }))
+        && roster.first_keys == [STRICTER_RULE]
+}
+
 impl RosterChange {
+    /// If it is a join into many circles, has it close their epochs.
+    pub(crate) fn close_circles_if_due(&mut self, rosters: &Rosters) {
+        if let Change::Store(StoreChange::Join { invite, .. }) = self.change
+            && rosters.should_close_at_join(invite)
+        {
+            self.first_keys = vec![STRICTER_RULE];
+        }
+    }
+
     /// If it is a revocation, has relays refuse it where it would take a circle.
     pub(crate) fn spare_circles(&mut self) {
         if let Change::Store(StoreChange::Revoke { .. }) = self.change {

@@ -305,6 +305,10 @@ impl StoreRoster {
     /// Closes the store's epoch, and lets each of the user's circles find that its own has closed.
     pub(super) fn close_epochs_of(&mut self, user: UserId, position: Position) {
         self.record.epochs.close(position);
+        self.close_circles_of(user, position);
+    }
+
+    pub(in crate::roster) fn close_circles_of(&mut self, user: UserId, position: Position) {
         self.last_loss = position;
         self.user_mut(user).losses.push(position);
     }

@@ -4,8 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, CircleRoster, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters,
-    SnapshotTerms,
+    Audience, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters, SnapshotTerms,
 };
 
 use super::{pipeline::Pipeline, sealing::SendContext};
@@ -356,16 +355,11 @@ fn openings_after_joining(
         let period = roster
             .zip(user)
             .and_then(|(it, user)| it.periods(user).last());
-        let has_a_pass_out = |it: &CircleRoster| {
-            // Someone whose invite has ended, or who has been revoked, stays listed and can never use hers.
-            let may_enter = |user| it.waiting_for(store, user, Rosters::NOW).is_some();
-            (it.listed(Rosters::NOW)).any(|user| it.awaited_pass(user).is_some() && may_enter(user))
-        };
         period.is_some_and(|it| it.from <= joined)
             && open.is_some_and(|it| {
                 it.span.from < joined && sync_state.keyring.get(*audience, it.epoch).is_some()
             })
-            && !roster.is_some_and(has_a_pass_out)
+            && !roster.is_some_and(|it| it.has_a_pass_out(store))
     };
     let due = audiences.iter().copied().filter(is_due);
     due.map(|audience| Intent::Open {
