@@ -205,9 +205,7 @@ pub struct Sent {
     pub class: Option<Class>,
     pub scopes: Vec<Scope>,
     /// The users whom a membership change adds, and those whom it removes or revokes.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub adds: Vec<u32>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removes: Vec<u32>,
     /// Whether it is a spanning write that cannot be sent from behind.
     pub needs_current_device: bool,
