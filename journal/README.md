@@ -103,6 +103,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [One relay core for Tokio and for the simulator](relay-core.md) | current |
 | [The embedded engine, and group commit](relay-engine.md) | current |
 | [Fan-out: waves, not ticks](relay-fan-out.md) | replaced by [flow-control](flow-control.md) |
+| [Three waits that the relay caused](large-circles-and-lossy-links.md) | current |
 | [Flow control, and a pace that finds itself](flow-control.md) | current |
 | [A mass reconnect and slow links, on 200 machines](two-hundred-machines.md) | current |
 | [Saving while others catch up](saving-under-load.md) | current |
