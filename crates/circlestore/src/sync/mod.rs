@@ -348,7 +348,7 @@ impl Syncer {
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
                 self.with_loader(|loader, syncer| loader.poll(syncer, now_ms))?;
-                if self.session.has_announced_a_load() {
+                if self.session.has_announced_a_load() || !self.session.is_welcome() {
                     return Ok(self.session.outgoing.take());
                 }
                 export::publish(self, now_ms)?;

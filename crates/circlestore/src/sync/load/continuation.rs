@@ -1,8 +1,9 @@
-//! Going on from a load of the store without a new connection, and without waiting for the relay.
+//! Going on from a load without a new connection, and without waiting for the relay.
 //!
 //! Just before the transaction that puts the load in view, a device says hello again, as what it is
 //! about to become. The rest of the log then travels while the device works. If the load does not
-//! lead where the device has said, it connects anew.
+//! lead where the device has said, it connects anew. After a first install or a load of circles, it says
+//! hello only once the load is in view.
 
 use circlestore_protocol::{Audience, OfferTerms};
 
@@ -47,4 +48,13 @@ pub(in crate::sync) fn complete_announced_load(syncer: &mut Syncer, now_ms: u64)
         syncer.greeting.await_again();
     }
     Ok(())
+}
+
+/// Starts the next session on the same connection, if a load has ended this one.
+pub(super) fn follow_unannounced_load(syncer: &mut Syncer) -> Result<()> {
+    let has_same_keys = syncer.identity.id() == syncer.device.id() && !syncer.sync_state.revoked;
+    match syncer.session.is_over() && syncer.session.has_loaded() && has_same_keys {
+        true => syncer.greet_again(),
+        false => Ok(()),
+    }
 }

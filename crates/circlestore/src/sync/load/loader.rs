@@ -258,7 +258,10 @@ impl Loader {
             Some(transfer) if has_store && !transfer.is_from_nothing() => {
                 continuation::announce_load(syncer, now_ms)
             }
-            Some(_) | None => self.complete(syncer, now_ms),
+            Some(_) | None => {
+                self.complete(syncer, now_ms)?;
+                continuation::follow_unannounced_load(syncer)
+            }
         }
     }
 
