@@ -70,8 +70,8 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-moved-write-names-no-other-copy", breaks: Liveness, edits: &[
         edit("circlestore/src/sync/send/plan/shared_writes.rs", "OtherCopies::to_name(hashes).or(", "OtherCopies::to_name(hashes).filter(|_| false).or("),
     ]},
-    Mutant { name: "a-failed-shortcut-skips-its-writes", breaks: Detection, edits: &[
-        edit("circlestore/src/sync/load/shortcuts.rs", "tails::reopen_gap(batch, circle)", "if false { tails::reopen_gap(batch, circle)?; } Ok(())"),
+    Mutant { name: "a-shortcut-skips-writes-and-loads-nothing", breaks: Detection, edits: &[
+        edit("circlestore/src/sync/load/shortcuts.rs", "batch.sync_state.transfers.insert(offer.audience, shortcut);", "drop(shortcut);"),
     ]},
     Mutant { name: "any-reference-may-go-early", breaks: Order, edits: &[
         edit("circlestore-rows/src/capture/guard.rs", "!present.contains(&parent)", "!present.contains(&parent) && false"),
