@@ -363,7 +363,24 @@ fn writes_and_invites_made_before_the_first_sync_wait_for_the_rows() {
 }
 
 #[test]
-fn the_first_rows_still_load_once_their_founder_is_shut_out_and_give_way_when_the_log_is_trimmed() {
+fn the_first_rows_still_load_once_their_founder_is_revoked_and_give_way_when_the_log_is_trimmed() {
+    outlast_the_founder(|ada, ben| {
+        ben.change(&["revoke", "ada"]);
+        ada.sync();
+        ada.change(&["revoke", "ada"]);
+        assert_eq!(ada.status()["revoked"], true);
+    });
+}
+
+#[test]
+fn so_they_do_if_she_is_only_suspended() {
+    outlast_the_founder(|ada, ben| {
+        ben.change(&["revoke", "--device", &ada.field(&["status"], "device")]);
+        assert_eq!(ada.error(&["sync"]), "Suspended");
+    });
+}
+
+fn outlast_the_founder(shut_out: impl Fn(&Device, &Device)) {
     let site = Site::new();
     let relay = Relay::new(site.path("relay"))
         .with(&["--retention", "1s"])
@@ -373,8 +390,7 @@ fn the_first_rows_still_load_once_their_founder_is_shut_out_and_give_way_when_th
     let ben = site
         .device("ada")
         .enrol(&["invite", "ben", "--admin"], "ben");
-    let lost = site.device("ada").field(&["status"], "device");
-    ben.change(&["revoke", "--device", &lost]);
+    shut_out(&site.device("ada"), &ben);
     ben.sync();
     assert_eq!(ben.invite("cleo").count("item"), 50);
 
@@ -382,7 +398,7 @@ fn the_first_rows_still_load_once_their_founder_is_shut_out_and_give_way_when_th
     let keeper = ben.spawn(&["keeper"]);
     ben.write(&crate::many_items("more", 100, 4000).replace("'more ' || n", "100 + n"));
     ben.sync();
-    eventually("the log is trimmed past the suspension", || {
+    eventually("the log is trimmed past her end", || {
         ben.ok(&["log"])["after"].as_u64() > Some(before)
     });
     keeper.kill();
