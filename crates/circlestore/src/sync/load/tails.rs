@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// How many circles' pages may be on their way at once.
-const FETCHES: usize = 32;
+const FETCHES: usize = 128;
 /// A circle in view that has had more writes than this leaves the view, and comes back from a
 /// checkpoint of its own.
 const LONGEST_GAP: u64 = 50_000;
