@@ -219,3 +219,26 @@ CREATE VIEW circlestore_waiting AS
   WHERE waiting IS NOT NULL
   UNION ALL
   SELECT audience, user, role, 'keys-changed', name FROM circlestore__holds JOIN circlestore_users ON id = user;
+
+-- The change feed.
+CREATE TABLE circlestore__consumers (
+  id       INTEGER PRIMARY KEY,
+  name     TEXT NOT NULL,
+  bytes    INTEGER NOT NULL,
+  bound    INTEGER NOT NULL,
+  revision INTEGER NOT NULL,
+  marks    BLOB NOT NULL
+);
+CREATE VIEW circlestore_feeds AS SELECT name, bytes, bound, revision FROM circlestore__consumers;
+CREATE TABLE circlestore__feed_records (
+  consumer INTEGER NOT NULL,
+  number   INTEGER NOT NULL,
+  audience TEXT,
+  weight   INTEGER NOT NULL,
+  head     BLOB NOT NULL,
+  body     BLOB,
+  UNIQUE (consumer, number)
+);
+CREATE INDEX circlestore__feed_replacements ON circlestore__feed_records (consumer, audience) WHERE weight = 0;
+CREATE TABLE circlestore__feed_stale (consumer INTEGER, audience TEXT, PRIMARY KEY (consumer, audience)) WITHOUT ROWID;
+CREATE TABLE circlestore__feed_staged (audience TEXT PRIMARY KEY) WITHOUT ROWID;
