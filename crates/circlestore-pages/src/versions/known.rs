@@ -51,3 +51,21 @@ impl KnownVersions {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PAGE_SIZE;
+
+    #[test]
+    fn a_version_is_recognised_only_at_its_own_location_and_by_its_own_bytes() {
+        let (here, later) = (Location::new(20_000, 50), Location::new(30_000, 50));
+        let (bytes, lineage) = ([7; PAGE_SIZE], Lineage::NONE.followed_by(here));
+        let mut known = KnownVersions::default();
+        known.note(5, here, &Version { bytes, lineage });
+        let found = known.recognise(5, here, &bytes).unwrap();
+        assert!(found.bytes == bytes && found.lineage.length == 1 && found.lineage.first == here);
+        assert!(known.recognise(5, later, &bytes).is_none());
+        assert!(known.recognise(5, here, &[8; PAGE_SIZE]).is_none());
+    }
+}

@@ -205,6 +205,38 @@ fn only_a_staging_copy_can_commit_while_a_circle_lags() {
 }
 
 #[test]
+fn counted_writes_are_stored_by_a_commit_and_go_with_a_rollback_or_a_purge() {
+    let (mut rows, author) = (larkspur(&[]).0.rows, Position(2));
+    let count = |rows: &circlestore_rows::Rows, audience, write, time| {
+        let numbers = SequenceNumbers {
+            entry: write,
+            write,
+            write_count: 1,
+            ..Default::default()
+        };
+        let made = circlestore_rows::MadeAt {
+            time,
+            is_not_queued: false,
+        };
+        (rows
+            .sequences()
+            .count_write(audience, author, numbers, made, Position(write)))
+        .unwrap()
+    };
+    assert!(count(&rows, STORE, 1, 90) && count(&rows, STORE, 2, 80));
+    rows.commit().and_then(|()| rows.begin()).unwrap();
+    assert!(!count(&rows, STORE, 2, 99) && count(&rows, STORE, 3, 99));
+    rows.rollback().and_then(|()| rows.begin()).unwrap();
+    assert_eq!(
+        rows.sequences().latest_write_time(STORE, author).unwrap(),
+        90
+    );
+    assert!(count(&rows, STORE, 3, 99) && count(&rows, A.into(), 4, 99));
+    rows.purge(A).unwrap();
+    assert!(!count(&rows, STORE, 3, 99) && count(&rows, A.into(), 4, 99));
+}
+
+#[test]
 fn a_delta_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
     let (mut keeper, mut rng) = (larkspur(&[]).0, fastrand::Rng::with_seed(1));
     let mut everyone: Vec<_> = (1..=30_000).map(|device| Position(2 * device)).collect();
