@@ -47,19 +47,19 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let (folder, target) = (tempfile::tempdir()?, Target::create(&arguments.postgres)?);
     let relay = RelayProcess::start(&folder.path().join("relay"), &[])?;
     let began = Instant::now();
-    let mut office = Office::found(&folder.path().join("office"), &relay.url, arguments.circles)?;
-    eprintln!("the circles exist after {:.0?}", began.elapsed());
-    let rows = office.fill(arguments.rows)?;
-    eprintln!("the rows exist after {:.0?}", began.elapsed());
+    let mut office = Office::found(&folder.path().join("office"), &relay.url)?;
     let [copied, plain, listed] = ["copied", "plain", "listed"].map(|it| folder.path().join(it));
-    report("a new device joins, circles", arguments.circles, || {
-        office.link(&copied)
-    })?;
+    let open = |folder| Device::open(folder, Options::default());
+    // A device that came later would cost each circle a new key.
+    office.link(&copied)?;
+    office.add_circles(arguments.circles)?;
+    let rows = office.fill(arguments.rows)?;
+    open(&copied)?.sync(None)?;
+    eprintln!("the rows are synced after {:.0?}", began.elapsed());
     // None of them writes, and only one is online at a time.
     for folder in [&plain, &listed] {
         finish(Command::new("cp").arg("-R").args([&copied, folder]))?;
     }
-    let open = |folder| Device::open(folder, Options::default());
     let (copied_device, plain_device, listed_device) =
         (&open(&copied)?, &open(&plain)?, &open(&listed)?);
     let copy_once = || finish(feed(&copied).args(["--postgres", &target.url, "--once"]));

@@ -25,7 +25,7 @@ pub struct Office {
 }
 
 impl Office {
-    pub fn found(folder: &Path, relay: &str, circles: u64) -> Result<Self> {
+    pub fn found(folder: &Path, relay: &str) -> Result<Self> {
         let store = NewStore {
             relays: vec![relay.into()],
             schema: SCHEMA.into(),
@@ -33,20 +33,22 @@ impl Office {
             token: None,
         };
         let device = Device::create(folder, &store, Options::default())?;
-        let _following = device.follow();
-        let circles = (0..circles).map(|number| {
-            keep_outbox_short(&device, number)?;
-            Ok(device.create_circle(&format!("Team {number}"))?)
-        });
-        let circles = circles.collect::<Result<_>>()?;
-        device.sync(None)?;
         Ok(Self {
-            _following,
+            _following: device.follow(),
             device,
-            circles,
+            circles: Vec::new(),
             visits: 0,
             ticks: 0,
         })
+    }
+
+    pub fn add_circles(&mut self, count: u64) -> Result<()> {
+        for number in 0..count {
+            keep_outbox_short(&self.device, number)?;
+            let circle = self.device.create_circle(&format!("Team {number}"))?;
+            self.circles.push(circle);
+        }
+        Ok(())
     }
 
     /// Half the rows are the store's, and every circle gets some. Returns how many there are.
@@ -60,6 +62,7 @@ impl Office {
             keep_outbox_short(&self.device, number)?;
             made += self.add_notes(*circle, each)?;
         }
+        self.device.sync(None)?;
         Ok(made)
     }
 
