@@ -55,6 +55,10 @@ pub const SURVEYED_GAPS: usize = 1024;
 /// The most proposals that one admin may have waiting for another's consent.
 pub const PROPOSALS: usize = 16;
 
+/// A device says that its [outbox waits](crate::message::ToRelay::OutboxWaits) if it has more entries than this to
+/// read first. Fewer come in about one block.
+pub const SHORT_BACKLOG: u64 = 256;
+
 /// The most tags in a part's summary, and in each list of its guard.
 pub const TAGS: usize = 64;
 

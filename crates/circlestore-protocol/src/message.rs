@@ -234,6 +234,9 @@ pub enum ToRelay {
         /// Each load plan must end before this position.
         through: Position,
     },
+    /// The device can send nothing more until it has read up to the log's present end. A busy relay sends it that
+    /// ahead of other devices' backlogs. It has no answer.
+    OutboxWaits,
 }
 
 /// Some of an audience's history.

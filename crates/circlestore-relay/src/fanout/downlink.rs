@@ -4,16 +4,18 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use circlestore_protocol::{codec::encode, message::ToDevice};
+use circlestore_protocol::{Position, codec::encode, message::ToDevice};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{DelaySample, Line, window::Window};
+use crate::limits::BacklogRank;
 
 pub(crate) struct Downlink {
     line: Arc<dyn Line>,
     state: Mutex<FlowState>,
     changed: Notify,
+    promoted: Notify,
 }
 
 struct FlowState {
@@ -24,6 +26,9 @@ struct FlowState {
     /// Whether the session has been level with the log. Until then its delay comes from its own
     /// backlog, and a slower fan-out would not shorten it.
     has_arrived: bool,
+    rank: BacklogRank,
+    /// The device has said that its outbox waits until it has read this far.
+    outbox_waits_for: Position,
 }
 
 impl Downlink {
@@ -32,10 +37,17 @@ impl Downlink {
             window: Window::new(window_bytes, now),
             is_reading: false,
             has_arrived: false,
+            rank: BacklogRank {
+                holds_up_writes: false,
+                cursor: Position::START,
+                connected_at: std::cmp::Reverse(now),
+            },
+            outbox_waits_for: Position::START,
         };
         Self {
             line,
             state: state.into(),
+            promoted: Notify::new(),
             changed: Notify::new(),
         }
     }
@@ -60,8 +72,30 @@ impl Downlink {
         self.state.lock().window.start_small();
     }
 
-    pub fn has_arrived(&self) -> bool {
-        self.state.lock().has_arrived
+    /// The device has been sent the store's writes up to here.
+    pub fn set_cursor(&self, cursor: Position) {
+        let mut state = self.state.lock();
+        state.rank.cursor = cursor;
+        state.rank.holds_up_writes &= cursor < state.outbox_waits_for;
+    }
+
+    /// The device's outbox waits until it has read up to `head`.
+    pub fn note_outbox_waits(&self, head: Position) {
+        let mut state = self.state.lock();
+        state.outbox_waits_for = head;
+        if !std::mem::replace(&mut state.rank.holds_up_writes, true) {
+            self.promoted.notify_one();
+        }
+    }
+
+    /// Its place among those that are catching up.
+    pub fn rank(&self) -> BacklogRank {
+        self.state.lock().rank
+    }
+
+    /// Ends when that may have risen, although nothing has been sent.
+    pub async fn promoted(&self) {
+        self.promoted.notified().await;
     }
 
     /// How large a piece of data may be sent now, if any.

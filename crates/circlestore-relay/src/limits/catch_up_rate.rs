@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::catch_up_queue::{BacklogRank, CatchUpQueue};
 use crate::Host;
 
 /// Bytes a second: where it starts and returns to, and the least. A device alone seldom wants more
@@ -38,29 +39,21 @@ const TIME_MADE_UP: Duration = Duration::from_millis(8);
 
 pub(crate) struct CatchUpRate {
     control: Mutex<RateControl>,
-    /// Whoever holds this is the next to send.
-    turn: tokio::sync::Mutex<()>,
-    /// Only one arriving device at a time waits for the turn. So one that was live a moment ago never
-    /// waits behind thousands that have been away.
-    turn_of_arrivals: tokio::sync::Mutex<()>,
+    /// Whoever has its turn is the next to send.
+    queue: CatchUpQueue,
 }
 
 impl CatchUpRate {
     pub fn new(fixed_bytes_per_second: Option<u64>) -> Self {
         Self {
             control: RateControl::new(fixed_bytes_per_second).into(),
-            turn: Default::default(),
-            turn_of_arrivals: Default::default(),
+            queue: CatchUpQueue::default(),
         }
     }
 
     /// Ends when so many bytes of a backlog may be sent.
-    pub async fn admit(&self, bytes: usize, has_arrived: bool, host: &dyn Host) {
-        let _place = match has_arrived {
-            true => None,
-            false => Some(self.turn_of_arrivals.lock().await),
-        };
-        let _turn = self.turn.lock().await;
+    pub async fn admit(&self, bytes: usize, rank: BacklogRank, host: &dyn Host) {
+        let _turn = self.queue.turn(rank).await;
         let free_at = self.control.lock().free_at(host.now());
         if let Some(free_at) = free_at {
             host.sleep_until(free_at).await;

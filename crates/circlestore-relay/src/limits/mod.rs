@@ -3,6 +3,7 @@
 mod authors;
 mod backlog;
 mod budgets;
+mod catch_up_queue;
 mod catch_up_rate;
 mod concurrency;
 mod downloads;
@@ -19,6 +20,7 @@ pub(crate) use self::{
     authors::AuthorShares,
     backlog::BacklogLimit,
     budgets::{Charge, DailyUsage},
+    catch_up_queue::BacklogRank,
     catch_up_rate::CatchUpRate,
     concurrency::{ConcurrencyLimit, QueueOrder},
     downloads::DownloadQuota,

@@ -70,6 +70,8 @@ pub(super) struct Feed {
     /// The device has been sent every roster change up to here.
     roster: Position,
     data: Cursor,
+    /// The data cursor in its `Hello`.
+    started_at: Position,
     /// For a device that takes checkpoints.
     advice: Option<Box<LoadAdvice>>,
     /// Its device has had roster changes since it was last considered for signing snapshots.
@@ -108,6 +110,7 @@ impl Feed {
             standing: Standing::Arriving,
             roster: head,
             data: Cursor::new(start),
+            started_at: hello.data.position,
             advice: terms.map(|terms| LoadAdvice::new(terms.clone(), head).into()),
             may_owe_snapshots: true,
             next_request_for_snapshots: Duration::ZERO,
@@ -190,6 +193,10 @@ impl Feed {
                 (self.stream, &self.standing),
                 (Stream::Writes, Standing::Level)
             ));
+            outlet.downlink().set_cursor(match self.stream {
+                Stream::Writes => self.data.scanned(),
+                Stream::RostersOnly | Stream::Heartbeats => self.started_at,
+            });
             let mut has_more = false;
             if let Some(question) = requests.next_question() {
                 Box::pin(self.answer_questions(question, &mut requests, awaited, outlet)).await?;

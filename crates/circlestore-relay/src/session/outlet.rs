@@ -146,10 +146,17 @@ impl<'a> Outlet<'a> {
     }
 
     async fn await_share_of_link(&mut self, bytes: usize) -> Result<(), End> {
-        let (context, has_arrived) = (self.context, self.downlink.has_arrived());
-        let admitted = context
-            .catch_up_rate()
-            .admit(bytes, has_arrived, context.host().as_ref());
+        let (context, downlink) = (self.context, self.downlink.clone());
+        let (rate, host) = (context.catch_up_rate(), context.host().as_ref());
+        let admitted = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    () = rate.admit(bytes, downlink.rank(), host) => break,
+                    () = downlink.promoted() => {}
+                }
+            }
+        };
         self.keep_device_for(admitted, |_| true).await
     }
 

@@ -260,6 +260,10 @@ impl Requests {
                 })
                 .await;
             }
+            ToRelay::OutboxWaits => {
+                self.downlink.note_outbox_waits(log.head().position);
+                return Ok(Handled::Done);
+            }
             // Its probe was forgotten, or never sent.
             ToRelay::Acknowledge { .. } => return Ok(Handled::Done),
             ToRelay::Report(report) => parted::report(&self.store, self.keys, report)

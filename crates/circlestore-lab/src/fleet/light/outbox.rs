@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use circlestore_protocol::{
     Audience, Body, Composer, Denial, Entry, Intent, PartSlot, Position, Rejection, Rosters, Stamp,
     Submission, Unready, UnsealedPart, Write, WriteId, WriteKind,
-    limits::IN_FLIGHT_ENTRIES,
+    limits::{IN_FLIGHT_ENTRIES, SHORT_BACKLOG},
     message::{EntryReceipt, Refusal, ToRelay},
 };
 
@@ -37,6 +37,8 @@ pub struct Outbox {
     reservation: Reservation,
     /// Where the log ended when a guard last failed.
     guard_failed_at: Position,
+    /// The relay has been told that the outbox waits for the log up to here.
+    awaited_backlog: Position,
     /// Saved entries that the data cursor has yet to pass, with their places in the record.
     unread: Vec<(Position, usize)>,
 }
@@ -100,6 +102,7 @@ impl Outbox {
     /// Forgets what was sent, so that all of it is built again.
     pub fn restart(&mut self) {
         self.items.retain(|item| item.sent.is_some());
+        self.awaited_backlog = Position::START;
         (self.in_flight, self.attempt, self.reservation) =
             (0, self.attempt + 1, Reservation::NotAsked);
     }
@@ -243,6 +246,24 @@ impl Light {
 
     /// Seals whatever may go out now.
     pub fn flush(&mut self, now: Micros) {
+        self.send_what_is_due(now);
+        let (outbox, folded) = (&mut self.outbox, self.data.position);
+        let saved = outbox.unread.last().map(|(position, _)| *position);
+        if let Some(head) = self
+            .welcome
+            .map(|it| it.max(outbox.hold).max(saved.unwrap_or(it)))
+            && outbox.awaits_receipts()
+            && !outbox.is_in_flight()
+            && outbox.paused_until.is_none()
+            && outbox.awaited_backlog <= folded
+            && head.0.saturating_sub(folded.0) > SHORT_BACKLOG
+        {
+            outbox.awaited_backlog = head;
+            self.outgoing.push(ToRelay::OutboxWaits);
+        }
+    }
+
+    fn send_what_is_due(&mut self, now: Micros) {
         self.outbox.paused_until.take_if(|until| *until <= now);
         let is_held = self.roster.position < self.outbox.hold || self.outbox.paused_until.is_some();
         while self.welcome.is_some() && !is_held && self.outbox.has_room() {

@@ -3,6 +3,7 @@
 
 use circlestore_protocol::{
     Audience, Denial, Intent, Rejection, Rosters, SchemaStanding, Unready, WriteId,
+    message::ToRelay,
 };
 
 use super::{
@@ -41,6 +42,7 @@ pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<
         syncer.session.wake_by(now_ms);
     }
     cut_in_if_due(syncer, now_ms)?;
+    say_if_outbox_waits(syncer, now_ms)?;
 
     let session = &mut syncer.session;
     let attempt = session.sender.pipeline.attempt();
@@ -170,6 +172,27 @@ fn cut_in_if_due(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
         Some(at) if at <= now_ms => syncer.session.end(EndReason::RemovalBehindWrites),
         Some(at) => syncer.session.wake_by(at),
         None => {}
+    }
+    Ok(())
+}
+
+/// An item that has been refused, or must be judged on current rows, waits for the device's backlog.
+fn say_if_outbox_waits(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
+    let (has_unsent, folded) = syncer.device.lock().read(|database| {
+        let lanes = [Lane::Urgent, Lane::Changes, Lane::Writes];
+        let has_unsent = |lane| database.outbox().pending(lane, 0).next().is_some();
+        let is_idle = syncer.session.sender.pipeline.is_empty();
+        Ok((
+            is_idle && lanes.into_iter().any(has_unsent),
+            database.progress().data.position,
+        ))
+    })?;
+    let (head, session) = (syncer.session.head(), &mut syncer.session);
+    if has_unsent
+        && !session.are_rosters_incomplete()
+        && (session.sender.pipeline).starts_to_await_backlog(now_ms, folded, head)
+    {
+        session.outgoing.push(ToRelay::OutboxWaits);
     }
     Ok(())
 }

@@ -81,6 +81,10 @@ pub(super) struct Pipeline {
     has_saved: bool,
     /// How often the epochs have held it up since an outbox item was last saved.
     delays: u32,
+    /// Where the log ended at the latest refusal.
+    refused_at: Position,
+    /// The relay has been told that the outbox waits for the log up to here.
+    awaited_backlog: Position,
 }
 
 impl Pipeline {
@@ -164,6 +168,25 @@ impl Pipeline {
                 Reservation::AskAgainAt(again_at)
             };
         }
+    }
+
+    /// For an outbox with unsent items, on a device that has folded so far of a log that goes on to `head`. Returns true
+    /// if it has only now come to wait for a long backlog.
+    pub fn starts_to_await_backlog(
+        &mut self,
+        now_ms: u64,
+        folded: Position,
+        head: Position,
+    ) -> bool {
+        let head = head.max(self.refused_at);
+        let starts = self.is_empty()
+            && self.pauses.next_end(now_ms).is_none()
+            && self.awaited_backlog <= folded
+            && head.0.saturating_sub(folded.0) > limits::SHORT_BACKLOG;
+        if starts {
+            self.awaited_backlog = head;
+        }
+        starts
     }
 
     pub fn is_empty(&self) -> bool {
@@ -278,6 +301,7 @@ impl Pipeline {
         if attempt != self.attempt {
             return false;
         }
+        self.refused_at = at;
         match refusal {
             Refusal::Denied(Denial::Stale) => self.count_delay(),
             Refusal::Denied(Denial::GuardFailed) => {
