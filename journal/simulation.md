@@ -134,7 +134,7 @@ as caught only if the promise that rests on its rule breaks. All 21 were, within
 | `wraps-not-checked` | 9 | Saved: at 80, d4 is in caf4 and has not been given its key |
 | `revoked-device-leaves-the-epoch-open` | 1 | Secrecy: d1 can decrypt the entry at 14, written while it was out of c311 |
 | `no-back-chain` | 0 | Saved: d0 lacks a key of Some(Circle(c9e8)), and nobody has lied |
-| `remover-mints-the-next-key` | 0 | Secrecy: d0 can decrypt the entry at 69, written while it was out of c2ea |
+| `one-who-leaves-mints-the-next-key` | 0 | Secrecy: d0 can decrypt the entry at 69, written while it was out of c2ea |
 | `removal-leaves-the-epoch-open` | 3 | Secrecy: d1 can decrypt the entry at 27, written while it was out of caeb |
 | `retry-by-number` | 8 | Saved: d2 is told that d90fd94da2484ef9 is at 88, which is not so |
 | `pipeline-passes-a-refusal` | 7 | Order: d0.10 enters the log before Some(d0.9), which was made earlier |

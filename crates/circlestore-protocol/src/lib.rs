@@ -54,6 +54,7 @@ mod legacy;
 pub mod limits;
 pub mod message;
 mod migration;
+mod next_epoch;
 mod notice_ids;
 mod other_copies;
 mod padding;

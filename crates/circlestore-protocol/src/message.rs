@@ -237,6 +237,8 @@ pub enum ToRelay {
     /// The device can send nothing more until it has read up to the log's present end. A busy relay sends it that
     /// ahead of other devices' backlogs. It has no answer.
     OutboxWaits,
+    /// As `AskReservation`, for a large circle's closed epoch.
+    AskCircleReservation(CircleId),
 }
 
 /// Some of an audience's history.

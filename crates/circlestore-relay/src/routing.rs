@@ -40,6 +40,8 @@ pub enum Request {
         /// The report.
         report: Box<Report>,
     },
+    /// Let this device open a circle's closed epoch.
+    AskCircleReservation(DeviceId, circlestore_protocol::CircleId),
 }
 
 /// Whether a log has the record that a device's mark is of.

@@ -520,7 +520,8 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
             audience: STORE,
             gaps: vec![(Position(9), Position(300))],
         }]))
-        + &line(ToRelay::OutboxWaits);
+        + &line(ToRelay::OutboxWaits)
+        + &line(ToRelay::AskCircleReservation(Default::default()));
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

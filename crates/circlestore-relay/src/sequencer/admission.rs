@@ -11,6 +11,7 @@ use circlestore_protocol::{
 
 use super::{
     Holding, RelayLoad, Request, SequencerAnswer,
+    circle_openings::CircleOpenings,
     ended_proposals::EndedProposals,
     guard_reservations::{GuardReservations, Reserved},
     numbering,
@@ -50,6 +51,7 @@ pub(crate) struct Admission {
     backlog_limit: BacklogLimit,
     author_shares: AuthorShares,
     opening_reservation: OpeningReservation,
+    circle_openings: CircleOpenings,
     ended_proposals: EndedProposals,
     row_rates: RowRates,
     /// Why the operator has the store's writes wait.
@@ -72,6 +74,7 @@ impl Admission {
             backlog_limit: BacklogLimit::default(),
             author_shares: AuthorShares::default(),
             opening_reservation: OpeningReservation::default(),
+            circle_openings: CircleOpenings::default(),
         }
     }
 
@@ -114,6 +117,12 @@ impl Admission {
         let saved = match request {
             Request::AskReservation(device) => {
                 return (self.ask_reservation(device, moment), filed);
+            }
+            Request::AskCircleReservation(device, circle) => {
+                let rosters = self.state.rosters();
+                let retry_ms =
+                    millis((self.circle_openings).ask(rosters, device, circle, moment.now));
+                return (SequencerAnswer::Reservation { retry_ms }, filed);
             }
             Request::Report {
                 device,
@@ -476,6 +485,7 @@ impl Admission {
         if let Some(write) = record.entry.write() {
             self.recent_tags.add(write, record.position());
         }
+        (self.circle_openings).follow(self.state.rosters(), &record.entry, now);
         match self.store_epoch() {
             same if same == epoch_before => {}
             Some(_) => self.opening_reservation.opened(now),
@@ -529,7 +539,9 @@ impl Admission {
     pub fn user_behind(&self, request: &Request) -> Option<UserId> {
         match request {
             Request::Submit { submission, .. } => self.rosters().user_behind(&submission.entry),
-            Request::AskReservation(device) | Request::Report { device, .. } => self
+            Request::AskReservation(device)
+            | Request::AskCircleReservation(device, _)
+            | Request::Report { device, .. } => self
                 .rosters()
                 .store()
                 .principal(*device)

@@ -6,6 +6,7 @@
 //! durable one.
 
 mod admission;
+mod circle_openings;
 mod ended_proposals;
 mod guard_reservations;
 mod local;

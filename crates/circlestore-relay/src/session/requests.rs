@@ -204,7 +204,13 @@ impl Requests {
                 )
                 .await
             }
-            ToRelay::AskReservation => {
+            ask @ (ToRelay::AskReservation | ToRelay::AskCircleReservation(_)) => {
+                let request = match ask {
+                    ToRelay::AskCircleReservation(circle) => {
+                        Request::AskCircleReservation(self.device, circle)
+                    }
+                    _ => Request::AskReservation(self.device),
+                };
                 log.rates()
                     .pace_work(
                         &self.rate,
@@ -214,10 +220,7 @@ impl Requests {
                     )
                     .await;
                 await_answer(
-                    self.store
-                        .sequencer
-                        .ask(Request::AskReservation(self.device))
-                        .await,
+                    self.store.sequencer.ask(request).await,
                     0,
                     WriteId::default(),
                 )

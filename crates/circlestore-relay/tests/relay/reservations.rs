@@ -143,6 +143,29 @@ fn the_remover_has_the_first_turn_to_open_the_store_and_then_one_other_device_at
     );
 }
 
+#[test]
+fn the_same_holds_for_a_circle_and_an_outsider_gets_no_turn() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    let (dee, eve) = (world.user(), world.user());
+    [dee, eve]
+        .into_iter()
+        .for_each(|who| _ = world.add(bob, circle, who));
+    let has_turn = |world: &mut World, who| {
+        world.ask(who, &ToRelay::AskCircleReservation(circle))
+            == ToDevice::Reservation { retry_ms: 0 }
+    };
+    assert!(!has_turn(&mut world, cy), "the epoch is open");
+    world.remove(bob, circle, eve);
+    assert!(!has_turn(&mut world, cy));
+    world.pass(1100);
+    assert_eq!(
+        [eve, cy, dee].map(|who| has_turn(&mut world, who)),
+        [false, true, false]
+    );
+    world.open(dee, circle);
+    assert!(!has_turn(&mut world, cy), "the opening is on its way to it");
+}
+
 /// A write whose part for the circle takes this key. With `after`, it spans and has a guard from behind.
 fn taking(
     world: &mut World,

@@ -26,7 +26,6 @@ const OUTBOUND: &str = "circlestore/src/sync/send/outbound.rs";
 const PERMISSION: &str = "circlestore-rows/src/fold/permission.rs";
 const READS: &str = "circlestore-rows/src/fold/reads.rs";
 const REFERENCES: &str = "circlestore-rows/src/fold/references.rs";
-const SENDER: &str = "circlestore/src/sync/send/sealing.rs";
 const SNAPSHOT: &str = "circlestore-protocol/src/roster/snapshot/mod.rs";
 const ROSTER_PLAN: &str = "circlestore-relay/src/session/roster_plan.rs";
 const STORE: &str = "circlestore-protocol/src/roster/store/decide.rs";
@@ -144,12 +143,9 @@ pub const MUTANTS: &[Mutant] = &[
         edit(COMPOSE, ".take(limits::BACK_LINKS);", ".take(0);"),
         edit(COMPOSE, ".len() > 1);", ".len() > 1 && false);"),
     ]},
-    Mutant { name: "remover-mints-the-next-key", breaks: Secrecy, edits: &[
+    Mutant { name: "one-who-leaves-mints-the-next-key", breaks: Secrecy, edits: &[
         edit(EPOCHS, "self.role(user, audience, position).ok_or(Rejection::AccessLost)?",
             "self.role(user, audience, position).unwrap_or(Role::Member)"),
-        edit(SENDER, "matches!(roster.change, Change::Store(", "matches!(roster.change, Change::Circle(_) | Change::Store("),
-        edit(SENDER, "if rosters.open_epoch(Audience::Store,", "if rosters.open_epoch(revocation.audience,"),
-        edit(SENDER, "let open = Intent::Open { audience: Audience::Store,", "let open = Intent::Open { audience: revocation.audience,"),
     ]},
 
     Mutant { name: "removal-leaves-the-epoch-open", breaks: Secrecy, edits: &[

@@ -49,6 +49,8 @@ enum Reservation {
     NotAsked,
     Asked,
     Ours,
+    /// Another device's. The pause that follows ends as soon as no opening is needed.
+    Taken,
 }
 
 struct Item {
@@ -111,7 +113,7 @@ impl Outbox {
         self.reservation = if retry_ms == 0 {
             Reservation::Ours
         } else {
-            Reservation::NotAsked
+            Reservation::Taken
         };
         self.paused_until = Some(now + Micros::from(retry_ms) * 1000);
     }
@@ -264,40 +266,24 @@ impl Light {
     }
 
     fn send_what_is_due(&mut self, now: Micros) {
-        self.outbox.paused_until.take_if(|until| *until <= now);
-        let is_held = self.roster.position < self.outbox.hold || self.outbox.paused_until.is_some();
+        let outbox = &mut self.outbox;
+        outbox.paused_until.take_if(|until| *until <= now);
+        let is_paused = outbox.paused_until.is_some() && outbox.reservation != Reservation::Taken;
+        let is_held = self.roster.position < outbox.hold || is_paused;
         while self.welcome.is_some() && !is_held && self.outbox.has_room() {
             let next = self.plan_next();
             match next {
                 Next::Send(submission) => {
-                    let item = &mut self.outbox.items[self.outbox.in_flight];
-                    item.stamp = submission.entry.stamp;
-                    let queued = item.queued;
-                    self.outbox.in_flight += 1;
-                    self.outgoing.push(ToRelay::Submit {
-                        folded: None,
-                        attempt: self.outbox.attempt,
-                        queued,
-                        submission,
-                    });
+                    let opening = self.opening_behind(&submission.entry);
+                    self.submit(submission);
+                    if let Some((audience, opening)) = opening {
+                        self.queue_opening(audience);
+                        self.submit(opening);
+                    }
                 }
                 // What is in flight may change the answer.
                 _ if self.outbox.is_in_flight() => return,
-                Next::Open(audience) if self.may_open(audience) => {
-                    let task = Task::Change(Intent::Open {
-                        audience,
-                        void: Vec::new(),
-                    });
-                    let (stamp, made_at) =
-                        (Stamp::first(WriteId(rand::random())), self.roster.position);
-                    self.outbox.items.push_front(Item {
-                        stamp,
-                        task,
-                        made_at,
-                        queued: false,
-                        sent: None,
-                    });
-                }
+                Next::Open(audience) if self.may_open(audience) => self.queue_opening(audience),
                 // An opening of its own can be rejected by the shared rosters for something that
                 // this device has yet to be sent, such as its revocation. The write behind it would
                 // ask for another at once, for ever, so it waits for the next message.
@@ -308,6 +294,48 @@ impl Light {
                 Next::Open(_) | Next::Wait => return,
             }
         }
+    }
+
+    fn composer<'a>(&'a self, rosters: &'a Rosters) -> Composer<'a> {
+        Composer {
+            identity: &self.identity,
+            rosters,
+            keyring: &self.keyring,
+        }
+    }
+
+    /// Sends the first item that is not in flight.
+    fn submit(&mut self, submission: Submission) {
+        let item = &mut self.outbox.items[self.outbox.in_flight];
+        item.stamp = submission.entry.stamp;
+        let queued = item.queued;
+        self.outbox.in_flight += 1;
+        self.outgoing.push(ToRelay::Submit {
+            folded: None,
+            attempt: self.outbox.attempt,
+            queued,
+            submission,
+        });
+    }
+
+    fn opening_behind(&self, entry: &Entry) -> Option<(Audience, Submission)> {
+        let (audience, rosters) = (entry.roster()?.audience, self.shared.rosters.borrow());
+        let new_id = || WriteId(rand::random());
+        let opening = (self.composer(&rosters)).opening_behind(entry, new_id, &mut rand::rng());
+        Some((audience, opening?))
+    }
+
+    /// Puts an opening just behind the items in flight.
+    fn queue_opening(&mut self, audience: Audience) {
+        let void = Vec::new();
+        let item = Item {
+            stamp: Stamp::first(WriteId(rand::random())),
+            task: Task::Change(Intent::Open { audience, void }),
+            made_at: self.roster.position,
+            queued: false,
+            sent: None,
+        };
+        self.outbox.items.insert(self.outbox.in_flight, item);
     }
 
     /// Once the device has been revoked, and has heard of all that it had saved.
@@ -325,13 +353,19 @@ impl Light {
     }
 
     fn may_open(&mut self, audience: Audience) -> bool {
-        if audience != Audience::Store || self.outbox.reservation == Reservation::Ours {
+        let ask = self
+            .composer(&self.shared.rosters.borrow())
+            .ask_before_opening(audience);
+        let Some(ask) = ask else { return true };
+        if self.outbox.reservation == Reservation::Ours {
+            self.outbox.reservation = Reservation::NotAsked;
             return true;
         }
-        if std::mem::replace(&mut self.outbox.reservation, Reservation::Asked)
-            == Reservation::NotAsked
+        if self.outbox.paused_until.is_none()
+            && std::mem::replace(&mut self.outbox.reservation, Reservation::Asked)
+                != Reservation::Asked
         {
-            self.outgoing.push(ToRelay::AskReservation);
+            self.outgoing.push(ask);
         }
         false
     }
@@ -438,12 +472,10 @@ impl Light {
             }
             _ => {}
         }
-        let composer = Composer {
-            identity: &self.identity,
-            rosters,
-            keyring: &self.keyring,
-        };
-        match composer.change(stamp, intent, &mut rand::rng()) {
+        match self
+            .composer(rosters)
+            .change(stamp, intent, &mut rand::rng())
+        {
             Ok(submission) => Next::Send(submission),
             Err(Unready::Denied(Denial::Rejected(rejection))) => Next::Reject(rejection),
             Err(_) => Next::Wait,

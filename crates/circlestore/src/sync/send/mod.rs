@@ -7,6 +7,7 @@
 //! | `unasked` | sends what is in no outbox: `key_upkeep`, `anchoring` and the steps of checkpoints |
 //! | `raising` | raises a store of an earlier format, before anything else is sent |
 //! | `sealing` | turns a plan into an entry |
+//! | `openings` | opens the epochs that entries close or need |
 //! | `pipeline` | tracks entries until the relay answers, with the `receipts` and the `pauses` that follow |
 //! | `uploads` | hands entries to the connection, a large write in pieces |
 //! | `cutting_in` | connects again when a removal waits behind many writes in flight |
@@ -18,6 +19,7 @@ mod anchoring;
 mod backlog;
 mod cutting_in;
 mod key_upkeep;
+mod openings;
 mod outbound;
 mod pauses;
 mod pipeline;

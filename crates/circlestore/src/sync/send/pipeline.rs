@@ -44,7 +44,7 @@ pub(super) enum FlightKind {
     CheckpointStep,
 }
 
-/// The right to open the store's closed epoch, which costs too much for every writer to try at
+/// The right to open a large audience's closed epoch, which costs too much for every writer to try at
 /// once.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 enum Reservation {
@@ -141,8 +141,8 @@ impl Pipeline {
         self.delays = self.delays.saturating_add(1);
     }
 
-    /// Whether this device may open the store's epoch now. If not, it asks for that when it may.
-    pub fn take_reservation(&mut self, now_ms: u64, outgoing: &mut Outgoing) -> bool {
+    /// Whether this device may open a large audience's epoch now. If not, it asks for that when it may.
+    pub fn take_reservation(&mut self, now_ms: u64, ask: ToRelay, outgoing: &mut Outgoing) -> bool {
         match self.reservation {
             Reservation::Ours => {
                 self.reservation = Reservation::NotAsked;
@@ -152,7 +152,7 @@ impl Pipeline {
             Reservation::AskAgainAt(at) if now_ms < at => outgoing.wake_by(at),
             Reservation::NotAsked | Reservation::AskAgainAt(_) => {
                 self.reservation = Reservation::Asked;
-                outgoing.push(ToRelay::AskReservation);
+                outgoing.push(ask);
             }
         }
         false

@@ -2,10 +2,11 @@
 
 use circlestore_protocol::{
     Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Motion, Position,
-    Rejection, Right, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
+    Rejection, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
 };
 
 use super::{
+    openings,
     pauses::ServedItem,
     pipeline::{Flight, FlightKind},
     plan::{Planned, SendPlan},
@@ -144,45 +145,12 @@ impl Sender {
         if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
             self.note_exposure(id, &submission.wraps)?;
         }
-        let opening = opening_behind(context, &submission);
+        let opening = openings::behind(context, &submission.entry);
         self.submit(context, basis, submission);
         opening
             .into_iter()
             .for_each(|opening| self.submit(context, basis, opening));
         Ok(())
-    }
-
-    pub(super) fn open_epoch(
-        &mut self,
-        context: &mut SendContext<'_>,
-        basis: Basis,
-        audience: Audience,
-    ) {
-        let is_closed = context
-            .sync_state
-            .rosters
-            .open_epoch(audience, Rosters::NOW)
-            .is_none();
-        if audience == Audience::Store
-            && is_closed
-            && !self
-                .pipeline
-                .take_reservation(basis.now_ms, context.outgoing)
-        {
-            return;
-        }
-        self.pipeline.count_delay();
-        // This fails only if the device has lost access, and the item that needed it is then
-        // rejected.
-        let _ = self.send_change(
-            context,
-            basis,
-            context.new_id(),
-            &Intent::Open {
-                audience,
-                void: Vec::new(),
-            },
-        );
     }
 
     /// Opens the epochs that the rest of a run would otherwise wait for one by one. A pass needs an open one.
@@ -296,49 +264,4 @@ fn is_seconded(context: &SendContext<'_>, motion: Option<&Motion>) -> bool {
     let mut proposals = state.rosters.store().consent().proposals().iter();
     state.is_bound_to_consent(me)
         && proposals.any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion)
-}
-
-/// Wrapping the store's key for every device takes seconds. The remover does it before it sends
-/// the revocation, and sends both together, so that nobody's writes wait.
-fn opening_behind(
-    context: &SendContext<'_>,
-    Submission { entry, .. }: &Submission,
-) -> Option<Submission> {
-    let revocation = entry.roster().filter(|roster| {
-        matches!(
-            roster.change,
-            Change::Store(
-                StoreChange::Grant {
-                    right: Right::Admin,
-                    ..
-                } | StoreChange::Set(_)
-                    | StoreChange::Revoke { .. }
-                    | StoreChange::Propose(_)
-                    | StoreChange::Retract(_)
-            )
-        )
-    })?;
-    let rosters = context
-        .sync_state
-        .rosters
-        .assuming(entry.author, revocation)
-        .ok()?;
-    if rosters.open_epoch(Audience::Store, Rosters::NOW).is_some() {
-        return None;
-    }
-    let open = Intent::Open {
-        audience: Audience::Store,
-        void: Vec::new(),
-    };
-    let composer = Composer {
-        rosters: &rosters,
-        ..context.composer()
-    };
-    composer
-        .change(
-            entry.stamp.followed_by(context.new_id()),
-            &open,
-            &mut context.random(),
-        )
-        .ok()
 }
