@@ -37,7 +37,14 @@ impl Light {
                 return Ok(Heard::More);
             }
         }
-        let message = match self.hear_in_store_load(decode(bytes)?, now)? {
+        let message = match decode(bytes)? {
+            ToDevice::History(page) if self.has_asked_ahead(page.circle) => {
+                self.read_page_ahead(page);
+                return Ok(Heard::More);
+            }
+            message => message,
+        };
+        let message = match self.hear_in_store_load(message, now)? {
             Ok(heard) => return Ok(heard),
             Err(message) => message,
         };
@@ -58,10 +65,10 @@ impl Light {
             ToDevice::Saved(receipt) => self.saved(receipt, now),
             ToDevice::Refused {
                 attempt,
+                id,
                 refusal,
                 at,
-                ..
-            } => self.refused(attempt, refusal, at, now),
+            } => self.refused((attempt, id), refusal, at, now),
             ToDevice::Reservation { retry_ms } => self.outbox.reservation(retry_ms, now),
             ToDevice::History(page) => self.read_history(page, now)?,
             ToDevice::Welcome {

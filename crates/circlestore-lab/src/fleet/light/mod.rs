@@ -8,6 +8,7 @@
 mod blocks;
 mod inbox;
 mod outbox;
+mod reading_ahead;
 mod session;
 mod shared;
 mod signatures;
@@ -65,6 +66,7 @@ struct Light {
     /// The writes up to here were made while it was catching up, so their arrival is not that of a
     /// live write.
     timed_after: Position,
+    ahead: Option<Box<reading_ahead::CircleAhead>>,
     store_load: Option<StoreLoad>,
     /// The head of this connection's `Welcome`, once that has come.
     welcome: Option<Position>,
@@ -188,6 +190,7 @@ impl Light {
             length,
             timed_after: Position::START,
             store_load: None,
+            ahead: None,
             welcome: None,
             waking: Waking::Over,
             has_connected: false,

@@ -37,6 +37,7 @@ pub struct Outbox {
     reservation: Reservation,
     /// Where the log ended when a guard last failed.
     guard_failed_at: Position,
+    failed_write: Option<WriteId>,
     /// The relay has been told that the outbox waits for the log up to here.
     awaited_backlog: Position,
     /// Saved entries that the data cursor has yet to pass, with their places in the record.
@@ -116,6 +117,13 @@ impl Outbox {
             Reservation::Taken
         };
         self.paused_until = Some(now + Micros::from(retry_ms) * 1000);
+    }
+
+    /// The device has read all that the refusal at this position was about.
+    pub fn spare_reading(&mut self, position: Position) {
+        if self.hold <= position {
+            self.hold = Position::START;
+        }
     }
 
     fn has_room(&self) -> bool {
@@ -226,7 +234,13 @@ impl Light {
         }
     }
 
-    pub fn refused(&mut self, attempt: u32, refusal: Refusal, at: Position, now: Micros) {
+    pub fn refused(
+        &mut self,
+        (attempt, id): (u32, WriteId),
+        refusal: Refusal,
+        at: Position,
+        now: Micros,
+    ) {
         if attempt != self.outbox.attempt {
             return;
         }
@@ -234,6 +248,16 @@ impl Light {
         self.record.guard_refusals += u32::from(refusal == Denial::GuardFailed.into());
         if refusal == Denial::GuardFailed.into() {
             self.outbox.guard_failed_at = at;
+            let is_first_failure = self.outbox.failed_write.replace(id) != Some(id);
+            let circle = self.outbox.items.iter().find_map(|item| match &item.task {
+                Task::Write(write) if item.stamp.id == id => {
+                    write.when_current.last()?.audience.circle()
+                }
+                _ => None,
+            });
+            if let Some(circle) = circle.filter(|_| is_first_failure) {
+                self.read_ahead(circle, at);
+            }
         }
         self.outbox.restart();
         if !matches!(refusal, Refusal::Busy { .. }) {
@@ -248,13 +272,15 @@ impl Light {
 
     /// Seals whatever may go out now.
     pub fn flush(&mut self, now: Micros) {
+        self.ask_ahead();
         self.send_what_is_due(now);
         let (outbox, folded) = (&mut self.outbox, self.data.position);
         let saved = outbox.unread.last().map(|(position, _)| *position);
-        if let Some(head) = self
-            .welcome
-            .map(|it| it.max(outbox.hold).max(saved.unwrap_or(it)))
-            && outbox.awaits_receipts()
+        if let Some(head) = self.welcome.map(|it| {
+            it.max(outbox.hold)
+                .max(outbox.guard_failed_at)
+                .max(saved.unwrap_or(it))
+        }) && outbox.awaits_receipts()
             && !outbox.is_in_flight()
             && outbox.paused_until.is_none()
             && outbox.awaited_backlog <= folded
@@ -400,7 +426,7 @@ impl Light {
             Task::Change(_) if outbox.is_in_flight() => Next::Wait,
             Task::Change(intent) => self.compose(stamp, intent, &rosters),
             Task::Write(write) => self
-                .parts_to_send(write, is_current)
+                .parts_to_send((item.stamp.id, write), is_current)
                 .map_or(Next::Wait, |parts| self.seal(stamp, parts, &rosters)),
         }
     }
@@ -408,15 +434,19 @@ impl Light {
     /// The library's choice between the two forms of a write.
     fn parts_to_send<'w>(
         &self,
-        write: &'w Sending,
+        (id, write): (WriteId, &'w Sending),
         is_current: bool,
     ) -> Option<&'w [UnsealedPart]> {
+        let failed_at = self.outbox.guard_failed_at;
+        let is_current = is_current && self.data.position >= failed_at;
         let is_first = !self.outbox.is_in_flight() && self.outbox.unread.is_empty();
         if !write.is_spanning() || is_current && (is_first || !has_a_guard(&write.when_current)) {
             return Some(&write.when_current);
         }
-        let has_read_the_cause = self.data.position >= self.outbox.guard_failed_at;
-        (write.early.as_deref()).filter(|parts| has_read_the_cause || !has_a_guard(parts))
+        let would_fail = self.outbox.failed_write == Some(id) && self.data.position < failed_at;
+        let has_advanced =
+            |it: &UnsealedPart| it.guard.is_none() || self.advanced_guard(it) >= Some(failed_at);
+        (write.early.as_deref()).filter(|parts| !would_fail || parts.iter().all(has_advanced))
     }
 
     /// The epochs are those at the device's own cursor, so it races a removal exactly as a real
@@ -436,6 +466,7 @@ impl Light {
             let Some(key) = self.keyring.get(audience, epoch) else {
                 return Next::Wait;
             };
+            let after = self.advanced_guard(part).unwrap_or(self.data.position);
             let mut part = part.seal(
                 (self.identity.id(), stamp.id),
                 circlestore_protocol::StoreFormat::NEWEST,
@@ -443,7 +474,7 @@ impl Light {
                 key,
             );
             if let Some(guard) = &mut part.guard {
-                guard.after = self.data.position;
+                guard.after = after;
                 (guard.store.iter_mut()).for_each(|it| it.after = self.data.position);
             }
             slots.push(PartSlot::Shown(part));

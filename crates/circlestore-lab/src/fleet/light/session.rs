@@ -311,6 +311,7 @@ impl Light {
             self.waking = Waking::Over;
         }
         self.store_load = None;
+        self.ahead = None;
         self.loads.values_mut().for_each(|load| load.asked = false);
         self.welcome
             .take()

@@ -22,6 +22,12 @@ pub struct StoreLoad {
     circles: BTreeSet<CircleId>,
 }
 
+impl StoreLoad {
+    pub fn awaits(&self, circle: CircleId) -> bool {
+        self.circles.contains(&circle)
+    }
+}
+
 impl Light {
     pub fn take_offer(
         &mut self,

@@ -324,6 +324,14 @@ impl Session {
                 Ok(None)
             }
             (ToDevice::Block(block), true) => self.receive_block(block),
+            (ToDevice::History(page), true) if self.sender.reads_ahead(page.circle) => {
+                self.take_page_ahead(page.circle, Some(page));
+                Ok(None)
+            }
+            (ToDevice::Trimmed(circle), true) if self.sender.reads_ahead(circle) => {
+                self.take_page_ahead(circle, None);
+                Ok(None)
+            }
             (
                 ToDevice::History(CircleHistory {
                     circle,
@@ -420,6 +428,12 @@ impl Session {
                 Ok(None)
             }
             _ => Err(Tampering::Nonsense.into()),
+        }
+    }
+
+    fn take_page_ahead(&mut self, circle: CircleId, page: Option<CircleHistory>) {
+        if self.sender.take_page(circle, page) {
+            self.fetching.remove(&circle);
         }
     }
 

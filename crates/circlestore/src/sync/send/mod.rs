@@ -9,6 +9,7 @@
 //! | `sealing` | turns a plan into an entry |
 //! | `openings` | opens the epochs that entries close or need |
 //! | `pipeline` | tracks entries until the relay answers, with the `receipts` and the `pauses` that follow |
+//! | `reading_ahead` | reads a circle beyond the device's rows, so that a failed guard can advance |
 //! | `uploads` | hands entries to the connection, a large write in pieces |
 //! | `cutting_in` | connects again when a removal waits behind many writes in flight |
 //! | `resumes` | sends the roster changes of a recovery |
@@ -25,6 +26,7 @@ mod pauses;
 mod pipeline;
 mod plan;
 mod raising;
+mod reading_ahead;
 mod receipts;
 mod rejections;
 mod resumes;

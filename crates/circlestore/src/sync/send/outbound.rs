@@ -10,7 +10,7 @@ use super::{
     anchoring,
     cutting_in::CuttingIn,
     plan::{Batch, Planned, Planner, SendPlan},
-    raising, rejections,
+    raising, reading_ahead, rejections,
     sealing::{Basis, sender_of},
     unasked,
 };
@@ -36,6 +36,7 @@ enum Outcome {
 }
 
 pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
+    reading_ahead::poll(syncer)?;
     // What waited behind a run of rejected items goes out at once. After a second run the driver
     // has its turn, so that it can read, stop, and let the app commit.
     if send_what_is_due(syncer, now_ms)? && send_what_is_due(syncer, now_ms)? {

@@ -160,6 +160,13 @@ impl Pauses {
         }
     }
 
+    /// The device has read all that the refusal at this position was about, ahead of its blocks.
+    pub fn spare_reading(&mut self, position: Position) {
+        if self.ordinary.position <= position {
+            self.ordinary.position = Position::START;
+        }
+    }
+
     /// An entry in flight has been saved.
     pub fn note_progress(&mut self) {
         self.fruitless = 0;

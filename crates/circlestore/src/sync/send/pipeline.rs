@@ -11,6 +11,7 @@ use circlestore_protocol::{
 use super::{
     pauses::{LONGEST_PAUSE_MS, Pauses, ServedItem},
     plan::{SentWrites, Situation},
+    reading_ahead::ReadingAhead,
     receipts::Receipts,
     runs::RUN_BYTES,
 };
@@ -59,6 +60,7 @@ enum Reservation {
 pub(super) struct Pipeline {
     pub pauses: Pauses,
     pub receipts: Receipts,
+    pub ahead: ReadingAhead,
     attempt: u32,
     flights: VecDeque<Flight>,
     bytes: usize,
@@ -71,8 +73,6 @@ pub(super) struct Pipeline {
     refused_reset: Option<(WriteId, Position)>,
     /// The changes that the relay has refused for want of a second admin's consent.
     refused_alone: BTreeSet<WriteId>,
-    /// Where the log ended when a guard last failed.
-    guard_failed_at: Position,
     /// The migration for which a write was last refused.
     unread_migration: Position,
     /// How many fewer entries may be in flight since then. Each one that is saved gives one back.
@@ -104,7 +104,7 @@ impl Pipeline {
             room: if self.is_open() { self.room() } else { (0, 0) },
             sent: self.sent_writes,
             pauses: &self.pauses,
-            guard_failed_at: self.guard_failed_at,
+            ahead: &self.ahead,
             unread_migration: self.unread_migration,
             refused_reset: self.refused_reset,
             standing,
@@ -114,11 +114,6 @@ impl Pipeline {
     /// How often it has started again. A refusal names the attempt that it is for.
     pub fn attempt(&self) -> u32 {
         self.attempt
-    }
-
-    /// Until the device has folded this far, a guard that it makes may fail as the last one did.
-    pub fn guard_failed_at(&self) -> Position {
-        self.guard_failed_at
     }
 
     pub fn has_saved(&self) -> bool {
@@ -305,7 +300,7 @@ impl Pipeline {
         match refusal {
             Refusal::Denied(Denial::Stale) => self.count_delay(),
             Refusal::Denied(Denial::GuardFailed) => {
-                self.guard_failed_at = at;
+                self.ahead.note_failure(id, at);
                 self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
             }
             Refusal::Denied(Denial::Rejected(Rejection::NeedsConsent)) => {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use circlestore_protocol::{
-    Audience, Position, SnapshotTerms, Stamp, UploadId, WriteId,
-    message::{EntryReceipt, Refusal},
+    Audience, CircleId, Position, SnapshotTerms, Stamp, UploadId, WriteId,
+    message::{CircleHistory, EntryReceipt, Refusal},
 };
 
 use super::{
@@ -81,7 +81,17 @@ impl Sender {
 
     /// Where the log ended when a guard last failed.
     pub fn guard_failed_at(&self) -> Position {
-        self.pipeline.guard_failed_at()
+        self.pipeline.ahead.failed_at()
+    }
+
+    /// Whether the next answer about a circle's writes is for a guard that has failed.
+    pub fn reads_ahead(&self, circle: CircleId) -> bool {
+        self.pipeline.ahead.has_asked_for(circle)
+    }
+
+    /// Takes a page of that answer, or `None` if the writes have been trimmed. Returns whether the answer is complete.
+    pub fn take_page(&mut self, circle: CircleId, page: Option<CircleHistory>) -> bool {
+        self.pipeline.ahead.take(circle, page)
     }
 
     /// What holds up the outbox until someone else acts, or a budget is renewed.

@@ -27,7 +27,7 @@ pub(super) use self::{
     order::{SentWrites, Setback},
     parts::plain_part,
 };
-use super::{pauses::Pauses, runs::Run};
+use super::{pauses::Pauses, reading_ahead::ReadingAhead, runs::Run};
 use crate::{
     Result,
     storage::{Database, Item, Lane, NewCode, Task},
@@ -99,9 +99,8 @@ pub(super) struct Situation<'a> {
     pub room: (usize, usize),
     pub sent: SentWrites,
     pub pauses: &'a Pauses,
-    /// Until the device has folded this far, a guard that it makes may fail as the last one did.
-    pub guard_failed_at: Position,
-    /// Until it has folded this far, the relay takes none of its writes.
+    pub ahead: &'a ReadingAhead,
+    /// Until the device has folded this far, the relay takes none of its writes.
     pub unread_migration: Position,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     pub refused_reset: Option<(WriteId, Position)>,

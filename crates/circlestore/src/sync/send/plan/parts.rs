@@ -7,7 +7,7 @@ use super::{Planner, SendPlan, writes::Guards};
 use crate::{
     Result,
     storage::{Database, Item, outbox},
-    sync::{body::PartBody, sync_state::SyncState},
+    sync::{body::PartBody, send::reading_ahead::CircleAhead, sync_state::SyncState},
 };
 
 /// A part with no guard and no summary.
@@ -42,12 +42,22 @@ impl Planner<'_> {
         last.min(self.database.progress().data.position)
     }
 
+    pub(super) fn ahead_in(&self, audience: Audience) -> Option<&CircleAhead> {
+        self.situation.ahead.of(self.database, audience.circle()?)
+    }
+
     pub(super) fn guarded(&self, item: &Item, draft: &Draft, mut guards: Guards) -> SendPlan {
         let rules = self.database.rows().guard_rules();
         rules.guard_against_migrations(draft, &mut guards, |it| self.last_folded(it));
         let mut parts = self.parts(draft);
         for part in &mut parts {
             part.guard = guards.remove(&part.audience);
+            // Readers take a guard only from an author who has seen the write that it starts after.
+            if let Some((ahead, guard)) = self.ahead_in(part.audience).zip(part.guard.as_ref())
+                && guard.after == ahead.chain.last()
+            {
+                part.seen = ahead.chain.head();
+            }
         }
         SendPlan::as_it_is(item, parts)
     }

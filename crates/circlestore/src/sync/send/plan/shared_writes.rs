@@ -56,7 +56,7 @@ impl Planner<'_> {
         };
         let scope = (
             bound,
-            hidden_circles::needed(rosters, me, self.situation.guard_failed_at),
+            hidden_circles::needed(rosters, me, self.situation.ahead.failed_at()),
         );
         match may_be_logged(self.database, self.sync_state, &others, item, scope)? {
             None => return Ok(None),

@@ -123,6 +123,7 @@ impl Planner<'_> {
             })
         };
         self.is_current()
+            && self.database.progress().data.position >= self.situation.ahead.failed_at()
             && !audiences
                 .iter()
                 .filter_map(|audience| audience.circle())
@@ -163,7 +164,7 @@ impl Planner<'_> {
     /// or with guards by which the relay refuses it in that case.
     fn plan_early(&self, item: &Item, mut draft: Draft) -> Option<SendPlan> {
         let rules = self.database.rows().guard_rules();
-        let guards = rules.adapt_to_go_early(&mut draft, |it| self.last_folded(it))?;
+        let mut guards = rules.adapt_to_go_early(&mut draft, |it| self.last_folded(it))?;
         let folded = self.database.progress().data.position;
         let is_enough = |(audience, guard): (&Audience, &Guard<Subject>)| {
             !self.sync_state.is_voided(*audience, folded)
@@ -175,9 +176,23 @@ impl Planner<'_> {
             let mut earlier = items.take_while(|it| it.seq < item.seq);
             earlier.any(|it| it.task.may_delete_in_store())
         };
-        let may_go = folded >= self.situation.guard_failed_at
-            && (guards.is_empty() || guards.iter().all(is_enough) && !follows_a_delete());
+        let may_go = !self.situation.ahead.holds(item.id, folded)
+            && (guards.is_empty() || guards.iter().all(is_enough) && !follows_a_delete())
+            && (guards.iter_mut()).all(|(audience, guard)| self.advance(&draft, *audience, guard));
         may_go.then(|| self.guarded(item, &draft, guards))
+    }
+
+    /// Starts a guard after the writes that have been read ahead. Returns false if one of them could beat its part.
+    fn advance(&self, draft: &Draft, audience: Audience, guard: &mut Guard<Subject>) -> bool {
+        let Some((ahead, schema)) = self.ahead_in(audience).zip(self.database.rows().schema())
+        else {
+            return true;
+        };
+        let may_be_beaten = ahead
+            .missed
+            .may_beat(schema, &draft.parts[&audience], guard);
+        guard.after = guard.after.max(ahead.chain.last());
+        !may_be_beaten
     }
 
     /// Whether roles have changed since the rows in view were judged by the write rules.
