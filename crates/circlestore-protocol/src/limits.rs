@@ -59,6 +59,9 @@ pub const PROPOSALS: usize = 16;
 /// read first. Fewer come in about one block.
 pub const SHORT_BACKLOG: u64 = 256;
 
+/// A device whose outbox needs a roster change from beyond more entries than this says hello again, to get it first.
+pub const LONG_BACKLOG: u64 = 1024;
+
 /// The most tags in a part's summary, and in each list of its guard.
 pub const TAGS: usize = 64;
 

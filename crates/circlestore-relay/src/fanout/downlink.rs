@@ -88,6 +88,11 @@ impl Downlink {
         }
     }
 
+    /// The device has sent an entry, so its outbox waits no longer.
+    pub fn note_outbox_moves(&self) {
+        self.state.lock().rank.holds_up_writes = false;
+    }
+
     /// Its place among those that are catching up.
     pub fn rank(&self) -> BacklogRank {
         self.state.lock().rank

@@ -173,6 +173,7 @@ impl Requests {
                 folded,
                 submission,
             } => {
+                self.downlink.note_outbox_moves();
                 let is_paced =
                     queued && submission.entry.write().is_some_and(|write| write.in_store);
                 let work = Work::of_entry(

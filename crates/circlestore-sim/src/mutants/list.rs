@@ -179,6 +179,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-removal-cancels-no-add", breaks: Secrecy, edits: &[
         edit("circlestore/src/storage/cancelled_adds.rs", "(self.named.contains(user) ||", "(self.named.contains(user) && false ||"),
     ]},
+    Mutant { name: "a-guard-passes-every-missed-write", breaks: Order, edits: &[
+        edit("circlestore/src/sync/send/plan/writes.rs", "!may_be_beaten }", "!may_be_beaten || true }"),
+    ]},
     Mutant { name: "no-withdrawal", breaks: Order, edits: &[
         edit("circlestore/src/sync/send/plan/writes.rs", "if !self.is_known_to_hold(item) { return (is_level && first)", "if false { return (is_level && first)"),
     ]},

@@ -271,7 +271,10 @@ impl Syncer {
         // A device that is passing over blocks is not where the relay takes it to be.
         let is_following =
             !self.session.is_over() && !self.session.is_passing_over(&self.sync_state);
-        if is_following && !self.sync_state.revoked && (is_behind || self.delays_a_removal()?) {
+        if is_following
+            && !self.sync_state.revoked
+            && (is_behind || self.lacks_a_roster_change() || self.delays_a_removal()?)
+        {
             self.greet_again()?;
         }
         Ok(())
@@ -286,8 +289,13 @@ impl Syncer {
         }
     }
 
-    /// Whether a removal or a revocation waits for a roster change that would come only behind a backlog
-    /// of writes. A greeting brings the rosters first.
+    /// Whether an entry was refused for a roster change that would come only behind a long backlog of writes. A
+    /// greeting brings the rosters first.
+    fn lacks_a_roster_change(&self) -> bool {
+        (self.session.sender).is_stale_far_beyond(self.session.delivered())
+    }
+
+    /// The same for a removal or a revocation, behind a backlog of any length.
     fn delays_a_removal(&self) -> Result<bool> {
         let held_until = self.session.sender.urgent_held_until();
         if !self.session.sender.is_idle() || held_until == Position::START {

@@ -150,3 +150,30 @@ fn a_device_whose_write_waits_for_a_long_backlog_says_so_once() {
     });
     assert_eq!(said, 1);
 }
+
+#[test]
+fn a_write_that_meets_a_new_key_does_not_wait_for_the_backlog_before_that() {
+    let (mut stage, [ada, ben, cleo]) = with_backlog();
+    let circle = column(&ada, "SELECT id FROM circlestore_circles").remove(0);
+    let circle = circle.as_text().unwrap().parse().unwrap();
+    let (mut turns, mut own) = (0, None);
+    stage.follow(&ben, 60, |stage, _| {
+        turns += 1;
+        if turns == 21 {
+            (3..1100).for_each(|id| run(&ada, &format!("INSERT INTO supply VALUES ({id}, 0)")));
+            stage.sync(&[&ada]);
+            ada.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+            stage.sync(&[&ada]);
+            own = Some(write(&ben, &dose(8)));
+            let mut has_greeted_again = false;
+            stage.lie = Box::new(move |message| {
+                has_greeted_again |= *message == ToDevice::Again;
+                hold_blocks_back(message);
+                if matches!(message, ToDevice::Rosters { .. }) && !has_greeted_again {
+                    *message = ToDevice::Wait;
+                }
+            });
+        }
+    });
+    assert_eq!(outcome(&ben, own.unwrap()), "saved");
+}

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail, ensure};
 use circlestore_protocol::{
-    Audience, Change, CircleChange, Position, Wrap,
+    Audience, Change, CircleChange, Denial, Position, Wrap,
     codec::decode,
+    limits::LONG_BACKLOG,
     message::{CircleHistory, CloseReason, EntryReceipt, Mark, PositionedEntry, ToDevice, ToRelay},
 };
 
@@ -68,7 +69,17 @@ impl Light {
                 id,
                 refusal,
                 at,
-            } => self.refused((attempt, id), refusal, at, now),
+            } => {
+                self.refused((attempt, id), refusal, at, now);
+                // A greeting brings the rosters first.
+                if refusal == Denial::Stale.into()
+                    && self.store_load.is_none()
+                    && at > self.roster.position
+                    && at.0 - self.data.position.0 > LONG_BACKLOG
+                {
+                    return Ok(Heard::Again);
+                }
+            }
             ToDevice::Reservation { retry_ms } => self.outbox.reservation(retry_ms, now),
             ToDevice::History(page) => self.read_history(page, now)?,
             ToDevice::Welcome {

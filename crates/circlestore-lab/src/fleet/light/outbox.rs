@@ -336,6 +336,7 @@ impl Light {
         item.stamp = submission.entry.stamp;
         let queued = item.queued;
         self.outbox.in_flight += 1;
+        self.outbox.awaited_backlog = Position::START;
         self.outgoing.push(ToRelay::Submit {
             folded: None,
             attempt: self.outbox.attempt,

@@ -83,6 +83,8 @@ pub(super) struct Pipeline {
     delays: u32,
     /// Where the log ended at the latest refusal.
     refused_at: Position,
+    /// The same, if that was for a roster change which the device had not read.
+    stale_at: Position,
     /// The relay has been told that the outbox waits for the log up to here.
     awaited_backlog: Position,
 }
@@ -184,6 +186,10 @@ impl Pipeline {
         starts
     }
 
+    pub fn is_stale_far_beyond(&self, delivered: Position) -> bool {
+        self.stale_at.0.saturating_sub(delivered.0) > limits::LONG_BACKLOG && !self.is_stalled()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.flights.is_empty()
     }
@@ -255,6 +261,7 @@ impl Pipeline {
         }
         self.bytes += flight.bytes;
         self.flights.push_back(flight);
+        (self.awaited_backlog, self.stale_at) = Default::default();
         self.reservation = Reservation::NotAsked;
     }
 
@@ -298,7 +305,12 @@ impl Pipeline {
         }
         self.refused_at = at;
         match refusal {
-            Refusal::Denied(Denial::Stale) => self.count_delay(),
+            Refusal::Denied(Denial::Stale) => {
+                self.count_delay();
+                if at > self.built_at {
+                    self.stale_at = at;
+                }
+            }
             Refusal::Denied(Denial::GuardFailed) => {
                 self.ahead.note_failure(id, at);
                 self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;

@@ -110,6 +110,11 @@ impl Sender {
         self.pipeline.pauses.urgent_held_until()
     }
 
+    /// Whether it waits for a roster change that may be far beyond the blocks that have been delivered.
+    pub fn is_stale_far_beyond(&self, delivered: Position) -> bool {
+        self.pipeline.is_stale_far_beyond(delivered)
+    }
+
     /// The items that a relay has lately refused because their user is over a budget.
     pub fn items_over_budget(&self) -> impl Iterator<Item = WriteId> {
         self.pipeline.pauses.items_over_budget()
