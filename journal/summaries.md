@@ -45,4 +45,4 @@ Single runs. Those after are at full size [on 200 machines](../docs/internals/pe
 A circle's part that deletes, or updates a constrained column, is sent from behind too, but its guard fails on any write to the circle. In a circle that is written more often than
 the device's link is behind, it waits until the device is current, and holds up the outbox. So does a write that deletes a store row.
 Tags are made with an epoch's key, so after a removal from its circle a guard fails until the device has read the first write of the new epoch. That took 33 s once.
-[The guide](../docs/guide/writes.md#writes-that-need-not-wait) lists the cases.
+[The guide](../docs/guide/writes.md#writes-that-need-not-wait) lists the cases. A guard can [now advance](writes-behind-a-backlog.md) past some of these.
