@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{Audience, ItemState};
+use circlestore::{Audience, ItemState, OutboxItem};
 
 use super::{
     ADMIN, Story,
@@ -184,7 +184,10 @@ impl Story {
                     || self.losses.len() > 1
                     || self.losses.iter().any(|it| it.how == Restore::CopiedBack)
             }
-            Some(ItemState::Saved | ItemState::Unknown) => true,
+            Some(ItemState::Saved | ItemState::Unknown) => {
+                let error = item.as_ref().and_then(|it| it.error.as_deref());
+                notes.len() > 1 || error != Some(OutboxItem::INCOMPLETE)
+            }
             Some(ItemState::Pending) | None => false,
         };
         let verdicts = Vec::from_iter(notes.iter().map(verdict));
