@@ -19,7 +19,7 @@ use crate::{
 const GUEST: usize = 3;
 const ACCOMPLICE: usize = 4;
 
-/// A user joins the circle and is removed before `act`, so that the circle's next writer opens an
+/// A user joins the circle and leaves it before `act`, so that the circle's next writer opens an
 /// epoch.
 fn stage_with_a_closed_epoch(
     retention: Duration,
@@ -36,7 +36,8 @@ fn close_an_epoch(world: &mut World, circle: CircleId) -> Checked {
     world.change(FOUNDER, |device| {
         device.add_members(circle, &[guest], false)
     })?;
-    world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;
+    world.let_pass(500)?;
+    world.change(GUEST, |device| device.leave_circle(circle))?;
     world.let_pass(500)
 }
 
