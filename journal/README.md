@@ -73,6 +73,13 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A paper key that outlasts its user's last device](paper-keys-on-hold.md) | current |
 | [What an appointment must say](appointments.md) | current |
 | [What an outbox says after a resume](own-writes-after-a-resume.md) | current |
+| [The change feed](change-feed.md) | current |
+| [The staff directory](directory.md) | current |
+| [A commit that is killed during its sync](killed-commits.md) | current |
+| [When one admin's phone is a thief's, or is gone](rival-admins.md) | current |
+| [What a roster change costs](roster-changes.md) | current |
+| [A circle's source that is ahead of the store's](sources-ahead-of-the-store.md) | current |
+| [Writes that wait for a backlog](writes-behind-a-backlog.md) | current |
 
 ## Catching up and storage
 
@@ -95,6 +102,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Where a phone's time and memory went](phone-costs.md) | current |
 | [Two copies of SQLite in one process](two-sqlites.md) | current |
 | [A lone keeper's word](lone-keeper.md) | current |
+| [What a write costs a device](cost-of-a-write.md) | current |
+| [Circles catch up from checkpoints](shortcuts.md) | current |
+| [Tighter checkpoints](tighter-checkpoints.md) | current |
 
 ## Relays and clusters
 
