@@ -51,13 +51,22 @@ pub fn resident_mb(pid: u32) -> Result<f64> {
 
 /// The processor time that a process has used, the kernel's share included.
 pub fn cpu_seconds(pid: u32) -> Result<f64> {
+    sum_of_times(pid, 2)
+}
+
+/// The same, with that of its children that have ended.
+pub fn cpu_seconds_with_ended_children(pid: u32) -> Result<f64> {
+    sum_of_times(pid, 4)
+}
+
+fn sum_of_times(pid: u32, fields: usize) -> Result<f64> {
     const TICKS_A_SECOND: f64 = 100.0;
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
     let after_name = stat.rsplit_once(')').context("the process has ended")?.1;
     let user_and_system = after_name
         .split_whitespace()
         .skip(11)
-        .take(2)
+        .take(fields)
         .map(str::parse::<f64>);
     Ok(user_and_system.sum::<Result<f64, _>>()? / TICKS_A_SECOND)
 }

@@ -62,7 +62,7 @@ impl Servers {
 
     /// The processor time so far of each kind of process, the lab included.
     pub fn cpu_seconds(&self) -> BTreeMap<&'static str, f64> {
-        self.totals(usage::cpu_seconds)
+        self.totals(usage::cpu_seconds_with_ended_children)
     }
 
     pub fn resident_mb_of_relays(&self) -> f64 {
