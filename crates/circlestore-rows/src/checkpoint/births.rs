@@ -224,9 +224,12 @@ pub(super) fn set_aside(
     };
     let mut target = rows.load_target();
     let connection = target.tables().connection();
-    target
-        .index_edits()
-        .push(connection, sort_key(&edit).ok_or(MISSHAPEN)?, &edit)
+    let key = sort_key(&edit).ok_or(MISSHAPEN)?;
+    (target.index_edits()).push(
+        connection,
+        &key,
+        (HISTORY, true, &Vec::from_iter(&edit.entry)),
+    )
 }
 
 fn parts(edit: &IndexEdit) -> Option<(i64, i64, &[u8])> {

@@ -149,6 +149,7 @@ impl Import {
     fn merge_some(&mut self, rows: &mut Rows, chunks: &mut ChunkSource<'_>) -> Result<ImportStep> {
         let mut births = ReadBirths::default();
         let step = self.merge_records(rows, chunks, &mut births)?;
+        self.load.insert_waiting(rows)?;
         births.set_aside(rows)?;
         if step != ImportStep::Done {
             return Ok(step);
@@ -220,6 +221,7 @@ impl Import {
         self.table = Some((id, so_far + 1));
         self.rows += 1;
         if so_far == self.defers_indexes_after {
+            self.load.insert_waiting(rows)?;
             let catalog = rows.catalog().clone();
             let table = &self.load.catalog_in(&catalog).schema()[id];
             let has_all_rows = self.load.is_whole_store() && table.audience.is_none();

@@ -14,7 +14,10 @@
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
 
-use super::births::{self, Chaining, HISTORY};
+use super::{
+    births::{self, Chaining, HISTORY},
+    inserts::{Inserts, ROWS_A_STATEMENT},
+};
 use crate::{
     Error, Result, Rows, Value,
     order::SortKey,
@@ -25,7 +28,7 @@ use crate::{
         index_edits::{IndexEdit, SortedEdits, UnsortedEdits},
         reference_history::ReferenceHistory,
         statements::Statements,
-        tables::{Tables, primary_key},
+        tables::{Tables, primary_key, stored_values},
     },
     value::{Row, memory_of},
 };
@@ -53,6 +56,11 @@ struct BareTable {
     first_index: usize,
     #[serde(skip)]
     statements: Option<Statements>,
+    #[serde(skip)]
+    inserts: Option<Inserts>,
+    /// New rows that have yet to be inserted. There are none between steps.
+    #[serde(skip)]
+    waiting: Vec<RowEdit>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,9 +84,9 @@ struct Term {
 /// The statements that edit one index.
 struct IndexStatements {
     delete: String,
-    insert: String,
+    inserts: Inserts,
     /// Fails if an entry has the same indexed values.
-    claim: String,
+    claims: Inserts,
 }
 
 impl DeferredIndexes {
@@ -120,6 +128,8 @@ impl DeferredIndexes {
                     key,
                     first_index: self.indexes.len(),
                     statements: None,
+                    inserts: None,
+                    waiting: Vec::new(),
                 });
                 self.indexes.extend(indexes);
             }
@@ -179,7 +189,7 @@ impl DeferredIndexes {
             }
             _ => true,
         };
-        let edited = (0..).zip(&self.indexes).skip(first_index).filter(is_edited);
+        let mut edited = (0..).zip(&self.indexes).skip(first_index).filter(is_edited);
         let needs_rowid = table.rowid == Rowid::Local && edited.clone().next().is_some();
         let old_rowid = match edit.old.as_ref().filter(|_| needs_rowid) {
             Some(old) => tables.rowid(statements, primary_key(table, old))?,
@@ -187,17 +197,66 @@ impl DeferredIndexes {
         };
         tables.write_one_by(statements, edit)?;
         let rowid = old_rowid.unwrap_or_else(|| tables.connection().last_insert_rowid());
-        for (number, index) in edited {
-            for (is_insert, row) in [(false, &edit.old), (true, &edit.new)] {
-                let Some(row) = row else { continue };
-                let value = |term: &Term| term.column.map_or(rowid.into(), |id| row[id].clone());
-                let edit = IndexEdit {
-                    index: number,
-                    is_insert,
-                    entry: index.terms.iter().map(value).collect(),
-                };
-                noted.push(tables.connection(), index.key_of(&edit), &edit)?;
-            }
+        edited.try_for_each(|it| note_edits(tables.connection(), noted, it, edit, rowid))
+    }
+
+    /// As [`Self::write`], for a new row that no later record will look for. It may wait for [`Self::insert_waiting`].
+    pub(crate) fn insert(
+        &mut self,
+        tables: Tables<'_>,
+        noted: &mut UnsortedEdits,
+        edit: RowEdit,
+    ) -> Result<()> {
+        let Some(bare) = self.table.as_mut().filter(|it| it.id == edit.table) else {
+            return tables.write_one(&edit);
+        };
+        bare.waiting.push(edit);
+        if bare.waiting.len() >= 4 * ROWS_A_STATEMENT {
+            self.insert_waiting(tables, noted)?;
+        }
+        Ok(())
+    }
+
+    /// Comes at the end of each step, and before another table's indexes are deferred.
+    pub(crate) fn insert_waiting(
+        &mut self,
+        tables: Tables<'_>,
+        noted: &mut UnsortedEdits,
+    ) -> Result<()> {
+        let Some(bare) = self.table.as_mut().filter(|it| !it.waiting.is_empty()) else {
+            return Ok(());
+        };
+        let (connection, table) = (tables.connection(), &tables.catalog().schema()[bare.id]);
+        let (edits, name) = (std::mem::take(&mut bare.waiting), quote(&bare.imposter()));
+        let mut largest = 0_i64;
+        if table.rowid == Rowid::Local {
+            let select = format!("SELECT coalesce(max(_rowid_), 0) FROM {name}");
+            largest = connection
+                .prepare_cached(&select)?
+                .query_one([], |row| row.get(0))?;
+        }
+        // SQLite numbers the rows on from there, unless it runs out of numbers.
+        if largest > i64::MAX / 2 {
+            return edits
+                .iter()
+                .try_for_each(|it| self.write(tables, noted, it));
+        }
+        let inserts = bare.inserts.get_or_insert_with(|| {
+            let stored = table.columns.iter().filter(|it| it.is_stored());
+            let names = Vec::from_iter(stored.map(|it| quote(&it.name)));
+            Inserts::new(&format!("{name} ({})", names.join(", ")), names.len())
+        });
+        inserts.run(connection, &edits, |it| {
+            it.new.iter().flat_map(|row| stored_values(table, row))
+        })?;
+        if table.rowid == Rowid::Local
+            && connection.last_insert_rowid() != largest + edits.len() as i64
+        {
+            return Err(Error::Damaged("index"));
+        }
+        for (edit, rowid) in edits.iter().zip(largest + 1..) {
+            let mut indexes = (0..).zip(&self.indexes).skip(bare.first_index);
+            indexes.try_for_each(|it| note_edits(connection, noted, it, edit, rowid))?;
         }
         Ok(())
     }
@@ -232,10 +291,12 @@ impl DeferredIndexes {
                 return births::sort_key(edit);
             }
             let index = indexes.get(edit.index as usize)?;
-            (edit.entry.len() == index.terms.len()).then(|| index.key_of(edit))
+            (edit.entry.len() == index.terms.len())
+                .then(|| index.key_of((edit.index, edit.is_insert), &edit.entry))
         };
         let mut in_hand: Option<(u32, IndexStatements)> = None;
-        for _ in 0..limit {
+        let (mut entries, mut made) = (Vec::new(), 0);
+        while made < limit {
             let Some(edit) = self.edits.next(rows.connection(), &key_of)? else {
                 return Ok(true);
             };
@@ -247,20 +308,58 @@ impl DeferredIndexes {
                 Some(known) if known.0 == edit.index => known,
                 other => other.insert((edit.index, index.declare_imposters(rows)?)),
             };
-            let sql = match edit.is_insert {
-                false => &statements.delete,
-                true if index.is_claimed_by(&edit.entry) => &statements.claim,
-                true => &statements.insert,
+            if !edit.is_insert {
+                let mut delete = rows.connection().prepare_cached(&statements.delete)?;
+                if delete.execute(params_from_iter(&edit.entry))? != 1 {
+                    return Err(Error::Damaged("index"));
+                }
+                made += 1;
+                continue;
+            }
+            let is_claim = index.is_claimed_by(&edit.entry);
+            let is_alike = |next: &IndexEdit| {
+                next.index == edit.index
+                    && next.is_insert
+                    && index.is_claimed_by(&next.entry) == is_claim
             };
-            let mut statement = rows.connection().prepare_cached(sql)?;
-            match statement.execute(params_from_iter(&edit.entry)) {
-                Ok(1) => {}
-                Ok(_) => return Err(Error::Damaged("index")),
-                Err(error) => return Err(refusal("an index", error)),
+            let can_wait = self.edits.peek().is_some_and(is_alike);
+            entries.push(edit.entry);
+            if !can_wait || entries.len() == ROWS_A_STATEMENT {
+                let inserts = if is_claim {
+                    &statements.claims
+                } else {
+                    &statements.inserts
+                };
+                inserts.run(rows.connection(), &entries, |it| it.iter())?;
+                made += entries.len();
+                entries.clear();
             }
         }
         Ok(false)
     }
+}
+
+/// Notes what an edit of the row with this rowid does to one index.
+fn note_edits(
+    connection: &Connection,
+    noted: &mut UnsortedEdits,
+    (number, index): (u32, &Index),
+    edit: &RowEdit,
+    rowid: i64,
+) -> Result<()> {
+    let rowid = Value::from(rowid);
+    for (is_insert, row) in [(false, &edit.old), (true, &edit.new)] {
+        let Some(row) = row else { continue };
+        let entry = Vec::from_iter(
+            index
+                .terms
+                .iter()
+                .map(|it| it.column.map_or(&rowid, |id| &row[id])),
+        );
+        let key = index.key_of((number, is_insert), entry.iter().copied());
+        noted.push(connection, &key, (number, is_insert, &entry))?;
+    }
+    Ok(())
 }
 
 /// Appends about `limit` pages to the reference history, beginning with `edit`. True once there are no more.
@@ -301,13 +400,17 @@ impl BareTable {
 impl Index {
     /// Edits sort in the order of the index, or against it where it descends. Among those with the
     /// same indexed values the deletes come first, so a unique value is free before it is claimed.
-    fn key_of(&self, edit: &IndexEdit) -> SortKey {
+    fn key_of<'v>(
+        &self,
+        (number, is_insert): (u32, bool),
+        entry: impl IntoIterator<Item = &'v Value>,
+    ) -> SortKey {
         let mut key = SortKey::from_bytes(Vec::with_capacity(96));
-        key.push(&i64::from(edit.index).into(), Collation::Binary);
-        for (place, (term, value)) in self.terms.iter().zip(&edit.entry).enumerate() {
+        key.push(&i64::from(number).into(), Collation::Binary);
+        for (place, (term, value)) in self.terms.iter().zip(entry).enumerate() {
             key.push(value, term.collation);
             if place + 1 == self.indexed {
-                key.push(&i64::from(edit.is_insert).into(), Collation::Binary);
+                key.push(&i64::from(is_insert).into(), Collation::Binary);
             }
         }
         key
@@ -343,14 +446,11 @@ impl Index {
                 .map(|()| quote(&name))
         };
         let (entries, claims) = (declare("entries", all)?, declare("claims", self.indexed)?);
-        let (marks, is_it) = (
-            vec!["?"; all].join(", "),
-            list(all, " AND ", |place, _| format!("c{place} IS ?")),
-        );
+        let is_it = list(all, " AND ", |place, _| format!("c{place} IS ?"));
         Ok(IndexStatements {
             delete: format!("DELETE FROM {entries} WHERE {is_it}"),
-            insert: format!("INSERT OR FAIL INTO {entries} VALUES ({marks})"),
-            claim: format!("INSERT OR FAIL INTO {claims} VALUES ({marks})"),
+            inserts: Inserts::new(&entries, all),
+            claims: Inserts::new(&claims, all),
         })
     }
 }

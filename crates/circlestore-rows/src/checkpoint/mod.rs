@@ -25,6 +25,7 @@
 //! | `numbers` | the records of authors' sequence numbers |
 //! | `merge` | reading several runs as one |
 //! | `indexes` | leaving a table's indexes until its rows are loaded |
+//! | `inserts` | several rows by one statement |
 //! | `import`, `load` | the steps of a load, and what each record does |
 
 mod births;
@@ -34,6 +35,7 @@ mod compressors;
 mod export;
 mod import;
 mod indexes;
+mod inserts;
 mod load;
 mod merge;
 mod numbers;

@@ -128,13 +128,26 @@ impl SectionLoader {
             return Ok(());
         }
         target.digest(self.audience).follow(tables.catalog(), &edit);
+        if is_full {
+            return self.indexes.insert(tables, target.index_edits(), edit);
+        }
         match self.indexes.write(tables, target.index_edits(), &edit) {
             Err(Error::Rule(LossDetail {
                 loss: Loss::UniqueTaken,
                 ..
-            })) if !is_full => lift(tables, edit),
+            })) => lift(tables, edit),
             outcome => outcome,
         }
+    }
+
+    /// As [`DeferredIndexes::insert_waiting`](super::indexes::DeferredIndexes::insert_waiting).
+    pub(super) fn insert_waiting(&mut self, rows: &mut Rows) -> Result<()> {
+        let mut target = rows.load_target();
+        let tables = Tables::new(
+            target.tables().connection(),
+            self.catalog_in(target.tables().catalog()),
+        );
+        (self.indexes.insert_waiting(tables, target.index_edits())).map_err(blame)
     }
 
     fn check_references(&self, table: &Table, row: &Row) -> Result<()> {

@@ -3,16 +3,19 @@
 //! Edits gather in memory, and are stored as a sorted run when there are many, and at each commit.
 //! The runs are then read as one. So memory is bounded, and an import can resume at any commit.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
+};
 
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, order::SortKey, value::Row, value::pack};
+use crate::{Error, Result, Value, order::SortKey, value::Row, value::pack};
 
 /// The memory that the edits of one run may take, and what each takes beside its bytes.
 const RUN_BYTES: usize = 4 << 20;
-const BYTES_BESIDE_AN_EDIT: usize = 80;
+const BYTES_BESIDE_AN_EDIT: usize = 24;
 /// Reading holds one block of each run.
 const BLOCK_BYTES: usize = 12 << 10;
 /// A block's rowid is its run's number times this, plus its own number.
@@ -30,21 +33,25 @@ pub(crate) struct IndexEdit {
 /// The edits that the open transaction has yet to store.
 #[derive(Default)]
 pub(crate) struct UnsortedEdits {
-    edits: Vec<(SortKey, Vec<u8>)>,
-    bytes: usize,
+    /// Each one's key, and then its encoding.
+    bytes: Vec<u8>,
+    /// Where each one's key is, and where its encoding ends.
+    edits: Vec<(Range<usize>, usize)>,
 }
 
 impl UnsortedEdits {
+    /// Takes the fields of an [`IndexEdit`].
     pub(crate) fn push(
         &mut self,
         connection: &Connection,
-        key: SortKey,
-        edit: &IndexEdit,
+        key: &SortKey,
+        edit: (u32, bool, &[&Value]),
     ) -> Result<()> {
-        let packed = pack(Vec::with_capacity(64), edit);
-        self.bytes += key.as_bytes().len() + packed.len() + BYTES_BESIDE_AN_EDIT;
-        self.edits.push((key, packed));
-        if self.bytes >= RUN_BYTES {
+        let place = self.bytes.len()..self.bytes.len() + key.as_bytes().len();
+        self.bytes.extend_from_slice(key.as_bytes());
+        self.bytes = pack(std::mem::take(&mut self.bytes), &edit);
+        self.edits.push((place, self.bytes.len()));
+        if self.bytes.len() + self.edits.len() * BYTES_BESIDE_AN_EDIT >= RUN_BYTES {
             self.flush(connection)?;
         }
         Ok(())
@@ -52,17 +59,17 @@ impl UnsortedEdits {
 
     /// Stores them as a run.
     pub(crate) fn flush(&mut self, connection: &Connection) -> Result<()> {
-        let Self { mut edits, .. } = std::mem::take(self);
+        let Self { mut edits, bytes } = std::mem::take(self);
         if edits.is_empty() {
             return Ok(());
         }
-        edits.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+        edits.sort_unstable_by(|one, other| bytes[one.0.clone()].cmp(&bytes[other.0.clone()]));
         let mut rowid = runs(connection)? * BLOCKS_A_RUN;
         let mut insert = connection
             .prepare_cached("INSERT INTO circlestore__index_edits (rowid, block) VALUES (?, ?)")?;
         let (mut block, mut edits) = (Vec::new(), edits.into_iter());
-        while let Some((_, packed)) = edits.next() {
-            block.extend(packed);
+        while let Some((key, end)) = edits.next() {
+            block.extend_from_slice(&bytes[key.end..end]);
             if block.len() >= BLOCK_BYTES || edits.len() == 0 {
                 insert.execute((rowid, &block))?;
                 block.clear();
