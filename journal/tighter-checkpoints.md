@@ -19,6 +19,14 @@ A throwaway program made both with the rows crate alone, so there is one author 
 
 A hard visit has about 27 bytes of entropy. A realistic one's key alone has 62 random bits, which are 7.75 of its 11.1 bytes.
 
+The whole download, in the lab's store of 50,000 rows, also has rosters and circles' writes. These are single runs of `./run phone W --cases hours,install`, beside [the earlier ones](realistic-workloads.md#the-first-figures).
+Circles did not yet catch up from deltas. The store of 2 million rows has not been run.
+
+| MB down | hard, before | after | realistic, before | after |
+| --- | --- | --- | --- | --- |
+| 11 hours | 0.85 | 0.67 | 0.43 | 0.25 |
+| first install | 6.6 | 4.8 | 4.7 | 3.0 |
+
 ## Streams and dictionaries
 
 Each kind of byte goes into a stream of its own, with its own zstd frame. A chunk could already be several frames, so that part changed no reader. Each stream is compressed twice, once with only long matches,
