@@ -4,11 +4,17 @@
 //! its outbox can still enter the log in its earlier form, and each is converted as it is put back. Its stored undo has
 //! the rows that this needs.
 
+use std::collections::BTreeMap;
+
 use circlestore_protocol::{DeviceId, Position, codec::encode};
 use circlestore_rows::{Draft, MetRows};
 
 use super::{Database, Item, Sql, outbox, rebase, stored_undo};
 use crate::Result;
+
+/// The writes that could not be converted, each with how many rewrites its audiences had had. They are not tried again
+/// for that schema: a later transaction no longer knows which place the writes before them were given.
+const UNCONVERTED: &str = "unconverted writes";
 
 /// Shows the writes on the very rows that the migration at `position` is about to meet, so that they can be converted
 /// exactly. They must then be taken off.
@@ -52,10 +58,18 @@ pub(super) fn converted_draft_of(database: &mut Database, item: &Item) -> Result
     if !late_writes.is_late(&draft) {
         return Ok(draft);
     }
+    let mut failures: BTreeMap<i64, Vec<_>> = database.get(UNCONVERTED)?.unwrap_or_default();
+    let rewrites = |audience: &_| Some(database.rows.schema()?.rewrites_seen_in(*audience));
+    let rewrites = Vec::from_iter(draft.parts.keys().map(rewrites));
+    if failures.get(&item.seq) == Some(&rewrites) {
+        return Ok(draft);
+    }
     let shown = stored_undo::load(database.connection(), item.seq)?;
     let Some(converted) = late_writes.convert(&draft, &shown, &mut database.overlay.met)? else {
         tracing::debug!(id = %item.id, "a write cannot be converted to the new schema");
-        return Ok(draft);
+        failures.retain(|seq, _| database.outbox.item_at(*seq).is_some());
+        failures.insert(item.seq, rewrites);
+        return database.put(UNCONVERTED, &failures).map(|()| draft);
     };
     database.run(
         "UPDATE circlestore__queue SET draft = ?, inserted = ?, content = ? WHERE seq = ?",
