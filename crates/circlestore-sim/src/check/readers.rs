@@ -144,8 +144,15 @@ impl Checker {
             // A device that connects after its revocation is sent no keys.
             let is_denied_keys =
                 self.is_revoked_since(phone, 0) && self.watched[phone].was_served_while_revoked;
+            // A hold kept the key from her. She has since left, but the device has yet to read that far.
+            let is_leaving_without_it = self.members.lost_since(id, audience, position)
+                && (self.members.owner(id))
+                    .is_some_and(|it| self.members.holds.has_lapsed(audience, it));
             ensure!(
-                self.may_lack_key(audience) || is_denied_keys || was_on_hold(audience),
+                self.may_lack_key(audience)
+                    || is_denied_keys
+                    || was_on_hold(audience)
+                    || is_leaving_without_it,
                 Saved,
                 "d{phone} lacks a key of {audience}, and nobody has lied"
             );
