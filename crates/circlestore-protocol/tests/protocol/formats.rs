@@ -50,8 +50,8 @@ const FORMATS: [Format; 7] = [
     Format { name: "page-file", version: ("circlestore-pages/src/format/header.rs", "b\"circlestore pg"), places: &["-pages/"] },
     Format {
         name: "peer",
-        version: ("circlestore-cluster/src/sequencing/link.rs", "RangeInclusive<u32> = "),
-        places: &["-cluster/src/sequencing/link", "-relay/src/routing", "-relay/src/limits/backlog.rs:RelayLoad"],
+        version: ("circlestore-cluster/src/sequencing/wire.rs", "RangeInclusive<u32> = "),
+        places: &["-cluster/src/sequencing/wire", "-relay/src/routing", "-relay/src/limits/backlog.rs:RelayLoad"],
     },
     Format { name: "log", version: ("circlestore-relay/src/engine/mod.rs", "const FORMAT: i64 = "), places: &["-relay/", "-cluster/"] },
 ];
