@@ -145,9 +145,12 @@ impl Checker {
             let is_denied_keys =
                 self.is_revoked_since(phone, 0) && self.watched[phone].was_served_while_revoked;
             // A hold kept the key from her. She has since left, but the device has yet to read that far.
+            let had_lapsed = |user| {
+                let states = self.states_since(position);
+                (states.iter()).any(|(_, it)| it.holds.has_lapsed(audience, user))
+            };
             let is_leaving_without_it = self.members.lost_since(id, audience, position)
-                && (self.members.owner(id))
-                    .is_some_and(|it| self.members.holds.has_lapsed(audience, it));
+                && self.members.owner(id).is_some_and(had_lapsed);
             ensure!(
                 self.may_lack_key(audience)
                     || is_denied_keys

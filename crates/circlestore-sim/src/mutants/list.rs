@@ -179,7 +179,7 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-removal-cancels-no-add", breaks: Secrecy, edits: &[
         edit("circlestore/src/storage/cancelled_adds.rs", "(self.named.contains(user) ||", "(self.named.contains(user) && false ||"),
     ]},
-    Mutant { name: "a-guard-passes-every-missed-write", breaks: Order, edits: &[
+    Mutant { name: "a-guard-passes-every-missed-write", breaks: Outcome, edits: &[
         edit("circlestore/src/sync/send/plan/writes.rs", "!may_be_beaten }", "!may_be_beaten || true }"),
     ]},
     Mutant { name: "no-withdrawal", breaks: Order, edits: &[
