@@ -1,7 +1,7 @@
 # What a write costs a device
 
 **Problem.** A device applied entries at a third of plain SQLite's rate, and the target was 0.8. A local commit took 2.4 times as long, against a target of 1.6. A write on screen took 223 µs, against 75.
-**None of those targets is met.** The changes below remove most of what is not the rows' own work. The profiles were taken on a heavily loaded machine, so this page gives counts and shares, except under "Timed".
+**None of those targets is met.** Entries apply 15% faster, or 27% with a key, and commits take as long as before. The profiles were taken on a heavily loaded machine, so this page gives counts and shares, except under "Timed".
 
 ## Applying entries
 
@@ -76,4 +76,17 @@ There large reads would be several times slower, and the app's own SQLite could 
 
 ## Timed
 
-Not timed yet.
+All the changes together (0d8156af, 20053c4f), in three alternating runs on 32 cores. They were not timed one by one, and neither was a write on screen. The command was `./run bench`, shortened to 1,000 commits, 450 visible writes
+and 10,000 entries in two rounds. Every run's rows were right. The host kept the last run of the new build waiting for 6 s, and that run has both of its lowest rates.
+
+| medians and ranges | before | after | over plain SQLite's, before and after |
+| --- | --- | --- | --- |
+| entries applied a second | 11,177 (10,969–12,015) | 12,873 (10,523–13,394) | 0.37, 0.40 |
+| with a key | 7,843 (7,687–8,119) | 9,950 (5,922–10,017) | 0.23, 0.29 |
+| a local commit, ms | 0.38 (0.36–0.39) | 0.41 (0.37–0.41) | 1.9, 1.9 |
+| with a key | 0.61 (0.54–0.64) | 0.62 (0.50–0.71) | 2.2, 2.1 |
+| commit to visible, ms | 2.4 (2.4–2.4) | 2.4 (2.3–2.7) | 2.1, 2.1 |
+| with a key | 3.1 (2.8–3.1) | 2.9 (2.7–3.6) | 2.5, 2.7 |
+| peak memory, MB, without and with a key | 36, 42 | 38, 45 | |
+
+The profile had promised about a quarter without a key. The first block's wait, the publishing at the end and the hand-overs to other threads are not in its samples.
