@@ -26,6 +26,9 @@ A circle is matched by name only if the operator or an admin created it. Otherwi
 Of 53 variants of a sample file, as people and spreadsheets save them, the first reader took two at face value: an id saved as `1007.0`, and a no-break space. Both are now normalised, and so are accents.
 The 14 that it rejected had control characters, a changed role, a missing column, stray text or no rows.
 
+An attack on the first version found three files that passed those limits: a leaver's id given to a newcomer, a quote left open in a column that is not read, and a last line cut short to another circle's name.
+The first now gains nobody anything, and the others are refused. Two admins' first runs at the same moment still make everything twice.
+
 ## Measured
 
 `workloads/directory.sh`, three runs on 32 idle cores over loopback: 12,000 people, and 8,000 teams of six.

@@ -46,7 +46,7 @@ fn parse(text: &str) -> Result<Listing, Vec<String>> {
             .from_reader(text.as_bytes())
             .into_records()
             .flatten();
-        let header = rows.find_map(Header::of)?;
+        let header = rows.find_map(|it| Header::of(it, delimiter.into()))?;
         Some((header, rows))
     });
     let Some((header, rows)) = table else {
@@ -60,9 +60,18 @@ fn parse(text: &str) -> Result<Listing, Vec<String>> {
         offset: 0,
         line: 1,
     };
-    for row in rows.filter(|it| *it != header.row && it.iter().any(|it| !it.is_empty())) {
+    let width = header.row.iter().filter(|it| !it.is_empty()).count();
+    let mut rows = rows.peekable();
+    while let Some(row) = rows.next() {
+        if row == header.row || row.iter().all(str::is_empty) {
+            continue;
+        }
         let line = lines.of(&row);
-        if let Err(problem) = header.cells(&row).and_then(|it| reader.add(line, it)) {
+        if row.len() < width && rows.peek().is_none() && !text.ends_with(['\r', '\n']) {
+            problems.push(format!(
+                "line {line}: the file ends before this row does, and may have been cut short"
+            ));
+        } else if let Err(problem) = header.cells(&row).and_then(|it| reader.add(line, it)) {
             problems.push(format!("line {line}: {problem}"));
         }
     }
@@ -92,18 +101,23 @@ impl Lines<'_> {
 
 struct Header {
     row: StringRecord,
+    delimiter: char,
     /// Where each of [`COLUMNS`] is.
     places: [usize; 4],
 }
 
 impl Header {
-    fn of(row: StringRecord) -> Option<Self> {
+    fn of(row: StringRecord, delimiter: char) -> Option<Self> {
         let [id, name, circle, role] = COLUMNS.map(|column| {
             let mut places = (0..row.len()).filter(|it| row[*it].eq_ignore_ascii_case(column));
             places.next().filter(|_| places.next().is_none())
         });
         let places = [id?, name?, circle?, role?];
-        Some(Self { row, places })
+        Some(Self {
+            row,
+            delimiter,
+            places,
+        })
     }
 
     fn cells<'a>(&self, row: &'a StringRecord) -> Result<[&'a str; 4], String> {
@@ -111,6 +125,12 @@ impl Header {
             return Err(format!(
                 "{extra:?} is beyond the last column; put quotes around a value that holds the delimiter"
             ));
+        }
+        let mut later_lines = row.iter().flat_map(|it| it.split(['\r', '\n']).skip(1));
+        if later_lines.any(|it| it.contains(self.delimiter)) {
+            return Err(
+                "a value runs on into lines that look like rows; is a quote left open?".into(),
+            );
         }
         let cells = self.places.map(|it| row.get(it).unwrap_or_default());
         for (column, cell) in COLUMNS.into_iter().zip(cells) {
@@ -228,12 +248,26 @@ mod tests {
             [Role::Manager, Role::ReadOnly]
         );
         for text in [
-            "sep=;\r\nStaff, May;;\r\n\r\nID;Name;Circle;Role;\r\n7;Ruiz, Zoë;north;Manager;\r\n;;;;\r\n8;Eve;north;Read only\r\n9;Fay",
+            "sep=;\r\nStaff, May;;\r\n\r\nID;Name;Circle;Role;\r\n7;Ruiz, Zoë;north;Manager;\r\n;;;;\r\n8;Eve;north;Read only\r\n9;Fay\r\n",
             "role\tphone\tcircle\tname\tid\rmanager\t1\tnorth \tRuiz, Zoë\t 7\rread_only\t\tnorth\tEve\t8\r\t\t\tFay\t9\r",
             &PLAIN.repeat(2),
             &PLAIN.replace("7,", "7.0,").replace(' ', "\u{a0}"),
         ] {
             assert_eq!(parse(text).as_ref(), Ok(&plain), "{text}");
+        }
+    }
+
+    #[test]
+    fn neither_a_cut_nor_an_open_quote_in_another_column_goes_unnoticed() {
+        for (rows, cause) in [
+            ("7,Dan,north", "cut short"),
+            (
+                "7,Dan,north,,\"on leave\n8,Eve,north,,\n",
+                "quote left open",
+            ),
+        ] {
+            let problems = parse(&format!("id,name,circle,role,notes\n{rows}")).unwrap_err();
+            assert!(problems[0].contains(cause), "{problems:?}");
         }
     }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use circlestore::{
     Device, ItemState, WriteId,
-    staff::{Listing, Plan, Remark, Summary},
+    staff::{Listing, Options, Plan, Remark, Summary},
 };
 use encoding_rs::Encoding;
 use serde_json::json;
@@ -37,7 +37,7 @@ pub struct Apply {
     /// Also revoke the people who are no longer in the file; otherwise they only leave its circles
     #[arg(long)]
     revoke: bool,
-    /// Go ahead although the file is empty, much shorter than before, or seems to be another's
+    /// Go ahead although the file is empty, much shorter than before, or seems to be another's, and take an id with a new name for the same person
     #[arg(long)]
     force: bool,
     /// The file's encoding, if it has no byte order mark
@@ -59,7 +59,11 @@ pub fn run(
     let listing = file::read(&arguments.file, arguments.encoding)?;
     // This also sends what an interrupted run has left in the outbox.
     sync_what_it_can(device)?;
-    let plan = device.plan_directory(&listing, arguments.revoke)?;
+    let options = Options {
+        revokes_leavers: arguments.revoke,
+        trusts_new_names: arguments.force,
+    };
+    let plan = device.plan_directory(&listing, options)?;
     if let Some(circle) = plan.unmanaged.first() {
         let problem = format!("it has the circle {circle:?}, which you are in but do not manage");
         return Err(CommandFailure::BadDirectory(arguments.file, problem));
@@ -166,7 +170,9 @@ impl<'a> Report<'a> {
         let warning = |(id, remark): &(String, Remark)| {
             let what = match remark {
                 Remark::KnownAs(name) => {
-                    format!("keeps the name {name}, since names cannot change")
+                    format!(
+                        "has the id of {name}, who gains nothing by it without --force. If they are two people, use a new id"
+                    )
                 }
                 Remark::Namesake(user) => format!(
                     "is invited, although the user {user} has that name. If they are one person, use that as her id"

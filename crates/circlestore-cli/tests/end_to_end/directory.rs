@@ -217,3 +217,13 @@ fn someone_with_new_keys_is_added_nowhere_and_holds_up_nobody() {
         ["north Dan member", "south Eve member"]
     );
 }
+
+#[test]
+fn an_id_that_has_another_name_gives_its_first_holder_nothing() {
+    let agency = Agency::new();
+    agency.apply("1,Gus,,\n", &[]);
+    let reused = "1,Hanna,north,manager\n";
+    assert_eq!(agency.apply(reused, &[])["added"], 0);
+    assert_eq!(agency.ada.rows(PLACES), [""; 0]);
+    assert_eq!(agency.apply(reused, &["--force"])["added"], 1);
+}

@@ -31,16 +31,25 @@ pub struct Listing {
     pub circles: BTreeMap<String, BTreeMap<String, Role>>,
 }
 
+/// What a plan may do that it does not by default.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Options {
+    /// Revoke the people whom the listing lacks.
+    pub revokes_leavers: bool,
+    /// Take an id with another name for the same person. Otherwise she gains nothing, since it may be someone else's now.
+    pub trusts_new_names: bool,
+}
+
 impl Device {
     /// Works out what would make the store match `listing`, as far as this device has synced. It changes nothing.
     ///
     /// It fails with `Busy` while a membership change is queued, since the plan would repeat it.
-    pub fn plan_directory(&self, listing: &Listing, revokes_leavers: bool) -> Result<Plan> {
+    pub fn plan_directory(&self, listing: &Listing, options: Options) -> Result<Plan> {
         self.lock_current()?.read(|database| {
             if (database.outbox().items().iter()).any(|it| it.task.is_roster_change()) {
                 return Err(Error::ChangesQueued);
             }
-            let plan = Plan::new(database, self.store(), listing, revokes_leavers)?;
+            let plan = Plan::new(database, self.store(), listing, options)?;
             if !plan.invites.is_empty() || !plan.revoked.is_empty() {
                 membership::require_admin(database)?;
             }

@@ -8,7 +8,7 @@ use circlestore_protocol::{
 };
 
 use super::{
-    Listing, label,
+    Listing, Options, label,
     present::{self, Enrolled, KnownCircle},
 };
 use crate::{
@@ -100,7 +100,7 @@ impl Plan {
         database: &Database,
         store: StoreId,
         listing: &Listing,
-        revokes_leavers: bool,
+        options: Options,
     ) -> Result<Self> {
         let (rosters, keyring) = (
             database.keys().load_rosters(store)?,
@@ -112,6 +112,7 @@ impl Plan {
             operator: database.user()?,
             people: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
+            renamed: BTreeSet::new(),
             plan: Self {
                 summary: Summary::default(),
                 invites: Vec::new(),
@@ -124,6 +125,9 @@ impl Plan {
             },
         };
         planner.match_people(listing, &enrolled)?;
+        if options.trusts_new_names {
+            planner.renamed.clear();
+        }
         planner.note_namesakes(database, &enrolled)?;
         let sql = "SELECT user FROM circlestore__members WHERE waiting = ? AND circle IN (SELECT id FROM circlestore_circles)";
         let unconfirmed =
@@ -133,7 +137,7 @@ impl Plan {
             listing,
             &present::circles(&rosters, &keyring, planner.operator),
         )?;
-        planner.find_leavers(&enrolled, revokes_leavers);
+        planner.find_leavers(&enrolled, options.revokes_leavers);
         let plan = planner.plan;
         Ok(Self { rosters, ..plan })
     }
@@ -146,6 +150,8 @@ struct Planner<'a> {
     people: BTreeMap<&'a str, Person>,
     /// The users whose new keys one of the operator's circles has yet to confirm.
     unconfirmed: BTreeSet<UserId>,
+    /// The users whose ids may have gone to other people.
+    renamed: BTreeSet<Person>,
     plan: Plan,
 }
 
@@ -183,6 +189,7 @@ impl<'a> Planner<'a> {
             self.people.insert(id, Person::Known(user));
             self.plan.summary.kept += 1;
             if let Some(known) = known.filter(|it| it.name != *name) {
+                self.renamed.insert(Person::Known(user));
                 self.remark(id, Remark::KnownAs(known.name.clone()));
             }
             if !self.is_present(user) {
@@ -279,6 +286,10 @@ impl<'a> Planner<'a> {
                 Person::New(_) => None,
             };
             if had == Some(role) || !self.may_add(id, person, circle.map(|it| it.roster)) {
+                continue;
+            }
+            let is_demotion = had == Some(Role::Manager) || had.is_some() && role == Role::ReadOnly;
+            if self.renamed.contains(&person) && !is_demotion {
                 continue;
             }
             // An add never takes a manager's right away, unless it makes her read-only.
