@@ -4,4 +4,4 @@ export type { Device } from "./device.js";
 export * from "./error.js";
 export type { FeedBatch, FeedChange, FeedColumn, FeedPage, FeedTable } from "./feed.js";
 export type * from "./types.js";
-export type { FailedWork, SyncStatus } from "./overview.js";
+export { type FailedWork, failedWork, type SyncStatus, watchSyncStatus } from "./overview.js";

@@ -3,7 +3,6 @@ import { decodeFeedPage, type FeedPage } from "./feed.js";
 import { CLOSED, type Command, type Host, LONGEST_PAUSE_MS, toError } from "./host.js";
 import { isolated, type Listeners } from "./listeners.js";
 import { checkOptions, commandOf } from "./options.js";
-import { FAILED_WORK, type FailedWork, type SyncStatus, watchSyncStatus } from "./overview.js";
 import { STRANDED, transact } from "./transaction.js";
 import { Turns } from "./turns.js";
 import type * as T from "./types.js";
@@ -107,16 +106,6 @@ export class Device {
   /** Calls `listener` with each event. */
   subscribe(listener: (event: T.DeviceEvent) => void): T.Unsubscribe {
     return this.#listeners.subscribe(listener);
-  }
-
-  /** Calls `onStatus` with how syncing stands, and again whenever that changes. */
-  watchSyncStatus(onStatus: (status: SyncStatus) => void): T.Unsubscribe {
-    return watchSyncStatus(this, () => this.#listeners.standing, onStatus);
-  }
-
-  /** This user's failed items and unresolved conflicts as one list, with each write once. */
-  failedWork(): Promise<FailedWork[]> {
-    return this.query(FAILED_WORK, [this.user]);
   }
 
   /** What lost or was set aside and is not resolved yet, oldest first. `circlestore_conflicts` can be watched too. */

@@ -40,6 +40,11 @@ export const FAILED_WORK = `
     FROM circlestore_conflicts WHERE author = ?)
   GROUP BY id ORDER BY min(position) NULLS LAST, min(seq)`;
 
+/** This user's failed items and unresolved conflicts as one list, with each write once. */
+export function failedWork(device: Device): Promise<FailedWork[]> {
+  return device.query(FAILED_WORK, [device.user]);
+}
+
 export type Standing = Omit<SyncStatus, "unsaved">;
 
 export const UNSYNCED: Standing = {
@@ -64,11 +69,12 @@ export function standingAfter(before: Standing, event: DeviceEvent): Standing {
   };
 }
 
-export function watchSyncStatus(
-  device: Device,
-  standing: () => Standing,
-  onStatus: (status: SyncStatus) => void,
-): Unsubscribe {
+/** How each open device stands, by the events since it was opened. */
+export const standings = new WeakMap<Device, () => Standing>();
+
+/** Calls `onStatus` with how syncing stands, and again whenever that changes. */
+export function watchSyncStatus(device: Device, onStatus: (status: SyncStatus) => void): Unsubscribe {
+  const standing = standings.get(device)!;
   let [shown, unsaved]: [Standing, number | null] = [standing(), null];
   const show = () => onStatus({ ...(shown = standing()), unsaved });
   const unsubscribe = device.subscribe(() => standing() !== shown && show());

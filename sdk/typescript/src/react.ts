@@ -76,7 +76,7 @@ export function useSyncStatus(device: Device): SyncStatus {
     : { ...UNSYNCED, connection: device.connection, unsaved: null };
 }
 
-/** What `device.failedWork()` returns, kept current. */
+/** What `failedWork` returns, kept current. */
 export function useFailedWork(device: Device): LiveQuery<FailedWork> {
   return useQuery(device, FAILED_WORK, [device.user]);
 }

@@ -38,10 +38,10 @@ for (const [name, start] of Object.entries({ Node: inNode, Chromium: inBrowser }
 
     test("the status follows a device offline and back, also if nothing has been written meanwhile", async () => {
       await place.run(adaAndBo, newStore(relay));
-      const [away, back] = await place.run(async ({ bo }) => {
+      const [away, back] = await place.run(async ({ sdk, bo }) => {
         const until = (holds) =>
           new Promise((resolve) => {
-            const stop = bo.watchSyncStatus((status) => holds(status) && (stop(), resolve(status)));
+            const stop = sdk.watchSyncStatus(bo, (status) => holds(status) && (stop(), resolve(status)));
           });
         await until((it) => it.isCurrent);
         await bo.sync();
@@ -75,7 +75,7 @@ for (const [name, start] of Object.entries({ Node: inNode, Chromium: inBrowser }
 
     test("failed work is listed once, for its author alone, until both its item and its conflicts are gone", async () => {
       await place.run(adaAndBo, newStore(relay));
-      const lists = await place.run(async ({ ada, bo }) => {
+      const lists = await place.run(async ({ sdk, ada, bo }) => {
         const circle = await ada.createCircle("Team");
         await ada.addMembers(circle, [bo.user]);
         await ada.sync();
@@ -90,7 +90,7 @@ for (const [name, start] of Object.entries({ Node: inNode, Chromium: inBrowser }
         await bo.setOnline(true);
         for (const device of [bo, ada]) await device.sync();
         const list = async (device) =>
-          (await device.failedWork()).map((it) => `${it.kind} ${it.state} ${it.error} ${it.conflicts}`);
+          (await sdk.failedWork(device)).map((it) => `${it.kind} ${it.state} ${it.error} ${it.conflicts}`);
         const lists = [await list(ada), await list(bo)];
         await bo.dismiss(write);
         lists.push(await list(bo));
