@@ -109,20 +109,22 @@ impl Judge {
         }
     }
 
+    /// Whether the change sets a `first` column that another has set since its author read it.
+    fn was_claimed_first(&self, item: &Item, change: &Change) -> bool {
+        let sets_it = |it: &&Touch| {
+            it.key == change.key && matches!(it.action, Action::ChangeAmount | Action::Insert(_))
+        };
+        matches!(change.action, Action::ChangeAmount)
+            && item.shape.amount(change.key.table()).rule == Rule::First
+            && (self.touches.iter().rfind(sets_it)).is_some_and(|it| it.is_unseen_by(item))
+    }
+
     fn apply(&mut self, position: u64, item: &Item, changes: &[Change]) -> Checked {
         for change in changes {
             let (key, id) = (change.key, item.id);
-            let is_claim = item.shape.amount(key.table()).rule == Rule::First;
             let is_beaten = match change.action {
                 Action::Insert(_) => self.model.has(key),
-                Action::ChangeAmount if is_claim => {
-                    let sets_it = |it: &&Touch| {
-                        it.key == key
-                            && matches!(it.action, Action::ChangeAmount | Action::Insert(_))
-                    };
-                    (self.touches.iter().rfind(sets_it)).is_some_and(|it| it.is_unseen_by(item))
-                }
-                _ => false,
+                _ => self.was_claimed_first(item, change),
             };
             ensure!(
                 !is_beaten,
@@ -169,9 +171,11 @@ impl Judge {
         let has_cause = match error {
             "SchemaChanged" => {
                 let is_rival = |it: &Touch| it.is_unseen_by(item) && moved.contains(&it.key);
+                // A write that must lose anyway is not shown, so its device has no rows to convert it from.
+                let has_lost_a_claim = changes.iter().any(|it| self.was_claimed_first(item, it));
                 is_stopped
                     || self.touches.iter().any(is_rival)
-                    || !moved.is_empty() && follows_a_loss
+                    || !moved.is_empty() && (follows_a_loss || has_lost_a_claim)
             }
             _ => is_beaten || follows_a_loss,
         };
