@@ -105,6 +105,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [What a write costs a device](cost-of-a-write.md) | current |
 | [Circles catch up from checkpoints](shortcuts.md) | current |
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
+| [Where a large load's time goes](large-loads.md) | current |
 
 ## Relays and clusters
 
@@ -127,6 +128,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Where recovery spent its time](recovery-times.md) | current |
 | [A mirror, so that a lost disk loses nothing](mirror.md) | current |
 | [Resuming from old backups, copied folders and restarted relays](resume-after-a-second-loss.md) | current |
+| [Thousands of stores on one cluster](many-stores.md) | current |
+| [Quotas and suspensions](restricting-stores.md) | current |
 
 ## SDKs and the command line
 
@@ -166,6 +169,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Review of the checkers that format 7 changed](review-of-format-7s-checkers.md) | current |
 | [Realistic workloads](realistic-workloads.md) | current |
 | [Earlier measurements, and the causes of their misses](earlier-measurements.md) | current |
+| [Attacks on checkpoints, feeds and the directory](attacks-on-checkpoints-feeds-and-the-directory.md) | current |
 
 ## The code's shape
 
