@@ -122,7 +122,9 @@ impl Oracle {
         let is_taken = self.connection.execute(ddl, []).is_ok();
         let catalog = ModelCatalog::read(&self.connection)?;
         let given_up = self.given_up_after(ddl);
-        let applies = is_taken && keeps_the_rules(&catalog, &given_up);
+        let applies = is_taken
+            && has_every_parent(&catalog)
+            && !takes_a_former_name(ddl, &catalog, &given_up);
         if applies {
             self.catalog = catalog.into();
             self.given_up = given_up;
@@ -541,23 +543,25 @@ impl ModelEdit<'_> {
     }
 }
 
-pub(super) fn keeps_the_rules(
+pub(super) fn has_every_parent(catalog: &ModelCatalog) -> bool {
+    let mut references = catalog.tables.iter().flat_map(|table| &table.references);
+    references.all(|it| catalog.tables.iter().any(|table| table.name == it.parent))
+}
+
+/// Whether a migration renames a circle table's column to a name that another column has given up.
+fn takes_a_former_name(
+    ddl: &str,
     catalog: &ModelCatalog,
     given_up: &[(Option<String>, String)],
 ) -> bool {
-    let mut references = catalog.tables.iter().flat_map(|table| &table.references);
-    let takes_former_name = |table: &ModelTable| {
-        // The workload renames a column only by adding this ending or taking it off.
-        let mut renamed = table.columns.iter().filter(|it| it.name.ends_with("_b"));
-        renamed.any(|column| {
-            given_up
-                .iter()
-                .any(|(of, name)| *name == column.name && of.as_ref() != Some(&table.name))
-        })
+    let ["ALTER", "TABLE", table, "RENAME", _, "TO", new] = Vec::from_iter(ddl.split(' '))[..]
+    else {
+        return false;
     };
-    let mut in_circles = catalog.tables.iter().filter(|it| it.in_circles);
-    !in_circles.any(takes_former_name)
-        && references.all(|it| catalog.tables.iter().any(|table| table.name == it.parent))
+    // The workload renames a column only by adding this ending or taking it off.
+    new.ends_with("_b")
+        && (catalog.tables.iter()).any(|it| it.in_circles && it.name == table)
+        && (given_up.iter()).any(|(of, name)| name == new && of.as_deref() != Some(table))
 }
 
 fn touch_each_row_once(edits: &[ModelEdit<'_>]) -> bool {

@@ -12,7 +12,7 @@ use rusqlite::ErrorCode;
 use super::{
     expected::Opened,
     numbering::Numbering,
-    oracle::{Oracle, keeps_the_rules},
+    oracle::{Oracle, has_every_parent},
 };
 use crate::catalog::{ModelCatalog, ModelRow};
 
@@ -188,7 +188,7 @@ impl Oracle {
             && (rewrite.converted.is_some() || !left_out.is_empty());
         let mut given_up = self.given_up.clone();
         given_up.extend(left_out.into_iter().map(|it| (None, it)));
-        let applies = is_taken && (destroy || !destroys) && keeps_the_rules(&catalog, &given_up);
+        let applies = is_taken && (destroy || !destroys) && has_every_parent(&catalog);
         if applies {
             (self.catalog, self.given_up) = (catalog.into(), given_up);
             self.follow_rule_change(rewrite.table, rewrite.ddl);
