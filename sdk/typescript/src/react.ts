@@ -3,7 +3,7 @@
 import { useCallback, useEffect, useState, useSyncExternalStore } from "react";
 
 import type { CirclestoreError, Connection, Device, Parameter, Row, Unsubscribe, Value } from "./api.js";
-import { FAILED_WORK, type FailedWork, type SyncStatus, UNSYNCED } from "./overview.js";
+import { FAILED_WORK, type FailedWork, type SyncStatus, UNSYNCED, watchSyncStatus } from "./overview.js";
 import { encodeValue } from "./values.js";
 
 export interface LiveQuery<R> {
@@ -70,7 +70,7 @@ export function useConnection(device: Device): Connection {
 /** How syncing stands, kept current. */
 export function useSyncStatus(device: Device): SyncStatus {
   const [latest, setLatest] = useState<{ device: Device; status: SyncStatus }>();
-  useEffect(() => device.watchSyncStatus((status) => setLatest({ device, status })), [device]);
+  useEffect(() => watchSyncStatus(device, (status) => setLatest({ device, status })), [device]);
   return latest?.device === device
     ? latest.status
     : { ...UNSYNCED, connection: device.connection, unsaved: null };
