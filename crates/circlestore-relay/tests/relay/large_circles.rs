@@ -55,7 +55,7 @@ fn its_readers_share_messages_and_each_sees_only_her_own_parts() {
 
     readers[1..].iter().for_each(|who| world.disconnect(*who));
     let plain = world.write(ADA, &[large.into()]);
-    let spanning = world.write(bob, &[large.into(), small.into()]);
+    let spanning = world.write(bob, &[large.min(small).into(), large.max(small).into()]);
     world.remove(ADA, large, eve);
     world.open(ADA, large);
     let later = world.writes(ADA, &[large.into()], 2);
