@@ -120,7 +120,7 @@ impl Schema {
     }
 
     /// What a part that is made now says of the rewrites that it has seen. The store's counts them all, which
-    /// also says that it has seen their [side effects](super::side_effects).
+    /// also says that it has seen their side effects.
     pub fn rewrites_seen_in(&self, audience: Audience) -> u32 {
         match audience {
             Audience::Store => self.rewrites.len() as u32,
