@@ -5,7 +5,7 @@ import { CirclestoreError } from "./error.js";
 import type { Enrolment, OpenHost } from "./host.js";
 import { Listeners } from "./listeners.js";
 import { checkOptions } from "./options.js";
-import { standings } from "./overview.js";
+import { withStanding } from "./overview.js";
 import type { ImportedStore, JoinOptions, NewStore, Options } from "./types.js";
 import { toBase64 } from "./values.js";
 
@@ -55,9 +55,7 @@ export function waysOn(openHost: OpenHost): Ways {
       }
       const identity = (await host.run({ command: "identity" })) as Identity;
       await host.setOnline(online);
-      const device = new Device(host, listeners, identity);
-      standings.set(device, () => listeners.standing);
-      return device;
+      return withStanding(new Device(host, listeners, identity), () => listeners.standing);
     } catch (error) {
       await host.close();
       throw error;

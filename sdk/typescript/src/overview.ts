@@ -69,12 +69,16 @@ export function standingAfter(before: Standing, event: DeviceEvent): Standing {
   };
 }
 
-/** How each open device stands, by the events since it was opened. */
-export const standings = new WeakMap<Device, () => Standing>();
+/** A device keeps its standing under this key, which is the same if the hooks are bundled apart from it. */
+const STANDING = Symbol.for("circlestore standing");
+
+export function withStanding(device: Device, standing: () => Standing): Device {
+  return Object.defineProperty(device, STANDING, { value: standing });
+}
 
 /** Calls `onStatus` with how syncing stands, and again whenever that changes. */
 export function watchSyncStatus(device: Device, onStatus: (status: SyncStatus) => void): Unsubscribe {
-  const standing = standings.get(device)!;
+  const standing: () => Standing = Reflect.get(device, STANDING);
   let [shown, unsaved]: [Standing, number | null] = [standing(), null];
   const show = () => onStatus({ ...(shown = standing()), unsaved });
   const unsubscribe = device.subscribe(() => standing() !== shown && show());
