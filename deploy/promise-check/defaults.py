@@ -48,6 +48,7 @@ class DefaultStore:
         assert "store" in reply, reply
         self.ben, self.cleo = self.enrol("ben"), self.enrol("cleo")
         self.note("a member creates a circle", self.cleo.call("circle", "create", "own").get("error"))
+        self.before_the_second_admin()
         self.sync(ada)
         self.decide(ada, "creators", "add", "cleo")
         self.decide(ada, "admin", "add", "ben")
@@ -55,6 +56,9 @@ class DefaultStore:
         reply = self.cleo.call("circle", "create", "own")
         self.note("a named creator creates a circle", reply.get("error"))
         self.circle: str = reply["id"]
+
+    def before_the_second_admin(self) -> None:
+        """What Ada does while she is the only one."""
 
     def note(self, step: str, answer: object) -> None:
         self.run.note("default", step=step, answer=answer, founder=self.ada.name)

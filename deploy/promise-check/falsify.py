@@ -285,6 +285,45 @@ def a_write_comes_back_without_one_of_its_updates(record, judge):
     in_last_view(record, lambda view: view.rows["store"]["stock"][key].update(judge.loss.base.rows["store"]["stock"][key]), is_restored=True)
 
 
+def in_last_outbox(record: Record, judge: Judge, state: str, error: str) -> None:
+    """Gives another state to a last write of the boss's that applied in several audiences."""
+    item = last_write(judge, ("clock in", "two circles", "admit", "guarded", "spend", "chart"), lambda it: it["phone"].startswith("boss~") and it["id"] in judge.loss.lost_log)
+
+    def change(view) -> None:
+        view.outbox = [(*it[:2], state, error, f"ztstore-{item['token']};") if it[0] == item["id"] else it for it in view.outbox]
+    in_last_view(record, change, "boss", is_restored=True)
+
+
+@breaks(45)
+def a_whole_write_is_called_incomplete(record: Record, judge: Judge) -> None:
+    in_last_outbox(record, judge, "unknown", "WriteIncomplete")
+
+
+@breaks(24)
+def a_write_that_the_source_had_is_called_rejected(record: Record, judge: Judge) -> None:
+    in_last_outbox(record, judge, "rejected", "AccessLost")
+
+
+def with_last_batch(record: Record, times: int) -> None:
+    """The boss's consumer gets its last write so many times."""
+    true_batches = record.batches
+    target, index = [(it, n) for it in record.of["feed"] if it["phone"].startswith("boss~") for n, batch in enumerate(true_batches(it)) if batch["kind"] == "write" and batch["changes"]][-1]
+
+    def batches(read: dict) -> list[dict]:
+        return [it for n, it in enumerate(true_batches(read)) for _ in range(times if read is target and n == index else 1)]
+    record.batches = batches
+
+
+@breaks(148)
+def the_feed_gives_a_write_twice(record: Record, _: Judge) -> None:
+    with_last_batch(record, 2)
+
+
+@breaks(149)
+def the_feed_leaves_out_a_write(record: Record, _: Judge) -> None:
+    with_last_batch(record, 0)
+
+
 def falsify(root, judge):
     """Returns whether any lie went unnoticed."""
     missed = 0

@@ -10,10 +10,13 @@ from itertools import accumulate
 from math import inf
 from pathlib import Path
 
-from defaults import ANSWERS
+import defaults
+import feeds
+import hosting
 from loss import Loss
 from model import CODES, STORE_PARENTS, Model, filled, footprint, plain, reference, tidy
 
+ANSWERS = defaults.ANSWERS | hosting.ANSWERS
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
 CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull", "CommitInDoubt"}
 REFUSALS = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotAMember", "NotPermitted", "AccessLost", "CircleClosed", "(killed)"}
@@ -96,6 +99,9 @@ class Record:
 
     def view(self, look):
         return View(self.root / "views" / look["file"])
+
+    def batches(self, read: dict) -> list[dict]:
+        return json.loads(gzip.decompress((self.root / "views" / read["file"]).read_bytes())) if read["file"] else []
 
 
 class Judge:
@@ -298,6 +304,7 @@ class Judge:
         for _, table, aud, row in [row for it in self.of["imported"] for row in it["rows"]]:
             self.model.rows[aud][table][row["id"]] = row
         self.find_rejections()
+        self.copies = feeds.replay_feeds(self)
         looks = sorted(self.of["look"], key=lambda it: -it["position"])
         for position, entry in [*self.log.items(), (inf, None)]:
             while looks and looks[-1]["position"] < position:
@@ -611,6 +618,7 @@ class Judge:
         if view.position > self.complete:
             self.remarks += [f"The model stops at {self.complete}, before the last view of {where()}."] * (look["final"] and not self.remarks)
             return
+        self.check_copy(look, model.rows, set(ready), where)
         undecided = [it for it in view.outbox if it[1] == "write" and it[2] in ("pending", "saved") and it[3] != "NoVerdict"]
         is_sure = self.put_on_top(look, view, undecided, ready, where)
         for aud in set(ready) & self.audited if is_sure is not None else ():
@@ -631,6 +639,12 @@ class Judge:
         for aud in set(ready) & self.audited if not undecided else ():
             self.check_conflicts(view, aud, where)
             self.check_deletions(look, view, aud, where)
+
+    def check_copy(self, look: dict, confirmed: feeds.Rows, ready: set[str], where) -> None:
+        """A copy that is kept from the feed has the device's confirmed rows, and none of a circle that the device has lost."""
+        if (copy := self.copies.pop(look["file"], None)) is not None:
+            wrong = [f"it has rows of {aud}" for aud in copy if aud not in ready and aud not in look.get("circles", ())] + feeds.differences(copy, confirmed, ready & self.audited)
+            self.check(149, not wrong, lambda: f"{where()}: its consumer's copy has {len(wrong)} faults: {short(wrong)}")
 
     def put_on_top(self, look, view, undecided, ready, where):
         """Folds the device's undecided writes into the model, for the moment. Its ticks say which of them it shows."""
@@ -998,6 +1012,7 @@ class Judge:
         self.exercised(85, self.counts["roster audits that a snapshot had cut short"], (43, 48, 51))
         self.exercised(87, self.counts["roster enter"], (48, 49))
         self.checked[96] += sum(it["shape"] == "reset" for it in self.of["order"])
+        self.exercised(150, sum(it["what"] == "kill sql" for it in self.of["fault"]), (3, 42))
         self.exercised(75, sum(it["what"] == "kill sql" for it in self.of["fault"]), (3, 4))
 
     def check_ending(self):
@@ -1085,6 +1100,7 @@ class Judge:
                 self.check(81 if look["final"] else 84, not differences, lambda: f"{where()} has {len(differences)} other rows in {aud}: {short(sorted(differences))}")
             if not look["final"]:
                 continue
+            self.check_copy(look, view.rows, {"store", *view.circles}, where)
             labels = Counter(row["label"] for tables in view.rows.values() for row in tables["tick"].values())
             self.check(82, max(labels.values(), default=1) == 1, lambda: f"{where()} has a tick twice: {labels.most_common(1)}")
             unlisted = set_aside(self.record.view(loss.current[phone]) if loss else old) - set_aside(view)

@@ -53,8 +53,16 @@ class Loss:
         self.silent_from = {phone: loss["t"] for phone in returned_late} | {it["phone"]: it["t"] for it in later["out-of-touch"] if it["phone"] in returned_late}
         # By audience and token: the devices that are left and had read the write as applied, and those that had read it as lost.
         self.readers, self.losers = defaultdict(set), defaultdict(set)
+        # By circle: the devices whose copy of it may rest on a write that the store has lost.
+        self.no_sources: dict[str, set[str]] = defaultdict(set)
+        trusted = {user for aud, user, role in self.base.members if (aud, role) == ("store", "admin")}
+        reporters = [it["phone"] for it in later["reported"] if it["phone"].startswith("keeper") or judge.user_of(it["phone"]) in trusted]
+        self.source_position: int = max([self.cut, *(self.looks[it]["position"] for it in reporters)])
         for phone, look in self.looks.items():
             held = view(look)
+            for aud in held.circles:
+                if self.may_rest_on_a_lost_write(held, aud):
+                    self.no_sources[aud].add(phone)
             for aud in ["store", *held.circles]:
                 for token in applied_in(held, aud) & self.writes.keys():
                     if self.position(token) <= held.position:
@@ -70,9 +78,28 @@ class Loss:
     def position(self, token):
         return self.lost_log.get(self.writes[token]["id"], {}).get("position", float("inf"))
 
+    def may_rest_on_a_lost_write(self, held, circle: str) -> bool:
+        """Limit A. Beyond the store's source, a device has read one author's writes to both audiences, or the insert or delete of a row that its circle references."""
+        beyond = {it["aud"]: [entry for entry in it["entries"] if self.source_position < entry["position"] <= held.position] for it in self.judge.record.ending["lost-log"]}
+        rows = [(table, row) for view in (self.base, held) for table, its in view.rows[circle].items() for row in its.values()]
+        rows += [(table, row) for token, it in self.writes.items() if self.position(token) <= held.position for _, table, row in it["parts"].get(circle, [])]
+        parents, authors = {parent_of(circle, *it) for it in rows}, {it["device"] for it in beyond.get(circle, [])}
+        is_of_a_parent = lambda change: change["change"] in ("insert", "delete") and ("store", plain(change["table"]), change["content"].get("id")) in parents
+        return any(entry["device"] in authors or entry["verdict"] == "applied" and any(map(is_of_a_parent, entry["changes"])) for entry in beyond["store"])
+
+    def was_read_in_time(self, aud: str, token: str) -> set[str]:
+        """The members who had read the write and returned in time, if the restarting admin had read that far."""
+        return {it for it in self.readers[aud, token] - self.late if self.is_member(it, aud) and self.position(token) <= self.cut}
+
     def is_within_the_cut(self, aud, token):
-        """Whether the write must keep its place: the restarting admin had read that far, and so had a member who returned in time."""
-        return self.position(token) <= self.cut and any(self.is_member(it, aud) for it in self.readers[aud, token] - self.late)
+        """Whether the write must keep its place."""
+        return bool(self.was_read_in_time(aud, token) - self.no_sources[aud])
+
+    def is_incomplete(self, item: dict) -> bool:
+        """Limit B. The lost log had a write of several parts, one of them has not applied, and its author's outbox keeps the content."""
+        has_applied = lambda aud: any(item["token"] in applied_in(it, aud) for it in self.ends.values())
+        is_kept = any(it[0] == item["id"] and item["token"] in tokens_in(it[4]) for it in self.ends[item["phone"]].outbox)
+        return item["id"] in self.lost_log and len(item["parts"]) > 1 and is_kept and not all(map(has_applied, item["parts"]))
 
     def state(self, item):
         """What its author's outbox says in the end, unless that device is lost."""
@@ -127,10 +154,12 @@ class Loss:
         what = lambda: (f"{where()}: {token} ({item['shape']}, {item['id']}) is {fates}. The lost log had it at {self.position(token)} as {self.lost_log.get(item['id'], {}).get('verdict')}, "
                         f"its author has it as {state}, and its readers were { {aud: sorted(self.readers[aud, token]) for aud in item['parts']} }")
         is_copy = judge.has_copies(item["phone"])
-        # A circle's part that is sent again can lose, although another audience has kept its own. The write then ends as lost.
+        # A circle's part that is sent again can lose, although another audience has kept its own. The write then ends as WriteIncomplete.
         is_parted = item["id"] in self.lost_log and fates.get("store", True) is True and any(it is True for it in fates.values())
         for aud, fate in fates.items():
             readers, losers = self.readers[aud, token], self.losers[aud, token]
+            if fate is not True and self.was_read_in_time(aud, token) and not self.is_within_the_cut(aud, token):
+                judge.excused[102].append(f"{what()}. Each reader's copy may rest on a write that the store has lost")
             if self.is_within_the_cut(aud, token):
                 judge.check(81, fate is True, lambda: f"{what()}. It had applied within the cut")
             elif losers:
@@ -153,14 +182,16 @@ class Loss:
             else:
                 judge.check(81, True)
             if state and is_whole and state[0] in ("applied", "lost") and fate:
-                is_kept_half = is_parted and state[0] == "lost" and not all(fates.get(it) is True for it in item["parts"])
-                judge.check(23, (state[0] == "applied") == (fate is True) or is_kept_half or is_copy and fate == "DeviceCopied", what)
+                judge.check(23, (state[0] == "applied") == (fate is True) or is_copy and fate == "DeviceCopied", what)
+            if state and state[0] in ("lost", "rejected"):
+                judge.check((23, 24), fate is not True, lambda: f"{what()}. A part has applied")
         if None not in fates.values() and len(fates) > 1:
             is_excused = is_parted and any(it is not True for it in fates.values())
             judge.check(26, len({it is True for it in fates.values()}) == 1 or is_excused, what)
             judge.excused[26] += [what()] if is_excused else []
         if state:
-            is_open = state[0] == "unknown" and (is_copy or not is_whole and self.may_have_been_sent(item)) or state[1] == "NoVerdict"
+            is_in_doubt = state == ("unknown", "DeviceCopied") and (is_copy or not is_whole and self.may_have_been_sent(item))
+            is_open = is_in_doubt or state == ("unknown", "WriteIncomplete") and self.is_incomplete(item) or state[1] == "NoVerdict"
             judge.check(45, state[0] in ("applied", "lost", "rejected") or is_open, what)
             judge.excused[45] += [what()] if is_open else []
 

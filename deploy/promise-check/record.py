@@ -19,6 +19,7 @@ from pathlib import Path
 
 from defaults import DefaultStore
 from disks import Disks
+from hosting import HostedStore
 from model import CODES, STORE_PARENTS, reference
 from servers import Cluster, Embedded
 from wire import Wire
@@ -57,6 +58,9 @@ class Phone:
         self.view, self.looked, self.second = parent and parent.view, -99, None
         self.has_own_disk = user.startswith("u") and int(user[1:]) % 3 == 0 and run.disks.mount(self.folder)
         self.mode = None
+        # Not all, since a device with a consumer catches up in another way.
+        self.has_consumer = self.EVENTS == "events" and (user == "boss" or user.startswith("u") and int(user[1:]) % 4 == 0)
+        self.cursor = parent and parent.cursor
         self.environment = dict(os.environ, RUST_LOG="circlestore=info", RUST_BACKTRACE="1", **run.disks.environment(self.folder, self.folder))
         self.note("born", user=user, keyed=keyed, parent=parent and parent.name)
 
@@ -198,12 +202,15 @@ class Phone:
         """One export: rows, conflicts, outbox and position, all of one moment. The load also chooses its next writes from it."""
         path, began = self.run.root / "views" / f"{next(self.run.looks)}.db", self.run.now()
         self.looked = began
+        is_fed = self.has_consumer and self.read_feed()
         if "error" in self.call("export", path):
             return
         database = sqlite3.connect(path)
         ask = lambda sql: database.execute(sql).fetchall()
         device, position = ask("SELECT device, position FROM circlestore_export")[0]
         self.note("look", began=began, file=path.name, final=final, device=device, position=position)
+        if is_fed:
+            self.read_feed(path.name)
         names = [it for it, in ask("SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT GLOB 'circlestore*' AND name NOT GLOB 'local*'")]
         view = {"columns": {it: [c[1] for c in ask(f"PRAGMA table_info({it})")] for it in names}, "keys": {}}
         for name in set(names) - {"tick", "stock", "scan"}:
@@ -224,6 +231,17 @@ class Phone:
         path.with_suffix(".db.gz").write_bytes(gzip.compress(path.read_bytes(), 1))
         path.unlink()
         self.view = view
+
+    def read_feed(self, view: str | None = None) -> bool:
+        """Acknowledges the last batches, and reads the next. If there are none, the consumer's copy is of the moment of that view."""
+        batches = self.call("feed", "copy", *["--ack", self.cursor] * bool(self.cursor)).get("batches")
+        if batches:
+            self.cursor, file = batches[-1]["cursor"], f"{next(self.run.looks)}.json.gz"
+            (self.run.root / "views" / file).write_bytes(gzip.compress(json.dumps(batches).encode(), 1))
+            self.note("feed", file=file, view=None)
+        elif batches is not None and view:
+            self.note("feed", file=None, view=view)
+        return batches is not None
 
     def search(self):
         """Whose ticks, of which audiences, are anywhere in the bytes of its files. Nothing has the folder open."""
@@ -569,7 +587,7 @@ class Run:
             threads += [self.thread(it.name, self.live, it, mode) for it, mode in self.crowd]
             threads += [self.thread(it.name, self.keep, it) for it in self.keepers]
             threads += [self.thread("admin", self.administer), self.thread("boss", self.manage)]
-            threads += [self.thread("defaults", self.use_defaults)] if not self.control else []
+            threads += [self.thread("defaults", self.use_defaults), self.thread("hosting", self.host_stores)] if not self.control else []
             threads += [self.thread("old backup", self.back_up_early)] if self.restores and not self.is_trimmed else []
             for thread in threads:
                 thread.join()
@@ -637,12 +655,18 @@ class Run:
             phone.look()
 
     def use_defaults(self, dice: random.Random) -> None:
+        self.tell(dice, DefaultStore, [[DefaultStore.suspend, DefaultStore.act_alone], [DefaultStore.suspend_in_turn], [DefaultStore.hold]])
+
+    def host_stores(self, dice: random.Random) -> None:
+        """A relay with a mirror loses its folder too often to keep a restriction."""
+        self.tell(dice, HostedStore, [[HostedStore.restrict] * (not self.has_mirror) + [HostedStore.suspend_among_three], [HostedStore.outlast_a_thief]])
+
+    def tell(self, dice: random.Random, kind: type[DefaultStore], stories: list[list]) -> None:
         """Goes through each story at least once, and on for as long as the faults last."""
-        stories = dice.sample([[DefaultStore.suspend, DefaultStore.act_alone], [DefaultStore.suspend_in_turn], [DefaultStore.hold]], 3)
-        for number, steps in enumerate(itertools.cycle(stories)):
+        for number, steps in enumerate(itertools.cycle(dice.sample(stories, len(stories)))):
             if number >= len(stories) and not self.is_going():
                 return
-            store = DefaultStore(self, dice, SmallStorePhone)
+            store = kind(self, dice, SmallStorePhone)
             for step in steps:
                 step(store)
 

@@ -105,6 +105,8 @@ class Node:
 class Servers:
     def __init__(self, run):
         self.run, self.nodes, self.is_up = run, {}, True
+        # No backup or mirror has an operator's restrictions, so each new folder of an embedded relay ends them.
+        self.new_folders = 0
         threading.Thread(target=self.supervise, daemon=True).start()
 
     def supervise(self):
@@ -129,6 +131,13 @@ class Servers:
         done = subprocess.run(list(map(str, [self.run.binary, "--json", *words])), capture_output=True, text=True)
         self.run.note("transfer", what=words[0], code=done.returncode, reply=(done.stdout + done.stderr)[-500:])
         return not done.returncode
+
+    def restrict(self, *words: object) -> None:
+        """Repeats an operator's `stores` command until the engines take it."""
+        deadline = time.monotonic() + 180
+        while (done := subprocess.run(list(map(str, [self.run.binary, "stores", *words, *self.logs()])), capture_output=True, text=True)).returncode:
+            assert time.monotonic() < deadline, done.stderr
+            time.sleep(0.5)
 
     def back_up(self):
         """Brings the last backup up to date, or starts a new one if the relays have trimmed past it."""
@@ -213,6 +222,7 @@ class Embedded(Servers):
                 if self.back_up():
                     shutil.rmtree(self.relay.data)
                     self.transfer("restore", self.run.root / "data" / "backup", "--data", self.relay.data, "--nothing-lost")
+                    self.new_folders += 1
             if how.endswith("snapshots"):
                 self.relay.kill()
                 shutil.rmtree(self.relay.data / "snapshots", ignore_errors=True)
