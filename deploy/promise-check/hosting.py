@@ -14,6 +14,9 @@ ANSWERS: dict[str, tuple[int, object]] = {
     "the three admins sync once the third has stepped in": (153, ["Suspended", None, None]),
     "a suspended admin's rows by her early paper key": (153, ["after the theft"]),
     "the thief syncs once her victim is back": (153, "Suspended"),
+    "memberships in which a store and its directory differ": (154, []),
+    "users in which a store and its directory differ": (154, []),
+    "what a repeated directory changes": (154, []),
 }
 
 
@@ -83,3 +86,30 @@ class HostedStore(DefaultStore):
         self.note("a suspended admin's rows by her early paper key", self.labels(back))
         self.decide(back, "revoke", "--device", stolen)
         self.note("the thief syncs once her victim is back", ben.insist("sync").get("error"))
+
+    def follow_a_directory(self) -> None:
+        """Ada applies three days' files, and most runs are killed. Ben sees what has come of it."""
+        ada, dice, path = self.ada, self.dice, self.run.root / f"{self.ada.name}.csv"
+        draw = lambda: {f"ward{it}": dice.choice(["member", "manager", "read-only"]) for it in dice.sample(range(6), 2)}
+        staff = {f"p{it}": draw() for it in range(24)}
+        for day in range(3):
+            wanted = {(name, circle, role) for name, its in staff.items() for circle, role in its.items()}
+            path.write_text("id,name,circle,role\n" + "".join(f"{name},{name},{circle},{role}\n" for name, circle, role in sorted(wanted)))
+            words = "directory", "apply", path, "--revoke"
+            for _ in range(3):
+                ada.call(*words, kill_after=dice.uniform(0.02, 0.6))
+            reply = ada.insist(*words)
+            assert "error" not in reply, reply
+            for it in reply["invited"][:2]:
+                assert "error" not in self.join(self.new_phone(it["name"]), it["code"], "invite")
+            self.sync(self.ben)
+            names = dict(ada.rows("SELECT id, name FROM circlestore_circles"))
+            places = "SELECT name, audience, role FROM circlestore_members UNION ALL SELECT name, circle, role FROM circlestore_waiting"
+            found = [(name, names.get(aud), role) for name, aud, role in self.ben.rows(places) if aud != "store" and name.startswith("p")]
+            self.note("memberships in which a store and its directory differ", [it for it in {*found, *wanted} if found.count(it) != (it in wanted)])
+            users = [it for it, in self.ben.rows("SELECT name FROM circlestore_users UNION ALL SELECT name FROM circlestore_codes") if it.startswith("p")]
+            self.note("users in which a store and its directory differ", [it for it in {*users, *staff} if users.count(it) != (it in staff)])
+            self.note("what a repeated directory changes", [name for name, it in ada.insist(*words).items() if it])
+            leaver, mover = dice.sample(sorted(staff), 2)
+            del staff[leaver]
+            staff[mover], staff[f"p{100 + day}"] = draw(), draw()

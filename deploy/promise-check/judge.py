@@ -478,7 +478,7 @@ class Judge:
         model.roll_back()
         is_justified = errors == {"DeviceCopied"} and any(it["parent"] and it["user"] == entry["name"] for it in self.phones.values())
         if len(parts) == 1 and errors and errors <= EXACT and kind == "write":
-            is_justified = errors <= reasons
+            is_justified = errors <= reasons or errors == {"SchemaChanged"} and self.may_need_a_guess(item, parts)
         elif errors == {"DependsOnLostWrite"} and kind == "write" and not self.has_short_window:
             is_justified = self.rests_on_a_loss(item, parts)
         elif errors == {"ChangedSinceRead"} and len(parts) == 1 and kind == "write" and not item["strict"]:
@@ -499,6 +499,12 @@ class Judge:
                 model.keep(aud, position, error, change, table, row)
         model.touched = set()
         model.commit(position)
+
+    def may_need_a_guess(self, item: dict, parts: dict[str, list[tuple]]) -> bool:
+        """Whether, since its author looked, one migration has converted a value that the write sets, and another has deleted from that table."""
+        met = [self.migrations[self.log[at]["id"]] for at in self.gone_at_migration if at > self.floor(item)]
+        tables = {table for _, table, row in parts.get("store", []) if "level" in row}
+        return any(it["what"] == "convert" for it in met) and any(it["what"] == "delete" and it["table"] in tables for it in met)
 
     def meant(self, item: dict, changes: list[tuple]) -> list[tuple]:
         """The conflicts of a strict write have its author's own deletes and updates of keys, and not the rows that follow from them."""

@@ -163,7 +163,9 @@ class Loss:
             if self.is_within_the_cut(aud, token):
                 judge.check(81, fate is True, lambda: f"{what()}. It had applied within the cut")
             elif losers:
-                judge.check(82, fate is not True, lambda: f"{what()}. It had lost")
+                is_decided_again = self.position(token) > self.source_position and item["phone"] not in losers
+                if judge.check(82, fate is not True or is_decided_again, lambda: f"{what()}. It had lost") and fate is True:
+                    judge.excused[82].append(f"{what()}. It had lost, which neither the source nor its author had read")
             elif state and state[0] == "rejected":
                 judge.check((24, 45), fate is None and not is_whole, what)
             elif fate is None and state and state[0] == "unknown" and not (readers or is_whole):

@@ -659,7 +659,7 @@ class Run:
 
     def host_stores(self, dice: random.Random) -> None:
         """A relay with a mirror loses its folder too often to keep a restriction."""
-        self.tell(dice, HostedStore, [[HostedStore.restrict] * (not self.has_mirror) + [HostedStore.suspend_among_three], [HostedStore.outlast_a_thief]])
+        self.tell(dice, HostedStore, [[HostedStore.restrict] * (not self.has_mirror) + [HostedStore.suspend_among_three], [HostedStore.follow_a_directory, HostedStore.outlast_a_thief]])
 
     def tell(self, dice: random.Random, kind: type[DefaultStore], stories: list[list]) -> None:
         """Goes through each story at least once, and on for as long as the faults last."""
