@@ -190,3 +190,68 @@ These were read, and not run.
 | 6810adc3 and f1362b93, the app's tests in three files, and fewer stages at once | No test or assertion changed. Each of the three files now has the 600 s that the one had. |
 
 The list now has 147 promises, of which 69 have an exception. P13's went, and those of P62, P101 and P112 are narrower. P45's is wider. P55 gained one, since a paper key can be on hold, and two of the eight new promises have one.
+
+## The runs after the feed, the directory and the work on speed
+
+A third person, who wrote none of the product, made these, with the test build, at a load of about 100 on 32 cores. The check now has consumers of the change feed, stores that are suspended or full, and rival admins.
+From 9316 on it also has a staff directory.
+
+| commit | seed | seconds, flags | writes in the log | result |
+| --- | --- | --- | --- | --- |
+| not noted | 9210, 9301 | 60 and 45 `--behind` | not noted | Both hold. Run by the author of the fix for finding 6, and not independently. |
+| 86f42071 | 9302 | 45 `--behind` | 598 | **Failed:** finding 10 (reported under P81). Run by the same person. |
+| f18997dc | 9310 | 45 `--embedded --storm` | 453 | Holds. |
+| f18997dc | 9311 | 45 | 746 | Holds. |
+| dc6687f1 | 9312 | 45 `--behind` | 566 | **Failed:** change l (P82). With that it holds, with the exceptions of P26, P82 and P102. |
+| dc6687f1 | 9313 | 60 `--storm` | 734 | Holds. |
+| dc6687f1 | 9314 | 45 `--mirror` | 678 | Holds. |
+| dc6687f1 | 9315 | 45 `--restore` | 594 | Holds. |
+| fedcfaca | 9316 | 45 `--embedded --storm` | 558 | **Failed:** finding 11 (P22), and change n (P154). |
+| fedcfaca | 9317 | 45 `--storm` | 551 | **Failed:** change n. All else holds. |
+| fedcfaca | 9318 | 45 `--behind` | 577 | **Failed:** change n. All else holds, with P81's exception. |
+| fedcfaca | 9319 | 40 `--embedded` | 812 | Holds. |
+
+### What these found
+
+10. **After a loss, a copy's unsaved write can be in no conflict.** In 9302 two copies of one device wrote before the relay was lost. One had sent nothing, and the other had used the numbers of its first three writes.
+    Those ended `unknown`, as `DeviceCopied`, with their content in the outbox. No saved write was missing, so P81 was the wrong name. But the reference said that such a write is in the conflicts, so the check was right to fail.
+    The reference was changed, and not the product (3b292aa5). That widens P14's exception.
+11. **A late insert loses where version 6 applied it.** Insert a row offline. Let an admin make two migrations, in either order: `DELETE FROM dose WHERE id = 'another'` and `UPDATE dose SET level = level + 1`.
+    The insert loses as `SchemaChanged`, and its content is in the conflicts. Either migration alone lets it through. By hand, 7a2b6cb9 does the same, and 52ec8ed2 applies it.
+    [The guide's last case of a guess](../docs/guide/migrations.md#writes-made-under-the-older-schema) covers this, although it does not say that the two statements may be in different migrations.
+
+### What changed in the check this time
+
+Changes j to m allow more than before. Each follows a sentence of the documents, and nobody else has read them yet.
+
+| | the rule now | what the record must show |
+| --- | --- | --- |
+| i | `lost` and `rejected` mean that no part has applied. Such a write used to be allowed as `lost`, and is now allowed as `WriteIncomplete`. | The lost log had it, it has several parts, one has not applied, and the outbox keeps its content. |
+| j | A member's copy of a circle need not be the source (limit A). | Beyond the store's source, she had read one device's writes to both audiences, or an applied insert or delete of a row that the circle references. |
+| k | Finding 10. | The write was never saved, the outbox keeps its content, and a copy with the same id wrote to its audience. |
+| l | A write that had lost may apply (limit A). P82 had that exception, and the check lacked it. | It lay beyond the store's source, and its author had not read its loss. |
+| m | Finding 11. | Since its author last looked, one migration converted a value that it sets, and another deleted from that table. |
+| n | (A mistake in the new story.) The directory's people are listed as invited until they join, and the story had looked only among the members. | |
+
+Four new lies were all noticed in 9312: a whole write that is called incomplete, or rejected, and a batch of the feed that is repeated, or left out. No lie covers j to m, and no build with a rule broken on purpose was tried.
+
+## A second reading of the tests that changed since
+
+These were read, and not run.
+
+| change | verdict |
+| --- | --- |
+| 22b5c714, the lab's cancelled adds | As strict: the log must have the same device's later removal of each user. It broke runs with two shards, which 092efe00 mends. |
+| The import test that waits for a trim | Stricter about the trim. **Looser** at first, since no case revoked the founder. 04cc1f31 adds one. |
+| 86f42071, the admin of `restores` calls for a sync | As strict. No check changed. It reshuffles that story, so seed 1110's passing proves little by itself. |
+| `tabs.test.js` expects one download of the worker | As strict about the hand-over. The second tab now fetches its worker before the first closes. |
+| b02be0c3, `fanout/window.rs` under loss | Stricter about the link's use, and at 100 ms. **Looser** at 600 ms: a queue may last 2.6 s, where it was 2 s. The relay's page now says so. The older tests are unchanged. |
+| The simulation's `may_end_in_doubt` and `store_witnesses` | Each allows one more case, which is documented and which the checker verifies itself. |
+| Its `restoring/verdict.rs` | Stricter. It still lets a `rejected` write have applied after two losses or on a relay that was copied back, which P157 does not. |
+| `restored_outboxes.rs`, `restored_histories.rs`, `failed_circles.rs`, `large_rows.rs`, `deleted_rows.rs`, `roll.rs` | As strict, under the new rules. |
+| The expected failures that became ordinary tests | Stricter, but for rows-15's. That now shows a schema which avoids the bug, so **no test shows the bug,** which remains. |
+| `schema/confinement.rs` allows the drop again | As strict, with `fold/drops.rs`, which has the view of finding 7. |
+| `access.rs` and `withheld_keys.rs` close an epoch by a leave | As strict. They no longer reach an epoch that a removal has left closed. |
+| The mutant of a failed shortcut was replaced | **Looser:** the new one drops every shortcut, so no mutant covers the way back from one that fails. |
+| The promise check, from 048561fc to 7a2b6cb9 | Stricter, or following a documented rule. Its large store turns the new defaults off, as its README says. |
+| The simulation's checkers, over the same commits | As the reading above found, and both loose points remain: a suspension passes for a revocation once consent has been set, and a withheld key excuses its whole audience for the rest of the run. Also **looser:** a hold in any audience excuses a rejection as `Unconfirmed` in any other. |
