@@ -244,7 +244,7 @@ These were read, and not run.
 | 22b5c714, the lab's cancelled adds | As strict: the log must have the same device's later removal of each user. It broke runs with two shards, which 092efe00 mends. |
 | The import test that waits for a trim | Stricter about the trim. **Looser** at first, since no case revoked the founder. 04cc1f31 adds one. |
 | 86f42071, the admin of `restores` calls for a sync | As strict. No check changed. It reshuffles that story, so seed 1110's passing proves little by itself. |
-| `tabs.test.js` expects one download of the worker | As strict about the hand-over. The second tab now fetches its worker before the first closes. |
+| `tabs.test.js` expects one download of the worker | As strict about the hand-over. A failed download now falls back on a copy in memory. |
 | b02be0c3, `fanout/window.rs` under loss | Stricter about the link's use, and at 100 ms. **Looser** at 600 ms: a queue may last 2.6 s, where it was 2 s. The relay's page now says so. The older tests are unchanged. |
 | The simulation's `may_end_in_doubt` and `store_witnesses` | Each allows one more case, which is documented and which the checker verifies itself. |
 | Its `restoring/verdict.rs` | Stricter. It still lets a `rejected` write have applied after two losses or on a relay that was copied back, which P157 does not. |
@@ -252,6 +252,6 @@ These were read, and not run.
 | The expected failures that became ordinary tests | Stricter, but for rows-15's. That now shows a schema which avoids the bug, so **no test shows the bug,** which remains. |
 | `schema/confinement.rs` allows the drop again | As strict, with `fold/drops.rs`, which has the view of finding 7. |
 | `access.rs` and `withheld_keys.rs` close an epoch by a leave | As strict. They no longer reach an epoch that a removal has left closed. |
-| The mutant of a failed shortcut was replaced | **Looser:** the new one drops every shortcut, so no mutant covers the way back from one that fails. |
+| The mutant of a failed shortcut was replaced | **Looser:** the new one drops every shortcut, so no mutant covers the way back from one that fails. A regression test does. |
 | The promise check, from 048561fc to 7a2b6cb9 | Stricter, or following a documented rule. Its large store turns the new defaults off, as its README says. |
 | The simulation's checkers, over the same commits | As the reading above found, and both loose points remain: a suspension passes for a revocation once consent has been set, and a withheld key excuses its whole audience for the rest of the run. Also **looser:** a hold in any audience excuses a rejection as `Unconfirmed` in any other. |
