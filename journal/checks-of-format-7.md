@@ -193,7 +193,7 @@ The list now has 147 promises, of which 69 have an exception. P13's went, and th
 
 ## The runs after the feed, the directory and the work on speed
 
-A third person, who wrote none of the product, made these, with the test build, at a load of about 100 on 32 cores. The check now has consumers of the change feed, stores that are suspended or full, and rival admins.
+A third person, who wrote none of the product, made these, with the test build, at a load of up to about 100 on 32 cores. The check now has consumers of the change feed, stores that are suspended or full, and rival admins.
 From 9316 on it also has a staff directory.
 
 | commit | seed | seconds, flags | writes in the log | result |
@@ -210,6 +210,21 @@ From 9316 on it also has a staff directory.
 | fedcfaca | 9317 | 45 `--storm` | 551 | **Failed:** change n. All else holds. |
 | fedcfaca | 9318 | 45 `--behind` | 577 | **Failed:** change n. All else holds, with P81's exception. |
 | fedcfaca | 9319 | 40 `--embedded` | 812 | Holds. |
+| e178970a | 9320 | 60 `--storm` | 684 | Holds. |
+| e178970a | 9321 | 60 `--embedded --storm` | 852 | Holds. |
+| e178970a | 9322 | 45 `--behind` | 944 | Holds. |
+| e178970a | 9323 | 60 | 1,115 | Holds. |
+| ff2493aa | 9324 | 55 `--trimmed` | 902 | Holds, with P82's exception. |
+| ff2493aa | 9325 | 45 `--embedded --reset` | 869 | Holds. |
+| ff2493aa | 9326 | 90 `--embedded --storm --keys` | 1,529 | Holds. |
+| 6642157c | 9330 | 40 `--storm` | 499 | Holds. |
+| 6642157c | 9331 | 40 | 705 | **Failed:** the judge crashed (change o). With that mended, the same record holds. |
+| 6642157c | 9332 | 40 `--embedded --storm` | 613 | Holds. |
+| 6642157c | 9333 | 40 `--embedded` | 808 | Holds. |
+| 6642157c | 9334 | 40 `--mirror` | 858 | **Failed:** finding 12 (P22, and through it P64, P65 and P128), and change p. It still fails. |
+| 6642157c | 9335 | 40 `--restore` | 760 | Holds. |
+
+`--sdk` and `--control` were not run.
 
 ### What these found
 
@@ -219,10 +234,14 @@ From 9316 on it also has a staff directory.
 11. **A late insert loses where version 6 applied it.** Insert a row offline. Let an admin make two migrations, in either order: `DELETE FROM dose WHERE id = 'another'` and `UPDATE dose SET level = level + 1`.
     The insert loses as `SchemaChanged`, and its content is in the conflicts. Either migration alone lets it through. By hand, 7a2b6cb9 does the same, and 52ec8ed2 applies it.
     [The guide's last case of a guess](../docs/guide/migrations.md#writes-made-under-the-older-schema) covers this, although it does not say that the two statements may be in different migrations.
+12. **A late write loses because it shares a table with an earlier one. Open.** With the check's schema, make two writes offline: update a visit, and insert a bed. Let each also insert a tick.
+    Let an admin convert the beds' wards, and delete another visit in a second migration. The bed's write loses as `SchemaChanged`, and its content is in the conflicts. Without the ticks it applies.
+    By hand, 7a2b6cb9 does the same, and 52ec8ed2 applies it. The likely cause is that the first write counts as made after the second migration, and a device's writes to one table keep their order.
+    The guide says that only of a backfill, so the check was left as it is, and any run can fail like this. An app that adds to a log table in every transaction would meet it.
 
 ### What changed in the check this time
 
-Changes j to m allow more than before. Each follows a sentence of the documents, and nobody else has read them yet.
+Changes j to m, and p, allow more than before. Each follows the documents, and nobody else has read them yet.
 
 | | the rule now | what the record must show |
 | --- | --- | --- |
@@ -232,6 +251,8 @@ Changes j to m allow more than before. Each follows a sentence of the documents,
 | l | A write that had lost may apply (limit A). P82 had that exception, and the check lacked it. | It lay beyond the store's source, and its author had not read its loss. |
 | m | Finding 11. | Since its author last looked, one migration converted a value that it sets, and another deleted from that table. |
 | n | (A mistake in the new story.) The directory's people are listed as invited until they join, and the story had looked only among the members. | |
+| o | (A mistake in the new consumer.) A dropped column is absent from the batches that wait, and not NULL. | A migration of the run dropped that column. |
+| p | An undo's later write may lose as `DependsOnLostWrite`. | An earlier write of the same call has lost in the store. |
 
 Four new lies were all noticed in 9312: a whole write that is called incomplete, or rejected, and a batch of the feed that is repeated, or left out. No lie covers j to m, and no build with a rule broken on purpose was tried.
 
@@ -246,12 +267,18 @@ These were read, and not run.
 | 86f42071, the admin of `restores` calls for a sync | As strict. No check changed. It reshuffles that story, so seed 1110's passing proves little by itself. |
 | `tabs.test.js` expects one download of the worker | As strict about the hand-over. A failed download now falls back on a copy in memory. |
 | b02be0c3, `fanout/window.rs` under loss | Stricter about the link's use, and at 100 ms. **Looser** at 600 ms: a queue may last 2.6 s, where it was 2 s. The relay's page now says so. The older tests are unchanged. |
-| The simulation's `may_end_in_doubt` and `store_witnesses` | Each allows one more case, which is documented and which the checker verifies itself. |
+| The simulation's `may_end_in_doubt` (4a7f2e31) and `store_witnesses` | Each allows one more case, which is documented and which the checker verifies itself. |
 | Its `restoring/verdict.rs` | Stricter. It still lets a `rejected` write have applied after two losses or on a relay that was copied back, which P157 does not. |
 | `restored_outboxes.rs`, `restored_histories.rs`, `failed_circles.rs`, `large_rows.rs`, `deleted_rows.rs`, `roll.rs` | As strict, under the new rules. |
 | The expected failures that became ordinary tests | Stricter, but for rows-15's. That now shows a schema which avoids the bug, so **no test shows the bug,** which remains. |
 | `schema/confinement.rs` allows the drop again | As strict, with `fold/drops.rs`, which has the view of finding 7. |
 | `access.rs` and `withheld_keys.rs` close an epoch by a leave | As strict. They no longer reach an epoch that a removal has left closed. |
 | The mutant of a failed shortcut was replaced | **Looser:** the new one drops every shortcut, so no mutant covers the way back from one that fails. A regression test does. |
+| cd1ada12, a withheld key until the device has read its departure | As strict: it takes the same user and circle. Its first form could never apply. |
+| 78b3e25d, a write that has lost a claim may lose as `SchemaChanged` | As strict about the outcome, since the same predicate demands the loss. It allows one more name, and the guide was changed to match. |
+| 6642157c, the oracle's rule for names that columns give up | As strict: it follows the reference, and verdicts must still equal the oracle's. The oracle has no rule for a view that reads both columns. |
 | The promise check, from 048561fc to 7a2b6cb9 | Stricter, or following a documented rule. Its large store turns the new defaults off, as its README says. |
 | The simulation's checkers, over the same commits | As the reading above found, and both loose points remain: a suspension passes for a revocation once consent has been set, and a withheld key excuses its whole audience for the rest of the run. Also **looser:** a hold in any audience excuses a rejection as `Unconfirmed` in any other. |
+
+The list now has 158 promises, of which 73 have an exception: the same 69, and four of the eleven new ones. The aim of 25 is far off, since no fix removed a whole exception.
+Those of P9, P23, P52 and P139 are narrower. Those of P14, P45, P62, P68, P102 and P144 are wider.

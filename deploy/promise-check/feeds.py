@@ -14,7 +14,9 @@ Rows = dict[str, dict[str, dict[str, dict]]]
 class Copy:
     """Holds tables and columns by their ids, which last through renames."""
 
-    def __init__(self) -> None:
+    def __init__(self, dropped: set[str]) -> None:
+        """A drop erases a column from the batches that are still waiting, so a row may lack the `dropped` ones."""
+        self.dropped = dropped
         self.tables: dict[str, dict] = {}
         self.rows: dict[str, dict[tuple[int, str], dict[int, object]]] = defaultdict(dict)
 
@@ -31,11 +33,11 @@ class Copy:
         for change in batch["changes"]:
             table, rows, before, after = self.tables[change["table"]], self.rows[change["audience"]], change["before"], change["after"]
             had = self.named(table, rows.pop((table["id"], (before or after)["id"]), None))
-            # A drop erases a column's values from the batches that are still waiting.
-            if (had is None) != (before is None) or had and any(had[name] != it for name, it in before.items() if it is not None or not name.startswith("added")):
+            lacking = {it["name"] for it in table["columns"] for row in (before, after) if row and it["name"] not in row} - self.dropped
+            if lacking or (had is None) != (before is None) or had and not before.items() <= had.items():
                 misfits.append((change, had))
             if after:
-                rows[table["id"], after["id"]] = {it["id"]: after[it["name"]] for it in table["columns"]}
+                rows[table["id"], after["id"]] = {it["id"]: after.get(it["name"]) for it in table["columns"]}
         return misfits
 
     def as_the_model_has_them(self) -> Rows:
@@ -63,7 +65,7 @@ def replay_feeds(judge: "Judge") -> dict[str, Rows]:
     """Checks each batch. Returns, by the file of a view, the copy of the same moment."""
     copies, ended = {}, min((it["t"] for it in judge.of["restored"] + judge.of["giving-up"]), default=float("inf"))
     for phone in judge.phones:
-        copy, last = Copy(), 0
+        copy, last = Copy({it["column"] for it in judge.of["migration"] if it["what"] == "narrow"}), 0
         for read in reads_of(judge, phone):
             for batch in judge.record.batches(read):
                 misfits, where = copy.apply(batch), f"{phone}'s batch {batch['cursor']} ({batch['kind']} at {batch['position']}, {read['file']})"

@@ -481,6 +481,8 @@ class Judge:
             is_justified = errors <= reasons or errors == {"SchemaChanged"} and self.may_need_a_guess(item, parts)
         elif errors == {"DependsOnLostWrite"} and kind == "write" and not self.has_short_window:
             is_justified = self.rests_on_a_loss(item, parts)
+        elif errors == {"DependsOnLostWrite"} and self.follows_a_lost_step(item):
+            is_justified = True
         elif errors == {"ChangedSinceRead"} and len(parts) == 1 and kind == "write" and not item["strict"]:
             is_justified = "ChangedSinceRead" in reasons or self.is_contended(item, {aud: [it for it in changes if "carer" in it[2]] for aud, changes in parts.items()}, set())
         elif errors == {"AlreadyResolved"} and entry["named"] and len(parts) == 1:
@@ -499,6 +501,11 @@ class Judge:
                 model.keep(aud, position, error, change, table, row)
         model.touched = set()
         model.commit(position)
+
+    def follows_a_lost_step(self, item: dict) -> bool:
+        """Whether it belongs to an undo whose earlier write to the store has lost."""
+        earlier = item["ids"][:item["ids"].index(item["id"])] if item["kind"] == "undo" else []
+        return any(self.log[at]["verdicts"].get("store", "applied") != "applied" for id in earlier for at in self.positions.get(id, []))
 
     def may_need_a_guess(self, item: dict, parts: dict[str, list[tuple]]) -> bool:
         """Whether, since its author looked, one migration has converted a value that the write sets, and another has deleted from that table."""
