@@ -224,7 +224,7 @@ From 9316 on it also has a staff directory.
 | 6642157c | 9334 | 40 `--mirror` | 858 | **Failed:** finding 12 (P22, and through it P64, P65 and P128), and change p. It still fails. |
 | 6642157c | 9335 | 40 `--restore` | 760 | Holds. |
 
-`--sdk` and `--control` were not run.
+All 77 comparisons of stored data held at 6642157c. `--sdk`, `--control` and the cases of known losses were not run.
 
 ### What these found
 
