@@ -241,7 +241,7 @@ All 77 comparisons of stored data held at 6642157c. `--sdk`, `--control` and the
 
 ### What changed in the check this time
 
-Changes j to m, and p, allow more than before. Each follows the documents, and nobody else has read them yet.
+Changes j to m, and p, allow more than before. [A second reading](#a-second-reading-of-changes-i-to-p) narrowed several of them.
 
 | | the rule now | what the record must show |
 | --- | --- | --- |
@@ -282,3 +282,20 @@ These were read, and not run.
 
 The list now has 158 promises, of which 73 have an exception: the same 69, and four of the eleven new ones. The aim of 25 is far off, since no fix removed a whole exception.
 Those of P9, P23, P52 and P139 are narrower. Those of P14, P45, P62, P68, P102 and P144 are wider.
+
+## A second reading of changes i to p
+
+Each change was compared with the documented rule by a reader who had not written it.
+
+| | verdict | now |
+| --- | --- | --- |
+| i, n | As strict as the rule. | Unchanged. |
+| j | **Looser.** The store had to keep only what the restarting admin had read, although its source can be further. A row counts as referenced even if the circle has since stopped referencing it, or only a lost write did. | The store must keep what its source had read. The second point **remains**. |
+| k | **Looser.** The rule is that another copy has used the write's number. Any write of that copy's excused every unsaved write to the audience. | A write that was logged under a new id, or lost unsent with its device, excuses nothing. The numbers are still not compared, so it **remains looser**. |
+| l | **Looser.** It took the store's source for a circle's, which can be further. | A write must lose again if a member with a usable copy of the circle had read its loss, and reported before the restart. |
+| m | As strict as the guide's wording. That does not say whether the two statements may be in different migrations, and the check assumes so. | Unchanged. Finding 11 is still a write that version 6 applied, and no run reports it now. |
+| o | **Looser.** A column could be missing from a batch before anyone had asked to drop it. | The drop must have been asked for before the batch was read. It need not have applied. |
+| p | **Looser.** The lost write could be one that only sets references, or one that had applied from another copy. | It must bring rows back, come earlier in the log, and not have applied. |
+
+Four records were judged again, and no result changed. 9312 and 9331 hold. 9316 still fails P154, since its record has the mistake of change n. 9334 still fails by finding 12.
+None of the four has a case of k, or of l in a circle, so those two repairs are untested. No new run was made, and no lie was added.

@@ -14,17 +14,15 @@ Rows = dict[str, dict[str, dict[str, dict]]]
 class Copy:
     """Holds tables and columns by their ids, which last through renames."""
 
-    def __init__(self, dropped: set[str]) -> None:
-        """A drop erases a column from the batches that are still waiting, so a row may lack the `dropped` ones."""
-        self.dropped = dropped
+    def __init__(self) -> None:
         self.tables: dict[str, dict] = {}
         self.rows: dict[str, dict[tuple[int, str], dict[int, object]]] = defaultdict(dict)
 
     def named(self, table: dict, row: dict[int, object] | None) -> dict | None:
         return row and {it["name"]: row.get(it["id"], it["earlier"]) for it in table["columns"]}
 
-    def apply(self, batch: dict) -> list[tuple]:
-        """Returns the changes whose row before is not the one that the copy had."""
+    def apply(self, batch: dict, dropped: set[str]) -> list[tuple]:
+        """Returns the changes whose row before is not the one that the copy had. A drop erases a column from the batches that wait, so a row may lack the `dropped` ones."""
         if batch["kind"] == "schema":
             self.tables = {it["name"]: it for it in batch["tables"]}
         elif batch["kind"] in ("replace", "hidden"):
@@ -33,7 +31,7 @@ class Copy:
         for change in batch["changes"]:
             table, rows, before, after = self.tables[change["table"]], self.rows[change["audience"]], change["before"], change["after"]
             had = self.named(table, rows.pop((table["id"], (before or after)["id"]), None))
-            lacking = {it["name"] for it in table["columns"] for row in (before, after) if row and it["name"] not in row} - self.dropped
+            lacking = {it["name"] for it in table["columns"] for row in (before, after) if row and it["name"] not in row} - dropped
             if lacking or (had is None) != (before is None) or had and not before.items() <= had.items():
                 misfits.append((change, had))
             if after:
@@ -64,11 +62,13 @@ def reads_of(judge: "Judge", phone: str) -> list[dict]:
 def replay_feeds(judge: "Judge") -> dict[str, Rows]:
     """Checks each batch. Returns, by the file of a view, the copy of the same moment."""
     copies, ended = {}, min((it["t"] for it in judge.of["restored"] + judge.of["giving-up"]), default=float("inf"))
+    drops = [it for it in judge.of["migration"] if it["what"] == "narrow" and it["id"]]
     for phone in judge.phones:
-        copy, last = Copy({it["column"] for it in judge.of["migration"] if it["what"] == "narrow"}), 0
+        copy, last = Copy(), 0
         for read in reads_of(judge, phone):
+            dropped = {it["column"] for it in drops if judge.items[it["id"]]["began"] < read["t"]}
             for batch in judge.record.batches(read):
-                misfits, where = copy.apply(batch), f"{phone}'s batch {batch['cursor']} ({batch['kind']} at {batch['position']}, {read['file']})"
+                misfits, where = copy.apply(batch, dropped), f"{phone}'s batch {batch['cursor']} ({batch['kind']} at {batch['position']}, {read['file']})"
                 judge.check(148, not misfits, lambda: f"{where} does not fit the copy: {str(misfits)[:900]}")
                 judge.counts[f"batches {batch['kind']}"] += 1
                 if batch["kind"] == "write" and read["t"] < ended and batch["position"] <= judge.complete:

@@ -481,7 +481,7 @@ class Judge:
             is_justified = errors <= reasons or errors == {"SchemaChanged"} and self.may_need_a_guess(item, parts)
         elif errors == {"DependsOnLostWrite"} and kind == "write" and not self.has_short_window:
             is_justified = self.rests_on_a_loss(item, parts)
-        elif errors == {"DependsOnLostWrite"} and self.follows_a_lost_step(item):
+        elif errors == {"DependsOnLostWrite"} and self.follows_a_lost_step(item, position):
             is_justified = True
         elif errors == {"ChangedSinceRead"} and len(parts) == 1 and kind == "write" and not item["strict"]:
             is_justified = "ChangedSinceRead" in reasons or self.is_contended(item, {aud: [it for it in changes if "carer" in it[2]] for aud, changes in parts.items()}, set())
@@ -502,10 +502,14 @@ class Judge:
         model.touched = set()
         model.commit(position)
 
-    def follows_a_lost_step(self, item: dict) -> bool:
-        """Whether it belongs to an undo whose earlier write to the store has lost."""
+    def follows_a_lost_step(self, item: dict, position: int) -> bool:
+        """Whether it belongs to an undo whose earlier write would have brought rows of the store back, and has lost."""
         earlier = item["ids"][:item["ids"].index(item["id"])] if item["kind"] == "undo" else []
-        return any(self.log[at]["verdicts"].get("store", "applied") != "applied" for id in earlier for at in self.positions.get(id, []))
+        # Copies of a device can each log the same write.
+        steps = [entries for id in earlier if (entries := [self.log[at] for at in self.positions.get(id, []) if at < position and "store" in self.log[at]["verdicts"]])]
+        # The first step has the deleted rows. Nothing builds on a later one that only sets references.
+        with_rows = steps[:1] + [entries for entries in steps[1:] if any(it[0] == "insert" for it in entries[0]["parts"]["store"])]
+        return any(all(it["verdicts"]["store"] != "applied" for it in entries) for entries in with_rows)
 
     def may_need_a_guess(self, item: dict, parts: dict[str, list[tuple]]) -> bool:
         """Whether, since its author looked, one migration has converted a value that the write sets, and another has deleted from that table."""

@@ -88,8 +88,18 @@ class Loss:
         return any(entry["device"] in authors or entry["verdict"] == "applied" and any(map(is_of_a_parent, entry["changes"])) for entry in beyond["store"])
 
     def was_read_in_time(self, aud: str, token: str) -> set[str]:
-        """The members who had read the write and returned in time, if the restarting admin had read that far."""
-        return {it for it in self.readers[aud, token] - self.late if self.is_member(it, aud) and self.position(token) <= self.cut}
+        """The members who had read the write and returned in time, if the store's source had read that far. For a circle, the restarting admin must have."""
+        cut = self.source_position if aud == "store" else self.cut
+        return {it for it in self.readers[aud, token] - self.late if self.is_member(it, aud) and self.position(token) <= cut}
+
+    def may_be_decided_again(self, aud: str, item: dict) -> bool:
+        """Limit A. Neither the author of a write that had lost nor its audience's source had read that. A circle's source can be further than the store's."""
+        losers = self.losers[aud, item["token"]]
+        # Without a circle's lost log, the record cannot tell whose copy of it is usable.
+        is_known = any(it["aud"] == aud for it in self.judge.record.ending["lost-log"])
+        usable = {it["phone"] for it in self.judge.record.ending["reported"] if self.is_member(it["phone"], aud)} - self.no_sources[aud]
+        circle_had_it = aud != "store" and is_known and bool(losers & usable)
+        return self.position(item["token"]) > self.source_position and item["phone"] not in losers and not circle_had_it
 
     def is_within_the_cut(self, aud, token):
         """Whether the write must keep its place."""
@@ -105,8 +115,11 @@ class Loss:
 
     def has_lost_its_number(self, item: dict) -> bool:
         """Whether a write was never saved, and is kept as in doubt, while another copy with the same id has written to one of its audiences."""
-        twins = {phone for phone, it in self.current.items() if it["device"] == self.current[item["phone"]]["device"]} - {item["phone"]}
-        written = {aud for it in self.writes.values() if it["phone"] in twins for aud in it["parts"]} | {it["aud"] for it in self.judge.record.ending["tick"] if it["phone"] in twins}
+        device = self.current[item["phone"]]["device"]
+        twins = {phone for phone, it in self.current.items() if it["device"] == device} - {item["phone"]}
+        # A write uses none of this id's numbers if it was logged under a new id, or was lost unsent with its device.
+        may_use_a_number = lambda it: self.lost_log[it["id"]]["device"] == device if it["id"] in self.lost_log else it["phone"] in self.ends
+        written = {aud for it in self.writes.values() if it["phone"] in twins and may_use_a_number(it) for aud in it["parts"]} | {it["aud"] for it in self.judge.record.ending["tick"] if it["phone"] in twins}
         return self.state(item) == ("unknown", "DeviceCopied") and item["id"] not in self.lost_log and bool(written & set(item["parts"])) and self.is_in_the_outbox(item)
 
     def state(self, item):
@@ -171,8 +184,7 @@ class Loss:
             if self.is_within_the_cut(aud, token):
                 judge.check(81, fate is True, lambda: f"{what()}. It had applied within the cut")
             elif losers:
-                is_decided_again = self.position(token) > self.source_position and item["phone"] not in losers
-                if judge.check(82, fate is not True or is_decided_again, lambda: f"{what()}. It had lost") and fate is True:
+                if judge.check(82, fate is not True or self.may_be_decided_again(aud, item), lambda: f"{what()}. It had lost") and fate is True:
                     judge.excused[82].append(f"{what()}. It had lost, which neither the source nor its author had read")
             elif state and state[0] == "rejected":
                 judge.check((24, 45), fate is None and not is_whole, what)
