@@ -44,7 +44,7 @@ None of these alternatives was built, so they have no numbers.
 `circlestore-lab feed --postgres URL --rows 64000 --changes 50000 --seconds 5 --circles N`. Writes have ten changes each, and the lag is at 400 writes a second.
 Every run compares all rows.
 
-These are single runs on 32 cores at a load of about 100, with all files in memory. They show only the order of size. It has not been timed on an idle machine, or through the SDKs.
+These are single runs on 32 cores at a load of about 100, with all files in memory. They show only the order of size. [Three later runs](figures-after-format-7s-speed-work.md#every-run) had a quieter machine. It has not been timed through the SDKs.
 
 | a second | 10 circles | 8,000 circles |
 | --- | --- | --- |

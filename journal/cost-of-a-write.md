@@ -76,7 +76,7 @@ There large reads would be several times slower, and the app's own SQLite could 
 
 ## Timed
 
-All the changes together (0d8156af, 20053c4f), in three alternating runs on 32 cores. They were not timed one by one, and neither was a write on screen. The command was `./run bench`, shortened to 1,000 commits, 450 visible writes
+All the changes together (0d8156af, 20053c4f), in three alternating runs on 32 cores. They were not timed one by one. A write on screen was [timed later](figures-after-format-7s-speed-work.md#every-run). The command was `./run bench`, shortened to 1,000 commits, 450 visible writes
 and 10,000 entries in two rounds. Every run's rows were right. The host kept the last run of the new build waiting for 6 s, and that run has both of its lowest rates.
 
 | medians and ranges | before | after | over plain SQLite's, before and after |

@@ -33,7 +33,7 @@ The machine had 32 idle cores and an ext4 disk. Each cell is the median, with th
 
 - **A local commit is about 8% slower.** The times overlap, but against plain SQLite every newer run is worse than every older one.
 - **A write takes nearly a fifth longer to be visible** at the median, and 20 to 25% longer at p99. Against plain SQLite in the same runs, a store write's median is 10% worse.
-- **A device applies 30% fewer entries a second,** or 15% fewer against plain SQLite. So the times for [catching up](../docs/internals/performance.md#catching-up) may now be longer.
+- **A device applies 30% fewer entries a second,** or 15% fewer against plain SQLite. So the times for [catching up](#a-phone-at-full-size) may now be longer.
 - **A circle's write misses the target for overhead in both directions.** It grew by 23 bytes, and a store write by 16.
 
 These costs were not traced to single fixes. One likely part is that [every device now keeps the store's latest writes](bugs/returns-1-unread-store-writes-come-back-out-of-order.md).
@@ -112,9 +112,49 @@ A commit still syncs once, and no single cause was found. These costs are new. T
 Most of the gap to plain SQLite is in the design: the app's statements run and are taken back, their net changes are applied again, and the write is stored in the outbox.
 [The journal](phone-costs.md) has what else was tried.
 
+## A phone at full size
+
+These figures are from [`./run phone --size full`](../docs/internals/phone.md) at f32f8eb: 2 million rows and a million writes a day, in an encrypted folder on a virtual disk. The link is TLS over
+real TCP (BBR) at 70 ms, 18 Mbit/s and 0.3% loss. The floor is the longer of a bare download and plain SQLite making the net changes. Every phone ended with plain SQLite's rows.
+
+**Each is a single run**, except that one of 12 minutes is the median of three. The machine had 32 cores and no other user. Most cases ran one at a time, while a store was built
+in memory on a few other cores. Those marked † ran up to seven at a time, and shared the disk. Misses are in bold.
+
+| opened after | seconds | bare download | plain SQLite | against the target | downloaded | written | processor | peak memory (128) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 minutes | 1.38 | 0.66 s | 0.59 s | **over 0.9 s** | 0.69 MB | 3.6 MB | 0.9 s | 68 MB |
+| 12 minutes, cold | 2.02 | 0.72 s | 1.44 s | **over 2 s** | 0.69 MB | 3.6 MB | 1.4 s | 68 MB |
+| 12 minutes, over a round trip of 850 ms † | 17.1 | 6.8 s | 0.37 s | connected at the first try | 0.69 MB | 3.6 MB | 0.8 s | 68 MB |
+| 11 hours | 16.3 | 13.1 s | 7.8 s | 1.25 times the floor (1.3) | 27 MB | 162 MB | 16 s | 93 MB |
+| 11 hours, cold † | 17.5 | 13.1 s | 18.2 s | 0.96 times the floor | 27 MB | 162 MB | 17 s | 92 MB |
+| 70 hours † | 75.6 | 59.6 s | 33 s | 1.27 times the floor | 125 MB | 743 MB | 51 s | 94 MB |
+| 70 hours, cold † | 73.0 | 59.6 s | 35 s | 1.23 times the floor | 125 MB | 738 MB | 52 s | 92 MB |
+| 70 hours, killed every 20 s † | 79.7 | | | 1.05 times the unbroken time (1.3), and 1.00 times its bytes (1.1) | 125 MB | 766 MB | 58 s | 100 MB |
+| 11 hours of [`bulk.toml`](../workloads/bulk.toml) † | 44.5 | 27.2 s | 23 s | **1.64 times the floor** | 57 MB | 467 MB | 42 s | 111 MB |
+| 70 hours of `bulk.toml` † | 219 | 150 s | 112 s | **1.46 times the floor** | 315 MB | 2.3 GB | 154 s | 128 MB |
+
+| while the app writes | seconds | against the target | commits' p99 (50 ms) | longest commit (250 ms) | peak memory (128) |
+| --- | --- | --- | --- | --- | --- |
+| 11 hours, with a write every 5 s | 16.7 | 1.03 times the idle time (1.2); the same bytes | 4.8 | 4.8 | 105 MB |
+| 11 hours, with five writes a second | 16.2 | 1.00 times the idle time; the same bytes | **66** | 66 | 109 MB |
+| joining 200,000 rows | 4.4 | 2.35 times plain SQLite (3); no checkpoint uploaded | 39 | 84 | 93 MB |
+| the same, for a supervisor in 2,000 circles | 4.0 | 2.16 times plain SQLite | 20 | 101 | 124 MB |
+| leaving them | 15.8 | | 7 | 135 | 100 MB |
+| the same, for the supervisor | 22.7 | | 18 | **828** | **189 MB** |
+
+| other cases | result | target |
+| --- | --- | --- |
+| a queued clock-in, 11 hours behind | saved after 0.58 s | 1 s |
+| the same, where the app has chosen the note's key | saved after **16.7 s** | 1 s |
+| sending a queue of 100,000 rows; of a million † | 1.9 s; 21.5 s, which is 0.5 and 0.76 times plain SQLite's inserts | 5 times |
+| joining by replay of a million entries, on four cores † | **115 s**, and 125 MB of memory | 33.5 s |
+| written in a day, with its merges, from 8 syncs and 20 s on screen † | 820 MB. [A whole day](page-differences.md) was 0.88 GB, and 13 GB without a key. | 1 GB |
+
+Joins, queues and the replay ran on a link with no delay. During a join or a leave the app commits every 20 ms. A first install, at an earlier commit, took 149 s for 219 MB.
+
 ## Why a phone missed its targets
 
-These are about [the figures of f32f8eb](../docs/internals/performance.md#catching-up). The timelines below are from a traced build of slightly earlier code, on a machine of the same kind. The causes of the misses:
+These are about [the figures of f32f8eb](#a-phone-at-full-size). The timelines below are from a traced build of slightly earlier code, on a machine of the same kind. The causes of the misses:
 
 - **12 minutes.** TCP, TLS, the WebSocket upgrade and the greeting take four round trips, where the bare download needs one. That alone makes 0.87 s of the 0.9.
   In a trace the offer came at 0.31 s and the last of the load's bytes at 0.86 s. The store's rows were written by 1.09 s, and the circles' by 1.23 s. Checkpoints are merged, so no row can be written
@@ -130,9 +170,38 @@ These are about [the figures of f32f8eb](../docs/internals/performance.md#catchi
 - **A clock-in under the app's own key** needs a guard. That [fails if the circle has had a write which does more than insert](summaries.md), and the write then waits for the load.
   The nurse's circle is the busiest, and its notes are often amended, so that is the likely cause. It was not traced.
 
+## The fleet on separate machines
+
+Each row is `workloads/NAME.toml` at full size: 2 million rows, 8,000 circles, 400 writes a second and 30,000 devices, 300 of them full and on disk. All used TLS, the
+clustered engine and default settings. **Each is a single run of 35 to 90 s**, which is shorter than the files say. No run that finished had a violation. [Fleet](../docs/internals/fleet.md) explains the figures.
+
+The code was bb502f5 with [five later changes](#the-fleet-on-200-machines), on 200 virtual machines. Three of four cores ran etcd and PostgreSQL, and 20 of three cores
+a relay each. 166 of one core ran 180 devices each, and the rest built the stores. The round trip of about 2 ms is not subtracted from any wait.
+One core was too little for a machine whose full device had much to do, so **the slowest waits are partly the generator's.**
+
+As a control, with no product in it, the same traffic was 16 ms late at p99 for 6,640 connections (332 MB a second), and 106 ms for 29,880 (1.5 GB a second). Those are the
+median machine's figures, and the worst one's were 24 and 866 ms. Nothing was lost. The stores were being built meanwhile.
+
+Misses are in bold, and targets in brackets. A p99 is between current apps. The visible p99 is the worse of those on full and on light devices, and it was always the full ones'.
+
+| workload | visible p99: store, circle, spanning | the same on light devices | saved p99 | connections lost (0) | its own targets |
+| --- | --- | --- | --- | --- | --- |
+| `one-in-five`, with 500 changes of members an hour | **111, 109, 109 ms** (100, 50, 100) | 84, **73**, 82 | **90 ms** (50) | 0 | |
+| `peak`, all on screen | 289, 291, 291 ms | 249, 209, 252 | 259 ms | 0 | At most 1.1 times the next row (1.5). That is the only pace that was set by hand, so a better one may exist. |
+| the same with `--blocks-per-second 25000` | 262, 271, 281 ms | 235, 205, 254 | 273 ms | 0 | |
+| `slow-links`, the other devices | **252, 92, 251 ms** | | **78 ms** | 0 | Behind the links, saving took **5.1 s** at p99 (1), and a device was up to **55 s** behind (30). |
+| `burst` | | | 262 ms | 0 | Single writes took **3.07 s** at most (3), and 193 ms at p99. The longest wait (13 s) was 11 s on a light device, and **26 s** on a full one. |
+| `machine-dies` | | | | | **The longest stall (3 s) was not measured.** A machine with devices was lost too, which ended the run without a report. |
+| `churn`, 25,000 changes an hour | **303, 549, 570 ms** | **153, 441, 363** | **254 ms** | 0 | 384 changes opened 136 epochs, and light devices lost 80 races to an old key. |
+| `join-reload`, of 200,000 rows and a million entries | **177 ms, 2.9 s, 171 ms** | 94, **86**, 87 | **118 ms** | 0 | The full device had the circle in 9.4 s. Its 47 other writes meanwhile were all saved, within 0.5 s. |
+| `reconnect`, with 2,000 users revoked | **14.8, 14.2, 14.3 s** (1) | **1.04**, 0.68, 0.99 s | **1.3 s** (1) | 0 | Of 9,983 devices, half were current in 24 s, 99% in 48 s, and the last in **61.6 s** (60). The log had no delete that an app had not committed. |
+
+With one app in five on screen, a p99 covers 20% of all pairs of a write and a reader, and in `reconnect` 8%. The medians of `one-in-five` were 32 ms to be visible and 22 ms to be saved.
+A device on screen was sent 52 kB a second, and one in a pocket 1.1 kB. **The generator was too late**, at a p99 of 28 to 42 ms (20), in `peak`, `burst` and `reconnect`.
+
 ## The fleet on 200 machines
 
-This is about [the table of those runs](../docs/internals/performance.md#the-fleet-on-separate-machines).
+This is about [the table of those runs](#the-fleet-on-separate-machines).
 
 There were 200 virtual machines. Three of four cores ran etcd and PostgreSQL, and 20 of three cores ran a relay each. 166 of one core ran 180 devices each, one or two of them full, and 11 of four cores built the stores, one of which took
 the same share in each run. The relays also held the other runs' idle stores. The round trip of about 2 ms is not subtracted from any wait.
@@ -202,7 +271,7 @@ times each, and each cell has all three runs. There was no violation. The host w
 - **Saving.** A write crosses the network eight times before it is saved, which is three quarters of the median wait above. With 43% of its processor
   time taken from etcd's leader, a third of the fleet saved in 101 ms at p99, and otherwise in 31.
 - **A guard that fails.** Its write waits until the device has read what it failed on, and the device's later writes wait behind it. [The guide](../docs/guide/writes.md#writes-that-need-not-wait) says when that happens.
-- **One relay core for 5,000 devices on screen.** `one-machine` ran twice for 20 s on an idle machine of four cores, with the code of [the runs above](../docs/internals/performance.md#the-fleet-on-separate-machines). The p99 for store writes was **147 and 172 ms** (100), and for circle
+- **One relay core for 5,000 devices on screen.** `one-machine` ran twice for 20 s on an idle machine of four cores, with the code of [the runs above](#the-fleet-on-separate-machines). The p99 for store writes was **147 and 172 ms** (100), and for circle
   writes 23 and **27 ms** (25). The relay's thread was full, and the median of 50 to 54 ms means that a round took about 100. To give each of 5,000 plain TCP sockets ten blocks a second took the control about 0.6 of a core there,
   nearly all in the kernel. That leaves too little for TLS, the writes and the circles' readers. An earlier profile also put 64% of the thread's time in the kernel.
 - **Bytes.** Every store write goes to every device on screen, and more than half of it is signature and header. The mass reconnect took 107 GB.

@@ -1,5 +1,7 @@
 # Three waits that the relay caused
 
+All three were [timed against 52ec8ed2](figures-after-format-7s-speed-work.md#every-run), together with the other speed changes.
+
 ## A window that took loss for a queue
 
 At 300 ms, 2 Mbit/s and 3% loss, catching up on 1 MB took 2.8 times a bare download. The window aimed at 250 ms beyond a round trip, and shrank whenever a probe took longer.

@@ -25,7 +25,7 @@ The indexes took the last quarter of the load. They cannot begin before the last
 
 Rows of a full checkpoint, and all index entries, are inserted 16 to a statement. The unsorted entries share one buffer, where each had two allocations.
 
-This was not timed on an idle machine. In a test build on the busy one, the rows crate alone installed those rows and loaded a night's delta in 9.6 and 8.3 s of processor, against 11.9 and 10.2 s, run alternately.
+Installs and joins were [timed with all the other changes](figures-after-format-7s-speed-work.md). In a test build on the busy machine, the rows crate alone installed those rows and loaded a night's delta in 9.6 and 8.3 s of processor, against 11.9 and 10.2 s, run alternately.
 The faster build also had an unrelated change to encoding, so that overstates the gain.
 
 ## What was not

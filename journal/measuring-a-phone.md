@@ -15,7 +15,7 @@ start. Its folder was not encrypted, was always in the cache and often on tmpfs,
 | a case that writes | The relay's data is copied afresh afterwards. | Otherwise a case would depend on those before it. |
 | the sizes | All follow from the number of the store's rows. | A table of sizes would tie the measure to one workload. |
 
-[Performance](../docs/internals/performance.md#catching-up) has the figures.
+[The full-size run](earlier-measurements.md#a-phone-at-full-size) has the figures.
 
 ## Wrong guesses
 

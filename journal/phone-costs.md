@@ -4,7 +4,7 @@
 
 The first measurements at 2 million rows missed the targets for memory, for long commits and for short absences, and few of the causes had been traced.
 So the timed app was run with a timeline of its messages and transactions, under `perf` and under `heaptrack`. Most traces were taken on 32 cores at a load
-of 70 to 100, so their times are rough. [Performance](../docs/internals/performance.md#catching-up) has the results.
+of 70 to 100, so their times are rough. [The full-size run](earlier-measurements.md#a-phone-at-full-size) has the results.
 
 ## What was found, and changed
 

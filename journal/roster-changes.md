@@ -54,6 +54,6 @@ What was left of the install was the work itself: about 56,000 wraps, to end the
 The link then opens nothing that is written after the join, and a quiet circle costs nothing. The price is a round trip on each circle's next write, as after a revocation. A user with fewer circles still opens them herself, which spares her colleagues that.
 The simulation has no user with so many circles, so only `attacks/shutting_out.rs` covers this rule.
 
-With 3,000 devices the install then uploaded 0.16 MB. Each circle also takes two questions, so 32 at a time made 63 round trips, or 4.4 s at 70 ms. A device now asks for 128 circles at a time. Neither step has been timed by itself.
+With 3,000 devices the install then uploaded 0.16 MB. Each circle also takes two questions, so 32 at a time made 63 round trips, or 4.4 s at 70 ms. A device now asks for 128 circles at a time. With both steps and the other speed changes, the install [takes 9.0 s](figures-after-format-7s-speed-work.md#every-run). Neither was timed by itself.
 
 The install still downloads 11.9 MB. The rosters in that are mostly public keys and signatures, which do not compress. Shrinking them was not tried.

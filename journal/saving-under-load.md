@@ -2,7 +2,7 @@
 
 **The problem.** [On 90 machines](ninety-machines.md) the fleet missed most of its targets. A relay read its engine in order of arrival, so one write
 from a pocket waited behind thousands of returning devices. A sequencer made one append at a time. And the lab's light devices held back spanning
-writes that the library would have sent. [Performance](../docs/internals/performance.md#the-fleet-on-separate-machines) has the figures after, and [earlier measurements](earlier-measurements.md#before-on-63-machines) those before.
+writes that the library would have sent. [The full-size run](earlier-measurements.md#the-fleet-on-separate-machines) has the figures after, and [earlier measurements](earlier-measurements.md#before-on-63-machines) those before.
 
 ## Decisions
 

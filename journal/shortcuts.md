@@ -42,12 +42,13 @@ Of the 3.35 MB, 0.2 are still replayed writes of circles. The full size and the 
 
 ## Time
 
-Not timed. In a trace on a busy machine, the last byte came after 2.0 s of 5.4, and three quarters of the processor's time went to importing rows. So the loader is now the limit, and not the link.
+With all the other speed changes, that night [takes 3.1 s where 52ec8ed2 takes 3.8](figures-after-format-7s-speed-work.md). Shortcuts were not timed alone.
+In a trace on a busy machine, the last byte came after 2.0 s of 5.4, and three quarters of the processor's time went to importing rows. So the loader is now the limit, and not the link.
 
 ## Keeping the connection
 
 A trace of a first install showed five connections. Two followed loads: the store's, and a large circle's. Such a device now says `Hello` again on the connection that it has, as it already did after a delta.
-That saves three round trips each time. The gain was not timed.
+That saves three round trips each time. The install was [timed only with the other changes](figures-after-format-7s-speed-work.md).
 
 ## What was not built
 

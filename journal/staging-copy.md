@@ -35,7 +35,7 @@ staged after all, if a commit of its own process is waiting for it. The simulati
 
 `./run phone --set data.tables.visit.rows=400000`, which is about a fifth of the full size: an encrypted folder of 130 to 250 MB, one run each. The machine's 32 cores had a
 load of 60 to 120 and its disk was shared, so the same case took 45 s and 66 s. Processor time and bytes are the steadier figures. This was the first version, which copied
-on the syncing thread, waited for the circles' tails, and committed every 2 s. [Performance](../docs/internals/performance.md#catching-up) has the full size.
+on the syncing thread, waited for the circles' tails, and committed every 2 s. [The full-size run](earlier-measurements.md#a-phone-at-full-size) has the full size.
 
 | case | seconds | floor | processor | downloaded | written | longest commit | peak memory |
 | --- | --- | --- | --- | --- | --- | --- | --- |

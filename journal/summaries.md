@@ -32,7 +32,7 @@ part, where outsiders cannot see it.
 
 ## Measured
 
-Single runs. Those after are at full size [on 200 machines](../docs/internals/performance.md#the-fleet-on-separate-machines). Before, `burst` had 150,000 rows on 63 machines, and `slow-links` ran on 90.
+Single runs. Those after are at full size [on 200 machines](earlier-measurements.md#the-fleet-on-separate-machines). Before, `burst` had 150,000 rows on 63 machines, and `slow-links` ran on 90.
 
 | | before | after |
 | --- | --- | --- |

@@ -20,7 +20,7 @@ A throwaway program made both with the rows crate alone, so there is one author 
 A hard visit has about 27 bytes of entropy. A realistic one's key alone has 62 random bits, which are 7.75 of its 11.1 bytes.
 
 The whole download, in the lab's store of 50,000 rows, also has rosters and circles' writes. These are single runs of `./run phone W --cases hours,install`, beside [the earlier ones](realistic-workloads.md#the-first-figures).
-Circles did not yet catch up from deltas. The store of 2 million rows has not been run.
+Circles did not yet catch up from deltas. [Later runs](figures-after-format-7s-speed-work.md#every-run) had 399,000 rows. The store of 2 million has not been run.
 
 | MB down | hard, before | after | realistic, before | after |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # A mass reconnect and slow links, on 200 machines
 
 **The problem.** On 63 machines the devices that stayed connected waited 4.9 s during a mass reconnect, and 16 lost their connections. Nobody knew why. This time each
-machine logged its processor time and each relay its counters, every second. [Performance](../docs/internals/performance.md#the-fleet-on-separate-machines) has the conditions and the last figures.
+machine logged its processor time and each relay its counters, every second. [The full-size run](earlier-measurements.md#the-fleet-on-separate-machines) has the conditions and the last figures.
 
 ## Queued writes were a burst
 
