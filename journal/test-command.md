@@ -61,3 +61,10 @@ That run was stopped before they had said why, and both passed alone. Those stag
 | CI: 1,455 s | an import's log was never trimmed | The test's revocation of a second admin had only become a proposal, so her vouch was still awaited. On a slow machine the relay trimmed at the import's own checkpoint first, and the test passed without testing anything. | A suspended user is no voucher. The test suspends her, and waits for a trim past its write. |
 
 My first guess at the last was wrong: the keeper's output was full of disconnections. Those were another bug. Each eighth `log` command ended the keeper's session, since a relay counted the sessions that a device had ever opened.
+
+## A run of 6642157c
+
+It took 1,404 s from a fresh clone, and the seeds and the fault trials passed. Three things failed, and were fixed: a link in a doc comment, a new test that gave a write's parts in random order,
+and `useSyncStatus` when the hooks are bundled apart from the device. An error of types in that hook was mended while the run was building.
+
+Of the 37 outside cases, 35 hold on that build: all about losses, links and hosting. The two about iOS still fail. A deep folder polls, and a suspended app keeps its locks.
