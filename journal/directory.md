@@ -27,7 +27,7 @@ Of 53 variants of a sample file, as people and spreadsheets save them, the first
 The 14 that it rejected had control characters, a changed role, a missing column, stray text or no rows.
 
 An attack on the first version found three files that passed those limits: a leaver's id given to a newcomer, a quote left open in a column that is not read, and a last line cut short to another circle's name.
-The first now gains nobody anything, and the others are refused. Two admins' first runs at the same moment still make everything twice.
+The first now gains nobody anything, and the others are refused. [Two admins' first runs](bugs/directory-1-two-first-runs.md) at the same moment are settled by the log's order.
 
 ## Measured
 

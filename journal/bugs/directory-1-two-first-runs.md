@@ -1,6 +1,6 @@
 # directory-1: two admins' first runs at once make everything twice
 
-Status: open.
+Status: fixed.
 
 **How it shows.** Ada and Ben are admins, and `staff.csv` has 12 people in three circles.
 
@@ -14,6 +14,5 @@ Ada's failed as `DoubtfulDirectory` ("the file lacks 11 of 23 people"). Ben's re
 
 **Cause.** Each plan is made from rosters that lack the other's changes. The ids are sealed, so a relay cannot refuse the second invite.
 
-**What to do.** Let one admin make the first run.
-
-**Towards a fix.** A run could report an id that two users have by that name, and count neither as a leaver.
+**Fix.** The log's order decides. Of two invites with one id only the earlier counts, and the other's code is never printed. A first run sends its invites, and plans again before it makes circles.
+It makes none if the earliest invite is another admin's. That costs a first run one more plan.

@@ -1,6 +1,6 @@
 # directory-2: a file that is cut before its last role makes a read-only member a writer
 
-Status: open.
+Status: fixed.
 
 **How it shows.**
 
@@ -13,4 +13,4 @@ circlestore -C ada directory apply cut.csv     # 1 role changed
 
 **Cause.** `2,Eve,north,` is a whole row, and an empty role means `member`.
 
-**Towards a fix.** A last line that has no line end and an empty role could be kept from changing an existing role.
+**Fix.** A file that ends where a read-only member's role would be is `DoubtfulDirectory`. Refusing every such ending would refuse whole files, since some spreadsheets write no last line end.

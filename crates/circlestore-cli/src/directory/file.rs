@@ -17,7 +17,15 @@ const NAME_BYTES: usize = 150;
 /// How many bad lines an error lists.
 const LISTED: usize = 10;
 
-pub fn read(path: &Path, encoding: &'static Encoding) -> Result<Listing> {
+/// What a file says.
+#[derive(Debug, PartialEq)]
+pub struct Content {
+    pub listing: Listing,
+    /// The id and the circle of the last row, if the file ends where its role would begin.
+    pub open_role: Option<(String, String)>,
+}
+
+pub fn read(path: &Path, encoding: &'static Encoding) -> Result<Content> {
     let bytes = std::fs::read(path).map_err(|source| CommandFailure::Unreadable {
         path: path.into(),
         source,
@@ -32,7 +40,7 @@ pub fn read(path: &Path, encoding: &'static Encoding) -> Result<Listing> {
 }
 
 /// Fails with what is wrong on each bad line.
-fn parse(text: &str) -> Result<Listing, Vec<String>> {
+fn parse(text: &str) -> Result<Content, Vec<String>> {
     // The header is the first row that has the columns. It settles the delimiter, and what is above it is a title.
     let table = DELIMITERS.into_iter().find_map(|delimiter| {
         let mut builder = ReaderBuilder::new();
@@ -61,22 +69,27 @@ fn parse(text: &str) -> Result<Listing, Vec<String>> {
         line: 1,
     };
     let width = header.row.iter().filter(|it| !it.is_empty()).count();
-    let mut rows = rows.peekable();
+    let (mut rows, mut open_role) = (rows.peekable(), None);
     while let Some(row) = rows.next() {
         if row == header.row || row.iter().all(str::is_empty) {
             continue;
         }
         let line = lines.of(&row);
-        if row.len() < width && rows.peek().is_none() && !text.ends_with(['\r', '\n']) {
+        let has_no_end = rows.peek().is_none() && !text.ends_with(['\r', '\n']);
+        if row.len() < width && has_no_end {
             problems.push(format!(
                 "line {line}: the file ends before this row does, and may have been cut short"
             ));
-        } else if let Err(problem) = header.cells(&row).and_then(|it| reader.add(line, it)) {
-            problems.push(format!("line {line}: {problem}"));
+            continue;
+        }
+        match header.cells(&row).and_then(|it| reader.add(line, it)) {
+            Ok(place) => open_role = (has_no_end && header.ends_at_role(&row)).then_some(place),
+            Err(problem) => problems.push(format!("line {line}: {problem}")),
         }
     }
     if problems.is_empty() {
-        Ok(reader.listing)
+        let listing = reader.listing;
+        Ok(Content { listing, open_role })
     } else {
         Err(problems)
     }
@@ -120,6 +133,11 @@ impl Header {
         })
     }
 
+    fn ends_at_role(&self, row: &StringRecord) -> bool {
+        let [.., role] = self.places;
+        row.len() == role + 1 && row[role].is_empty()
+    }
+
     fn cells<'a>(&self, row: &'a StringRecord) -> Result<[&'a str; 4], String> {
         if let Some(extra) = row.iter().skip(self.row.len()).find(|it| !it.is_empty()) {
             return Err(format!(
@@ -159,7 +177,12 @@ struct Reader {
 }
 
 impl Reader {
-    fn add(&mut self, line: usize, [id, name, circle, role]: [&str; 4]) -> Result<(), String> {
+    /// Returns the row's id and circle, as the listing has them.
+    fn add(
+        &mut self,
+        line: usize,
+        [id, name, circle, role]: [&str; 4],
+    ) -> Result<(String, String), String> {
         // A column of numbers may be saved with a decimal point, and pasted text with no-break spaces.
         let id = id
             .strip_suffix(".0")
@@ -183,10 +206,10 @@ impl Reader {
                 "the id {id:?} is {name:?} here, and {known:?} on line {first}"
             ));
         }
-        let role = parse_role(role)?;
+        let (role, place) = (parse_role(role)?, (id.into(), circle.into()));
         if circle.is_empty() {
             return match role {
-                Role::Member => Ok(()),
+                Role::Member => Ok(place),
                 _ => Err(format!("the role {} needs a circle", role.name())),
             };
         }
@@ -198,7 +221,7 @@ impl Reader {
                 other.name(),
                 role.name()
             )),
-            None => Ok(()),
+            None => Ok(place),
         }
     }
 }
@@ -242,9 +265,9 @@ mod tests {
     #[test]
     fn what_spreadsheets_save_reads_like_a_plain_file() {
         let plain = parse(PLAIN).unwrap();
-        assert_eq!(plain.people["7"], "Ruiz, Zoë");
+        assert_eq!(plain.listing.people["7"], "Ruiz, Zoë");
         assert_eq!(
-            Vec::from_iter(plain.circles["north"].values().copied()),
+            Vec::from_iter(plain.listing.circles["north"].values().copied()),
             [Role::Manager, Role::ReadOnly]
         );
         for text in [

@@ -56,19 +56,19 @@ pub fn run(
     DirectoryCommand::Apply(arguments): DirectoryCommand,
     output: Output,
 ) -> Result<()> {
-    let listing = file::read(&arguments.file, arguments.encoding)?;
+    let file::Content { listing, open_role } = file::read(&arguments.file, arguments.encoding)?;
     // This also sends what an interrupted run has left in the outbox.
     sync_what_it_can(device)?;
     let options = Options {
         revokes_leavers: arguments.revoke,
         trusts_new_names: arguments.force,
     };
-    let plan = device.plan_directory(&listing, options)?;
+    let mut plan = device.plan_directory(&listing, options)?;
     if let Some(circle) = plan.unmanaged.first() {
         let problem = format!("it has the circle {circle:?}, which you are in but do not manage");
         return Err(CommandFailure::BadDirectory(arguments.file, problem));
     }
-    if let Some(doubt) = doubt(&listing, &plan).filter(|_| !arguments.force) {
+    if let Some(doubt) = doubt(&listing, open_role, &plan).filter(|_| !arguments.force) {
         return Err(CommandFailure::DoubtfulDirectory(doubt));
     }
     let mut report = Report::of(&listing, &plan);
@@ -81,10 +81,23 @@ pub fn run(
         return report.print("Nothing was changed. The plan", output);
     }
 
-    let items = device.queue_directory(&plan, arguments.expiry.expires_in)?;
-    drop(plan);
-    sync_what_it_can(device)?;
-    require_applied(device, &items)?;
+    let carry_out = |plan: Plan| {
+        let items = device.queue_directory(&plan, arguments.expiry.expires_in)?;
+        drop(plan);
+        sync_what_it_can(device)?;
+        require_applied(device, &items).map(|()| items)
+    };
+    if plan.could_have_a_rival() && !arguments.force {
+        carry_out(plan.invites_alone())?;
+        plan = device.plan_directory(&listing, options)?;
+        report.summary = plan.summary;
+        if plan.summary.may_be_anothers {
+            plan = plan.invites_alone();
+            report.summary = Summary::default();
+            report.warnings.push("Another admin began to apply a directory just before you, so you have made no circle. She has the codes of those whom she invited first.".into());
+        }
+    }
+    let items = carry_out(plan)?;
     // The revocation is the first item. One that has long left the outbox is in `consent list` all the same.
     let revocation = items.first().filter(|_| report.summary.revoked > 0);
     if revocation.is_some_and(|it| {
@@ -104,7 +117,7 @@ pub fn run(
 }
 
 /// Why the file may not be the one that was meant.
-fn doubt(listing: &Listing, plan: &Plan) -> Option<String> {
+fn doubt(listing: &Listing, open_role: Option<(String, String)>, plan: &Plan) -> Option<String> {
     let Summary {
         dropped,
         kept,
@@ -136,9 +149,12 @@ fn doubt(listing: &Listing, plan: &Plan) -> Option<String> {
             "{renamed} of {kept} ids have other names than before, and may be other people's"
         ))
     } else if plan.summary.may_be_anothers && plan.summary.created > 0 {
-        Some("its people are in circles that you are not in, so someone else may have made its circles already".into())
+        Some("its people were invited by another admin, or are in circles that you are not in, so someone else may have made its circles already".into())
     } else {
-        None
+        let (id, circle) = open_role.filter(|it| plan.new_writers.contains(it))?;
+        Some(format!(
+            "the file ends just where the role of {id:?} would be, who is read-only in {circle:?}, and may have been cut short"
+        ))
     }
 }
 

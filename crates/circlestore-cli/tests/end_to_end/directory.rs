@@ -151,6 +151,46 @@ fn a_bad_or_doubtful_file_changes_nothing() {
 }
 
 #[test]
+fn two_admins_first_runs_at_once_make_each_person_and_circle_once() {
+    let agency = Agency::new();
+    let ben = agency.ada.enrol(&["invite", "ben", "--admin"], "ben");
+    let (admins, file) = ([&agency.ada, &ben], agency.file(&staff(12)));
+    let runs = admins.map(|it| it.spawn(&["directory", "apply", &file]));
+    let replies = runs.map(|it| serde_json::from_str::<Value>(&it.wait().stdout).unwrap());
+    let done = replies
+        .iter()
+        .filter(|it| it["error"] != "DoubtfulDirectory");
+    let all = Vec::from_iter(done.flat_map(codes));
+    assert_eq!(all.len(), 12, "{replies:?}");
+    let circles = admins.map(|it| it.count("circlestore_circles"));
+    assert!(circles == [6, 0] || circles == [0, 6], "{circles:?}");
+
+    let nurse = agency.site.device("nurse");
+    nurse.ok(&["join", &BTreeMap::from_iter(all)["7"]]);
+    assert_eq!(
+        nurse.rows("SELECT name FROM circlestore_circles"),
+        ["team 3"]
+    );
+    let again = admins[usize::from(circles[0] == 0)].ok(&["directory", "apply", &file]);
+    assert_eq!((counts(&again), &again["leavers"]), (vec![0; 6], &0.into()));
+}
+
+#[test]
+fn a_file_that_is_cut_before_its_last_role_lets_no_reader_write() {
+    let agency = Agency::new();
+    agency.apply("2,Eve,north,read-only\n1,Dan,north,", &[]);
+    let cut = agency.file("1,Dan,north,\n2,Eve,north,");
+    assert_eq!(
+        agency.ada.error(&["directory", "apply", &cut]),
+        "DoubtfulDirectory"
+    );
+    assert_eq!(
+        agency.apply("1,Dan,north,\n2,Eve,north,\n", &[])["changed"],
+        1
+    );
+}
+
+#[test]
 fn a_run_that_is_killed_loses_no_code_and_makes_nothing_twice() {
     let agency = Agency::new();
     let (ada, file) = (&agency.ada, agency.file(&staff(400)));

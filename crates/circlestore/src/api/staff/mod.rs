@@ -6,7 +6,10 @@
 mod plan;
 mod present;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub use circlestore_protocol::Role;
 use circlestore_protocol::{CircleId, Code, Intent, Label, UserId, WriteId};
@@ -82,14 +85,18 @@ impl Device {
     }
 
     /// The unused codes that plans have made on this device, by their people's ids. They are kept until
-    /// [`Self::forget_directory_codes`], so that no crash leaves an invite whose code nobody has.
+    /// [`Self::forget_directory_codes`], so that no crash leaves an invite whose code nobody has. If another admin
+    /// invited the same person first, only that admin has a code for her.
     pub fn directory_codes(&self) -> Result<Vec<(String, Code)>> {
         self.lock_current()?.read(|database| {
+            let keys = database.keys();
+            let people = present::people(&keys.load_rosters(self.store())?, &keys.load_keyring()?)?;
+            let invited = people.iter().filter(|it| it.inviter.is_some());
+            let invited = BTreeSet::from_iter(invited.map(|it| it.user));
             let mut unused = Vec::new();
             for (person, text) in kept_codes(database)? {
                 let code: Code = text.parse()?;
-                let sql = "SELECT 1 FROM circlestore_codes WHERE id = ?";
-                if !(database.select(sql, [code.id().to_string()], |_| Ok(()))?).is_empty() {
+                if invited.contains(&UserId::enrolled_by(code.id())) {
                     unused.push((person, code));
                 }
             }

@@ -28,6 +28,8 @@ pub struct Plan {
     pub remarks: BTreeSet<(String, Remark)>,
     /// The listed circles that it leaves alone, since the operator is in them and is no manager.
     pub unmanaged: Vec<String>,
+    /// The read-only members whom it lets write, each with her circle's name.
+    pub new_writers: BTreeSet<(String, String)>,
     pub(super) circles: Vec<CirclePlan>,
     pub(super) revoked: Vec<UserId>,
     pub(super) rosters: Rosters,
@@ -60,7 +62,8 @@ pub struct Summary {
     pub staffed: usize,
     /// Those of them that the listing lacks.
     pub emptied: usize,
-    /// The listed people are in circles that the operator is not in, and she has none of a directory's.
+    /// The operator has none of a directory's circles, and another admin began the invites, or the listed people are in
+    /// circles that she is not in.
     pub may_be_anothers: bool,
 }
 
@@ -96,6 +99,20 @@ pub(super) struct CirclePlan {
 }
 
 impl Plan {
+    /// Whether another admin could be making the same circles unseen. Its invites are then queued first, by
+    /// [`Self::invites_alone`], and the next plan shows who began.
+    pub fn could_have_a_rival(&self) -> bool {
+        let is_new = |it: &CirclePlan| it.existing.is_none() || it.is_adopted;
+        !self.invites.is_empty() && self.summary.created > 0 && self.circles.iter().all(is_new)
+    }
+
+    /// Leaves out everything but the invites.
+    pub fn invites_alone(mut self) -> Self {
+        self.circles.clear();
+        self.revoked.clear();
+        self
+    }
+
     pub(super) fn new(
         database: &Database,
         store: StoreId,
@@ -118,6 +135,7 @@ impl Plan {
                 invites: Vec::new(),
                 remarks: BTreeSet::new(),
                 unmanaged: Vec::new(),
+                new_writers: BTreeSet::new(),
                 circles: Vec::new(),
                 revoked: Vec::new(),
                 rosters: Rosters::new(store),
@@ -136,6 +154,7 @@ impl Plan {
         planner.match_circles(
             listing,
             &present::circles(&rosters, &keyring, planner.operator),
+            enrolled.iter().find_map(|it| it.inviter),
         )?;
         planner.find_leavers(&enrolled, options.revokes_leavers);
         let plan = planner.plan;
@@ -220,6 +239,7 @@ impl<'a> Planner<'a> {
         &mut self,
         listing: &Listing,
         known: &BTreeMap<String, Vec<KnownCircle<'_>>>,
+        first_inviter: Option<UserId>,
     ) -> Result<()> {
         for (name, members) in &listing.circles {
             check_label(name, "")?;
@@ -254,8 +274,10 @@ impl<'a> Planner<'a> {
             };
             matches!(*person, Person::Known(user) if self.rosters.circles_listing(user).any(is_foreign))
         };
+        let has_rival = self.rosters.store().is_admin(self.operator)
+            && first_inviter.is_some_and(|it| it != self.operator);
         self.plan.summary.may_be_anothers = !known.values().flatten().any(|it| is_ours(&it))
-            && self.people.values().any(is_elsewhere);
+            && (has_rival || self.people.values().any(is_elsewhere));
         Ok(())
     }
 
@@ -297,6 +319,9 @@ impl<'a> Planner<'a> {
                 plan.added.push((person, Role::ReadOnly));
             }
             plan.added.push((person, role));
+            if had == Some(Role::ReadOnly) {
+                self.plan.new_writers.insert((id.clone(), name.to_owned()));
+            }
             match had {
                 Some(_) => self.plan.summary.changed += 1,
                 None => self.plan.summary.added += 1,

@@ -1,6 +1,6 @@
 //! What the rosters already have of a directory's people and circles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, CircleId, CircleRoster, Invitee, Keyring, PrincipalKind, Role, Rosters, UserId,
@@ -13,6 +13,8 @@ pub(super) struct Enrolled {
     pub user: UserId,
     pub id: String,
     pub name: String,
+    /// Who invited her, until she has joined.
+    pub inviter: Option<UserId>,
 }
 
 /// A circle that the operator is in, and that a directory could mean.
@@ -24,25 +26,26 @@ pub(super) struct KnownCircle<'a> {
     pub is_marked: bool,
 }
 
-/// If two admins have enrolled one id at once, the one who counts comes first: a user, and then the earlier.
+/// Users and then invited people, in the log's order. If two admins have enrolled one id at once, only the first counts.
 pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolled>> {
     let store = rosters.store();
     let users = store.users().map(|(id, it)| {
         let rank = (it.span.until.is_some(), false, it.span.from);
-        (rank, id, it.name.0, &it.name.1)
+        (rank, id, None, it.name.0, &it.name.1)
     });
     let invited = store.unused_invites().filter_map(|(_, code)| {
         if let PrincipalKind::Invite { invitee, .. } = &code.kind
             && let Invitee::NewUser { epoch, name, .. } = &**invitee
         {
-            return Some(((false, true, code.span.from), code.user, *epoch, name));
+            let rank = (false, true, code.span.from);
+            return Some((rank, code.user, store.maker_of(code), *epoch, name));
         }
         None
     });
     let mut all = Vec::from_iter(users.chain(invited));
     all.sort_by_key(|(rank, ..)| *rank);
-    let mut people = Vec::new();
-    for (_, user, epoch, sealed) in all {
+    let (mut people, mut ids) = (Vec::new(), BTreeSet::new());
+    for (_, user, inviter, epoch, sealed) in all {
         let Some(key) = keyring.get(Audience::Store, epoch) else {
             // Unless a reset has given the key up, it is still to come, and she would be invited twice.
             let audience = Audience::Store;
@@ -53,8 +56,14 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
             continue;
         };
         if let Some((name, Some(id))) = key.open_label(sealed).map(|it| (it.name, it.directory_id))
+            && ids.insert(id.clone())
         {
-            people.push(Enrolled { user, id, name });
+            people.push(Enrolled {
+                user,
+                id,
+                name,
+                inviter,
+            });
         }
     }
     Ok(people)
