@@ -171,6 +171,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Figures after format 7's speed work](figures-after-format-7s-speed-work.md) | current |
 | [Earlier measurements, and the causes of their misses](earlier-measurements.md) | current |
 | [Attacks on checkpoints, feeds and the directory](attacks-on-checkpoints-feeds-and-the-directory.md) | current |
+| [Attacks tried](attacks-tried.md) | current |
 
 ## The code's shape
 

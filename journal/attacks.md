@@ -2,7 +2,7 @@
 
 **The problem.** The simulation's liars tell the lies that its authors thought of. So a reviewer who had written none of
 the code read it as each party in turn, guessed what should break, and staged each guess against real devices and a
-real relay before changing anything. [security.md](../docs/internals/security/attacks.md) lists the results.
+real relay before changing anything. [Attacks tried](attacks-tried.md) lists the results.
 
 Most of what worked was of three kinds, and none was in the cryptography or in the fold's verdicts.
 
@@ -65,7 +65,7 @@ That was 0ab29d9. It grew without bound and could cost an honest user a write, s
 ## Rebuilds, recovery and FTS
 
 A second reviewer read these features and ran each suspicion through the command line, with an admin outside a circle of two.
-[security.md](../docs/internals/security/attacks.md) lists what worked. Most had one cause. The rules compared the *text* that a
+[Attacks tried](attacks-tried.md) lists what worked. Most had one cause. The rules compared the *text* that a
 write runs before and after a migration, and a rebuild can change what unchanged text does. It can change the order of columns, a formula, a default,
 a conflict clause, or the rows themselves. Each of those is now part of what is compared.
 

@@ -296,3 +296,71 @@ times each, and each cell has all three runs. There was no violation. The host w
 
 Relays can be added. But traffic grows with devices times writes, and a store's key with devices, so ten times the fleet needs
 most rows moved from the store into circles, or several stores. More machines alone would not do it.
+
+## Fault trials on separate machines
+
+These are of format 5, on two groups of four virtual machines with 8 cores each and TLS throughout. Four clusters shared each group's three servers. The hosts took back 0.5 to 4% of a server's
+processor time at the median, and 45% in the worst ten seconds. Each figure is one run, by the commands [below](../docs/internals/reliability.md#running-the-trials).
+
+| what ran | passed | writes saved | lost | five promises broken |
+| --- | --- | --- | --- | --- |
+| the matrix: every scenario but those below | 49 of 49 | 274,427 | 0 | 0 |
+| `overload`, `disk-full`, `clocks-skewed` | 3 of 3 | 74,870 | 0 | 0 |
+| real power loss on one machine and then on all, a slow disk and a mute machine, under three clusters | 3 of 3 | 83,858 | 0 | 0 |
+| on one machine: `power-lost-on-one`, `power-lost-on-all`, `disk-slow`, `rolling-upgrade-and-renewal` | 4 of 4 | 26,943 | 0 | 0 |
+
+### Stalls
+
+The longest that any one write waited to be saved or delivered, in seconds. *Deaf* and *mute* are cuts in one direction.
+
+| | killed | paused | cut off | deaf | mute |
+| --- | --- | --- | --- | --- | --- |
+| the sequencer | 0.9 | 2.1 | 2.2 | 2.1 | 2.0 |
+| another relay | 0.1 | 2.1 | 2.1 | 2.2 | 2.2 |
+| etcd's leader | 0.6 | 0.5 | 0.5 | 1.1 | 1.0 |
+| the PostgreSQL primary | 0.1 | 0.1 | 0.1 | 0.1 | 0.1 |
+| the sequencer's machine | 0.9 | 2.0 | 2.1 | 2.0 | 2.0 |
+| the machine of etcd's leader | 1.3 | 2.0 | 2.2 | 2.1 | 2.0 |
+
+| scenario | stall | |
+| --- | --- | --- |
+| a leader comes back with an old or empty disk: etcd, PostgreSQL, the sequencer | 0.7, 0.1, 0.8 | |
+| such a disk, a node that lags, and the leader lost: etcd, PostgreSQL | 12.3, 0.2 | etcd has no quorum for 7 s |
+| bits flipped under etcd's leader, under the primary | 0.7, 0.1 | |
+| in a takeover a second relay is killed, or etcd's leader paused | 1.7, 1.2 | |
+| a second machine is killed during recovery | 1.5 | |
+| a rolling restart | 0.2 | |
+| a full disk | 0.6 | on the machine of etcd's leader |
+| skewed clocks | 0.9 | two days ahead and behind, then the sequencer's machine is killed |
+| no quorum; all killed | 9.9, 9.3 | for 8 s; for 4 s |
+| one machine loses power | 2.0 | the worst second's p99 to be saved |
+| all three lose power | 11.4 | they start again 3 s after the cut |
+| a disk held to 20 operations a second, then a mute machine | 0.1, 2.2 | the worst second's p99; that disk may have held no leader |
+| overload | 20.6 | 60,000 writes in one second, then the sequencer is killed. No relay had over 99 MB |
+| no archive | 42.6 | waits at the bound, then for etcd's compaction |
+
+**Stalls of under 3 s need free processors.** On a machine whose other work made an ordinary write take 100 ms or more, writes
+stalled for 3 to 15 s after single faults. That is why the test command prints stalls and asserts none.
+
+### Speed
+
+With one cluster on a group. The hosts took back up to 8% of a server's time at the median, and 23% in the run at 20,000.
+
+| | target | measured |
+| --- | --- | --- |
+| commit → saved at 400 writes a second, for 30 s | p99 of 50 ms | p99 24 ms, median 11 ms |
+| signed writes through the sequencer, for 15 s, with 21,000 offered | 20,000 a second | 20,919 a second, with a p99 of 93 ms |
+| the same with 20,000 offered | | 19,932 a second, with a p99 of 104 ms |
+| stall when one process or machine fails | 3 s | at most 2.2 s |
+
+The three runs saved 625,897 writes with no violation, and no relay had over 165 MB. **It takes the cores:** on servers of 4, whose hosts took
+back up to 38%, both targets were missed, with 61 ms and 15,291 a second.
+
+**The archive is slow for a reader in many circles.** Reading the heavy runs' logs back, as a member of 50, went at 13,000 entries a
+second and took 24 of the 37 s that the timetable allows. [The journal](fault-trials.md#the-timetable-that-overran) has the cause, which is not mended.
+
+### Under systemd
+
+All nine nodes ran from the unit file under systemd 257, in one Debian 13 container, set up as [operations](../docs/operating/cluster.md) says. A device
+wrote after a restart of each machine's three in turn, after SIGKILL to three, and after all were stopped and started. A second device
+then read every row. That was done once, by hand.

@@ -1,11 +1,11 @@
 # Attacks tried
 
-This page is part of [the security model](../security.md).
+[The security model](../docs/internals/security.md) says what holds today.
 
 Each attack was run against real devices and a real relay. All but the last table list the attacks that worked and have been fixed, by attacker. The column
 "now" says what happens today, and each test fails without its fix. The tests are in
-[`crates/circlestore/tests/attacks`](../../../crates/circlestore/tests/attacks), unless another crate is named in brackets.
-[The journal](../../../journal/attacks.md) says how the fixes were chosen, and [its page on fuzzing](../../../journal/fuzzing.md) what was fuzzed.
+[`crates/circlestore/tests/attacks`](../crates/circlestore/tests/attacks), unless another crate is named in brackets.
+[The journal](attacks.md) says how the fixes were chosen, and [its page on fuzzing](fuzzing.md) what was fuzzed.
 
 ## By an admin outside the circle, or a keeper
 
