@@ -137,9 +137,16 @@ impl FeedCopy {
     fn apply(&mut self, batch: FeedBatch) -> Checked {
         match batch.kind {
             FeedKind::Schema => self.migrate(batch.tables),
-            FeedKind::Replace { audience, .. } | FeedKind::Hidden(audience) => {
+            FeedKind::Hidden(audience) => self.rows.retain(|(of, ..)| *of != audience),
+            FeedKind::Replace { audience, .. } => {
                 self.rows.retain(|(of, ..)| *of != audience);
-                self.positions.remove(&audience);
+                let before = self.positions.insert(audience, batch.position);
+                ensure!(
+                    before <= Some(batch.position),
+                    Order,
+                    "a feed takes {audience} back from {before:?} to {}",
+                    batch.position
+                );
             }
             FeedKind::Write { .. } => {
                 let audiences = batch.changes.iter().map(|it| (it.audience, batch.position));

@@ -98,7 +98,7 @@ pub(crate) const FORMAT: u32 = 7;
 
 /// What an import was asked to do is kept under this name, as a hash.
 pub(crate) const IMPORT_REQUEST: &str = "import request";
-/// The name of the record that says where a restored log ended when the device began to read it.
+/// The name of the record that says how far a device must read the log again, such as to the end of a restored one.
 const RESTORED_HEAD: &str = "restored head";
 /// While the store is read again from its start, the position of the rows that stay in view.
 pub(crate) const FORMER_ROWS_AT: &str = "former rows at";
@@ -539,6 +539,12 @@ impl Database {
     /// Notes that the device reads the log again from its start, and how far it must get before the app may use it.
     pub fn begin_reading_again(&self, head: Position) -> Result<()> {
         self.put(RESTORED_HEAD, &head)
+    }
+
+    /// As [`Self::begin_reading_again`], as far as the device has come or was to come.
+    pub fn hide_rows_until_back_here(&self) -> Result<()> {
+        let here = self.rows_position()?.max(self.progress.data.position);
+        self.begin_reading_again(here.max(self.get(RESTORED_HEAD)?.unwrap_or_default()))
     }
 
     /// Whether the rows in view [are older ones](Self::is_reading_again). A reload keeps its former rows in view instead.

@@ -1,9 +1,10 @@
 //! A paper key that outlasts its user's last device may be a thief's.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use circlestore::{
-    Audience, CircleId, Code, Device, Invitation, SyncStatus, SystemEntropy, Value, WriteId,
+    Audience, CircleId, Code, Device, FeedKind, Invitation, SyncStatus, SystemEntropy, Value,
+    WriteId,
 };
 use rusqlite::Connection;
 
@@ -287,4 +288,50 @@ fn the_only_admin_and_a_custodian_who_has_signed_out_need_no_confirmation() {
     for paper in papers {
         assert_eq!(notes(&join(&mut stage, &paper)), ["later"]);
     }
+}
+
+#[test]
+fn neither_a_feed_nor_a_query_goes_back_when_a_hold_ends() {
+    let (mut stage, [ada, _, cleo], _) = with_team();
+    let own = stage.circle(&cleo, &[]);
+    // The log must take several blocks.
+    for number in 0..12 {
+        let body = format!("{number} {}", "x".repeat(100_000));
+        write(&mut stage, &ada, Audience::Store, &body);
+        write(&mut stage, &cleo, own, &number.to_string());
+    }
+    let [paper] = lose(&mut stage, &cleo);
+    write(&mut stage, &ada, Audience::Store, "withheld");
+    let new = join(&mut stage, &paper);
+
+    let (mut reached, mut copied) = (BTreeMap::new(), BTreeMap::new());
+    let mut consume = || {
+        for batch in new.feed("copy", Default::default()).unwrap().batches {
+            if let FeedKind::Replace { audience, .. } = batch.kind {
+                assert!(reached.insert(audience, batch.position) <= Some(batch.position));
+                copied.insert(audience, 0);
+            }
+            for change in &batch.changes {
+                let before = reached.insert(change.audience, batch.position);
+                assert!(batch.kind.write().is_none() || before < Some(batch.position));
+                *copied.get_mut(&change.audience).unwrap() += 1;
+            }
+            new.ack_feed("copy", batch.cursor).unwrap();
+        }
+        match new.query("SELECT 1 FROM note", &[]) {
+            Ok(notes) => assert!(notes.rows.len() >= 12),
+            Err(error) => assert_eq!(error.name(), "StoreReloading"),
+        }
+        copied.values().sum::<usize>()
+    };
+    // The store's rows fill the first page.
+    consume();
+    assert_eq!(consume(), 24);
+
+    stage.sync(&[&ada]);
+    (ada.confirm_user(new.user().unwrap(), Some(&number_of(&new)))).unwrap();
+    stage.sync(&[&ada]);
+    stage.sync_with(&new, |_, _| _ = consume()).unwrap();
+    consume();
+    assert_eq!(consume(), 25);
 }
