@@ -31,6 +31,12 @@ groups:
         labels: { severity: warn }
         annotations:
           summary: "The mirror's old batches cannot be replaced, so it grows. The relay's log says why."
+      - alert: ClusterMirrorFailing
+        expr: circlestore_cluster_mirror_down + circlestore_cluster_mirror_unfiled_stores > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The relay cannot keep the cluster's mirror up to date. Its log says why."
       - alert: ChunksDamaged
         expr: increase(circlestore_bad_chunks_total[15m]) > 0
         labels: { severity: page }

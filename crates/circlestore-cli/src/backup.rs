@@ -24,7 +24,7 @@ use clap::{
 };
 use serde_json::json;
 
-use crate::{CommandFailure, Output, Result, output::counted};
+use crate::{CommandFailure, Output, Result, from_mirror, output::counted};
 
 /// A file in a backup that has never been finished. Nothing else would show that it lacks whole stores.
 const UNFINISHED: &str = "unfinished";
@@ -55,12 +55,16 @@ pub struct Backup {
 #[derive(clap::Args)]
 pub struct Restore {
     /// The backup's folder
-    #[arg(required_unless_present = "from_archive", value_parser = folder())]
+    #[arg(required_unless_present_any = ["from_archive", "from_mirror"], value_parser = folder())]
     from: Option<PathBuf>,
     /// After etcd or PostgreSQL has lost data, go on from what PostgreSQL holds; stop the relays
     /// first
     #[arg(long, conflicts_with_all = ["from", "data", "store"])]
     from_archive: bool,
+    /// Restore from a cluster's mirror, in this folder or at s3://BUCKET/PREFIX; the folder for
+    /// temporary files needs room for the largest store
+    #[arg(long, value_name = "PLACE", conflicts_with_all = ["from", "from_archive", "nothing_lost"])]
+    from_mirror: Option<String>,
     /// Nothing was saved after the backup, so take writes at once; otherwise they wait until an
     /// admin runs `restart`, or every device has connected
     #[arg(long)]
@@ -177,6 +181,10 @@ pub fn restore(arguments: Restore, output: Output) -> Result<()> {
 fn copy_back(arguments: Restore, output: Output) -> Result<()> {
     let (from, logs, is_gated) = (arguments.from, arguments.logs, !arguments.nothing_lost);
     report(output, "Restored", async {
+        if let Some(place) = &arguments.from_mirror {
+            let mirror = from_mirror::open(place, logs.store).await?;
+            return copy_to(&logs, async |to| from_mirror::restore(mirror, to).await).await;
+        }
         let Some(from) = from else {
             let cluster = Clustered::connect_checked(&logs.storage).await?;
             let resumed = cluster.resume_from_archive().await;
@@ -192,18 +200,10 @@ fn copy_back(arguments: Restore, output: Output) -> Result<()> {
         let is_unfinished = (from.join(UNFINISHED).try_exists())
             .map_err(CommandFailure::system("read the backup's folder"))?;
         // The stores that it has whole may be all that the operator has left.
-        let restored = match &logs.data {
-            Some(data) => copy_to_folder(&source, logs.store, data, is_gated).await,
-            None => {
-                copy(
-                    &source,
-                    logs.store,
-                    &Clustered::connect_as_destination(&logs.storage).await?,
-                    is_gated,
-                )
-                .await
-            }
-        }?;
+        let restored = copy_to(&logs, async |to| {
+            copy(&source, logs.store, to, is_gated).await
+        })
+        .await?;
         if is_unfinished && logs.store.is_none() {
             return Err(CommandFailure::UnfinishedBackup(restored.len()));
         }
@@ -264,14 +264,16 @@ async fn copy(
         .collect::<std::result::Result<_, _>>()?)
 }
 
-async fn copy_to_folder(
-    source: &dyn Engine,
-    only: Option<StoreId>,
-    folder: &Path,
-    is_gated: bool,
-) -> Result<Vec<(StoreId, Tip)>> {
+/// Opens the logs that a restore goes to.
+async fn copy_to<T>(
+    logs: &LogLocation,
+    copy: impl AsyncFnOnce(&dyn Engine) -> Result<T>,
+) -> Result<T> {
+    let Some(folder) = &logs.data else {
+        return copy(&Clustered::connect_as_destination(&logs.storage).await?).await;
+    };
     let destination = Embedded::open(folder)?;
-    let copied = copy(source, only, &destination, is_gated).await;
+    let copied = copy(&destination).await;
     destination.close().await;
     copied
 }

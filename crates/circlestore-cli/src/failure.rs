@@ -25,6 +25,8 @@ pub enum CommandFailure {
     #[error(transparent)]
     Logs(#[from] circlestore_relay::engine::OpenError),
     #[error(transparent)]
+    Mirror(#[from] circlestore_relay::engine::mirror::MirrorError),
+    #[error(transparent)]
     Copy(#[from] TransferError),
     #[error(transparent)]
     Engine(#[from] circlestore_relay::engine::EngineError),
@@ -88,6 +90,7 @@ impl CommandFailure {
             Self::Relay(error) => error.name(),
             Self::Cluster(error) => error.name(),
             Self::Logs(error) => error.name(),
+            Self::Mirror(error) => error.name(),
             Self::Copy(TransferError::Damaged(_)) => "LogDamaged",
             Self::Copy(TransferError::Diverged) => "LogsDiffer",
             Self::Copy(TransferError::Incomplete(_)) | Self::UnfinishedBackup(_) => {

@@ -16,6 +16,7 @@ mod failure;
 mod feed;
 mod folder;
 mod follow;
+mod from_mirror;
 mod input;
 mod inspect;
 mod keeper;

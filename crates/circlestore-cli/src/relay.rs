@@ -42,8 +42,8 @@ pub fn run(
         stop.forever().next();
     };
     if storage.is_named() {
-        if config.mirror.is_named() {
-            let problem = "a cluster cannot have a mirror; give either --mirror or --etcd";
+        if config.mirror.lag_ms > 0 || config.mirror.leave.is_some() {
+            let problem = "--mirror-lag and --leave-mirror are for a single relay; a cluster needs only --mirror";
             return Err(CommandFailure::Usage(problem.into()));
         }
         let clustered = runtime.block_on(ClusteredRelay::start(config, &storage, &peering))?;

@@ -144,6 +144,28 @@ impl Etcd {
             .await
     }
 
+    /// Changes one value, which is the default while its key is absent. `change` may be called again on its own result.
+    pub async fn change<V, T>(&self, key: &str, change: impl Fn(&mut V) -> T) -> Result<T, Fault>
+    where
+        V: Default + Serialize + DeserializeOwned,
+    {
+        let read = |found: TransactionOutcome| match found.read(0).first() {
+            Some(kept) => Ok((unpack(kept)?, kept.mod_revision())),
+            None => Ok((V::default(), 0)),
+        };
+        loop {
+            let txn = Txn::new().and_then([TxnOp::get(key, None)]);
+            let (mut value, revision) = self.run(txn, 0, read).await?;
+            let (before, outcome, after) = (pack(&value), change(&mut value), pack(&value));
+            let txn = Txn::new()
+                .when([Compare::mod_revision(key, CompareOp::Equal, revision)])
+                .and_then([TxnOp::put(key, after.clone(), None)]);
+            if after == before || self.run(txn, 0, |it| Ok(it.held)).await? {
+                return Ok(outcome);
+            }
+        }
+    }
+
     /// Marks an etcd that has no store yet as this version's.
     pub async fn check_format(&self) -> Result<(), Fault> {
         let is_absent = |key| Compare::version(key, CompareOp::Equal, 0);

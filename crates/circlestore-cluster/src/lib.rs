@@ -30,6 +30,7 @@ mod etcd;
 mod fault;
 mod format;
 mod metrics;
+mod mirroring;
 mod relay;
 mod replicas;
 mod sequencing;

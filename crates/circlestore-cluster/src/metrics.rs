@@ -1,7 +1,7 @@
 //! What a relay counts about its cluster.
 
 use circlestore_relay::Hub;
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
 
 #[derive(Clone, Default)]
 pub(crate) struct ClusterMetrics {
@@ -20,6 +20,19 @@ pub(crate) struct ClusterMetrics {
     pub resent: Counter,
     pub ended_watches: Counter,
     pub failed_archivings: Counter,
+    pub mirror_down: Gauge,
+    pub unfiled: Gauge,
+    pub mirror_failures: Counter,
+    pub mirror_lag: Lag,
+}
+
+#[derive(Clone)]
+pub(crate) struct Lag(pub Histogram);
+
+impl Default for Lag {
+    fn default() -> Self {
+        Self(Histogram::new([0.5, 0.75, 1.0, 2.0, 5.0, 15.0]))
+    }
 }
 
 impl ClusterMetrics {
@@ -72,6 +85,16 @@ impl ClusterMetrics {
                 "Entries not yet archived, in the stores that this relay archives",
                 &self.unarchived,
             ),
+            (
+                "mirror_down",
+                "1 while this relay cannot use its --mirror",
+                &self.mirror_down,
+            ),
+            (
+                "mirror_unfiled_stores",
+                "Stores that this relay has failed to file in the mirror",
+                &self.unfiled,
+            ),
         ];
         let counters = [
             (
@@ -94,7 +117,18 @@ impl ClusterMetrics {
                 "Rounds of archiving that failed",
                 &self.failed_archivings,
             ),
+            (
+                "mirror_failures",
+                "Failed tries to use the mirror",
+                &self.mirror_failures,
+            ),
         ];
+        let help = "How long the oldest record of each put took to reach the mirror";
+        hub.register_metric(
+            "cluster_mirror_lag_seconds",
+            help,
+            self.mirror_lag.0.clone(),
+        );
         for (name, help, gauge) in gauges {
             hub.register_metric(&format!("cluster_{name}"), help, gauge.clone());
         }

@@ -2,9 +2,12 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use circlestore_relay::{Config, Relay};
+use circlestore_relay::{
+    Config, Relay, StartError, cluster_mirror::ClusterMirror, engine::mirror::MirrorError,
+};
 use tokio::{
     net::TcpListener,
+    sync::watch,
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -13,6 +16,7 @@ use crate::{
     ClusterStorage, Clustered, JoinClusterError, Peering,
     conversion::convert_when_ready,
     engine::OpenLogs,
+    mirroring::{self, Mirroring},
     sequencing::{ByLease, LeaseHolder, PeerServer, RENEW_EVERY},
     tls::Credentials,
     upkeep::Upkeep,
@@ -26,6 +30,7 @@ pub struct ClusteredRelay {
     relay: Relay,
     logs: Arc<OpenLogs>,
     holder: Arc<LeaseHolder>,
+    mirror_refusal: watch::Receiver<Option<MirrorError>>,
     tasks: JoinSet<()>,
 }
 
@@ -37,6 +42,7 @@ impl ClusteredRelay {
         peering: &Peering,
     ) -> Result<Self, JoinClusterError> {
         let engine = Clustered::connect(storage).await?;
+        let place = (config.mirror.place(&config.data)).map_err(StartError::from)?;
         let (connector, acceptor) = Credentials::load(storage)?
             .map(|it| (it.connector, it.acceptor))
             .unzip();
@@ -51,14 +57,15 @@ impl ClusteredRelay {
             }
             None => bound.to_string(),
         };
-        let (logs, open_stores) = (engine.logs.clone(), config.limits.open_stores);
+        let logs = engine.logs.clone();
+        let (open_stores, retention) = (config.limits.open_stores, config.limits.retention);
         let holder = Arc::new(LeaseHolder::new(
             address,
             logs.etcd.clone(),
             logs.metrics.clone(),
         ));
         let router = Arc::new(ByLease::new(holder.clone()));
-        let relay = Relay::start_with(config, Arc::new(engine), router.clone()).await?;
+        let relay = Relay::start_with(config, Arc::new(engine.clone()), router.clone()).await?;
         let (hub, renewing) = (relay.hub().clone(), holder.clone());
         logs.metrics.register(&hub);
 
@@ -70,7 +77,23 @@ impl ClusteredRelay {
         };
         tasks.spawn(server.run(port));
         tasks.spawn(router.follow_peers(connector));
-        tasks.spawn(Upkeep::new(logs.clone(), holder.clone(), hub.clone(), open_stores).run());
+        let (sweeps, heads) = watch::channel(Default::default());
+        tasks
+            .spawn(Upkeep::new(logs.clone(), holder.clone(), hub.clone(), open_stores).run(sweeps));
+        let (refuse_mirror, mirror_refusal) = watch::channel(None);
+        match place.map(ClusterMirror::new) {
+            None => tasks.spawn(mirroring::stay_out(engine, holder.clone())),
+            Some(mirror) => {
+                let mirroring = Mirroring {
+                    mirror,
+                    engine,
+                    holder: holder.clone(),
+                    heads,
+                    retention,
+                };
+                tasks.spawn(async move { drop(refuse_mirror.send(Some(mirroring.run().await))) })
+            }
+        };
         tasks.spawn(convert_when_ready(
             logs.clone(),
             holder.clone(),
@@ -81,6 +104,7 @@ impl ClusteredRelay {
             relay,
             logs,
             holder,
+            mirror_refusal,
             tasks,
         })
     }
@@ -92,9 +116,16 @@ impl ClusteredRelay {
 
     /// Ends if the relay turns out to be of no use, as etcd or PostgreSQL holds another format. It
     /// may have started before they could say so. Until they do, it reads and writes nothing there.
+    /// The same goes for a mirror that is another cluster's.
     pub fn refusal(&self) -> impl Future<Output = JoinClusterError> + use<> {
-        let logs = self.logs.clone();
-        async move { logs.unknown_format().await.into() }
+        let (logs, mut mirror) = (self.logs.clone(), self.mirror_refusal.clone());
+        let foreign_mirror = async move { mirror.wait_for(Option::is_some).await.ok()?.clone() };
+        async move {
+            tokio::select! {
+                unknown = logs.unknown_format() => unknown.into(),
+                Some(foreign) = foreign_mirror => StartError::from(foreign).into(),
+            }
+        }
     }
 
     /// Hands its stores to other sequencers, answers what it has taken, sends its devices away, and

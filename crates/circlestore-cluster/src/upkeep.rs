@@ -31,7 +31,7 @@ const ARCHIVING_AT_ONCE: usize = 4;
 const OPENING_AT_ONCE: usize = 8;
 
 /// Where the logs that have a tail end.
-type Heads = BTreeMap<StoreId, Position>;
+pub(crate) type Heads = BTreeMap<StoreId, Position>;
 
 pub(crate) struct Upkeep {
     logs: Arc<OpenLogs>,
@@ -82,8 +82,8 @@ impl Upkeep {
         })
     }
 
-    pub async fn run(self: Arc<Self>) {
-        let (heads, swept) = watch::channel(Heads::new());
+    pub async fn run(self: Arc<Self>, heads: watch::Sender<Heads>) {
+        let swept = heads.subscribe();
         tokio::join!(self.clone().sweep(heads), self.archive(swept));
     }
 

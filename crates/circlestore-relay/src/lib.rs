@@ -24,6 +24,7 @@
 mod alarm;
 mod checked;
 mod checkpoints;
+pub mod cluster_mirror;
 mod context;
 mod creation;
 pub mod engine;

@@ -24,9 +24,13 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(flags: &[&str]) -> Self {
+        Self::start_with(flags, &[])
+    }
+
+    pub fn start_with(flags: &[&str], environment: &[(&'static str, String)]) -> Self {
         let (nodes, site) = (Nodes::start(), Site::new());
         let members = (0..3)
-            .map(|_| Member::start(&nodes, &site, flags))
+            .map(|_| Member::start(&nodes, &site, flags, environment))
             .collect();
         let cluster = Self {
             members,
@@ -103,7 +107,12 @@ impl Cluster {
 }
 
 impl Member {
-    fn start(nodes: &Nodes, site: &Site, flags: &[&str]) -> Self {
+    fn start(
+        nodes: &Nodes,
+        site: &Site,
+        flags: &[&str],
+        environment: &[(&'static str, String)],
+    ) -> Self {
         let cable = |url: &String| Cable::to(url.trim_start_matches("https://"));
         let to_etcd: Vec<_> = nodes.each("etcd", "url").iter().map(cable).collect();
         let etcd: Vec<_> = to_etcd
@@ -111,6 +120,7 @@ impl Member {
             .map(|cable| format!("https://{}", cable.address))
             .collect();
         let mut relay = Relay::new(site.path("unused")).with(flags);
+        relay.environment = environment.into();
         let peers = TcpListener::bind(relay.address)
             .unwrap()
             .local_addr()

@@ -16,6 +16,7 @@ mod disasters;
 mod faults;
 mod feeds;
 mod load;
+mod mirror;
 mod stores;
 
 const SCHEMA: &str = "CREATE TABLE item (id TEXT PRIMARY KEY, body);";

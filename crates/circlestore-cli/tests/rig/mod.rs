@@ -14,6 +14,7 @@ mod device;
 mod guide;
 pub mod hosting;
 pub mod keeping;
+pub mod mirrors;
 mod process;
 mod relay;
 

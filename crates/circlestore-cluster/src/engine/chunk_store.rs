@@ -74,12 +74,13 @@ impl Chunks for Clustered {
         upload: Upload,
         bytes: Bytes,
     ) -> Result<(), EngineError> {
-        self.logs
-            .announce(
-                store,
-                self.logs.archive.put_chunk(store, upload, &bytes).await?,
-            )
-            .await
+        let put = self.logs.archive.put_chunk(store, upload, &bytes).await?;
+        self.logs.announce(store, put).await?;
+        let mirroring = self.logs.mirroring.lock().upgrade();
+        if let Some(shift) = mirroring {
+            shift.put_chunk(store, upload, bytes).await;
+        }
+        Ok(())
     }
 
     async fn chunk(

@@ -10,7 +10,7 @@ mod operating;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -42,6 +42,7 @@ use crate::{
     fault::Fault,
     format::refusal,
     metrics::ClusterMetrics,
+    mirroring::Shift,
     tail::EtcdTail,
     tls::Credentials,
 };
@@ -68,6 +69,8 @@ pub(crate) struct OpenLogs {
     pub tail: EtcdTail,
     pub archive: Archive,
     pub metrics: ClusterMetrics,
+    /// While this relay is mirroring.
+    pub mirroring: Mutex<Weak<Shift>>,
     tail_limit: u64,
     retention: Duration,
     is_full: AtomicBool,
@@ -87,6 +90,7 @@ impl Clustered {
             etcd,
             archive: Archive::new(storage)?,
             metrics,
+            mirroring: Mutex::default(),
             tail_limit: storage.etcd_limit_bytes,
             retention: Duration::from_millis(storage.etcd_retention_ms),
             is_full: AtomicBool::new(false),
@@ -280,7 +284,7 @@ impl Engine for Clustered {
     }
 
     async fn restrictions(&self) -> Result<Restrictions, EngineError> {
-        Ok(self.logs.restrictions().await?.0)
+        Ok(self.logs.restrictions().await?)
     }
 
     async fn size(&self, store: StoreId) -> Result<StoreSize, EngineError> {

@@ -4,13 +4,9 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::{EngineError, Restriction, Restrictions, StoreSize};
-use etcd_client::{Compare, CompareOp, Txn, TxnOp};
 
 use super::{Clustered, OpenLogs};
-use crate::{
-    etcd::{TransactionOutcome, pack, unpack},
-    fault::Fault,
-};
+use crate::fault::Fault;
 
 const KEY: &str = "/circlestore/restrictions";
 
@@ -31,27 +27,15 @@ impl Clustered {
         store: StoreId,
         change: impl Fn(&mut Restriction),
     ) -> Result<Restriction, EngineError> {
-        loop {
-            let (mut all, revision) = self.logs.restrictions().await?;
-            let changed = all.change(store, &change);
-            let txn = Txn::new()
-                .when([Compare::mod_revision(KEY, CompareOp::Equal, revision)])
-                .and_then([TxnOp::put(KEY, pack(&all), None)]);
-            if self.logs.etcd.run(txn, 0, |it| Ok(it.held)).await? {
-                return Ok(changed);
-            }
-        }
+        let change = |all: &mut Restrictions| all.change(store, &change);
+        Ok(self.logs.etcd.change(KEY, change).await?)
     }
 }
 
 impl OpenLogs {
-    /// With the revision of their last change.
-    pub(super) async fn restrictions(&self) -> Result<(Restrictions, i64), Fault> {
-        let read = |found: TransactionOutcome| match found.read(0).first() {
-            Some(kept) => Ok((unpack(kept)?, kept.mod_revision())),
-            None => Ok(Default::default()),
-        };
-        let txn = Txn::new().and_then([TxnOp::get(KEY, None)]);
-        self.etcd.run(txn, 0, read).await
+    pub(super) async fn restrictions(&self) -> Result<Restrictions, Fault> {
+        self.etcd
+            .change(KEY, |all: &mut Restrictions| all.clone())
+            .await
     }
 }

@@ -25,6 +25,7 @@ use tokio_rustls::TlsConnector;
 pub(crate) use self::{
     lease::{LeaseHolder, RENEW_EVERY},
     readiness::Readiness,
+    roll::Address,
     serving::PeerServer,
 };
 use self::{peers::Peers, route::SequencerRoute};

@@ -5,7 +5,7 @@ mod combining;
 mod keys;
 mod watch;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::{engine::Batch, record::Tip};
@@ -71,12 +71,13 @@ impl EtcdTail {
     }
 
     pub async fn stores(&self) -> Result<Vec<StoreId>, Fault> {
-        Ok(self
-            .tips(HEADS)
-            .await?
-            .into_iter()
-            .map(|(store, _)| store)
-            .collect())
+        Ok(self.heads().await?.into_keys().collect())
+    }
+
+    /// Where every log ends.
+    pub async fn heads(&self) -> Result<BTreeMap<StoreId, Position>, Fault> {
+        let tips = self.tips(HEADS).await?.into_iter();
+        Ok(tips.map(|(store, tip)| (store, tip.position)).collect())
     }
 
     /// The stores that have any batch here, and their heads.

@@ -5,7 +5,7 @@ mod stories;
 
 use std::{fs, path::Path};
 
-use self::stories::Mirror;
+use crate::rig::mirrors::Mirror;
 use crate::{
     NOTES, item,
     rig::{Ran, Relay, Site, circlestore, eventually, get, metric},

@@ -5,70 +5,19 @@
 
 use std::{
     io::{Read, Write},
-    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
-    process::Command,
+    net::{Shutdown, SocketAddr, TcpStream},
     sync::{Arc, Mutex},
     thread,
 };
 
-use super::stories::{self, Mirror};
+use super::stories;
 use crate::{
     NOTES, item,
-    rig::{Process, Ran, Site, assert_agree, eventually, get},
+    rig::{
+        Ran, Site, assert_agree, eventually, get,
+        mirrors::{Mirror, SECRET, at, listen, start_server, with_a_server},
+    },
 };
-
-const KEY_ID: &str = "circlestore-test";
-const SECRET: &str = "circlestore-test-secret";
-
-fn at(site: &Site, endpoint: SocketAddr) -> Mirror {
-    Mirror {
-        place: "s3://bucket/some/prefix".into(),
-        environment: vec![
-            ("AWS_ENDPOINT_URL", format!("http://{endpoint}")),
-            ("AWS_ACCESS_KEY_ID", KEY_ID.into()),
-            ("AWS_SECRET_ACCESS_KEY", SECRET.into()),
-        ],
-        files: site.path("s3/bucket"),
-    }
-}
-
-/// A free port, on an address that no other test is likely to have.
-fn listen() -> (TcpListener, SocketAddr) {
-    let own = crate::rig::Relay::new(Default::default()).address;
-    let listener = TcpListener::bind(own).unwrap();
-    let address = listener.local_addr().unwrap();
-    (listener, address)
-}
-
-fn start_server(site: &Site, address: SocketAddr) -> Process {
-    std::fs::create_dir_all(site.path("s3/bucket")).unwrap();
-    let mut command = Command::new(std::env::var_os("MINIO").expect("MINIO names no program"));
-    command
-        .args(["server", "--quiet", "--address", &address.to_string()])
-        .arg(site.path("s3"))
-        .env_clear()
-        .env("HOME", site.path("s3-home"))
-        .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")])
-        .envs([("MINIO_ROOT_USER", KEY_ID), ("MINIO_ROOT_PASSWORD", SECRET)]);
-    let mut server = Process::spawn(&mut command);
-    eventually("the S3 server is ready", || {
-        assert!(!server.has_ended(), "{}", server.stderr());
-        let mut answer = String::new();
-        let request = format!("GET /minio/health/cluster HTTP/1.0\r\nHost: {address}\r\n\r\n");
-        let _ = TcpStream::connect(address).and_then(|mut socket| {
-            socket.write_all(request.as_bytes())?;
-            socket.read_to_string(&mut answer)
-        });
-        answer.contains(" 200 ")
-    });
-    server
-}
-
-fn with_a_server(story: impl FnOnce(&Site, &Mirror)) {
-    let (site, address) = (Site::new(), listen().1);
-    let _server = start_server(&site, address);
-    story(&site, &at(&site, address));
-}
 
 /// The name and the message of the error with which a relay does not start.
 fn refusal(site: &Site, mirror: &Mirror) -> String {

@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::Duration,
@@ -12,23 +11,11 @@ use rustix::process::Signal;
 
 use crate::{
     NOTES, item, many_items, note,
-    rig::{Device, Relay, SetOnDrop, Site, assert_agree, copy_folder, eventually, metric},
+    rig::{
+        Device, Relay, SetOnDrop, Site, assert_agree, copy_folder, eventually, metric,
+        mirrors::{Mirror, bytes_under},
+    },
 };
-
-pub struct Mirror {
-    pub place: String,
-    pub environment: Vec<(&'static str, String)>,
-    /// Where its objects are on this machine.
-    pub files: PathBuf,
-}
-
-impl Mirror {
-    pub fn relay(&self, site: &Site, folder: &str) -> Relay {
-        let mut relay = Relay::new(site.path(folder)).with(&["--mirror", &self.place]);
-        relay.environment = self.environment.clone();
-        relay
-    }
-}
 
 pub fn lose_the_disk(relay: &mut Relay) {
     relay.kill();
@@ -153,13 +140,6 @@ pub fn a_second_relay_stops_the_first(site: &Site, mirror: &Mirror) {
         ada.sync();
         assert_eq!(ada.outcome(&write), "applied");
         second.stop();
-    }
-}
-
-fn bytes_under(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(inside) => inside.flatten().map(|it| bytes_under(&it.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |it| it.len()),
     }
 }
 

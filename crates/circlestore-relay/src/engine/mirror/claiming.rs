@@ -41,6 +41,9 @@ pub(super) struct Claimed {
 
 pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed, MirrorError> {
     place.check().await?;
+    if place.get(layout::CLUSTER).await?.is_some() {
+        return Err(MirrorError::Foreign(place.name()));
+    }
     check_is_not_left(place).await?;
     local
         .delete_image()

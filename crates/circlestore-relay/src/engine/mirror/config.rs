@@ -10,8 +10,8 @@ const LONGEST_LAG_MS: u64 = 1000;
 #[derive(Debug, Clone, Default)]
 #[cfg_attr(feature = "clap", derive(clap::Args), command(about = None, long_about = None))]
 pub struct MirrorConfig {
-    /// Keep a second copy of the stores in this folder or at s3://BUCKET/PREFIX, and heal from it
-    /// after the disk is lost or rolled back
+    /// Keep a second copy of the stores in this folder or at s3://BUCKET/PREFIX. A single relay heals
+    /// from it after its disk is lost; a cluster is restored with `restore --from-mirror`
     #[cfg_attr(feature = "clap", arg(id = "mirror", long, value_name = "PLACE"))]
     pub place: Option<String>,
     /// Acknowledge writes up to this many milliseconds before the mirror has them, 1000 at most. A
@@ -40,7 +40,7 @@ impl MirrorConfig {
     }
 
     /// The mirror of a relay whose folder is `data`.
-    pub(crate) fn place(&self, data: &Path) -> Result<Option<Place>, MirrorError> {
+    pub fn place(&self, data: &Path) -> Result<Option<Place>, MirrorError> {
         match &self.place {
             Some(place) if self.lag_ms > LONGEST_LAG_MS => Err(MirrorError::BadPlace(
                 place.clone(),

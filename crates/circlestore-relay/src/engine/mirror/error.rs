@@ -52,6 +52,16 @@ pub enum MirrorError {
     /// It was to take the place of a folder's mirror, and holds one already.
     #[error("{0} holds a mirror already; with --leave-mirror, give an empty place")]
     NotEmpty(String),
+    /// It is a cluster's, and was given to a single relay or another cluster. Or it is the other way round.
+    #[error(
+        "{0} holds the mirror of another relay or cluster, or of this cluster before it was restored; give an empty place"
+    )]
+    Foreign(String),
+    /// It has more of a store than its cluster does.
+    #[error(
+        "the mirror at {0} has records of the store {1} that the cluster has lost; restore from it, or give an empty place"
+    )]
+    Ahead(String, circlestore_protocol::StoreId),
     /// One of its objects is missing, or fails its hash.
     #[error(
         "the mirror at {0} is damaged: {1}; go on from the relay's folder or a backup, with a new mirror"
@@ -79,6 +89,8 @@ impl MirrorError {
             | Self::NotItsMirror { .. }
             | Self::RolledBack(..)
             | Self::Left(_)
+            | Self::Foreign(_)
+            | Self::Ahead(..)
             | Self::NotEmpty(_) => "MirrorMismatch",
             Self::Damaged(..) => "MirrorDamaged",
             Self::UnknownFormat(..) => "UnknownFormat",

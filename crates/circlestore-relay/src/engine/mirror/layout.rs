@@ -30,6 +30,8 @@ const MAGIC: &[u8; 8] = b"CSMIRROR";
 const HEADER_BYTES: usize = 8 + 32 + 8;
 const FLOOR: &str = "floor";
 
+/// Only a cluster's mirror has this object.
+pub(crate) const CLUSTER: &str = "cluster";
 pub(super) const LEFT: &str = "left";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const PACKS: &str = "packs";
@@ -45,7 +47,7 @@ pub(super) fn name(folder: &str, numbers: &[u64]) -> String {
 }
 
 /// Encodes an object, with a hash and this version's mark.
-pub(super) fn pack_up(value: &impl Serialize) -> (Bytes, ObjectHash) {
+pub(crate) fn pack_up(value: &impl Serialize) -> (Bytes, ObjectHash) {
     let header = [&MAGIC[..], &[0; 32], &MARK.to_le_bytes()].concat();
     let mut bytes = postcard::to_extend(value, header).expect("every sequence has a known length");
     let hash = *blake3::hash(&bytes[40..]).as_bytes();
@@ -54,7 +56,7 @@ pub(super) fn pack_up(value: &impl Serialize) -> (Bytes, ObjectHash) {
 }
 
 /// Checks and decodes an object.
-pub(super) fn unpack<T: DeserializeOwned>(
+pub(crate) fn unpack<T: DeserializeOwned>(
     place: &Place,
     name: &str,
     bytes: &[u8],

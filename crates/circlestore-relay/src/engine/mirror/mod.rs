@@ -42,6 +42,7 @@ use tokio::{
     time::{sleep_until, timeout},
 };
 
+pub(crate) use self::layout::{CLUSTER, pack_up, unpack};
 use self::{
     applier::Applier,
     claiming::{Claimed, claim},

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem};
 
-use super::{MirrorError, folder::Folder, s3};
+use super::{MirrorError, folder::Folder, layout::Floor, s3};
 use crate::engine::{Cause, is_a_url};
 
 const PROBE: &str = "probe";
@@ -154,23 +154,23 @@ impl Place {
         &self.objects
     }
 
-    pub(super) fn name(&self) -> String {
+    pub(crate) fn name(&self) -> String {
         self.name.clone()
     }
 
-    pub(super) fn unavailable(
+    pub(crate) fn unavailable(
         &self,
         cause: impl Into<Box<dyn Error + Send + Sync>>,
     ) -> MirrorError {
         MirrorError::Unavailable(self.name(), cause.into().into())
     }
 
-    pub(super) fn damaged(&self, problem: impl Into<String>) -> MirrorError {
+    pub(crate) fn damaged(&self, problem: impl Into<String>) -> MirrorError {
         MirrorError::Damaged(self.name(), problem.into())
     }
 
     /// Fails unless it takes writes, and honours their condition.
-    pub(super) async fn check(&self) -> Result<(), MirrorError> {
+    pub(crate) async fn check(&self) -> Result<(), MirrorError> {
         let create = || async {
             let created = self.objects.create(PROBE, "circlestore".into()).await;
             created.map_err(|error| self.unavailable(error))
@@ -181,12 +181,17 @@ impl Place {
         }
     }
 
+    /// Whether it holds one relay's mirror, as against a cluster's or none.
+    pub(crate) async fn is_a_relays(&self) -> Result<bool, MirrorError> {
+        Ok(Floor::read(self).await?.is_some())
+    }
+
     /// Stores an object if its name is free, and returns whether the name now has these bytes. So it
     /// may be repeated after its answer was lost.
     ///
     /// It returns nothing if the name was taken and yet has no object: that has been deleted since,
     /// or is still on its way.
-    pub(super) async fn occupy(
+    pub(crate) async fn occupy(
         &self,
         name: &str,
         bytes: &Bytes,
@@ -202,12 +207,12 @@ impl Place {
         }
     }
 
-    pub(super) async fn replace(&self, name: &str, bytes: Bytes) -> Result<(), MirrorError> {
+    pub(crate) async fn replace(&self, name: &str, bytes: Bytes) -> Result<(), MirrorError> {
         let replaced = self.objects.replace(name, bytes).await;
         replaced.map_err(|error| self.unavailable(error))
     }
 
-    pub(super) async fn get(&self, name: &str) -> Result<Option<Bytes>, MirrorError> {
+    pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>, MirrorError> {
         let found = self.objects.get(name).await;
         found.map_err(|error| self.unavailable(error))
     }
@@ -221,12 +226,12 @@ impl Place {
         found.map_err(|error| self.unavailable(error))
     }
 
-    pub(super) async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>, MirrorError> {
+    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>, MirrorError> {
         let listed = self.objects.list(folder).await;
         listed.map_err(|error| self.unavailable(error))
     }
 
-    pub(super) async fn delete(&self, names: Vec<String>) -> Result<(), MirrorError> {
+    pub(crate) async fn delete(&self, names: Vec<String>) -> Result<(), MirrorError> {
         let deleted = self.objects.delete(names).await;
         deleted.map_err(|error| self.unavailable(error))
     }

@@ -1,19 +1,21 @@
 //! Moving a store from one engine to another.
 
+mod original;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, Position, StoreId};
-use futures_util::StreamExt;
 
+pub(crate) use self::original::{LogReader, Original};
 use crate::{
     Alarm, Unserved,
-    engine::{Batch, Engine, EngineError, LogRange, RECEIPTS, Upload},
+    engine::{Engine, EngineError, Upload},
     log::{replay, usable_state},
-    record::{Record, RecordStream, Tip},
+    record::Tip,
     state::{CopyMark, LogState, TrimPoints},
 };
-use TransferError::{Damaged, Destination, Diverged, Incomplete, LostChunk, Source};
+use TransferError::{Damaged, Destination, Diverged, LostChunk, Source};
 
 const BATCH_BYTES: usize = 1 << 20;
 
@@ -96,7 +98,7 @@ async fn read_state(
         source: engine,
         destination: engine,
     };
-    let trim_points = transfer.source_trim_points().await?;
+    let trim_points = transfer.original().trim_points().await?;
     let anchor = engine.anchor(store).await.map_err(Source)?;
     let snapshot = engine.snapshot(store).await.map_err(Source)?;
     let state = transfer
@@ -117,19 +119,17 @@ async fn copy(
         destination,
     };
     loop {
-        let trim_points = transfer.source_trim_points().await?;
+        let trim_points = transfer.original().trim_points().await?;
         let anchor = source.anchor(store).await.map_err(Source)?;
         let snapshot = source.snapshot(store).await.map_err(Source)?;
         let end = source.head(store).await.map_err(Source)?;
         let (tip, was_complete, version) = transfer.begin(&trim_points, end).await?;
         transfer.log(tip, end, was_complete).await?;
         transfer.chunks().await?;
-        transfer
-            .receipts(trim_points.trimmed(Audience::Store))
-            .await?;
+        transfer.receipts(&trim_points).await?;
         // The copy holds all that these trim points need only if nothing was deleted by higher
         // ones.
-        if transfer.source_trim_points().await?.version != trim_points.version {
+        if transfer.original().trim_points().await?.version != trim_points.version {
             continue;
         }
         let state = transfer
@@ -171,11 +171,11 @@ struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    async fn source_trim_points(&self) -> Result<TrimPoints, TransferError> {
-        let trim_points = TrimPoints::read(self.source, self.store, 0).await;
-        Some(trim_points.map_err(Source)?.unwrap_or_default())
-            .filter(|it| !it.is_partly_copied())
-            .ok_or(Incomplete(self.store))
+    fn original(&self) -> Original<'_> {
+        Original {
+            store: self.store,
+            engine: self.source,
+        }
     }
 
     /// Checks that the destination can be continued up to `end`, and makes its relays leave it alone.
@@ -191,7 +191,7 @@ impl Transfer<'_> {
         let present = TrimPoints::read(destination, store, 0).await;
         let present = present.map_err(Destination)?.unwrap_or_default();
         let tip = destination.head(store).await.map_err(Destination)?;
-        self.check_continues(tip, end).await?;
+        self.original().check_continues(tip, end).await?;
         let is_complete = tip.position > Position::START && !present.is_partly_copied();
         // Only the last step would explain new gaps, so a failure before it would spoil a good copy.
         let is_overtaken = is_complete && wanted.trimmed(Audience::Store) > tip.position;
@@ -212,70 +212,17 @@ impl Transfer<'_> {
         Ok((tip, is_complete, marked.version + 1))
     }
 
-    async fn log(&self, mut tip: Tip, end: Tip, is_complete: bool) -> Result<(), TransferError> {
-        let mut batches = self.source.follow(self.store, tip.position);
-        let (mut batch, mut bytes, mut trimmed) = (Batch::new(), 0, Position::START);
-        while tip.position < end.position {
-            let next = batches
-                .next()
-                .await
-                .unwrap_or_else(|| Err(EngineError::unavailable("its stream ended")));
-            for full_record in next.map_err(Source)? {
-                let previous = full_record.record.previous;
-                let is_gap = previous.position > tip.position;
-                if is_gap && previous.position > trimmed {
-                    trimmed = self.source_trim_points().await?.trimmed(Audience::Store);
-                }
-                let follows = if is_gap {
-                    previous.position <= trimmed
-                } else {
-                    previous == tip
-                };
-                if !follows || !full_record.is_intact(self.store) {
-                    return Err(Damaged(tip.position.next()));
-                }
-                // The source has been trimmed past this copy since it began.
-                if is_gap && is_complete {
-                    return Err(Diverged);
-                }
-                (tip, bytes) = (full_record.record.tip(), bytes + full_record.bytes());
-                batch.push(full_record);
-                if bytes >= BATCH_BYTES || tip.position >= end.position {
-                    self.destination
-                        .import(self.store, std::mem::take(&mut batch))
-                        .await
-                        .map_err(Destination)?;
-                    bytes = 0;
-                }
-                if tip.position >= end.position {
-                    break;
-                }
+    async fn log(&self, tip: Tip, end: Tip, is_complete: bool) -> Result<(), TransferError> {
+        let mut log = self.original().log_after(tip);
+        while let Some(batch) = log.next(end, BATCH_BYTES).await? {
+            // The source has been trimmed past this copy since it began.
+            if log.has_passed_a_gap() && is_complete {
+                return Err(Diverged);
             }
+            let imported = self.destination.import(self.store, batch).await;
+            imported.map_err(Destination)?;
         }
         Ok(())
-    }
-
-    /// Whether the source's log, which reaches `end`, passes through `tip`.
-    async fn check_continues(&self, tip: Tip, end: Tip) -> Result<(), TransferError> {
-        let Some(after) = tip.position.0.checked_sub(1).map(Position) else {
-            return Ok(());
-        };
-        let there = [LogRange {
-            stream: RecordStream::Log,
-            after,
-            through: end.position.min(tip.position.next()),
-        }];
-        let passes = |record: &Record| record.tip() == tip || record.previous == tip;
-        let continues = tip.position <= end.position
-            && self
-                .source
-                .read(self.store, &there, usize::MAX >> 1)
-                .await
-                .map_err(Source)?
-                .items
-                .iter()
-                .any(passes);
-        if continues { Ok(()) } else { Err(Diverged) }
     }
 
     /// A damaged chunk is left out, as its readers would be told, and does not keep the rest from
@@ -398,49 +345,11 @@ impl Transfer<'_> {
         }
     }
 
-    /// Every device's first entry is a change to the store's roster, and is kept until it is revoked.
-    async fn receipts(&self, trimmed: Position) -> Result<(), TransferError> {
-        let mut rest = LogRange {
-            stream: RecordStream::Roster(Audience::Store),
-            after: Position::START,
-            through: trimmed,
-        };
-        while rest.after < rest.through {
-            let page = self
-                .source
-                .read(self.store, &[rest], BATCH_BYTES)
-                .await
-                .map_err(Source)?;
-            rest.after = page.reach(trimmed);
-            let mut receipts = Vec::new();
-            for device in page
-                .items
-                .iter()
-                .filter(|it| it.entry.stamp.number == 1)
-                .map(|it| it.entry.author)
-            {
-                let filed = self
-                    .source
-                    .receipts(self.store, device, Position::START, trimmed)
-                    .await;
-                receipts.extend(
-                    filed
-                        .map_err(Source)?
-                        .into_iter()
-                        .map(|receipt| (device, receipt)),
-                );
-                if receipts.len() >= RECEIPTS as usize {
-                    let receipts = std::mem::take(&mut receipts);
-                    self.destination
-                        .keep_receipts(self.store, &receipts)
-                        .await
-                        .map_err(Destination)?;
-                }
-            }
-            self.destination
-                .keep_receipts(self.store, &receipts)
-                .await
-                .map_err(Destination)?;
+    async fn receipts(&self, trim_points: &TrimPoints) -> Result<(), TransferError> {
+        let mut receipts = self.original().receipts(trim_points);
+        while let Some(some) = receipts.next().await? {
+            let kept = self.destination.keep_receipts(self.store, &some).await;
+            kept.map_err(Destination)?;
         }
         Ok(())
     }

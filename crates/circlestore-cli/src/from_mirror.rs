@@ -1,0 +1,72 @@
+//! `restore --from-mirror`: each store is unpacked into a temporary folder, and restored as from a backup.
+
+use std::path::Path;
+
+use circlestore_protocol::StoreId;
+use circlestore_relay::{
+    TransferError,
+    cluster_mirror::{ClusterMirror, MirrorCopyError, MirrorReader},
+    engine::{
+        Embedded, Engine, is_a_url,
+        mirror::{MirrorError, Place},
+    },
+    record::Tip,
+};
+use tempfile::TempDir;
+
+use crate::{CommandFailure, Result};
+
+/// What looks like damage may be a running relay's deleting what a new copy has replaced.
+const TRIES: usize = 5;
+
+pub async fn open(place: &str, only: Option<StoreId>) -> Result<MirrorReader> {
+    if !is_a_url(place.as_ref()) && !Path::new(place).join("cluster").exists() {
+        let problem = "it holds no cluster's mirror".into();
+        return Err(MirrorError::BadPlace(place.into(), problem).into());
+    }
+    let place = Place::named(place, scratch()?.path())?;
+    let mirror = MirrorReader::open(ClusterMirror::new(place), only).await?;
+    match only {
+        Some(store) if mirror.stores().is_empty() => Err(CommandFailure::UnknownStore(store)),
+        _ => Ok(mirror),
+    }
+}
+
+pub async fn restore(mut mirror: MirrorReader, to: &dyn Engine) -> Result<Vec<(StoreId, Tip)>> {
+    let mut outcomes = Vec::new();
+    for store in mirror.stores() {
+        let mut tries = 1;
+        // What is wrong with one store must not keep the others from being restored.
+        outcomes.push(loop {
+            match restore_one(&mut mirror, store, to).await {
+                Err(CommandFailure::Mirror(MirrorError::Damaged(..))) if tries < TRIES => {
+                    tries += 1
+                }
+                Err(
+                    error @ (CommandFailure::Mirror(MirrorError::Unavailable(..))
+                    | CommandFailure::Copy(TransferError::Destination(_))),
+                ) => return Err(error),
+                outcome => break outcome.map(|tip| (store, tip)),
+            }
+        });
+    }
+    let restored = outcomes.into_iter().collect::<Result<_>>()?;
+    mirror.finish()?;
+    Ok(restored)
+}
+
+async fn restore_one(mirror: &mut MirrorReader, store: StoreId, to: &dyn Engine) -> Result<Tip> {
+    let scratch = scratch()?;
+    let unpacked = Embedded::open(scratch.path())?;
+    let restored = match mirror.unpack(store, &unpacked).await {
+        Ok(()) => (circlestore_relay::restore(store, &unpacked, to).await).map_err(Into::into),
+        Err(MirrorCopyError::Mirror(error)) => Err(error.into()),
+        Err(MirrorCopyError::Store(error)) => Err(error.into()),
+    };
+    unpacked.close().await;
+    restored
+}
+
+fn scratch() -> Result<TempDir> {
+    TempDir::new().map_err(CommandFailure::system("create a temporary folder"))
+}

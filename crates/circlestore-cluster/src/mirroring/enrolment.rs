@@ -1,0 +1,90 @@
+//! Which place is the cluster's mirror, and which relays can use it: one value in etcd.
+//!
+//! A relay that has no `--mirror`, or another one, or wrong keys, is not enrolled. So no store is left to it.
+
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+
+use circlestore_relay::cluster_mirror::MirrorOwner;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+
+use super::{Interruption, Shift};
+use crate::{
+    etcd::Etcd,
+    fault::Fault,
+    sequencing::{Address, LeaseHolder},
+};
+
+const KEY: &str = "/circlestore/mirror";
+const READ_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Enrolment {
+    /// It is lost with etcd, as the ends of the logs are.
+    cluster: Option<u64>,
+    place: u64,
+    relays: BTreeSet<Address>,
+}
+
+impl Enrolment {
+    pub async fn cluster_id(etcd: &Etcd) -> Result<u64, Fault> {
+        let fresh = rand::random();
+        etcd.change(KEY, |it: &mut Self| *it.cluster.get_or_insert(fresh))
+            .await
+    }
+
+    /// Returns the enrolled relays. With `moves_the_mirror`, any that use another place are taken out.
+    pub async fn enrol(
+        etcd: &Etcd,
+        holder: &LeaseHolder,
+        owner: MirrorOwner,
+        moves_the_mirror: bool,
+    ) -> Result<BTreeSet<Address>, Interruption> {
+        let enrol = |it: &mut Self| {
+            if moves_the_mirror && std::mem::replace(&mut it.place, owner.place) != owner.place {
+                it.relays.clear();
+            }
+            if (it.cluster, it.place) != (Some(owner.cluster), owner.place) {
+                return Err(Interruption::Moved);
+            }
+            let roll = holder.roll();
+            let leases = &roll.borrow().leases;
+            // This keeps the set small. A relay that is taken out by mistake enrols again.
+            if !it.relays.contains(&holder.address) && !leases.is_empty() {
+                it.relays.retain(|relay| leases.contains_key(relay));
+            }
+            it.relays.insert(holder.address.clone());
+            Ok(it.relays.clone())
+        };
+        etcd.change(KEY, enrol).await?
+    }
+
+    pub async fn withdraw(etcd: &Etcd, relay: &Address) -> Result<bool, Fault> {
+        etcd.change(KEY, |it: &mut Self| it.relays.remove(relay))
+            .await
+    }
+}
+
+impl Shift {
+    /// Keeps the sharers up to date.
+    pub(super) async fn follow_enrolment(
+        &self,
+        owner: MirrorOwner,
+    ) -> Result<Infallible, Interruption> {
+        let (etcd, holder) = (&self.relay.engine.logs.etcd, &self.relay.holder);
+        let mut roll = holder.roll();
+        loop {
+            let enrolled = Enrolment::enrol(etcd, holder, owner, false).await?;
+            let read_at = Instant::now() + READ_EVERY;
+            while Instant::now() < read_at {
+                let mut alive = enrolled.clone();
+                alive.retain(|relay| roll.borrow().leases.contains_key(relay));
+                (self.sharers).send_if_modified(|it| std::mem::replace(it, alive) != *it);
+                tokio::select! {
+                    _ = roll.changed() => {}
+                    () = sleep_until(read_at) => {}
+                }
+            }
+        }
+    }
+}
