@@ -1,0 +1,3 @@
+{{- define "circlestore.labels" -}}
+{ app.kubernetes.io/name: circlestore, app.kubernetes.io/instance: {{ .Release.Name | quote }} }
+{{- end }}
