@@ -25,7 +25,7 @@ type Client struct{ http *http.Client }
 // NewClient speaks as the given identity.
 func NewClient(identity *topology.Identity) *Client {
 	return &Client{&http.Client{Transport: &http.Transport{
-		TLSClientConfig:     identity.TLS(),
+		TLSClientConfig:     identity.RenewingTLS(),
 		DialContext:         (&net.Dialer{Timeout: reportTimeout}).DialContext,
 		TLSHandshakeTimeout: reportTimeout,
 	}}}

@@ -46,7 +46,7 @@ func gatePort(node topology.Node) topology.Port {
 }
 
 func (g *Gate) serve() (*http.Server, error) {
-	listener, err := tls.Listen("tcp", g.self.ListenAddress(gatePort(g.self)), g.identity.TLS())
+	listener, err := tls.Listen("tcp", g.self.ListenAddress(gatePort(g.self)), g.identity.RenewingTLS())
 	if err != nil {
 		return nil, err
 	}

@@ -74,6 +74,6 @@ func (n *Node) freeLeaderKey(ctx context.Context, holder topology.Node) {
 func connectToEtcd(identity *topology.Identity) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
 		Endpoints: identity.Addresses("https://", topology.Etcd, topology.EtcdClients),
-		TLS:       identity.TLS(), Logger: zap.NewNop(),
+		TLS:       identity.RenewingTLS(), Logger: zap.NewNop(),
 	})
 }

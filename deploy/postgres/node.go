@@ -58,6 +58,7 @@ func (n *Node) Run(ctx context.Context, founding bool, caughtUp func()) error {
 	go n.mendHistory(ctx)
 	go n.stepDownIfDeposed(ctx)
 	go n.forgetLostTimelines(ctx)
+	go n.followRenewals(ctx, n.identity.Certificate().Leaf)
 	stop(errors.Join(errors.New("Patroni stopped"), patroni.Run()))
 	return context.Cause(ctx)
 }

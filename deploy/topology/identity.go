@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 )
 
 // Operator names the identity that may found a cluster and override a gate.
@@ -31,7 +32,7 @@ type Identity struct {
 	Dir  string
 	Name string
 	Cluster
-	certificate tls.Certificate
+	certificate atomic.Pointer[tls.Certificate]
 	authority   *x509.CertPool
 }
 
@@ -49,10 +50,10 @@ func LoadIdentity(dir string) (*Identity, error) {
 	if err := json.Unmarshal(description, &id.Cluster); err != nil {
 		return nil, fmt.Errorf("%s: %w", clusterFile, err)
 	}
-	if id.certificate, err = tls.LoadX509KeyPair(id.CertFile(), id.KeyFile()); err != nil {
+	if err := id.readCertificate(); err != nil {
 		return nil, err
 	}
-	id.Name = id.certificate.Leaf.Subject.CommonName
+	id.Name = id.certificate.Load().Leaf.Subject.CommonName
 	authority, err := os.ReadFile(id.CAFile())
 	if err != nil {
 		return nil, err
@@ -75,15 +76,38 @@ func (id *Identity) KeyFile() string { return filepath.Join(id.Dir, keyFile) }
 // TokenFile holds the secret that lets a device create a store.
 func (id *Identity) TokenFile() string { return filepath.Join(id.Dir, tokenFile) }
 
+func (id *Identity) readCertificate() error {
+	certificate, err := tls.LoadX509KeyPair(id.CertFile(), id.KeyFile())
+	if err == nil {
+		id.certificate.Store(&certificate)
+	}
+	return err
+}
+
+// Certificate is the one that the folder holds now. While a renewal has replaced only one of its two files, it is the last good one.
+func (id *Identity) Certificate() *tls.Certificate {
+	_ = id.readCertificate()
+	return id.certificate.Load()
+}
+
 // TLS is mutual TLS under the cluster's authority, for either end of a connection.
 func (id *Identity) TLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.certificate},
+		Certificates: []tls.Certificate{*id.Certificate()},
 		RootCAs:      id.authority,
 		ClientCAs:    id.authority,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 	}
+}
+
+// RenewingTLS is like TLS, but reads the certificate again for each connection.
+func (id *Identity) RenewingTLS() *tls.Config {
+	config := id.TLS()
+	config.Certificates = nil
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.Certificate(), nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.Certificate(), nil }
+	return config
 }
 
 // Password is that of the role that owns the archive.

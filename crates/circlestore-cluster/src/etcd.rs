@@ -1,14 +1,15 @@
 //! Connections to etcd's members, and the form of every value kept there.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use circlestore_protocol::codec::{decode, encode};
 use circlestore_relay::engine::MARK;
 use etcd_client::{
-    Client, Compare, CompareOp, ConnectOptions, KeyValue, KvClient, MaintenanceClient, Txn, TxnOp,
-    TxnOpResponse, TxnResponse, WatchClient,
+    Client, Compare, CompareOp, ConnectOptions, KeyValue, KvClient, MaintenanceClient,
+    StatusResponse, Txn, TxnOp, TxnOpResponse, TxnResponse, WatchClient,
 };
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
@@ -17,7 +18,7 @@ use crate::{
     fault::Fault,
     format::FormatCheck,
     replicas::{Pace, Replicas},
-    tls::Credentials,
+    tls::{ClusterTls, Credentials},
 };
 
 /// Every version must be able to read this key, so neither its name nor its form may change.
@@ -35,6 +36,14 @@ pub(crate) const PACE: Pace = Pace {
 const PER_BYTE: Duration = Duration::from_nanos(50);
 
 pub(crate) struct EtcdMember {
+    url: String,
+    tls: ClusterTls,
+    clients: Mutex<Arc<Clients>>,
+}
+
+/// They show one certificate for as long as they last.
+pub(crate) struct Clients {
+    credentials: Option<Arc<Credentials>>,
     kv: KvClient,
     maintenance: MaintenanceClient,
     /// On a connection of its own, so that a watch that is not being read holds up no append.
@@ -95,30 +104,68 @@ impl TransactionOutcome {
     }
 }
 
-impl Etcd {
-    /// Nothing is dialled until the first request.
-    pub async fn new(
-        urls: &[String],
-        credentials: Option<&Credentials>,
+impl EtcdMember {
+    pub fn clients(&self) -> Arc<Clients> {
+        self.clients.lock().clone()
+    }
+
+    /// Also changes to a renewed certificate, once the member has accepted that.
+    async fn status(&self) -> Option<StatusResponse> {
+        let (old, current) = (self.clients(), self.tls.as_ref().map(|it| it.current()));
+        let renewing = async {
+            if current.as_ref().map(Arc::as_ptr) != old.credentials.as_ref().map(Arc::as_ptr)
+                && let Ok(renewed) = Clients::new(&self.url, current).await
+                && renewed.status().await.is_some()
+            {
+                *self.clients.lock() = renewed.into();
+            }
+        };
+        tokio::join!(old.status(), renewing).0
+    }
+}
+
+impl Clients {
+    async fn new(
+        url: &str,
+        credentials: Option<Arc<Credentials>>,
     ) -> Result<Self, JoinClusterError> {
         let mut options = ConnectOptions::new()
             .with_require_leader(true)
             .with_connect_timeout(Duration::from_secs(1))
             .with_keep_alive(Duration::from_secs(2), Duration::from_secs(3));
-        if let Some(credentials) = credentials {
+        if let Some(credentials) = &credentials {
             options = options.with_tls(credentials.etcd.clone());
         }
+        let connect = || Client::connect([url], Some(options.clone()));
+        let (client, watcher) = tokio::try_join!(connect(), connect())
+            .map_err(|error| JoinClusterError::EtcdUrl(url.into(), error.into()))?;
+        Ok(Self {
+            credentials,
+            kv: client.kv_client().max_decoding_message_size(MESSAGE_BYTES),
+            maintenance: client.maintenance_client(),
+            watch: (watcher.watch_client()).max_decoding_message_size(MESSAGE_BYTES),
+        })
+    }
+
+    async fn status(&self) -> Option<StatusResponse> {
+        let mut maintenance = self.maintenance.clone();
+        timeout(STATUS_WITHIN, maintenance.status())
+            .await
+            .ok()?
+            .ok()
+    }
+}
+
+impl Etcd {
+    /// Nothing is dialled until the first request.
+    pub async fn new(urls: &[String], tls: ClusterTls) -> Result<Self, JoinClusterError> {
         let mut members = Vec::new();
         for url in urls {
-            let connect = || Client::connect([url], Some(options.clone()));
-            let (client, watcher) = tokio::try_join!(connect(), connect())
-                .map_err(|error| JoinClusterError::EtcdUrl(url.clone(), error.into()))?;
+            let clients = Clients::new(url, tls.as_ref().map(|it| it.current())).await?;
             members.push(EtcdMember {
-                kv: client.kv_client().max_decoding_message_size(MESSAGE_BYTES),
-                maintenance: client.maintenance_client(),
-                watch: watcher
-                    .watch_client()
-                    .max_decoding_message_size(MESSAGE_BYTES),
+                url: url.clone(),
+                tls: tls.clone(),
+                clients: Mutex::new(clients.into()),
             });
         }
         if members.is_empty() {
@@ -222,7 +269,7 @@ impl Etcd {
         let (txn, interpret) = (&txn, &interpret);
         self.members
             .ask(pace, |member| async move {
-                interpret(member.kv.clone().txn(txn.clone()).await?)
+                interpret(member.clients().kv.clone().txn(txn.clone()).await?)
             })
             .await
     }
@@ -230,16 +277,7 @@ impl Etcd {
     /// Also has the leader asked first from now on: that saves a round trip, and a follower may be far
     /// behind.
     pub async fn survey(&self) -> Survey {
-        let status = |member: &EtcdMember| {
-            let mut maintenance = member.maintenance.clone();
-            async move {
-                timeout(STATUS_WITHIN, maintenance.status())
-                    .await
-                    .ok()?
-                    .ok()
-            }
-        };
-        let statuses = join_all(self.members.nodes().iter().map(status)).await;
+        let statuses = join_all(self.members.nodes().iter().map(EtcdMember::status)).await;
         let answers = || {
             statuses
                 .iter()

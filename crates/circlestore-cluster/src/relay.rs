@@ -43,10 +43,8 @@ impl ClusteredRelay {
     ) -> Result<Self, JoinClusterError> {
         let engine = Clustered::connect(storage).await?;
         let place = (config.mirror.place(&config.data)).map_err(StartError::from)?;
-        let (connector, acceptor) = Credentials::load(storage)?
-            .map(|it| (it.connector, it.acceptor))
-            .unzip();
-        if acceptor.is_none() && !peering.peer_listen.ip().is_loopback() {
+        let tls = Credentials::load(storage)?;
+        if tls.is_none() && !peering.peer_listen.ip().is_loopback() {
             return Err(JoinClusterError::Unprotected(peering.peer_listen));
         }
         let (port, bound) = listen(peering.peer_listen).await?;
@@ -71,12 +69,12 @@ impl ClusteredRelay {
 
         let mut tasks = JoinSet::new();
         let server = PeerServer {
-            tls: acceptor,
+            tls: tls.clone(),
             hub: hub.clone(),
             readiness: holder.readiness.clone(),
         };
         tasks.spawn(server.run(port));
-        tasks.spawn(router.follow_peers(connector));
+        tasks.spawn(router.follow_peers(tls));
         let (sweeps, heads) = watch::channel(Default::default());
         tasks
             .spawn(Upkeep::new(logs.clone(), holder.clone(), hub.clone(), open_stores).run(sweeps));

@@ -3,6 +3,7 @@
 
 use std::{error::Error, fs, path::Path, sync::Arc};
 
+use circlestore_relay::Renewable;
 use etcd_client::{Certificate, Identity, TlsOptions};
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
@@ -19,6 +20,9 @@ use crate::{ClusterStorage, JoinClusterError};
 
 type Unusable = Box<dyn Error + Send + Sync>;
 
+/// None in a cluster without TLS.
+pub(crate) type ClusterTls = Option<Arc<Renewable<Credentials>>>;
+
 pub(crate) struct Credentials {
     pub etcd: TlsOptions,
     pub connector: TlsConnector,
@@ -26,31 +30,32 @@ pub(crate) struct Credentials {
 }
 
 impl Credentials {
-    pub fn load(storage: &ClusterStorage) -> Result<Option<Self>, JoinClusterError> {
+    pub fn load(storage: &ClusterStorage) -> Result<ClusterTls, JoinClusterError> {
         match (
             &storage.cluster_ca,
             &storage.cluster_cert,
             &storage.cluster_key,
         ) {
             (None, None, None) => Ok(None),
-            (Some(authority), Some(chain), Some(key)) => Self::read(authority, chain, key)
-                .map(Some)
-                .map_err(JoinClusterError::Tls),
+            (Some(authority), Some(chain), Some(key)) => {
+                let files = vec![authority.clone(), chain.clone(), key.clone()];
+                let read = Renewable::read(files, |pem| Self::parse(&pem[0], &pem[1], &pem[2]));
+                Ok(Some(read.map_err(JoinClusterError::Tls)?.into()))
+            }
             _ => Err(JoinClusterError::Tls(
                 "only some of the three were given".into(),
             )),
         }
     }
 
-    fn read(authority: &Path, chain: &Path, key: &Path) -> Result<Self, Unusable> {
-        let (authority, chain, key) = (read(authority)?, read(chain)?, read(key)?);
+    fn parse(authority: &[u8], chain: &[u8], key: &[u8]) -> Result<Self, Unusable> {
         let etcd = TlsOptions::new()
-            .ca_certificate(Certificate::from_pem(&authority))
-            .identity(Identity::from_pem(&chain, &key));
+            .ca_certificate(Certificate::from_pem(authority))
+            .identity(Identity::from_pem(chain, key));
 
-        let (roots, provider) = (roots(&authority)?, Arc::new(aws_lc_rs::default_provider()));
-        let chain: Vec<_> = CertificateDer::pem_slice_iter(&chain).collect::<Result<_, _>>()?;
-        let key = PrivateKeyDer::from_pem_slice(&key)?;
+        let (roots, provider) = (roots(authority)?, Arc::new(aws_lc_rs::default_provider()));
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(key)?;
         let client = client(roots.clone())?;
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?

@@ -53,5 +53,5 @@ pub use creation::Creation;
 pub use host::Host;
 pub use hub::Hub;
 pub use limits::Limits;
-pub use server::{AllowCreate, BadRelayName, Config, Relay, RelayName, StartError};
+pub use server::{AllowCreate, BadRelayName, Config, Relay, RelayName, Renewable, StartError};
 pub use transfer::{TransferError, mark_as_restored, restore, transfer};

@@ -83,7 +83,7 @@ impl Clustered {
     /// Checks the settings. It does not wait for etcd or PostgreSQL, either of which may be down.
     pub async fn connect(storage: &ClusterStorage) -> Result<Self, JoinClusterError> {
         let credentials = Credentials::load(storage)?;
-        let etcd = Arc::new(Etcd::new(&storage.etcd, credentials.as_ref()).await?);
+        let etcd = Arc::new(Etcd::new(&storage.etcd, credentials).await?);
         let metrics = ClusterMetrics::default();
         let logs = Arc::new(OpenLogs {
             tail: EtcdTail::new(etcd.clone(), &metrics),

@@ -15,7 +15,7 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
-use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::{
     codec::{FramedRead, FramedWrite},
     task::AbortOnDropHandle,
@@ -25,6 +25,7 @@ use super::{
     roll::Address,
     wire::{Call, ConversationId, PeerReply, Socket, VERSIONS, frames, receive, send_all},
 };
+use crate::tls::ClusterTls;
 
 const PING_EVERY: Duration = Duration::from_millis(100);
 const SILENT_SEQUENCER: Duration = Duration::from_secs(2);
@@ -60,14 +61,14 @@ struct Conversation {
 type Listeners = Mutex<BTreeMap<ConversationId, mpsc::UnboundedSender<Reply>>>;
 
 impl Link {
-    pub fn to(address: Address, tls: Option<TlsConnector>) -> Self {
+    pub fn to(address: Address, tls: ClusterTls) -> Self {
         let (conversations, mut waiting) = mpsc::unbounded_channel();
         let news = Arc::<Mutex<LinkNews>>::default();
         let told = news.clone();
         let task = tokio::spawn(async move {
             loop {
                 let connection = async {
-                    let socket = timeout(CONNECT_WITHIN, dial(tls.as_ref(), &address)).await??;
+                    let socket = timeout(CONNECT_WITHIN, dial(&tls, &address)).await??;
                     carry(socket, &mut waiting, &told).await
                 };
                 if let Err(error) = connection.await {
@@ -112,7 +113,7 @@ impl Link {
     }
 }
 
-async fn dial(tls: Option<&TlsConnector>, address: &str) -> io::Result<Box<dyn Socket>> {
+async fn dial(tls: &ClusterTls, address: &str) -> io::Result<Box<dyn Socket>> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let Some(tls) = tls else {
@@ -123,7 +124,9 @@ async fn dial(tls: Option<&TlsConnector>, address: &str) -> io::Result<Box<dyn S
         .map_or(address, |(host, _)| host)
         .trim_matches(['[', ']']);
     let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    Ok(Box::new(tls.connect(name, socket).await?))
+    Ok(Box::new(
+        tls.current().connector.connect(name, socket).await?,
+    ))
 }
 
 /// Carries conversations until the connection fails, which ends them all.

@@ -20,7 +20,6 @@ use circlestore_relay::engine::MARK;
 use circlestore_relay::sequencer::{Router, Sequencer};
 use futures_util::future::BoxFuture;
 use tokio::{runtime::Handle, sync::watch};
-use tokio_rustls::TlsConnector;
 
 pub(crate) use self::{
     lease::{LeaseHolder, RENEW_EVERY},
@@ -29,6 +28,7 @@ pub(crate) use self::{
     serving::PeerServer,
 };
 use self::{peers::Peers, route::SequencerRoute};
+use crate::tls::ClusterTls;
 
 /// Sends each store's requests to the relay that the leases name.
 pub(crate) struct ByLease {
@@ -48,7 +48,7 @@ impl ByLease {
     }
 
     /// Keeps the links to the other relays, for ever.
-    pub async fn follow_peers(self: Arc<Self>, tls: Option<TlsConnector>) {
+    pub async fn follow_peers(self: Arc<Self>, tls: ClusterTls) {
         peers::follow_peers(&self.holder, tls, &self.peers).await;
     }
 }

@@ -12,13 +12,13 @@ use std::{
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::MARK;
 use tokio::{sync::watch, time::timeout};
-use tokio_rustls::TlsConnector;
 
 use super::{
     lease::{LAPSE, LeaseHolder, RENEW_EVERY},
     link::Link,
     roll::{Address, Roll},
 };
+use crate::tls::ClusterTls;
 
 /// A relay that is silent for longer than its lease would last, if it were dead, is alive and out of reach.
 const UNREACHABLE: Duration = LAPSE.saturating_add(Duration::from_millis(375));
@@ -64,7 +64,7 @@ impl Peers {
 /// Keeps `peers` up to date for ever.
 pub(super) async fn follow_peers(
     holder: &LeaseHolder,
-    tls: Option<TlsConnector>,
+    tls: ClusterTls,
     peers: &watch::Sender<Peers>,
 ) {
     let (mut rolls, mut others) = (holder.roll(), BTreeMap::<Address, Peer>::new());

@@ -27,7 +27,6 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 use tokio_util::{
     codec::{FramedRead, FramedWrite},
     io::InspectReader,
@@ -39,6 +38,7 @@ use super::{
     route::QUEUE_REQUESTS,
     wire::{Call, ConversationId, PeerReply, Socket, VERSIONS, frames, receive, send_all},
 };
+use crate::tls::ClusterTls;
 
 const ALIVE_EVERY: Duration = Duration::from_millis(200);
 /// The largest request must arrive whole in this time.
@@ -46,7 +46,7 @@ const SILENT_CALLER: Duration = Duration::from_secs(60);
 const GREETING_WITHIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct PeerServer {
-    pub tls: Option<TlsAcceptor>,
+    pub tls: ClusterTls,
     pub hub: Arc<Hub>,
     pub readiness: Arc<Readiness>,
 }
@@ -97,7 +97,9 @@ impl PeerServer {
     async fn serve(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let (reader, writer) = tokio::io::split(match &self.tls {
-            Some(tls) => Box::new(timeout(GREETING_WITHIN, tls.accept(socket)).await??),
+            Some(tls) => {
+                Box::new(timeout(GREETING_WITHIN, tls.current().acceptor.accept(socket)).await??)
+            }
             None => Box::new(socket) as Box<dyn Socket>,
         });
         let has_heard = &AtomicBool::new(true);

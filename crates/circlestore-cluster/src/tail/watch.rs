@@ -136,7 +136,7 @@ impl Watcher {
     }
 
     async fn watch(&self, member: usize) -> Result<Infallible, Fault> {
-        let mut client = self.etcd.members.nodes()[member].watch.clone();
+        let mut client = self.etcd.members.nodes()[member].clients().watch.clone();
         let options = WatchOptions::new()
             .with_prefix()
             .with_filters([WatchFilterType::NoDelete]);

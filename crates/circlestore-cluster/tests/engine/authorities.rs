@@ -1,7 +1,7 @@
 //! Which authority a relay trusts for PostgreSQL, and what it says when PostgreSQL refuses it.
 
 use circlestore_cluster::{ClusterStorage, Clustered};
-use circlestore_relay::engine::Chunks;
+use circlestore_relay::engine::{Chunks, Engine};
 
 use crate::{log::STORE, nodes::Nodes};
 
@@ -67,4 +67,25 @@ async fn tls_that_cannot_be_checked_is_refused_before_anything_is_dialled() {
         let refusal = read_from_postgres(storage).await.unwrap_err();
         assert!(refusal.contains(cause), "{refusal}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_that_etcd_refuses_is_replaced_without_a_restart() {
+    let nodes = Nodes::start();
+    let good = nodes.storage();
+    let [cert, key] = ["cert.pem", "key.pem"].map(|name| nodes.folder().join(name));
+    let refused = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    std::fs::write(&cert, refused.cert.pem()).unwrap();
+    std::fs::write(&key, refused.signing_key.serialize_pem()).unwrap();
+    let storage = ClusterStorage {
+        cluster_cert: Some(cert.clone()),
+        cluster_key: Some(key.clone()),
+        ..good.clone()
+    };
+    let engine = Clustered::connect(&storage).await.unwrap();
+    assert!(engine.head(STORE).await.is_err());
+
+    std::fs::copy(good.cluster_cert.unwrap(), cert).unwrap();
+    std::fs::copy(good.cluster_key.unwrap(), key).unwrap();
+    crate::outages::eventually(async || engine.head(STORE).await).await;
 }

@@ -17,7 +17,7 @@ use tokio_rustls::{
 };
 
 use super::{
-    StartError,
+    Renewable, StartError,
     names::{OwnNames, RelayName},
 };
 use crate::{Creation, Limits, engine::mirror::MirrorConfig};
@@ -30,6 +30,12 @@ pub enum AllowCreate {
     Anyone,
     /// Nobody
     Nobody,
+}
+
+/// All that depends on the relay's certificate, if it has one.
+pub(super) struct Tls {
+    pub acceptor: Option<TlsAcceptor>,
+    pub names: OwnNames,
 }
 
 /// How to run a relay.
@@ -117,22 +123,27 @@ impl Config {
         })
     }
 
-    pub(super) fn own_names(&self) -> Result<OwnNames, StartError> {
-        let certificate = self
-            .tls_cert
-            .as_ref()
-            .map(CertificateDer::from_pem_file)
-            .transpose();
-        Ok(OwnNames::new(
-            self.names.clone(),
-            certificate.map_err(|error| StartError::Tls(error.into()))?,
-        ))
+    pub(super) fn tls(&self) -> Result<Renewable<Tls>, StartError> {
+        let (names, files) = (self.names.clone(), self.tls_files()?);
+        let parse = move |files: &[Vec<u8>]| {
+            let (acceptor, certificate) = match files {
+                [chain, key] => Some((
+                    acceptor(chain, key)?,
+                    CertificateDer::from_pem_slice(chain)?,
+                )),
+                _ => None,
+            }
+            .unzip();
+            let names = OwnNames::new(names.clone(), certificate);
+            Ok(Tls { acceptor, names })
+        };
+        Renewable::read(files, parse).map_err(StartError::Tls)
     }
 
-    pub(super) fn tls(&self) -> Result<Option<TlsAcceptor>, StartError> {
+    fn tls_files(&self) -> Result<Vec<PathBuf>, StartError> {
         match (&self.tls_cert, &self.tls_key) {
-            (None, None) => Ok(None),
-            (Some(chain), Some(key)) => acceptor(chain, key).map(Some).map_err(StartError::Tls),
+            (None, None) => Ok(Vec::new()),
+            (Some(chain), Some(key)) => Ok(vec![chain.clone(), key.clone()]),
             _ => Err(StartError::Tls("only one of the two was given".into())),
         }
     }
@@ -157,10 +168,10 @@ fn read_token(path: &Path) -> io::Result<String> {
 }
 
 fn acceptor(
-    chain: &Path,
-    key: &Path,
+    chain: &[u8],
+    key: &[u8],
 ) -> Result<TlsAcceptor, Box<dyn std::error::Error + Send + Sync>> {
-    let chain = CertificateDer::pem_file_iter(chain)?.collect::<Result<_, _>>()?;
+    let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
     // SHA-256 has instructions of its own, and SHA-384, which clients prefer, would take a tenth of
     // a handshake.
     let mut provider = aws_lc_rs::default_provider();
@@ -170,7 +181,7 @@ fn acceptor(
     let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, PrivateKeyDer::from_pem_file(key)?)?;
+        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
     config.ignore_client_order = true;
     // A ticket would be good at this relay alone, for as long as a small cache kept it.
     config.send_tls13_tickets = 0;

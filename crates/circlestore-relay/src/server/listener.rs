@@ -17,12 +17,11 @@ use tokio::{
     runtime::Handle,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::{
-    http, intake::LargeMessages, names::OwnNames, places::Places, socket::Socket,
-    tokio_host::TokioHost,
+    Renewable, config::Tls, http, intake::LargeMessages, names::OwnNames, places::Places,
+    socket::Socket, tokio_host::TokioHost,
 };
 use crate::{
     Host, Hub,
@@ -63,8 +62,7 @@ pub(super) fn bind(address: SocketAddr, threads: &Handle) -> io::Result<(TcpList
 pub(super) struct Listener {
     hub: Arc<Hub>,
     host: Arc<TokioHost>,
-    tls: Option<TlsAcceptor>,
-    names: OwnNames,
+    tls: Renewable<Tls>,
     large: LargeMessages,
     arrivals: ConcurrencyLimit,
     pub serving: TaskTracker,
@@ -72,12 +70,7 @@ pub(super) struct Listener {
 }
 
 impl Listener {
-    pub fn new(
-        hub: Arc<Hub>,
-        host: Arc<TokioHost>,
-        tls: Option<TlsAcceptor>,
-        names: OwnNames,
-    ) -> Arc<Self> {
+    pub fn new(hub: Arc<Hub>, host: Arc<TokioHost>, tls: Renewable<Tls>) -> Arc<Self> {
         let (large, serving, closing) = Default::default();
         let arrivals = ConcurrencyLimit::new(
             ARRIVALS_A_ROUND * host.session_threads(),
@@ -87,7 +80,6 @@ impl Listener {
             hub,
             host,
             tls,
-            names,
             large,
             arrivals,
             serving,
@@ -132,30 +124,31 @@ impl Listener {
         caller: &Arc<Caller>,
     ) -> io::Result<()> {
         tune(SockRef::from(&stream))?;
+        let tls = self.tls.current();
         Box::pin(timeout(
             self.hub.context().limits().handshake(),
-            self.await_turn(&stream),
+            self.await_turn(&stream, &tls),
         ))
         .await??;
-        let Some(tls) = &self.tls else {
-            return Box::pin(self.serve(stream, peer, caller)).await;
+        let Some(acceptor) = &tls.acceptor else {
+            return Box::pin(self.serve(stream, peer, caller, &tls.names)).await;
         };
         let stream = Box::pin(timeout(
             self.hub.context().limits().handshake(),
-            tls.accept(stream),
+            acceptor.accept(stream),
         ))
         .await??;
-        Box::pin(self.serve(Box::new(stream), peer, caller)).await
+        Box::pin(self.serve(Box::new(stream), peer, caller, &tls.names)).await
     }
 
     /// No handshake is spent on a device that gave up while it waited.
-    async fn await_turn(&self, stream: &TcpStream) -> io::Result<()> {
+    async fn await_turn(&self, stream: &TcpStream, tls: &Tls) -> io::Result<()> {
         stream.readable().await?;
         self.arrivals
             .pass(self.hub.context().host().let_others_run())
             .await;
         let has_left = stream.ready(Interest::READABLE).await?.is_read_closed();
-        if has_left && self.tls.is_some() {
+        if has_left && tls.acceptor.is_some() {
             Err(io::ErrorKind::ConnectionAborted.into())
         } else {
             Ok(())
@@ -167,9 +160,10 @@ impl Listener {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         peer: IpAddr,
         caller: &Arc<Caller>,
+        names: &OwnNames,
     ) -> io::Result<()> {
         if let Some((stream, request)) = Box::pin(http::answer(stream, &self.hub)).await? {
-            let is_own_url = |url: &str| self.names.include(url, &request, peer);
+            let is_own_url = |url: &str| names.include(url, &request, peer);
             let _serving = self.serving.token();
             let socket = Arc::new(Mutex::new(Socket::new(
                 stream,

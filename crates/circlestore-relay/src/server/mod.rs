@@ -8,6 +8,7 @@ mod mirroring;
 mod names;
 mod pieces;
 mod places;
+mod renewable;
 mod restricting;
 mod socket;
 mod stopping;
@@ -24,6 +25,7 @@ use std::{
 pub use self::{
     config::{AllowCreate, Config},
     names::{BadRelayName, RelayName},
+    renewable::Renewable,
 };
 use self::{
     listener::Listener,
@@ -139,7 +141,7 @@ impl Relay {
         engine: Arc<dyn Engine>,
         router: Arc<dyn Router>,
     ) -> Result<Self, StartError> {
-        let (tls, names, creation) = (config.tls()?, config.own_names()?, config.creation()?);
+        let (tls, creation) = (config.tls()?, config.creation()?);
         let cannot_listen = |error| StartError::Listen(config.listen, error);
         let (host, _threads) = TokioHost::new().map_err(cannot_listen)?;
         let (port, address) =
@@ -152,8 +154,8 @@ impl Relay {
                 .get_or_init(|| url.as_str().trim_end_matches('/').into());
         }
         host.spawn(Box::pin(restricting::follow_restrictions(hub.clone())));
-        let is_tls = tls.is_some();
-        let listener = Listener::new(hub.clone(), host.clone(), tls, names);
+        let is_tls = tls.current().acceptor.is_some();
+        let listener = Listener::new(hub.clone(), host.clone(), tls);
         let (serving, closing) = (listener.serving.clone(), listener.closing.clone());
         host.run_among_sessions(listener.accept(port));
         tracing::info!(%address, tls = is_tls, "listening");

@@ -125,35 +125,45 @@ async fn a_relay_that_is_not_on_loopback_lets_nobody_create_stores_unless_told()
 }
 
 #[tokio::test]
-async fn a_store_is_founded_over_tls() {
+async fn a_store_is_founded_over_tls_with_a_certificate_that_was_renewed_meanwhile() {
     let folder = tempdir().unwrap();
-    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let [old, new] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap());
     let (cert, key) = (folder.path().join("cert"), folder.path().join("key"));
-    std::fs::write(&cert, made.cert.pem()).unwrap();
-    std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+    std::fs::write(&cert, old.cert.pem()).unwrap();
+    std::fs::write(&key, old.signing_key.serialize_pem()).unwrap();
     let relay = Relay::start(Config {
-        tls_cert: Some(cert),
-        tls_key: Some(key),
+        tls_cert: Some(cert.clone()),
+        tls_key: Some(key.clone()),
         ..config(folder.path())
     })
     .await
     .unwrap();
+    let connect = async |trusted: &rcgen::Certificate| {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(trusted.der().clone()).unwrap();
+        let client = rustls::ClientConfig::builder_with_provider(
+            rustls::crypto::aws_lc_rs::default_provider().into(),
+        );
+        let client = client
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let stream = TcpStream::connect(relay.local_addr()).await.unwrap();
+        TlsConnector::from(Arc::new(client))
+            .connect("localhost".try_into().unwrap(), stream)
+            .await
+    };
+    // A connection makes the relay read the files again, if it has not for a second.
+    let a_second = || tokio::time::sleep(std::time::Duration::from_secs(1));
 
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(made.cert.der().clone()).unwrap();
-    let client = rustls::ClientConfig::builder_with_provider(
-        rustls::crypto::aws_lc_rs::default_provider().into(),
-    );
-    let client = client
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    let stream = TcpStream::connect(relay.local_addr()).await.unwrap();
-    let stream = TlsConnector::from(Arc::new(client))
-        .connect("localhost".try_into().unwrap(), stream)
-        .await
-        .unwrap();
+    std::fs::write(&cert, new.cert.pem()).unwrap();
+    a_second().await;
+    assert!(connect(&old.cert).await.is_ok(), "it took half a renewal");
+    std::fs::write(&key, new.signing_key.serialize_pem()).unwrap();
+    a_second().await;
+    let stream = connect(&new.cert).await.unwrap();
     let (ada, found) = Device::founder();
     assert!(matches!(
         Wire::over(stream).await.enrol(&ada, found).await,
