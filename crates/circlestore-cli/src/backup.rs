@@ -146,7 +146,13 @@ async fn copy_logs(
     let archived = (cluster.archived_stores().await).map_err(TransferError::Source)?;
     let copied = copy(&cluster, logs.store, destination, false).await?;
     let listed: BTreeSet<_> = copied.iter().map(|(store, _)| store).collect();
-    match archived.iter().find(|it| !listed.contains(it)) {
+    let deleted = (cluster.restrictions().await)
+        .map_err(TransferError::Source)?
+        .deleted();
+    match archived
+        .iter()
+        .find(|it| !listed.contains(it) && !deleted.contains(it))
+    {
         Some(store) if logs.store.is_none() => Err(CommandFailure::OnlyInArchive(*store)),
         _ => Ok(copied),
     }
@@ -231,7 +237,9 @@ pub fn move_to_cluster(
 }
 
 async fn stores(source: &dyn Engine, only: Option<StoreId>) -> Result<Vec<StoreId>> {
-    let all = source.stores().await.map_err(TransferError::Source)?;
+    let mut all = source.stores().await.map_err(TransferError::Source)?;
+    let restrictions = source.restrictions().await.map_err(TransferError::Source)?;
+    all.retain(|store| !restrictions.of(*store).is_deleted);
     match only {
         Some(store) if all.contains(&store) => Ok(vec![store]),
         Some(store) => Err(CommandFailure::UnknownStore(store)),

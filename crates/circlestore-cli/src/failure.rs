@@ -92,6 +92,7 @@ impl CommandFailure {
             Self::Logs(error) => error.name(),
             Self::Mirror(error) => error.name(),
             Self::Copy(TransferError::Damaged(_)) => "LogDamaged",
+            Self::Copy(TransferError::Deleted(_)) => "StoreDeleted",
             Self::Copy(TransferError::Diverged) => "LogsDiffer",
             Self::Copy(TransferError::Incomplete(_)) | Self::UnfinishedBackup(_) => {
                 "CopyIncomplete"

@@ -1,6 +1,6 @@
-//! `stores`: an operator's view of the stores on a relay or a cluster, and their quotas and suspensions.
+//! `stores`: an operator's view of the stores on a relay or a cluster, and their quotas, suspension and deletion.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{cell::Cell, collections::BTreeMap, path::PathBuf};
 
 use circlestore::Value;
 use circlestore_cluster::{ClusterStorage, Clustered};
@@ -26,8 +26,16 @@ pub enum StoresCommand {
     },
     /// Refuse a store's writes; its devices still read, and keep what they write
     Suspend(OneStore),
-    /// End a store's suspension
+    /// End a store's suspension, or let a deleted one be restored
     Reinstate(OneStore),
+    /// Erase a suspended store for good, in the mirror too; its devices keep their rows
+    Delete {
+        #[command(flatten)]
+        store: OneStore,
+        /// Confirm that the store's log and checkpoints are no longer needed
+        #[arg(long, required = true)]
+        yes: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -76,7 +84,11 @@ pub fn run(command: StoresCommand, output: Output) -> Result<()> {
         StoresCommand::List(logs) => list(runtime.block_on(survey(&logs))?, output),
         StoresCommand::Quota { store, size } => change(store, &|it| it.quota_bytes = size.0),
         StoresCommand::Suspend(store) => change(store, &|it| it.is_suspended = true),
-        StoresCommand::Reinstate(store) => change(store, &|it| it.is_suspended = false),
+        StoresCommand::Reinstate(store) => change(store, &|it| {
+            it.is_suspended = false;
+            it.is_deleted = false;
+        }),
+        StoresCommand::Delete { store, .. } => change(store, &|it| it.is_deleted = true),
     }
 }
 
@@ -95,18 +107,38 @@ async fn restrict(
     &OneStore { store, ref logs }: &OneStore,
     change: &dyn Fn(&mut Restriction),
 ) -> Result<Restriction> {
-    if let Some(data) = &logs.data {
+    // The check and the change are made together, since another operator may be at work.
+    let refusal = Cell::new(None);
+    let checked = |has_log: bool, restriction: &mut Restriction| {
+        let mut changed = *restriction;
+        change(&mut changed);
+        let allowed = check(store, has_log, *restriction, changed);
+        refusal.set(allowed.map(|()| *restriction = changed).err());
+    };
+    let restriction = if let Some(data) = &logs.data {
         let folder = OperatedFolder::open(data)?;
-        if folder.sizes(Some(store))?.is_empty() {
-            return Err(CommandFailure::UnknownStore(store));
+        let has_log = !folder.sizes(Some(store))?.is_empty();
+        folder.restrict(store, |it| checked(has_log, it))?
+    } else {
+        let cluster = Clustered::connect_checked(&logs.storage).await?;
+        let has_log = cluster.head(store).await? != Default::default();
+        cluster.restrict(store, |it| checked(has_log, it)).await?
+    };
+    refusal.take().map_or(Ok(restriction), Err)
+}
+
+fn check(store: StoreId, has_log: bool, before: Restriction, after: Restriction) -> Result<()> {
+    let problem = match (before.is_deleted, after.is_deleted) {
+        (false, _) if !has_log => return Err(CommandFailure::UnknownStore(store)),
+        (false, true) if !before.is_suspended => {
+            "only a suspended store can be deleted; suspend it, and keep a copy with `backup --store`"
         }
-        return Ok(folder.restrict(store, change)?);
-    }
-    let cluster = Clustered::connect_checked(&logs.storage).await?;
-    if cluster.head(store).await? == Default::default() {
-        return Err(CommandFailure::UnknownStore(store));
-    }
-    Ok(cluster.restrict(store, change).await?)
+        (true, false) if has_log => {
+            "the store is still being erased; a relay must run until `stores list` no longer shows it"
+        }
+        _ => return Ok(()),
+    };
+    Err(CommandFailure::Usage(problem.into()))
 }
 
 fn list((sizes, restrictions): Survey, output: Output) -> Result<()> {
@@ -144,12 +176,14 @@ fn to_json(store: StoreId, restriction: Restriction) -> serde_json::Value {
     json!({
         "store": store.to_string(),
         "suspended": restriction.is_suspended,
+        "deleted": restriction.is_deleted,
         "quota_bytes": restriction.quota_bytes,
     })
 }
 
 fn state(restriction: Restriction) -> &'static str {
     match restriction.is_suspended {
+        true if restriction.is_deleted => "deleted",
         true => "suspended",
         false => "active",
     }

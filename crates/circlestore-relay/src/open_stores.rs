@@ -56,10 +56,22 @@ impl OpenStores {
             .for_each(|store| store.log.dismiss());
     }
 
+    /// Sends a deleted store's devices away, and lets go of it.
+    pub(crate) fn close(&self, id: StoreId) {
+        let slot = self.slots.lock().remove(&id);
+        if let Some(store) = slot.as_ref().and_then(|slot| slot.store.get()) {
+            store.log.dismiss();
+        }
+        self.context.clear_alarm(id);
+    }
+
     /// A store that has a log. Asking for any other takes no memory.
     pub(crate) async fn find(&self, id: StoreId) -> Result<Option<Arc<Store>>, Unserved> {
         if !self.context.router().is_in_touch(id) {
             return Err(Unserved::Closed);
+        }
+        if self.context.restricted().is_deleted(id) {
+            return Ok(None);
         }
         let is_open = self.slots.lock().contains_key(&id);
         let is_empty =
@@ -86,6 +98,9 @@ impl OpenStores {
     }
 
     pub(crate) async fn open(&self, id: StoreId) -> Result<Arc<Store>, Unserved> {
+        if self.context.restricted().is_deleted(id) {
+            return Err(Unserved::Closed);
+        }
         if let Some(alarm) = self.context.alarm_of(id) {
             return Err(alarm.into());
         }

@@ -9,7 +9,7 @@ use crate::{
     cluster::Cluster,
     load::{Load, enrol},
     rig::{
-        Device, Ran, Relay, Site, assert_agree, circlestore, eventually,
+        Device, Ran, Relay, Site, assert_agree, circlestore, eventually, hosting,
         mirrors::{Mirror, bytes_under, with_a_server},
     },
 };
@@ -205,5 +205,37 @@ fn writes_go_on_while_the_mirror_is_down_and_reach_it_afterwards() {
         assert_eq!(restore(mirror, &to_another).error(), "MirrorDamaged");
         let relay = Relay::new(site.path("restored")).started();
         assert_serves(&relay.url, &ada, "ben");
+    });
+}
+
+#[test]
+fn a_deleted_store_leaves_the_archive_and_the_mirror() {
+    in_a_folder(|site, mirror| {
+        let cluster = start(mirror, &["--retention", "2s"]);
+        let logs = cluster.nodes.flags(&cluster.nodes.each("etcd", "url"));
+        hosting::delete_a_store(&cluster.urls().join(","), &logs, |id, restore_it| {
+            let rows = ["records", "streams", "wraps", "chunks", "pieces"]
+                .map(|table| format!("(SELECT count(*) FROM {table} WHERE store = '\\x{id}')"));
+            let primary = cluster.nodes.leader("postgres");
+            assert_eq!(
+                cluster
+                    .nodes
+                    .sql(&primary, &format!("SELECT {}", rows.join(" + "))),
+                "0"
+            );
+            let flags = [
+                format!("--store={id}"),
+                format!("--data={}", site.path("restored").display()),
+            ];
+            eventually("the mirror lacks it", || {
+                restore(mirror, &flags).json()["error"] == "UnknownStore"
+                    && bytes_under(&mirror.files.join("stores").join(id)) == 0
+            });
+            eventually("every relay has let go of it, with no alarm", || {
+                (cluster.members.iter())
+                    .all(|it| it.metric("open_stores") <= 1 && it.metric("stopped_stores") == 0)
+            });
+            restore_it();
+        });
     });
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     NOTES,
-    rig::{Ran, Site, circlestore, hosting},
+    rig::{Ran, Relay, Site, circlestore, eventually, hosting},
 };
 
 #[test]
@@ -31,4 +31,43 @@ fn a_wrong_folder_or_damaged_restrictions_are_not_taken_for_none() {
     site.file("relay/restrictions", "damaged");
     assert_eq!(list("relay").error(), "FolderUnusable");
     assert_eq!(relay.try_start().unwrap_err(), "FolderUnusable");
+}
+
+#[test]
+fn only_a_suspended_store_is_deleted_and_its_export_can_be_restored() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let logs = ["--data".into(), relay.data.display().to_string()];
+    hosting::delete_a_store(&relay.url.clone(), &logs, |_, restore_it| {
+        relay.stop();
+        restore_it();
+        relay.start();
+    });
+}
+
+#[test]
+fn a_deleted_store_does_not_come_back_from_the_mirror() {
+    let site = Site::new();
+    let mirror = format!("--mirror={}", site.path("mirror").display());
+    let mut relay = Relay::new(site.path("relay")).with(&[&mirror]).started();
+    let ada = site.store(&relay.url, NOTES);
+    let (id, data) = (&ada.field(&["status"], "store"), relay.data.clone());
+    let stores = |words: &[&str]| {
+        Ran::of(
+            circlestore(&["stores", "--json"])
+                .args(words)
+                .arg("--data")
+                .arg(&data),
+        )
+        .ok()
+    };
+    stores(&["suspend", id]);
+    stores(&["delete", id, "--yes"]);
+    let is_gone = || stores(&["list"])["stores"].as_array().unwrap().is_empty();
+    eventually("it is erased", is_gone);
+    relay.kill();
+    std::fs::remove_dir_all(&data).unwrap();
+    relay.start();
+    assert!(is_gone());
+    assert_eq!(ada.error(&["sync"]), "UnknownStore");
 }

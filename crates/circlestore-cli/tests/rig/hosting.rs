@@ -67,6 +67,52 @@ pub fn suspend_and_fill_a_store(urls: &str, logs: &[String], mut restart_relays:
     assert_eq!(stores(&["quota", id, "plenty"]).error(), "BadUsage");
 }
 
+/// The store is then restored from its export. `when_erased` is given its id, and what restores it.
+pub fn delete_a_store(urls: &str, logs: &[String], when_erased: impl FnOnce(&str, &dyn Fn())) {
+    let run = |words: &[&str]| Ran::of(circlestore(words).arg("--json").args(logs));
+    let (site, elsewhere) = (Site::new(), Site::new());
+    let (neighbour, ada) = (elsewhere.store(urls, SCHEMA), site.store(urls, SCHEMA));
+    let (id, export) = (&ada.field(&["status"], "store"), site.path("export"));
+    let export = export.to_str().unwrap();
+    let keeper = ada.spawn(&["keeper"]);
+    eventually("it has a checkpoint", || {
+        write(&ada, 500_000);
+        run(&["stores", "list"]).ok()["stores"][0]["checkpoint_bytes"] != 0
+    });
+    drop(keeper);
+    ada.sync();
+    let rows = ada.count("item");
+    assert_eq!(run(&["stores", "delete", id, "--yes"]).error(), "BadUsage");
+    run(&["stores", "suspend", id]).ok();
+    assert_eq!(run(&["stores", "delete", id]).error(), "BadUsage");
+    run(&["backup", export, "--store", id]).ok();
+
+    assert_eq!(
+        run(&["stores", "delete", id, "--yes"]).ok()["deleted"],
+        true
+    );
+    eventually("only the neighbour is left", || {
+        run(&["stores", "list"]).ok()["stores"]
+            .as_array()
+            .unwrap()
+            .len()
+            == 1
+    });
+    eventually("no relay knows it", || {
+        ada.run(&["sync"]).json()["error"] == "UnknownStore"
+    });
+    assert_eq!(ada.count("item"), rows);
+    when_erased(id, &|| {
+        assert_eq!(run(&["restore", export]).error(), "StoreDeleted");
+        run(&["stores", "reinstate", id]).ok();
+        run(&["restore", export, "--nothing-lost"]).ok();
+    });
+    write(&neighbour, 10);
+    neighbour.sync();
+    write(&ada, 10);
+    eventually("it is served again", || ada.run(&["sync"]).status.success());
+}
+
 fn write(device: &Device, bytes: usize) -> String {
     device.write(&format!(
         "INSERT INTO item (body) VALUES (randomblob({bytes}))"

@@ -297,6 +297,10 @@ impl Engine for Clustered {
         Ok(self.logs.archive.size(at_least).await?)
     }
 
+    async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
+        Ok(self.logs.forget(store).await?)
+    }
+
     async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {
         self.logs.check_not_stopped(store)?;
         Ok(self.logs.tail.head(store).await?)

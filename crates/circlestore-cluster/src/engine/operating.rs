@@ -33,9 +33,23 @@ impl Clustered {
 }
 
 impl OpenLogs {
-    pub(super) async fn restrictions(&self) -> Result<Restrictions, Fault> {
-        self.etcd
+    /// The tail goes first, so that nothing is archived again, and the head last, since it lists the store.
+    pub(super) async fn forget(&self, store: StoreId) -> Result<(), Fault> {
+        self.tail.trim(store, self.tail.head(store).await?).await?;
+        let ((), edition) = self.archive.forget(store).await?;
+        self.tail.announce(store, edition).await?;
+        self.tail.forget_head(store).await
+    }
+
+    pub async fn restrictions(&self) -> Result<Restrictions, Fault> {
+        let all = self
+            .etcd
             .change(KEY, |all: &mut Restrictions| all.clone())
-            .await
+            .await?;
+        // While a store is being erased, its archive and its log disagree.
+        self.stopped
+            .lock()
+            .retain(|store, _| !all.of(*store).is_deleted);
+        Ok(all)
     }
 }

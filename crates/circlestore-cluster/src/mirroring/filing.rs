@@ -25,6 +25,8 @@ use crate::upkeep::Heads;
 
 const LONGEST_ROUND: Duration = Duration::from_secs(300);
 const DAY: Duration = Duration::from_secs(24 * 3600);
+/// How far a deleted store is filed once the mirror no longer has it.
+const ERASED: Position = Position(u64::MAX);
 const FILINGS_AT_ONCE: usize = 4;
 const READS_AT_ONCE: usize = 8;
 
@@ -189,6 +191,11 @@ impl Shift {
     /// A quiet store is filed too, but seldom: it may have been trimmed, or have lost an object.
     async fn ask_for_filings(&self, recent: &BTreeMap<String, Heads>) -> Result<(), Interruption> {
         let mut own = self.relay.engine.logs.tail.heads().await?;
+        let deleted = self.relay.engine.logs.restrictions().await?.deleted();
+        // One that is no longer deleted may have been restored.
+        (self.filings.state.lock().filed)
+            .retain(|store, it| it.0 != ERASED || deleted.contains(store));
+        own.extend(deleted.into_iter().map(|store| (store, ERASED)));
         own.retain(|store, _| self.is_own(*store));
         let is_due = |(store, end): &(&StoreId, &Position)| {
             let filed_at = self.filings.filed_at(**store, **end);

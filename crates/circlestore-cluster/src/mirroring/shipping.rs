@@ -56,6 +56,8 @@ impl Shift {
             for (&store, &head) in heads.borrow().iter() {
                 let after = match stores.get(&store) {
                     Some(Shipping::Through(end)) if *end < head => Some(*end),
+                    // It was deleted, and restored from an older copy.
+                    Some(Shipping::Through(end)) if *end > head => None,
                     Some(_) => continue,
                     None if self.is_own(store) => None,
                     None => {

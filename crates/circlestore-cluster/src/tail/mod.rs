@@ -258,6 +258,14 @@ impl EtcdTail {
             .await
     }
 
+    /// Deletes the head of a log that has no batch here.
+    pub async fn forget_head(&self, store: StoreId) -> Result<(), Fault> {
+        let deletes = [keys::head(store), keys::recent(store)].map(|key| TxnOp::delete(key, None));
+        self.etcd
+            .run(Txn::new().and_then(deletes), 0, |_| Ok(()))
+            .await
+    }
+
     /// The latest edition of the archive that has been announced.
     pub async fn edition(&self, store: StoreId) -> Result<Edition, Fault> {
         Ok(self.announced(store).await?.0)

@@ -48,6 +48,7 @@ impl ClusterMirror {
             return Err(self.0.unavailable(problem).into());
         }
         replaced.extend(objects.replaced_by(&copy));
+        replaced.extend((number == 1).then(|| layout::deletion(store)));
         self.0.delete(replaced).await?;
         tracing::debug!(%store, bytes = copy.bytes, "the mirror has a new copy of the store");
         Ok(copy.end.position)

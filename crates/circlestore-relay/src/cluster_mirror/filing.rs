@@ -30,7 +30,8 @@ const CHUNKS_AT_ONCE: usize = 4;
 const READ_WITHIN: Duration = Duration::from_secs(120);
 
 impl ClusterMirror {
-    /// Files a store, and returns the position up to which its own objects then hold it.
+    /// Files a store, and returns the position up to which its own objects then hold it. A deleted
+    /// store is erased instead, and counts as held to any position.
     ///
     /// What the engine has deleted leaves the mirror with the next full copy. One is made for that reason alone
     /// if the last is older than `keep_deleted`.
@@ -43,6 +44,17 @@ impl ClusterMirror {
         let original = Original { store, engine };
         // In this order, a chunk counts as dropped only if no later copy can need it.
         let objects = StoreObjects::list(self, store).await?;
+        if engine
+            .restrictions()
+            .await
+            .map_err(Source)?
+            .of(store)
+            .is_deleted
+        {
+            self.put(&layout::deletion(store), &()).await?;
+            self.0.delete(objects.all()).await?;
+            return Ok(Position(u64::MAX));
+        }
         let dropped_chunks = self.add_chunks(original, &objects).await?;
         let trimming = trimming_of(&original.trim_points().await?);
         let head = engine.head(store).await.map_err(Source)?;

@@ -4,6 +4,7 @@
 //! cluster                                 whose mirror it is
 //! recent/RELAY-NONCE                      new records of many stores
 //! index/STORE                             says that the store has objects of its own
+//! deleted/STORE                           says that what recent objects hold of it does not count
 //! stores/STORE/copy-NUMBER                completes a full copy
 //! stores/STORE/piece-NUMBER-NONCE-INDEX   part of one
 //! stores/STORE/log-AFTER-LAST-LINK        a segment: the records between two positions
@@ -26,6 +27,7 @@ use crate::{
 };
 
 pub(super) const RECENT: &str = "recent";
+pub(super) const DELETED: &str = "deleted";
 pub(super) const INDEX: &str = "index";
 
 /// A store as its engine had it, but for its chunks.
@@ -69,6 +71,14 @@ impl StoreObjects {
         let listed = mirror.0.list(&format!("stores/{store}")).await?;
         let sizes = listed.into_iter().collect();
         Ok(Self { store, sizes })
+    }
+
+    /// With its entry in the index.
+    pub fn all(self) -> Vec<String> {
+        self.sizes
+            .into_keys()
+            .chain([index_entry(self.store)])
+            .collect()
     }
 
     pub fn latest_number(&self) -> Option<u64> {
@@ -147,6 +157,10 @@ pub(super) fn relay_of(recent: &str) -> Option<u64> {
 
 pub(super) fn index_entry(store: StoreId) -> String {
     format!("{INDEX}/{store}")
+}
+
+pub(super) fn deletion(store: StoreId) -> String {
+    format!("{DELETED}/{store}")
 }
 
 pub(super) fn copy(store: StoreId, number: u64) -> String {

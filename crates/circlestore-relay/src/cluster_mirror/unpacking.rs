@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::{
     ClusterMirror, MirrorCopyError,
-    layout::{self, INDEX, Piece, StoreObjects},
+    layout::{self, DELETED, INDEX, Piece, StoreObjects},
 };
 use crate::{
     TransferError::Destination,
@@ -54,9 +54,12 @@ impl MirrorReader {
             }
         }
         drop(reads);
-        let index = mirror.0.list(INDEX).await?.into_iter();
-        let filed = index.filter_map(|(name, _)| name.rsplit('/').next()?.parse().ok());
-        let stores = filed.filter(is_wanted).chain(recent.keys().copied());
+        let (filed, deleted) = (
+            stores_in(&mirror, INDEX).await?,
+            stores_in(&mirror, DELETED).await?,
+        );
+        let stores = filed.iter().chain(recent.keys()).copied();
+        let stores = stores.filter(|store| is_wanted(store) && !deleted.contains(store));
         Ok(Self {
             stores: stores.collect(),
             mirror,
@@ -125,6 +128,17 @@ impl MirrorReader {
     pub fn finish(self) -> Result<(), MirrorError> {
         self.damage.map_or(Ok(()), Err)
     }
+}
+
+async fn stores_in(mirror: &ClusterMirror, folder: &str) -> Result<BTreeSet<StoreId>, MirrorError> {
+    let store = |(name, _): (String, u64)| name.rsplit('/').next()?.parse().ok();
+    Ok(mirror
+        .0
+        .list(folder)
+        .await?
+        .into_iter()
+        .filter_map(store)
+        .collect())
 }
 
 fn read_each<'a, T: DeserializeOwned + 'a>(

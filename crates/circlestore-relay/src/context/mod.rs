@@ -176,9 +176,18 @@ impl RelayContext {
 
     /// Records that a store has been stopped.
     pub fn raise(&self, store: StoreId, alarm: &Alarm) {
-        if self.alarms.lock().insert(store, alarm.clone()).is_none() {
+        // A log that is being erased looks damaged to whoever still follows it.
+        if !self.restricted().is_deleted(store)
+            && self.alarms.lock().insert(store, alarm.clone()).is_none()
+        {
             tracing::error!(%store, %alarm, "STORE STOPPED");
             self.metrics.stopped_stores.inc();
+        }
+    }
+
+    pub fn clear_alarm(&self, store: StoreId) {
+        if self.alarms.lock().remove(&store).is_some() {
+            self.metrics.stopped_stores.dec();
         }
     }
 

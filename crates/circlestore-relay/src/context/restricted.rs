@@ -37,6 +37,10 @@ impl RestrictedStores {
         }
     }
 
+    pub fn is_deleted(&self, store: StoreId) -> bool {
+        self.0.read().restrictions.of(store).is_deleted
+    }
+
     /// Has every write wait until [`Self::set_restrictions`] is called.
     pub fn await_restrictions(&self) {
         self.0.write().are_unread = true;

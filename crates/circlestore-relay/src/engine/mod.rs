@@ -5,6 +5,7 @@
 
 mod chunks;
 mod embedded;
+mod erasing;
 pub mod mirror;
 mod page;
 mod restrictions;
@@ -20,6 +21,7 @@ use futures_util::stream::BoxStream;
 pub use self::{
     chunks::{Chunks, Upload},
     embedded::{Embedded, OpenError, OperatedFolder, is_a_url},
+    erasing::erase,
     page::{LogRange, Page},
     restrictions::{Restriction, Restrictions, StoreSize},
     trimming::{RECEIPTS, Trimming},
@@ -124,6 +126,11 @@ pub trait Engine: Chunks + Trimming {
     /// has a quota.
     async fn size(&self, _store: StoreId) -> Result<StoreSize, EngineError> {
         Err(EngineError::unavailable("it has no quotas"))
+    }
+
+    /// The last step of [`erase`]: deletes the log's last record, and all else that is left of the store.
+    async fn forget(&self, _store: StoreId) -> Result<(), EngineError> {
+        Err(EngineError::unavailable("it deletes no store"))
     }
 
     /// The end of a log, at or after every append that returned before this call. An unknown

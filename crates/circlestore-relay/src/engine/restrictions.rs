@@ -12,6 +12,8 @@ pub struct Restriction {
     pub is_suspended: bool,
     /// Its writes are refused while it takes this much.
     pub quota_bytes: Option<u64>,
+    /// It is erased, and is neither served, copied nor founded again.
+    pub is_deleted: bool,
 }
 
 /// The restriction of every store that has one.
@@ -48,6 +50,12 @@ impl Restrictions {
     /// Each store that has one.
     pub fn all(&self) -> impl Iterator<Item = (StoreId, Restriction)> {
         self.0.iter().map(|(store, it)| (*store, *it))
+    }
+
+    /// The stores that have been deleted.
+    pub fn deleted(&self) -> Vec<StoreId> {
+        let deleted = self.all().filter(|(_, it)| it.is_deleted);
+        deleted.map(|(store, _)| store).collect()
     }
 
     pub(crate) fn quotas(&self) -> impl Iterator<Item = (StoreId, u64)> {

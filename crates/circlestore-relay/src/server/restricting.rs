@@ -1,4 +1,4 @@
-//! Following the operator's restrictions, and measuring the stores that have a quota.
+//! Following the operator's restrictions, erasing deleted stores, and measuring the stores that have a quota.
 //!
 //! Measuring a large store scans it. So a store is measured again only when what it has grown by
 //! could have filled it, or after some minutes.
@@ -8,9 +8,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use circlestore_protocol::StoreId;
 use tokio::time::{Instant, sleep};
 
-use crate::{Hub, store::Store};
+use crate::{
+    Hub,
+    engine::{Engine, EngineError, erase},
+    store::Store,
+};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const ERASE_AFTER: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// Checkpoints come and go, and the log is trimmed, without the log's growth showing it.
 const MEASURE_EVERY: Duration = Duration::from_secs(300);
@@ -28,7 +33,11 @@ struct Measurement {
 pub(super) fn follow_restrictions(hub: Arc<Hub>) -> impl Future<Output = ()> {
     hub.context().restricted().await_restrictions();
     async move {
-        tokio::join!(read_restrictions(&hub), measure_stores(&hub));
+        tokio::join!(
+            read_restrictions(&hub),
+            measure_stores(&hub),
+            erase_deleted_stores(&hub)
+        );
     }
 }
 
@@ -42,8 +51,37 @@ async fn read_restrictions(hub: &Hub) {
             Err(error) if is_news => tracing::warn!(%error, "cannot read the stores' restrictions"),
             Err(_) => {}
         }
+        for store in context.restricted().restrictions().deleted() {
+            hub.stores().close(store);
+        }
         sleep(if was_failing { RETRY_AFTER } else { LOOK_EVERY }).await;
     }
+}
+
+/// A store is erased a while after this relay hears that it is deleted, by when the others have closed it too.
+async fn erase_deleted_stores(hub: &Hub) {
+    let (context, mut erased) = (hub.context(), Vec::new());
+    loop {
+        let deleted = context.restricted().restrictions().deleted();
+        sleep(ERASE_AFTER).await;
+        if deleted != erased {
+            match erase_each(context.engine(), &deleted).await {
+                Ok(()) => erased = deleted,
+                Err(error) => tracing::warn!(%error, "cannot erase a deleted store"),
+            }
+        }
+    }
+}
+
+async fn erase_each(engine: &dyn Engine, deleted: &[StoreId]) -> Result<(), EngineError> {
+    let mut outcome = Ok(());
+    for store in engine.stores().await? {
+        if deleted.binary_search(&store).is_ok() {
+            tracing::info!(%store, "erasing a deleted store");
+            outcome = outcome.and(erase(engine, store).await);
+        }
+    }
+    outcome
 }
 
 async fn measure_stores(hub: &Hub) {

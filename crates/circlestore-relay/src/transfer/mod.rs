@@ -43,6 +43,11 @@ pub enum TransferError {
         "the source has only part of the store {0}; run again the backup, restore or move that made it"
     )]
     Incomplete(StoreId),
+    /// Its operator has deleted it, in the source or in the destination.
+    #[error(
+        "the store {0} has been deleted; to restore it where it was, first run `circlestore stores reinstate`"
+    )]
+    Deleted(StoreId),
     /// The checkpoint whose manifest is at this position has rows that are not in the log, and a chunk of
     /// it is missing or damaged.
     #[error(
@@ -118,6 +123,13 @@ async fn copy(
         source,
         destination,
     };
+    let restrictions = [
+        source.restrictions().await.map_err(Source)?,
+        destination.restrictions().await.map_err(Destination)?,
+    ];
+    if restrictions.iter().any(|it| it.of(store).is_deleted) {
+        return Err(TransferError::Deleted(store));
+    }
     loop {
         let trim_points = transfer.original().trim_points().await?;
         let anchor = source.anchor(store).await.map_err(Source)?;

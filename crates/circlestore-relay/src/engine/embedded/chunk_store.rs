@@ -123,6 +123,24 @@ impl Embedded {
         .await
     }
 
+    /// Deletes all that a store has beside its log.
+    pub(in crate::engine) async fn forget_all_but_the_log(
+        &self,
+        store: StoreId,
+    ) -> Result<(), EngineError> {
+        let shared = self.0.clone();
+        self.change(move |connection| {
+            shared.folder.forget_snapshot(store)?;
+            let chunks = "DELETE FROM chunks WHERE id IN (SELECT id FROM uploads WHERE store = ?)";
+            connection.execute(chunks, [store.0])?;
+            for table in ["uploads", "trim_points", "anchors", "receipts"] {
+                connection.execute(&format!("DELETE FROM {table} WHERE store = ?"), [store.0])?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Changes wait their turn before they take a thread, so that they leave the others to readers.
     async fn change<T: Send + 'static>(
         &self,

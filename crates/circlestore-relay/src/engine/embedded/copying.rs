@@ -7,6 +7,7 @@ use rusqlite::{Connection, MAIN_DB, OpenFlags};
 use super::{
     Embedded, OpenError,
     folder::{CHUNK_STORE, DATABASE, WITNESS},
+    operating::RESTRICTIONS,
 };
 use crate::engine::EngineError;
 
@@ -53,8 +54,10 @@ pub(super) fn require_log(path: &Path) -> Result<(), OpenError> {
 fn copy(from: &Path, to: &Path) -> Result<(), EngineError> {
     // The witness and the snapshots go first, so that none is ahead of the copied log.
     fs::create_dir_all(to.join("snapshots"))?;
-    if from.join(WITNESS).try_exists()? {
-        fs::copy(from.join(WITNESS), to.join(WITNESS))?;
+    for name in [WITNESS, RESTRICTIONS] {
+        if from.join(name).try_exists()? {
+            fs::copy(from.join(name), to.join(name))?;
+        }
     }
     for snapshot in fs::read_dir(from.join("snapshots"))? {
         let snapshot = snapshot?;

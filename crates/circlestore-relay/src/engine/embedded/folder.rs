@@ -258,6 +258,14 @@ impl DataFolder {
             .inspect_err(|_| drop(fs::remove_file(&draft)))
     }
 
+    pub fn forget_snapshot(&self, store: StoreId) -> io::Result<()> {
+        let _alone = self.snapshotting.lock();
+        match fs::remove_file(self.snapshot_path(store)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other,
+        }
+    }
+
     fn snapshot_path(&self, store: StoreId) -> PathBuf {
         self.path.join("snapshots").join(store.to_string())
     }

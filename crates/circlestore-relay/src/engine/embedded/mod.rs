@@ -223,6 +223,11 @@ impl Engine for Embedded {
         Ok(sizes.await?.remove(&store).unwrap_or_default())
     }
 
+    async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
+        self.forget_all_but_the_log(store).await?;
+        self.edit(store, DatabaseEdit::Forget).await
+    }
+
     async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {
         Ok(self.kept(store)?.tip)
     }

@@ -22,7 +22,7 @@ use crate::{
     engine::{EngineError, Restriction, Restrictions, StoreSize},
 };
 
-const RESTRICTIONS: &str = "restrictions";
+pub(super) const RESTRICTIONS: &str = "restrictions";
 const CONTEXT: &str = "circlestore 7 restrictions";
 
 /// An embedded relay's folder, as its operator sees it.

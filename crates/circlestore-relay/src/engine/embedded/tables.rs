@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
+use circlestore_protocol::{
+    DeviceId, Position, StoreId,
+    codec::{decode, encode},
+};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, params};
 
 use crate::{
@@ -276,6 +279,21 @@ pub(super) fn delete(
             streams.execute(params![encode(&stream), key])?;
         }
     }
+    Ok(())
+}
+
+/// Deletes a store that has few records left. Its number may then be given to another.
+pub(super) fn forget(connection: &Connection, kept: StoreRow) -> Result<(), EngineError> {
+    let keys = [kept.key(Position::START), kept.key(kept.tip.position)];
+    let records: Vec<Record> = connection
+        .prepare("SELECT record FROM records WHERE key BETWEEN ? AND ?")?
+        .query_and_then(keys, |row| {
+            decode(&row.get::<_, Vec<u8>>(0)?).map_err(EngineError::corrupt)
+        })?
+        .collect::<Result<_, _>>()?;
+    delete(connection, kept, &records)?;
+    connection.execute("DELETE FROM sizes WHERE number = ?", [kept.number])?;
+    connection.execute("DELETE FROM stores WHERE number = ?", [kept.number])?;
     Ok(())
 }
 

@@ -27,6 +27,7 @@ pub(in crate::engine) enum DatabaseEdit {
     Import(Batch),
     Trim(Vec<Record>),
     DropWraps(Position, Vec<DeviceId>),
+    Forget,
 }
 
 impl DatabaseEdit {
@@ -42,6 +43,7 @@ impl DatabaseEdit {
                 .iter()
                 .all(|record| record.position() < tip.position),
             Self::DropWraps(position, _) => *position <= tip.position,
+            Self::Forget => true,
         }
     }
 }
@@ -169,6 +171,7 @@ impl DatabaseWriter {
                 DatabaseEdit::Append(batch) | DatabaseEdit::Import(batch) => {
                     *kept = tables::insert(&transaction, *store, *kept, batch)?;
                 }
+                DatabaseEdit::Forget => tables::forget(&transaction, std::mem::take(kept))?,
                 DatabaseEdit::Trim(records) => tables::delete(&transaction, *kept, records)?,
                 DatabaseEdit::DropWraps(position, recipients) => {
                     tables::delete_wraps(&transaction, kept.key(*position), recipients)?
@@ -186,6 +189,9 @@ impl DatabaseWriter {
     }
 
     fn announce(&self, QueuedAppend { store, edit, done }: QueuedAppend, row: Option<StoreRow>) {
+        if matches!(edit, DatabaseEdit::Forget) {
+            self.durable.lock().stores.remove(&store);
+        }
         if let (Some(kept), DatabaseEdit::Append(batch) | DatabaseEdit::Import(batch)) = (row, edit)
         {
             let mut durable = self.durable.lock();

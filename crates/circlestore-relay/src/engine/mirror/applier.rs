@@ -17,7 +17,7 @@ use super::{
     packs::Pack,
     sender::{Closed, LONGEST_PAUSE, PUTS_AT_ONCE},
 };
-use crate::engine::{Chunks, Embedded, EngineError, Trimming};
+use crate::engine::{Chunks, Embedded, EngineError, Trimming, embedded::DatabaseEdit};
 
 /// What the folder said to an edit. It is false only for chunks that could not be held.
 type Outcome = Result<bool, EngineError>;
@@ -61,6 +61,9 @@ async fn edit_chunk_store(
     edit: &Edit,
 ) -> Result<Option<Outcome>, EngineError> {
     let made = match edit {
+        Edit::Log(DatabaseEdit::Forget) => {
+            return local.forget_all_but_the_log(store).await.map(|()| None);
+        }
         Edit::Log(_) | Edit::Lagging(_) => return Ok(None),
         Edit::HoldChunks(publisher, chunks, number) => {
             let held = local

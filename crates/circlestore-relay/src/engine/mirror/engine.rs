@@ -45,6 +45,10 @@ impl Engine for Mirrored {
         self.local().size(store).await
     }
 
+    async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
+        self.edit_log(store, DatabaseEdit::Forget).await
+    }
+
     /// Greetings, heartbeats and readiness all ask for a head, so they end with the lease. Other
     /// reads are of records that never change.
     async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {
