@@ -18,5 +18,8 @@ A session could refuse sooner, but would then call an entry refused that is in t
 **Measuring.** PostgreSQL has no running total, and a scan of a large store takes seconds. So a relay adds the log's growth to the last measurement, and measures again only when that reaches the quota,
 or after five minutes. A counter in the archive would be exact, at the price of converting every existing cluster.
 
-**Deleting was not built.** It needs a tombstone that outlasts a restore. Without one, a relay that heals from its mirror halfway through finds a damaged store, and a paused
-relay can archive records again. The pieces are there: `trim` and `drop_chunks` delete in small steps through every engine. What is missing is the tombstone as an edit in the mirror, and a last step that removes the head.
+**Deleting** is one more restriction. A relay that reads it closes the store, and two seconds later erases it in the small steps of `trim` and `drop_chunks`, which every engine and mirror already has.
+Only the last step is new. One `DELETE` would have been less code, but holds up every store of an embedded relay for as long as it takes.
+
+I had thought that the mark must outlast a restore, and so belong in the trim points. That would have kept the log's last record for ever. Without it, a relay that loses its disk halfway through
+reports a damaged store, and the operator deletes it again. A relay that is paused in the middle of a step, while the store is erased, reinstated and restored, would still make that one step.
