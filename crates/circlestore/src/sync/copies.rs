@@ -581,7 +581,7 @@ pub(in crate::sync) fn give_up_changes_behind(
         changed == Some(audience)
             && enrolments
                 .iter()
-                .any(|at| (item.made_at..snapshot).contains(at))
+                .any(|at| item.made_at < *at && *at < snapshot)
     })
 }
 
@@ -648,7 +648,7 @@ fn may_be_logged_by_a_copy(
         // That id may have logged it even if it has since been revoked.
         let was_given_up = overtaken::has(database, item).unwrap_or(true)
             && (enrolments_of_others(database, sync_state, identity).iter())
-                .any(|at| *at >= item.made_at);
+                .any(|at| *at > item.made_at);
         return (was_given_up || identity::is_unaccounted(database, item))
             && may_be_behind_a_snapshot(database, sync_state, identity, item);
     }
