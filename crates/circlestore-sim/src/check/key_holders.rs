@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{CircleId, DeviceId, Epoch, UserId};
+use circlestore::{Audience, CircleId, DeviceId, Epoch, UserId};
 use circlestore_protocol::{Change, CircleChange, CodeKind, KeyChange, RosterChange};
 
 use super::members::{Members, STILL};
@@ -20,6 +20,8 @@ struct CircleKeys {
     asks: BTreeSet<(Epoch, DeviceId)>,
     /// The epochs that do not lead back to an earlier one, and where each began.
     breaks: BTreeMap<Epoch, u64>,
+    /// The requests whose device has opened an epoch before it had an answer.
+    passed_over: BTreeSet<(Epoch, DeviceId)>,
     /// Where the newest epoch began.
     opened: u64,
     /// Where each member last entered.
@@ -58,6 +60,8 @@ impl KeyHolders {
                     if opening.back.is_empty() {
                         keys.breaks.insert(opening.epoch, position);
                     }
+                    let own = keys.asks.iter().filter(|(_, asker)| *asker == author);
+                    keys.passed_over.extend(own);
                 }
                 Change::Circle(CircleChange::Create { .. }) => keys.opened = position,
                 Change::Circle(CircleChange::Enter { .. }) if lacks_a_wrap => {
@@ -74,6 +78,13 @@ impl KeyHolders {
                 members,
             );
         }
+    }
+
+    /// Whether a device has opened an epoch while it lacked a key that it has still not been sent. Whoever
+    /// is added afterwards lacks that key too, also once the one who asked has left.
+    pub fn has_gone_on_without_a_key(&self, audience: Audience) -> bool {
+        let keys = audience.circle().and_then(|it| self.0.get(&it));
+        keys.is_some_and(|it| !it.asks.is_disjoint(&it.passed_over))
     }
 
     /// Whether, at some time since `made_at`, removing these users would have left only members who wait.

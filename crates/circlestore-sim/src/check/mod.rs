@@ -75,6 +75,8 @@ struct Watched {
     /// The same, when its backup was made.
     enrolling_in_backup: Option<DeviceId>,
     was_restored: bool,
+    /// The restarts since its outbox could last be read.
+    unchecked_restarts: Vec<Restart>,
     /// Its folder has been copied to another phone, or from one, and both stay in use.
     has_copy_in_use: bool,
     /// It has been restored to before a write of its id that is in the log, and has yet to take a
@@ -183,6 +185,7 @@ impl Checker {
             enrolling: None,
             enrolling_in_backup: None,
             was_restored: false,
+            unchecked_restarts: Vec::new(),
             has_copy_in_use: false,
             must_change_id: false,
             is_unlisted: false,
@@ -266,7 +269,11 @@ impl Checker {
         // Its disk may have gone back to before it had them.
         self.watched[phone].held_rows.clear();
         self.note_id(phone, device.id());
-        self.recover_outbox(phone, device, restart)?;
+        self.watched[phone].unchecked_restarts.push(restart);
+        // A suspended device answers no query, so its outbox is checked once it has been reinstated.
+        if device.status()?.suspended {
+            return Ok(());
+        }
         self.look_at(phone, device)
     }
 
@@ -357,7 +364,9 @@ impl Checker {
     }
 
     fn may_never_get_key(&self, audience: Audience) -> bool {
-        self.spoiled_keys.contains(&audience) || self.members.may_await_key(audience)
+        self.spoiled_keys.contains(&audience)
+            || self.members.may_await_key(audience)
+            || self.key_holders.has_gone_on_without_a_key(audience)
     }
 
     /// Whether a key or a checkpoint that an audience needs has been withheld or false. Nothing else may cost

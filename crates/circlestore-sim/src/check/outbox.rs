@@ -1013,7 +1013,9 @@ impl Checker {
                     made_at: item.made_at,
                 };
                 let may_have_lost_a_right = members.last_departure > item.made_at
-                    || error == "NotPermitted" && self.follows_a_refilling(&request);
+                    || error == "NotPermitted" && self.follows_a_refilling(&request)
+                    || error == "LastAdmin"
+                        && members.admins.iter().any(|it| members.is_suspended(*it));
                 (!is_entitled || may_have_lost_a_right)
                     && self.shows_cause(&request, is_entitled, error)
             }

@@ -54,6 +54,9 @@ impl Sight {
 
 impl Checker {
     pub fn look_at(&mut self, phone: usize, device: &Device) -> Checked {
+        for restart in std::mem::take(&mut self.watched[phone].unchecked_restarts) {
+            self.recover_outbox(phone, device, restart)?;
+        }
         if !self.is_watching {
             return Ok(());
         }

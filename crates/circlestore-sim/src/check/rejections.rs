@@ -105,7 +105,7 @@ impl Request<'_> {
         let mut admins = state
             .admins
             .iter()
-            .filter(|it| !state.holds.has(Audience::Store, **it));
+            .filter(|it| !state.holds.has(Audience::Store, **it) && !state.is_suspended(**it));
         match self.kind {
             "grant" => {
                 self.content["right"] == "admin"
