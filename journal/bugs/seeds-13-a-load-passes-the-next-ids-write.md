@@ -1,0 +1,12 @@
+# seeds-13: a backup shows `unknown` for a write whose entry it has folded
+
+Status: open. The write applies once, and the rows are right.
+
+**How it showed.** Seed 4669 at e96bb40f. A copy of a device was backed up while it was taking a new id, with a write to a circle queued. It logged that write under the new id, and then another to the same circle.
+The backup was restored after the log had been trimmed. It showed the first write as `unknown`, with `DeviceCopied`.
+
+**Cause.** By the trace and the code, the backup loads the store and replays the circle while it still has its old id. `CircleWork::fold` in `sync/load/work.rs` notes verdicts only for present and former ids.
+Once it has the new id, it can only compare the circle's state with what it has sent, and the second write spoils that comparison.
+The checker allows `unknown` only where a checkpoint of the same audience has passed the write, and was left so.
+
+**Fix.** None has been tried. The load could note verdicts for the next id too, as `is_own_in_block` does. That write would then finish ahead of earlier ones to the store, which have no receipt yet and must not count as passed.
