@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use circlestore::{Allow, Audience, AudienceState, Epoch, SyncStatus};
+use circlestore::{Allow, Audience, AudienceState, Epoch, Position, SyncStatus};
 
 use crate::{
     actions::membership::{queue, reset_from},
+    catalog::select,
     healing::{PATIENCE_MS, STEP_MS},
     violation::{Checked, ensure, violation},
     world::World,
@@ -314,7 +315,7 @@ impl World {
     /// A device that is in use, and may manage the audience. If a circle's managers have none left,
     /// an admin removes them, so that its longest-standing member takes over.
     fn manager_of(&mut self, audience: Audience) -> Checked<usize> {
-        for _ in 0..ROUNDS {
+        for round in 0..ROUNDS {
             if let Some(manager) = self.governor_of(audience) {
                 return Ok(manager);
             }
@@ -332,6 +333,9 @@ impl World {
                     return Ok(heir);
                 }
             }
+            if round > 0 && self.may_require_consent {
+                self.agree_to_need_no_consent(admin)?;
+            }
             let members = self.checker.members.circles[&circle].iter();
             let managers = members.filter(|(_, manages)| *manages);
             let managers: Vec<_> = managers.map(|(user, _)| *user).collect();
@@ -343,6 +347,25 @@ impl World {
             self.settle()?;
         }
         Err(violation!(Liveness, "{audience} has nobody to manage it"))
+    }
+
+    /// One admin may not remove a circle's last holders of its key while she needs consent.
+    fn agree_to_need_no_consent(&mut self, admin: usize) -> Checked {
+        queue(self, admin, "propose to need no consent", true, |device| {
+            device.require_consent(None)
+        })?;
+        self.settle()?;
+        let sql = "SELECT '' || id FROM circlestore_proposals ORDER BY id DESC LIMIT 1";
+        for [id] in select(self.phones[admin].device(), sql, &[])? {
+            let proposal = Position(id.parse().unwrap_or_default());
+            for phone in self.present() {
+                let device = self.phones[phone].device().id();
+                if phone != admin && self.checker.members.governs(device, Audience::Store) {
+                    queue(self, phone, "consent", false, |it| it.consent_to(proposal))?;
+                }
+            }
+        }
+        self.settle()
     }
 
     fn governor_of(&mut self, audience: Audience) -> Option<usize> {
