@@ -1,6 +1,6 @@
 # A used code still opens the wraps that a relay has kept
 
-Status: partly fixed.
+Status: bounded. The new device now [replaces the store's key too, after a wait](../codes-and-their-keys.md#a-used-code). The rest of this page is from before that.
 
 **How it shows.** A link is used, and its text leaks later. With the wraps that a dishonest relay has kept, it opens keys that are still in use, and so all that is written until their epochs end.
 Also, `join` in a script takes a link where an invite was meant, with a warning, unless it is given `--expect` or `CIRCLESTORE_EXPECT`.

@@ -1,6 +1,6 @@
 # A member can stall an audience with a bad key
 
-Status: partly fixed.
+Status: a limit. It costs time, and no rows. A design that avoids it exists, and was not built: see the end of what was tried.
 
 **How it shows.** She opens an epoch with false wraps, and writes under it. The others show `BadKey` until a manager resets the audience. That reset used to destroy honest writes.
 

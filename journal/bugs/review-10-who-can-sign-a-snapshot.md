@@ -1,6 +1,6 @@
 # review-10: with a relay's help, a removed or a plain member could sign a roster for a new device
 
-Status: partly fixed. What a newcomer cannot know is a limit of [the security model](../../docs/internals/security.md#what-no-design-avoids).
+Status: fixed. A code now [names any number of circles, managers and admins](../codes-and-their-keys.md). What a newcomer cannot know is a limit of [the security model](../../docs/internals/security.md#what-no-design-avoids). The rest of this page is from before that.
 
 **How it showed.** A new device starts a circle's roster from a snapshot. It accepted one that a removed manager had signed, or a member who was never a manager, if the relay showed it. It then sealed for whomever that roster listed.
 

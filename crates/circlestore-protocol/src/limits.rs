@@ -22,6 +22,10 @@ pub const USER_PRINCIPALS: usize = 100;
 /// The most devices and unused codes in a store. With more, the wraps of its next key would not fit in one message.
 pub const STORE_PRINCIPALS: usize = 80_000;
 
+/// The most bytes in the list of rosters that relays keep for a code, beyond as many as its wraps have. A circle
+/// takes about 20.
+pub const CODE_LIST_BYTES: usize = 64 << 10;
+
 /// The most earlier keys that an opening may link back to. Rosters keep the links for ever. Honest
 /// members need one, and mend a back chain that is broken in more places than this with several
 /// openings.

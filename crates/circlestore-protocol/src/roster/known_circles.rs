@@ -8,24 +8,26 @@
 //! listed like a circle's once it has had one. After a later restart a code says nothing, so that restart must be by a device that it names.
 //!
 //! A link must stay short, so it holds short hashes. They are salted with its seed, which leaves a forger one guess.
+//! If those are too many, the code has only the hash of a **list** of them. Relays keep that beside the code's wraps, and
+//! the new device reads no roster before it has the list.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{CircleRoster, Rosters, RowKey, StoreRoster, snapshot::appointed_by};
 use crate::{
-    Audience, Change, CircleId, Denial, DeviceId, Hash, Invitee, Position, PrincipalKind,
-    Rejection, Right, RosterChange, SignerLink, StoreChange, UserId, VerifiedEntry,
-    codec::{digest, prefix},
+    Audience, Change, CircleId, Denial, DeviceId, Epoch, Hash, Invitee, Position, PrincipalKind,
+    Rejection, Right, RosterChange, SignerLink, StoreChange, UserId, VerifiedEntry, Wrap,
+    codec::{decode, digest, encode, prefix},
     denial::require,
 };
 
-/// A link names the circles whose rosters have changed last, up to so many, and leaves out any with more managers.
-const MOST_CIRCLES: usize = 24;
-const MOST_MANAGERS: usize = 8;
-/// A code leaves out a store whose admins have more devices and codes than this.
-const MOST_ADMIN_DEVICES: usize = 64;
+/// With so many, a code still fits a QR code that a phone can scan from another's screen.
+const MOST_BYTES_IN_A_CODE: usize = 512;
+/// A device counts as an admin's through no more links and copies than this, since the code was made.
+const LONGEST_DESCENT: usize = 64;
 
 type ShortHash = [u8; 4];
 
@@ -54,7 +56,34 @@ pub struct ExpectedCircles {
     known: KnownCircles,
 }
 
+impl Wrap {
+    /// A code's list is filed as a wrap of this epoch, which no audience reaches.
+    const LIST: Epoch = Epoch(u32::MAX);
+
+    /// What carries a code's list, after the wraps of the change that makes the code.
+    pub fn of_list(code: DeviceId, list: Bytes) -> Self {
+        Self {
+            audience: Audience::Store,
+            epoch: Self::LIST,
+            recipient: code,
+            bytes: list,
+        }
+    }
+
+    /// Whether it carries a code's list, and no key.
+    pub fn is_list(&self) -> bool {
+        (self.audience, self.epoch) == (Audience::Store, Self::LIST)
+    }
+}
+
 impl KnownCircles {
+    /// If these are too long for the code with this seed, leaves only their hash, and returns them as its list.
+    pub fn move_to_list(&mut self, seed: &[u8; 32]) -> Option<Bytes> {
+        let list = Some(encode(&self.circles)).filter(|it| it.len() > MOST_BYTES_IN_A_CODE)?;
+        self.circles = vec![Self::default().expected_by(seed).mention_of(&list)];
+        Some(list.into())
+    }
+
     /// What the device that uses the code with this seed is to [expect](Rosters::expect).
     pub fn expected_by(self, seed: &[u8; 32]) -> ExpectedCircles {
         ExpectedCircles {
@@ -65,11 +94,27 @@ impl KnownCircles {
 }
 
 impl ExpectedCircles {
-    /// What is left for a device that has the store's roster.
-    pub fn without_the_store(mut self) -> Self {
-        let store = self.id_of(Audience::Store);
-        self.known.circles.retain(|it| it.id != store);
-        self
+    /// Whether the code has a list, which is not here yet.
+    pub fn awaits_its_list(&self) -> bool {
+        matches!(&self.known.circles[..], [only] if only.id == self.hash(&"list"))
+    }
+
+    /// Puts the code's list in the place of its hash. `None` for any other bytes.
+    pub fn with_list(&self, list: &[u8]) -> Option<Self> {
+        let mut whole = (self.known.circles == [self.mention_of(list)]).then(|| self.clone())?;
+        whole.known.circles = decode(list).ok()?;
+        Some(whole)
+    }
+
+    /// What a code has in the place of a list.
+    fn mention_of(&self, list: &[u8]) -> KnownCircle {
+        let hash: [u8; 16] = self.hash(&list);
+        KnownCircle {
+            id: self.hash(&"list"),
+            length: 0,
+            head: ShortHash::default(),
+            managers: hash.as_chunks().0.to_vec(),
+        }
     }
 
     /// Whether [`Rosters::expect_a_restart`] has taken the place of what the code said.
@@ -136,11 +181,9 @@ impl Rosters {
             .into_iter()
             .flat_map(|user| self.circles_of(user, Self::NOW));
         let own = own.map(|id| (id, &*self.circles[&id]));
-        let mut own: Vec<_> = own.filter(|(_, it)| it.has_had_a_removal()).collect();
-        own.sort_by_key(|(_, it)| Reverse(it.record.chain.last()));
-        let short = (own.into_iter().map(describe)).filter(|it| it.managers.len() <= MOST_MANAGERS);
-        let store = admins.and_then(|it| self.known_store(it, &salted));
-        let circles: Vec<_> = short.take(MOST_CIRCLES).chain(store).collect();
+        let own = own.filter(|(_, it)| it.has_had_a_removal());
+        let store = admins.map(|it| self.known_store(it, &salted));
+        let circles: Vec<_> = own.map(describe).chain(store).collect();
         if circles.is_empty() {
             return KnownCircles::default();
         }
@@ -160,15 +203,15 @@ impl Rosters {
             || ids.any(|it| self.store.is_cancelled_admin_code(it))
     }
 
-    fn known_store(&self, admins: &[DeviceId], salted: &ExpectedCircles) -> Option<KnownCircle> {
+    fn known_store(&self, admins: &[DeviceId], salted: &ExpectedCircles) -> KnownCircle {
         let head = self.store.record.chain.head();
-        let barred = (self.barred_copies(admins).take(MOST_ADMIN_DEVICES)).map(|it| salted.bar(it));
-        (admins.len() <= MOST_ADMIN_DEVICES).then(|| KnownCircle {
+        let barred = self.barred_copies(admins).map(|it| salted.bar(it));
+        KnownCircle {
             id: salted.id_of(Audience::Store),
             length: head.length,
             head: salted.hash(&head),
             managers: (admins.iter().map(|it| salted.hash(it)).chain(barred)).collect(),
-        })
+        }
     }
 
     /// The revoked or suspended copies of these devices. A copy's proof does not say when it was made, so they would
@@ -220,6 +263,22 @@ impl Rosters {
     /// From now on these rosters take no history that contradicts the link. That is not in their rows.
     pub fn expect(&mut self, expected: ExpectedCircles) {
         self.expected = expected;
+        self.expected.known.circles.sort_by_key(|it| it.id);
+    }
+
+    /// What the link has said of the circles whose rosters have yet to reach that point.
+    pub fn still_expected_of_circles(&self) -> ExpectedCircles {
+        let reached = (self.circles.keys().map(|it| Audience::from(*it))).filter(|it| {
+            self.still_expected(*it).is_none() && self.expected.knows_restarts_of(&self.store)
+        });
+        let reached = BTreeSet::from_iter(
+            reached
+                .chain([Audience::Store])
+                .map(|it| self.expected.id_of(it)),
+        );
+        let mut left = self.expected.clone();
+        left.known.circles.retain(|it| !reached.contains(&it.id));
+        left
     }
 
     /// What they still hold a history to.
@@ -344,7 +403,7 @@ impl Rosters {
     fn leads_from_named(&self, known: &KnownCircle, store: &StoreRoster, id: DeviceId) -> bool {
         let mut chain = store
             .sponsors_since(id, known.length)
-            .take(MOST_ADMIN_DEVICES)
+            .take(LONGEST_DESCENT)
             .take_while(|it| !known.managers.contains(&self.expected.bar(*it)));
         chain.any(|it| known.managers.contains(&self.expected.hash(&it)))
     }
@@ -352,7 +411,8 @@ impl Rosters {
     fn still_expected(&self, audience: Audience) -> Option<&KnownCircle> {
         let expected = Some(&self.expected).filter(|it| !it.known.circles.is_empty())?;
         let id = expected.id_of(audience);
-        let found = expected.known.circles.iter().find(|it| it.id == id)?;
+        let circles = &expected.known.circles;
+        let found = &circles[circles.binary_search_by_key(&id, |it| it.id).ok()?];
         let has = self.chain(audience).map(|it| it.head().length);
         let owed = audience.circle().and_then(|it| self.owed_changes.get(&it));
         let has_had = has.max(owed.copied());

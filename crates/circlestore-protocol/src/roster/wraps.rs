@@ -5,6 +5,7 @@ use super::{CircleRoster, Rosters};
 use crate::{
     Audience, Change, CircleChange, CircleId, Denial, DeviceId, Epoch, Hash, Invitee, KeyChange,
     Position, PublicKeys, RosterChange, StoreChange, UserId, Wrap, codec::digest, denial::require,
+    limits,
 };
 
 /// A wrap that a change must come with.
@@ -229,6 +230,16 @@ impl Rosters {
         roster: &RosterChange,
         wraps: &[Wrap],
     ) -> Result<(), Denial> {
+        let wraps = match (wraps, &roster.change) {
+            ([keys @ .., list], Change::Store(StoreChange::Invite { keys: code, .. }))
+                if list.is_list() && list.recipient == code.id() =>
+            {
+                let most = limits::CODE_LIST_BYTES + keys.len() * Wrap::BYTES;
+                require(list.bytes.len() <= most, Denial::Invalid)?;
+                keys
+            }
+            _ => wraps,
+        };
         let mut long = wraps.iter().filter(|wrap| wrap.bytes.len() > Wrap::BYTES);
         let spares = roster.returned.as_ref().map_or(0, |_| Wrap::SPARES);
         require(

@@ -16,7 +16,7 @@ use super::{
     replies::Replies,
     requests::Requests,
     revoked,
-    rosters::{require_readable, send_rosters},
+    rosters::{require_readable, send_list, send_rosters},
 };
 use crate::{
     Unserved, limits::ReadLane, log::StoreLog, open_stores::OpenStores, routing::MarkCheck,
@@ -122,6 +122,9 @@ pub(super) async fn greet(
     let cursor = hello.roster.position;
     if is_device && hello.circles.is_none() && (Position(1)..horizon).contains(&cursor) {
         return Err(CloseReason::NameCircles.into());
+    }
+    if !is_device && cursor == Position::START {
+        send_list(log, reader, outlet).await?;
     }
     let claims = hello.circles.as_deref().unwrap_or_default();
     send_rosters(log, reader, claims, cursor, head.position, outlet).await?;

@@ -61,6 +61,25 @@ pub(super) fn require_readable(log: &StoreLog, reader: Reader, head: Position) -
     Ok(())
 }
 
+/// Sends a code its list of rosters, if it has one.
+pub(super) async fn send_list(
+    log: &StoreLog,
+    code: Reader,
+    outlet: &mut Outlet<'_>,
+) -> Result<(), End> {
+    let made = log.view().state.rosters().enrolment(code.id);
+    let before = Position(made.0.saturating_sub(1));
+    let wraps = log.wraps(code.id, before, made, outlet.lane(ReadLane::Greeting));
+    let page = outlet.await_read(wraps).await?;
+    let Some(list) = page.items.into_iter().find(|it| it.wrap.is_list()) else {
+        return Ok(());
+    };
+    let message = Stamper { log, terms: None }.message(Vec::new(), vec![list.wrap]);
+    outlet
+        .send_data(encode(&message).into(), DataKind::Urgent)
+        .await
+}
+
 /// Sends the snapshots and roster changes that take a reader from `cursor` to `head` at least, then
 /// its wraps. Returns whether there were any.
 pub(super) async fn send_rosters(
@@ -91,7 +110,8 @@ pub(super) async fn send_rosters(
             .last()
             .map(|filed| filed.position)
             .filter(|_| !page.is_last);
-        let wraps = page.items.into_iter().map(|filed| filed.wrap).collect();
+        let wraps = page.items.into_iter().map(|filed| filed.wrap);
+        let wraps = wraps.filter(|it| !it.is_list()).collect();
         let entries = std::mem::take(&mut entries);
         let message = encode(&stamper.message(entries, wraps));
         outlet.send_data(message.into(), DataKind::Urgent).await?;

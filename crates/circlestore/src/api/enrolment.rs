@@ -3,7 +3,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use circlestore_protocol::{Code, CodeKind, DeviceId, Identity, limits};
+use circlestore_protocol::{Code, CodeKind, DeviceId, ExpectedCircles, Identity, limits};
 use circlestore_rows::{Entropy, schema::Schema};
 use serde::Deserialize;
 
@@ -248,12 +248,10 @@ impl Device {
                     kind: code.kind,
                 }),
             };
-            // An earlier try may have verified a restart, which no relay can have made up.
-            let expected =
-                match is_same_code && database.keys().expected_circles()?.awaits_a_restart() {
-                    true => database.keys().expected_circles()?,
-                    false => code.known.clone().expected_by(&code.seed),
-                };
+            // An earlier try may have fetched the code's list or verified a restart. No relay can make those up.
+            let expected = Some(database.keys().expected_circles()?)
+                .filter(|it| is_same_code && *it != ExpectedCircles::default())
+                .unwrap_or_else(|| code.known.clone().expected_by(&code.seed));
             database.start_afresh(&settings)?;
             database.keys().keep_expected_circles(&expected)?;
             database.put(CODE, &invite).map(|()| settings)

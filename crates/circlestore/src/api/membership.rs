@@ -395,23 +395,25 @@ impl Device {
             CodeHolder::PaperKey | CodeHolder::Custodian(_) => {
                 Identity::generate(&mut self.random())
             }
-            CodeHolder::OwnDevice
-            | CodeHolder::NewUser { .. }
-            | CodeHolder::Replacement(_)
-            | CodeHolder::SafeReplacement(_) => {
+            _ => {
                 let (salt, keys) = (self.random().bytes(), database.keys());
                 let seed = CodeSeed::new(salt, keys.firm_migrations()?, keys.settled_custodian()?);
                 Identity::from_seed(seed.to_bytes())
             }
         };
         let valid_for_ms = valid_for.as_millis().try_into().unwrap_or(u64::MAX);
+        let mut known = known(identity.seed());
+        let holder = match known.move_to_list(identity.seed()) {
+            Some(list) => CodeHolder::WithList(holder.into(), list),
+            None => holder,
+        };
         let new = NewCode::new(identity.keys(), valid_for_ms, holder);
         let code = Code {
             kind: new.kind(),
             store: self.store(),
             seed: *identity.seed(),
             relays,
-            known: known(identity.seed()),
+            known,
         };
         Ok(DraftCode { code, new })
     }

@@ -11,6 +11,7 @@ use crate::Result;
 
 const FIRST_SCHEMA: &str = "first schema";
 const EXPECTED_CIRCLES: &str = "expected circles";
+const CODE_USED_AT: &str = "code used at";
 const CUSTODIAN: &str = "custodian";
 const FORMER_ADMIN: &str = "has a former admin device";
 const MIGRATIONS: &str = "firm migrations";
@@ -64,6 +65,15 @@ impl<'a> KeyTables<'a> {
 
     pub fn keep_expected_circles(&self, expected: &ExpectedCircles) -> Result<()> {
         self.0.put(EXPECTED_CIRCLES, expected)
+    }
+
+    /// When this device sent its join, by its own clock.
+    pub fn code_used_at(&self) -> Result<Option<u64>> {
+        self.0.get(CODE_USED_AT)
+    }
+
+    pub fn note_code_used(&self, unix_ms: u64) -> Result<()> {
+        self.0.put(CODE_USED_AT, &unix_ms)
     }
 
     /// Stores these rows as `rosters` now has them.

@@ -1,6 +1,7 @@
 //! A one-time code that waits in the outbox.
 
-use circlestore_protocol::{CodeKind, DeviceId, Intent, PublicKeys, UserId};
+use bytes::Bytes;
+use circlestore_protocol::{CodeKind, DeviceId, Intent, PublicKeys, UserId, Wrap};
 use serde::{Deserialize, Serialize};
 
 /// A code in the outbox. It has no expiry until it is sent, since only a relay can say what time it
@@ -16,11 +17,16 @@ pub(crate) struct NewCode {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum CodeHolder {
     OwnDevice,
-    NewUser { name: String, admin: bool },
+    NewUser {
+        name: String,
+        admin: bool,
+    },
     PaperKey,
     Replacement(UserId),
     Custodian(String),
     SafeReplacement(UserId),
+    /// Any of those, with the list of rosters that relays are to keep for the code.
+    WithList(Box<Self>, Bytes),
 }
 
 impl NewCode {
@@ -37,9 +43,22 @@ impl NewCode {
         self.keys.id()
     }
 
+    /// What carries its list of rosters, if it has one.
+    pub fn list(&self) -> Option<Wrap> {
+        let CodeHolder::WithList(_, list) = &self.holder else {
+            return None;
+        };
+        Some(Wrap::of_list(self.id(), list.clone()))
+    }
+
+    fn held_by(&self, holder: &CodeHolder) -> Self {
+        Self::new(self.keys, self.valid_for_ms, holder.clone())
+    }
+
     /// The user whose devices it would replace.
     pub fn replaced_user(&self) -> Option<UserId> {
         match self.holder {
+            CodeHolder::WithList(ref holder, _) => self.held_by(holder).replaced_user(),
             CodeHolder::Replacement(user) | CodeHolder::SafeReplacement(user) => Some(user),
             CodeHolder::OwnDevice
             | CodeHolder::NewUser { .. }
@@ -50,11 +69,12 @@ impl NewCode {
 
     /// Whether it is an invite for a new user who will be no admin.
     pub fn invites_a_member(&self) -> bool {
-        matches!(self.holder, CodeHolder::NewUser { admin: false, .. })
+        matches!(self.intent(0), Intent::Invite { admin: false, .. })
     }
 
     pub fn kind(&self) -> CodeKind {
         match self.holder {
+            CodeHolder::WithList(ref holder, _) => self.held_by(holder).kind(),
             CodeHolder::OwnDevice => CodeKind::Link,
             CodeHolder::NewUser { .. } => CodeKind::Invite,
             CodeHolder::PaperKey | CodeHolder::Custodian(_) => CodeKind::PaperKey,
@@ -66,6 +86,7 @@ impl NewCode {
     pub fn intent(&self, relay_unix_ms: u64) -> Intent {
         let (keys, expires) = (self.keys, relay_unix_ms.saturating_add(self.valid_for_ms));
         match self.holder.clone() {
+            CodeHolder::WithList(holder, _) => self.held_by(&holder).intent(relay_unix_ms),
             CodeHolder::OwnDevice => Intent::Link { keys, expires },
             CodeHolder::NewUser { name, admin } => Intent::Invite {
                 keys,

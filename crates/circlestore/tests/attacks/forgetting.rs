@@ -18,7 +18,7 @@ const WEEK_MS: u64 = 7 * 24 * HOUR_MS;
 
 /// So many milliseconds ahead of the system's.
 #[derive(Default)]
-struct Ahead(AtomicU64);
+pub struct Ahead(pub AtomicU64);
 
 impl Entropy for Ahead {
     fn fill(&self, bytes: &mut [u8]) {

@@ -650,7 +650,7 @@ fn a_key_that_a_relay_keeps_from_all_other_members_costs_no_honest_write() {
     assert_eq!(column(&ben, NOTES), ["honest".into()]);
 }
 
-// Known issue admitted-z.
+// A limit of the security model: see admitted-z.
 #[test]
 #[should_panic(expected = "Ben cannot read on")]
 fn a_member_who_writes_under_a_key_that_she_gives_to_nobody_stops_no_reader() {

@@ -1,6 +1,10 @@
 //! A change of members or rights does all that its outcome says, and no more.
 
-use std::{cell::Cell, rc::Rc, sync::Arc};
+use std::{
+    cell::Cell,
+    rc::Rc,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use circlestore::{
     Allow, Audience, Code, Device, DeviceId, Invitation, ItemState, Position, SyncStatus,
@@ -13,6 +17,7 @@ use circlestore_protocol::{
 use rusqlite::Connection;
 
 use crate::{
+    forgetting::Ahead,
     mallory::Mallory,
     script::{Script, force},
     stage::{Stage, column, run},
@@ -498,13 +503,33 @@ fn the_used_links_key_ends_once_a_pass_that_was_out_at_the_join_is_used_or_of_no
     }
 }
 
-// Known issue admitted-bb.
 #[test]
-#[should_panic(expected = "the used link opens the key in use")]
-fn a_used_link_opens_no_key_that_seals_the_stores_later_writes() {
-    let mut stage = Stage::new();
+fn one_new_key_of_the_store_ends_what_all_codes_open_that_were_used_ten_minutes_before() {
+    let (mut stage, clock) = (Stage::new(), Arc::new(Ahead::default()));
     let ada = stage.ada.clone();
-    try_a_used_link(&mut stage, &ada, Audience::Store);
+    let ann = stage.hire_with("Ann", clock.clone());
+    let code = ann.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ann]);
+    let kept = stage.engine.full_records(ada.store()).last().unwrap().wraps[0]
+        .wrap
+        .clone();
+    assert!(kept.open(&Identity::from_seed(code.seed)).is_some());
+    let memory = Connection::open_in_memory().unwrap();
+    let tablet = Device::join_in(memory, clock.clone(), &code).unwrap();
+
+    for (minutes, new_keys) in [(0, 0), (10, 1), (60, 1)] {
+        clock.0.store(minutes * 60_000, Relaxed);
+        stage.sync(&[&tablet, &ann, &ada]);
+        run(&ada, "INSERT INTO note (body) VALUES ('later')");
+        stage.sync(&[&ada]);
+        let records = stage.engine.full_records(ada.store());
+        let write = records.last().unwrap().record.entry.write().unwrap();
+        assert_eq!(
+            write.parts().next().unwrap().epoch.0,
+            kept.epoch.0 + new_keys
+        );
+    }
+    assert_eq!(column(&stage.hire("Ben"), "SELECT body FROM note").len(), 3);
 }
 
 fn try_a_used_link(stage: &mut Stage, maker: &Device, audience: Audience) {

@@ -5,8 +5,8 @@
 //! these takes a connection.
 
 use circlestore_protocol::{
-    Audience, Change, CircleClaim, Identity, Keyring, LogTerms, OfferTerms, Position, Rosters,
-    SnapshotCopy, StoreChange, StoreId, Versions,
+    Audience, Change, CircleClaim, Identity, Keyring, LogTerms, OfferTerms, Position, Rejection,
+    Rosters, SnapshotCopy, StoreChange, StoreId, Versions,
     message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -222,6 +222,14 @@ impl Greeting {
                 self.challenge = Some(nonce);
                 self.answer(store)
             }
+            // A stopped store takes no join.
+            (ToDevice::Parted, _, true) => return Err(Error::RelayRestored),
+            (message, ConnectionPurpose::Code(invited), true)
+                if invited.rosters.expected().awaits_its_list() =>
+            {
+                invited.take_list(&message)?;
+                GreetingStep::Nothing
+            }
             (
                 ToDevice::Rosters {
                     entries,
@@ -285,8 +293,6 @@ impl Greeting {
             (ToDevice::Refused { refusal, .. }, ConnectionPurpose::Enrol(_, invited), true) => {
                 GreetingStep::Refused(refusal, invited.take())
             }
-            // A stopped store takes no join.
-            (ToDevice::Parted, _, true) => return Err(Error::RelayRestored),
             _ => return Err(Tampering::Nonsense.into()),
         })
     }
@@ -344,6 +350,16 @@ impl Invited {
 
             snapshot_pieces: SnapshotPieces::default(),
         })
+    }
+
+    /// Takes the code's list, which comes first. An honest relay can have lost it with the end of its log.
+    fn take_list(&mut self, message: &ToDevice) -> Result<()> {
+        let ToDevice::Rosters { wraps, .. } = message else {
+            return Err(Rejection::InviteEnded.into());
+        };
+        let whole = (wraps.first()).and_then(|it| self.rosters.expected().with_list(&it.bytes));
+        self.rosters.expect(whole.ok_or(Rejection::InviteEnded)?);
+        Ok(())
     }
 
     pub fn adopt(&mut self, copies: Vec<SnapshotCopy>) -> Result<()> {

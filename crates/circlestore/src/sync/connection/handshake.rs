@@ -78,6 +78,11 @@ pub(in crate::sync) fn greet(
             };
         }
         GreetingStep::SayHello => {
+            if syncer.sync_state.rosters.expected().awaits_its_list()
+                && let Some(Enrolment::Join { code_seed, .. }) = syncer.device.settings()?.enrolment
+            {
+                return greet_as_code(syncer, code_seed).map(|()| None);
+            }
             let cursors = syncer.cursors()?;
             legacy_restarts::note_hello(syncer, cursors.roster.position)?;
             recovery::note_hello(syncer, cursors.roster.position);
@@ -161,15 +166,7 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
             enrol(syncer, token, submission, None);
         }
         (CloseReason::UnknownDevice, Some(Enrolment::Join { code_seed, .. })) => {
-            if syncer.greeting.take_code_ended() {
-                return Err(Rejection::InviteEnded.into());
-            }
-            let mut invited = Invited::new(syncer.device.store(), Identity::from_seed(code_seed));
-            let expected = (syncer.device.lock()).read(|it| it.keys().expected_circles())?;
-            invited.rosters.expect(expected);
-            syncer
-                .greeting
-                .reconnect_as(&mut syncer.session, ConnectionPurpose::Code(invited));
+            greet_as_code(syncer, code_seed)?
         }
         (CloseReason::UnknownDevice, None) if syncer.greeting.is_for_a_restored_log() => {
             return Err(Error::RelayRolledBack);
@@ -232,6 +229,20 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
     Ok(())
 }
 
+/// Makes the next connection one that reads the rosters and keys as the code.
+fn greet_as_code(syncer: &mut Syncer, code_seed: [u8; 32]) -> Result<()> {
+    if syncer.greeting.take_code_ended() {
+        return Err(Rejection::InviteEnded.into());
+    }
+    let mut invited = Invited::new(syncer.device.store(), Identity::from_seed(code_seed));
+    let expected = (syncer.device.lock()).read(|it| it.keys().expected_circles())?;
+    invited.rosters.expect(expected);
+    syncer
+        .greeting
+        .reconnect_as(&mut syncer.session, ConnectionPurpose::Code(invited));
+    Ok(())
+}
+
 fn name_circles(syncer: &mut Syncer) -> Result<()> {
     let cursors = syncer.cursors()?;
     if cursors.circles.is_some() {
@@ -245,6 +256,13 @@ fn name_circles(syncer: &mut Syncer) -> Result<()> {
 fn prepare_join(syncer: &mut Syncer, mut invited: Box<Invited>, head: Mark) -> Result<()> {
     if let Some(enrolment) = syncer.device.settings()?.enrolment {
         enrolment.check_code(&invited.rosters, invited.code.id())?;
+    }
+    // It has joined with an earlier code, and came only for this one's list.
+    if syncer.sync_state.rosters.expected().awaits_its_list()
+        && (invited.rosters.store().principal(syncer.identity.id())).is_some()
+    {
+        (syncer.greeting).reconnect_as(&mut syncer.session, ConnectionPurpose::Device);
+        return syncer.transact(|batch| keep_expected(batch, &invited));
     }
     let proof = invited.code.sign(Change::join_proof(
         syncer.device.store(),
@@ -306,15 +324,23 @@ fn inherit(syncer: &mut Syncer, invited: &Invited, join: &Submission) -> Result<
     syncer.transact_with(Durability::Durable, |batch| {
         batch.database.put(SENT_JOIN, join)?;
         // If no receipt comes, the device reads the rosters again as itself, and must then pass what the code has passed.
-        let expected = invited.rosters.expected();
-        batch.database.keys().keep_expected_circles(expected)?;
-        batch.sync_state.rosters.expect(expected.clone());
+        keep_expected(batch, invited)?;
+        batch
+            .database
+            .keys()
+            .note_code_used(batch.database.unix_ms())?;
         for (audience, epoch, key) in invited.keyring.iter() {
             batch.database.keys().keep_key(audience, epoch, key)?;
             (batch.sync_state.keyring).restore(audience, epoch, key.clone());
         }
         drop_all_false_keys(batch)
     })
+}
+
+fn keep_expected(batch: &mut ReceiveBatch<'_>, invited: &Invited) -> Result<()> {
+    let expected = invited.rosters.expected();
+    batch.sync_state.rosters.expect(expected.clone());
+    batch.database.keys().keep_expected_circles(expected)
 }
 
 fn drop_all_false_keys(batch: &mut ReceiveBatch<'_>) -> Result<()> {

@@ -414,7 +414,7 @@ impl<'a> ReceiveBatch<'a> {
             let rosters = &mut self.sync_state.rosters;
             enrolment.check_welcome(rosters, self.identity.id(), user)?;
             // From here on the device judges the store's roster by what it has read itself.
-            let expected = self.database.keys().expected_circles()?.without_the_store();
+            let expected = rosters.still_expected_of_circles();
             self.database.keys().keep_expected_circles(&expected)?;
             rosters.expect(expected);
             self.database.put_settings(&Settings {

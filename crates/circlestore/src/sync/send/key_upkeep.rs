@@ -7,7 +7,7 @@ use circlestore_protocol::{
     Audience, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters, SnapshotTerms,
 };
 
-use super::{pipeline::Pipeline, sealing::SendContext};
+use super::{pipeline::Pipeline, sealing::SendContext, used_code};
 use crate::sync::{scope::Scope, sync_state::SyncState};
 
 /// Every holder of a key hears an ask for it. Each waits up to this long for each other one, so
@@ -51,6 +51,8 @@ pub(super) struct KeyUpkeep {
     scope: Scope,
     /// Until then an admin's device does not look for expired codes again.
     next_look_at_codes: u64,
+    /// When the wait ends after which the store needs a key that this device's code cannot open.
+    used_code_due_at: Option<u64>,
     /// When to answer each ask. It outlasts the list, so that a busy roster does not put the answer
     /// off for ever.
     answer_at: BTreeMap<(Audience, Epoch), u64>,
@@ -169,14 +171,17 @@ impl KeyUpkeep {
         let due_times = list
             .iter()
             .map(|(due, task)| held_until(task).unwrap_or(*due));
-        if let Some(next) = due_times.min() {
+        if let Some(next) = due_times
+            .chain(self.used_code_due_at.filter(|at| *at > now_ms))
+            .min()
+        {
             context.outgoing.wake_by(next);
         }
         if let Some(Intent::AskKey { audience, epoch }) = upkeep_task {
             self.note_ask((audience, epoch), now_ms);
         }
         self.list = Some(list);
-        let upkeep_task = upkeep_task.or_else(|| self.next_snapshot(pipeline, moment));
+        let upkeep_task = upkeep_task.or_else(|| self.next_idle_task(pipeline, moment));
         self.went_last = upkeep_task.is_some();
         upkeep_task
     }
@@ -187,9 +192,18 @@ impl KeyUpkeep {
         joins(&list.first()?.1).then(|| list.remove(0).1)
     }
 
-    /// Nothing depends on a snapshot, so it waits until the device has nothing else to send.
-    fn next_snapshot(&mut self, pipeline: &Pipeline, moment: UpkeepMoment) -> Option<Intent> {
+    /// Nothing depends on these, so they wait until the device has nothing else to send.
+    fn next_idle_task(&mut self, pipeline: &Pipeline, moment: UpkeepMoment) -> Option<Intent> {
         let is_idle = !moment.outbox_waits && !moment.owes_first_rows && pipeline.is_empty();
+        let may_open = is_idle && !pipeline.pauses.holds_unasked();
+        if (self
+            .used_code_due_at
+            .take_if(|at| may_open && *at <= moment.now_ms))
+        .is_some()
+        {
+            let (audience, void) = (Audience::Store, Vec::new());
+            return Some(Intent::Open { audience, void });
+        }
         let (audience, terms) = is_idle.then(|| self.snapshots.pop_first())??;
         Some(Intent::Snapshot { audience, terms })
     }
@@ -210,9 +224,11 @@ impl KeyUpkeep {
             .into_iter()
             .chain(openings_for_codes(sync_state))
             .chain(openings_after_a_restart(sync_state, audiences))
-            .chain(openings_after_joining(sync_state, audiences, me))
+            .chain(used_code::openings_in_circles(sync_state, audiences, me))
             .map(|ask| (now_ms, ask))
             .collect();
+        let wait = used_code::ms_until_opening_the_store(context);
+        self.used_code_due_at = wait.map(|it| now_ms + it);
         let earlier = std::mem::take(&mut self.answer_at);
         for ((audience, epoch), devices) in answerable_asks(sync_state, audiences) {
             let due = earlier.get(&(audience, epoch)).copied().unwrap_or_else(|| {
@@ -327,39 +343,6 @@ fn openings_after_a_restart(
                 (it.members(store, Rosters::NOW))
                     .any(|user| it.may_have_come_without_keys(store, user))
             })
-    };
-    let due = audiences.iter().copied().filter(is_due);
-    due.map(|audience| Intent::Open {
-        audience,
-        void: Vec::new(),
-    })
-}
-
-/// The openings that end the circles' epochs whose keys were wrapped for the code that this device used.
-/// The code's text may be left in a message or a drawer, and a relay can keep those wraps.
-///
-/// A circle waits while it has a pass out, since that carries only the key of its time.
-fn openings_after_joining(
-    sync_state: &SyncState,
-    audiences: &[Audience],
-    me: DeviceId,
-) -> impl Iterator<Item = Intent> {
-    let (rosters, store) = (&sync_state.rosters, sync_state.rosters.store());
-    // A copy has used no code. Nor has the founder's first device, but no circle is older than that.
-    let user = (store.principal(me).filter(|it| it.origin.is_none())).map(|it| it.user);
-    let joined = rosters.enrolment(me);
-    let is_due = move |audience: &Audience| {
-        let open = rosters.open_epoch(*audience, Rosters::NOW);
-        let open = open.and_then(|it| rosters.epochs(*audience)?.get(it));
-        let roster = audience.circle().and_then(|it| rosters.circle(it));
-        let period = roster
-            .zip(user)
-            .and_then(|(it, user)| it.periods(user).last());
-        period.is_some_and(|it| it.from <= joined)
-            && open.is_some_and(|it| {
-                it.span.from < joined && sync_state.keyring.get(*audience, it.epoch).is_some()
-            })
-            && !roster.is_some_and(|it| it.has_a_pass_out(store))
     };
     let due = audiences.iter().copied().filter(is_due);
     due.map(|audience| Intent::Open {

@@ -35,6 +35,7 @@ mod sealing;
 mod sender;
 mod unasked;
 mod uploads;
+mod used_code;
 
 pub(super) use self::{
     outbound::send_entries,

@@ -257,7 +257,8 @@ fn seal(syncer: &mut Syncer, basis: Basis, item: &Planned) -> Result<(), Unready
         }
         SendPlan::Change(intent) => sender.send_change(&mut context, basis, item.id, intent),
         SendPlan::Code(code) => {
-            sender.send_change(&mut context, basis, item.id, &code.intent(relay_unix_ms))
+            let intent = code.intent(relay_unix_ms);
+            sender.send_change_with(&mut context, basis, item.id, &intent, code.list())
         }
         SendPlan::Reject(rejection) => Err(Denial::from(*rejection).into()),
     }

@@ -125,10 +125,23 @@ impl Sender {
         id: WriteId,
         intent: &Intent,
     ) -> Result<(), Unready> {
+        self.send_change_with(context, basis, id, intent, None)
+    }
+
+    /// `list` is that of the code which the change makes.
+    pub(super) fn send_change_with(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        id: WriteId,
+        intent: &Intent,
+        list: Option<Wrap>,
+    ) -> Result<(), Unready> {
         let stamp = self.pipeline.next_stamp(basis.last, id);
-        let submission = context
+        let mut submission = context
             .composer()
             .change(stamp, intent, &mut context.random())?;
+        submission.wraps.extend(list);
         // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
         let motion = submission.entry.roster().and_then(|it| it.change.motion());
         let is_proposal = (submission.entry.roster())
