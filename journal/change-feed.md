@@ -36,9 +36,9 @@ None of these alternatives was built, so they have no numbers.
 - With a consumer on every device, a third of 90 seeds failed at first. Nearly all were the checker's fault: a cloned folder brings its consumer along, already acknowledged.
   `feed --postgres` meets the same case, and drops the consumer whenever PostgreSQL has no cursor that it knows. The real fault was that a drop failed on records which a purge had blanked.
   After that, 239 of 240 seeds held, and the other showed an older fault of recovery.
-- A replacement was thought to be right at any position. When a paper key's hold ended, the device replayed the store in view, so a consumer got an early state and then writes that it had already had. Queries went back too.
-  The simulation's checker forgot an audience's position at each replacement, and no longer does. Now every replay from the start keeps queries, writes and feeds waiting until the device is back where it was, as one after a restore already did.
-  A mark for each consumer would have mended only the feed.
+- A replacement was thought to be right at any position. When a paper key's hold ended, the device replayed the store in view, so a consumer got an early state and then writes that it had already had.
+  The simulation's checker forgot an audience's position at each replacement, and no longer does. Now no audience is replaced until the rows are back where they were.
+  The first fix made queries and writes wait too. That failed 14 of 114 seeds, because the simulation reads a device during such a replay, and was taken back. So the app's own queries can still show earlier states meanwhile.
 - The feed's cost was expected to be what grew with the circles. The syncer's did: a device took 31 s to join 1,500, and looked at each of them after every roster change. With scoped reviews, 8,000 take 12 s.
   `drop_unused_keys` and `drop_those_cut_short` still visit every circle after a block with a roster change. Blocks of writes do not.
 

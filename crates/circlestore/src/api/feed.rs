@@ -113,7 +113,10 @@ impl Device {
 
 /// The stale audiences about which a consumer can be told now. The others are still loading.
 fn due(database: &Database, feed: &Feed<'_>, limit: u32) -> Result<Vec<Audience>> {
-    let is_loading = database.rows().schema().is_none() || database.is_reading_again()?;
+    // After an earlier state, a consumer would be given writes that it has had.
+    let is_loading = database.rows().schema().is_none()
+        || database.is_reading_again()?
+        || database.is_behind_former_rows()?;
     if is_loading && !database.progress().revoked {
         return Ok(Vec::new());
     }

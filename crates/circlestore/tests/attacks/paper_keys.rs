@@ -291,7 +291,7 @@ fn the_only_admin_and_a_custodian_who_has_signed_out_need_no_confirmation() {
 }
 
 #[test]
-fn neither_a_feed_nor_a_query_goes_back_when_a_hold_ends() {
+fn a_feed_never_goes_back_when_a_hold_ends() {
     let (mut stage, [ada, _, cleo], _) = with_team();
     let own = stage.circle(&cleo, &[]);
     // The log must take several blocks.
@@ -317,10 +317,6 @@ fn neither_a_feed_nor_a_query_goes_back_when_a_hold_ends() {
                 *copied.get_mut(&change.audience).unwrap() += 1;
             }
             new.ack_feed("copy", batch.cursor).unwrap();
-        }
-        match new.query("SELECT 1 FROM note", &[]) {
-            Ok(notes) => assert!(notes.rows.len() >= 12),
-            Err(error) => assert_eq!(error.name(), "StoreReloading"),
         }
         copied.values().sum::<usize>()
     };

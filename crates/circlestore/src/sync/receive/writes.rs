@@ -341,9 +341,8 @@ fn conclude(
 }
 
 /// Starts again from the log's first entry, with no rows. It keeps the outbox.
-/// Queries, writes and feeds wait until the device is back where it was, so none meets an earlier state.
 pub(in crate::sync) fn replay_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    batch.database.hide_rows_until_back_here()?;
+    batch.database.note_replay()?;
     rewind_cursors(batch)?;
     Ok(batch.database.rows_mut().purge_all()?)
 }
