@@ -265,6 +265,7 @@ impl<'a> Run<'a> {
 
     async fn finish_building(&self, founder: &mut Founder<'_>) -> Result<Site> {
         founder.read_on().await?;
+        founder.open_closed_circles().await?;
         let away_at = founder.start_at(founder.read_to());
         self.say("making the writes that absent devices miss");
         founder
