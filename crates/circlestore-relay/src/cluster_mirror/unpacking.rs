@@ -28,7 +28,10 @@ type Successors = BTreeMap<LogHash, Arc<FullRecord>>;
 /// A mirror whose recent objects have been read into memory.
 pub struct MirrorReader {
     mirror: ClusterMirror,
+    only: Option<StoreId>,
     recent: BTreeMap<StoreId, Successors>,
+    /// How far recent objects show that each store must go, unless the mirror has a gap.
+    reached: BTreeMap<StoreId, Position>,
     stores: BTreeSet<StoreId>,
     damage: Option<MirrorError>,
 }
@@ -40,32 +43,56 @@ impl MirrorReader {
             let problem = "it holds no cluster's mirror".into();
             return Err(MirrorError::BadPlace(mirror.0.name(), problem));
         }
-        let is_wanted = |store: &StoreId| only.is_none_or(|only| only == *store);
-        let (mut recent, mut damage) = (BTreeMap::<_, Successors>::new(), None);
-        // They are read first, because whichever is deleted meanwhile has been filed.
-        let (names, reading) = (mirror.list_recent().await?, &mirror);
-        let read = |(_, name): (u64, String)| async move { reading.recent(&name).await };
-        let mut reads = stream::iter(names).map(read).buffered(READS_AT_ONCE);
+        let mut reader = Self {
+            mirror,
+            only,
+            recent: BTreeMap::new(),
+            reached: BTreeMap::new(),
+            stores: BTreeSet::new(),
+            damage: None,
+        };
+        // Recent objects are read before all else, because whichever is deleted meanwhile has been filed.
+        let first = reader.read_recent(&BTreeSet::new()).await?;
+        for (store, records) in &reader.recent {
+            let furthest = records.values().map(|it| it.record.position()).max();
+            reader.reached.insert(*store, furthest.unwrap_or_default());
+        }
+        // A listing may show an object that was stored meanwhile, and miss an earlier one.
+        reader.read_recent(&first).await?;
+
+        let mut stores = stores_in(&reader.mirror, INDEX).await?;
+        let deleted = stores_in(&reader.mirror, DELETED).await?;
+        stores.extend(reader.reached.keys());
+        stores.retain(|store| reader.is_wanted(*store) && !deleted.contains(store));
+        Ok(Self { stores, ..reader })
+    }
+
+    fn is_wanted(&self, store: StoreId) -> bool {
+        self.only.is_none_or(|only| only == store)
+    }
+
+    /// Takes in the recent objects that are not `known`, and returns the names of all.
+    async fn read_recent(
+        &mut self,
+        known: &BTreeSet<String>,
+    ) -> Result<BTreeSet<String>, MirrorError> {
+        let mirror = self.mirror.clone();
+        let names = BTreeSet::from_iter(mirror.list_recent().await?.into_iter().map(|it| it.1));
+        let reads = stream::iter(names.difference(known)).map(|name| mirror.recent(name));
+        let mut reads = reads.buffered(READS_AT_ONCE);
         while let Some(read) = reads.next().await {
-            match read {
-                Err(error @ MirrorError::Damaged(..)) => damage = Some(error),
-                read => (read?.into_iter().filter(|(store, _)| is_wanted(store)))
-                    .for_each(|(store, records)| add(recent.entry(store).or_default(), records)),
+            if let Err(error @ MirrorError::Damaged(..)) = read {
+                self.damage = Some(error);
+                continue;
+            }
+            for (store, records) in read? {
+                if self.is_wanted(store) {
+                    add(self.recent.entry(store).or_default(), records);
+                }
             }
         }
         drop(reads);
-        let (filed, deleted) = (
-            stores_in(&mirror, INDEX).await?,
-            stores_in(&mirror, DELETED).await?,
-        );
-        let stores = filed.iter().chain(recent.keys()).copied();
-        let stores = stores.filter(|store| is_wanted(store) && !deleted.contains(store));
-        Ok(Self {
-            stores: stores.collect(),
-            mirror,
-            recent,
-            damage,
-        })
+        Ok(names)
     }
 
     /// The stores that the mirror has something of.
@@ -113,7 +140,7 @@ impl MirrorReader {
         }
 
         let ends = segments.iter().map(|it| it.end.position);
-        let furthest = ends.chain(recent.values().map(|it| it.record.position()));
+        let furthest = ends.chain(self.reached.get(&store).copied());
         if let Some(furthest) = furthest.max().filter(|it| *it > end) {
             let problem = format!(
                 "the store {store} reached position {furthest}, but has a gap after {end}, and ends there"

@@ -4,6 +4,7 @@ mod admission;
 mod audits;
 mod checkpoints;
 mod churn;
+mod cluster_mirror;
 mod copies;
 mod device;
 mod durability;

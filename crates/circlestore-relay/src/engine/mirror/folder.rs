@@ -30,8 +30,11 @@ impl Folder {
 
     async fn check(&self) -> Result<(), Cause> {
         let first = self.identity.get_or_try_init(|| async {
-            let fresh = rand::random::<[u8; 16]>().to_vec();
-            self.files.create(IDENTITY, fresh.into()).await?;
+            // A restore may have no right to write.
+            if self.files.get(IDENTITY).await?.is_none() {
+                let fresh = rand::random::<[u8; 16]>().to_vec();
+                self.files.create(IDENTITY, fresh.into()).await?;
+            }
             self.files.get(IDENTITY).await
         });
         match first.await? {
