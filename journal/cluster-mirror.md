@@ -39,4 +39,8 @@ would either hold up the log, or leave a manifest without its chunks for as long
 - Nobody reads the objects back. A missing one is noticed within a day, and a flipped bit only by a restore.
 - Filing lists all of a store's chunks, in the mirror and in PostgreSQL. With very many files that is its main cost.
 - A restore takes one store at a time, and has not been timed on thousands.
-- No test has a cluster that went on differently from its mirror, and the mirror is not in the simulation.
+- The lag and the requests in the manual follow from the constants. Neither has been measured under load, and the mirror is not in the simulation.
+- With the machine's load near 200, the first `init` on a new cluster failed with "is silent" in three tests, two of them with no mirror. It was not traced.
+  Founding reads PostgreSQL several times while the device waits, and PostgreSQL's log showed connections given up in their handshakes. A hedge that loses closes its connection, which may feed itself.
+
+**What only more machines can answer.** Does the mirror stay within a second of 5,000 stores, over a real network to real S3, while a machine is destroyed at the peak?

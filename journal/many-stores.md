@@ -56,3 +56,12 @@ The links, the watch and the archiving were not timed apart. PostgreSQL's row is
 - Every relay still follows every store that has a tail, at about 120 kB each with its sessions. So more relays carry more devices, and no more writes. Keeping a store on a few relays was not built.
 - In one run of three, a write beside the burst waited 0.9 s. That was not traced.
 - One process can connect about 14,000 devices, so 600,000 need more machines.
+
+## Not attempted
+
+These come from reading the code. None was built or measured.
+
+- **A store on a few relays.** Each relay's one watch brings it every store's batches, and `Upkeep::keep_open` makes it follow each. Keeping only a store's two best-ranked relays ready would
+  remove the second cost, but only if devices went there too, which needs a redirect in the protocol. Measure the two costs apart first.
+- **A machine with every leader.** A lease's 750 ms are counted only after etcd has elected a leader. A relay whose link is silent, and whose lease has not changed, could be passed over
+  during the election. The append's condition makes a wrong guess safe.
