@@ -24,6 +24,7 @@ mod moving_in;
 mod phone;
 mod relay_process;
 mod report;
+mod resume;
 mod stores;
 mod usage;
 mod workload;
@@ -60,6 +61,11 @@ enum Command {
     ImportOnce(moving_in::import::ImportOrder),
     /// Times the change feed into a PostgreSQL, and compares every row
     Feed(feed::Arguments),
+    /// Times how soon a store takes writes again, after its relay has lost a day
+    Resume(resume::Arguments),
+    /// Some of that store's devices
+    #[command(hide = true)]
+    ResumeCrew { folder: PathBuf },
     /// Compares the size of a synced folder with that of plain SQLite's file
     Sizes(moving_in::sizes::Arguments),
     /// Sends a fleet's traffic between machines with nothing of Circlestore in it
@@ -93,6 +99,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Import(arguments) => moving_in::import::run(&arguments)?,
         Command::ImportOnce(order) => moving_in::import::once(&order)?,
         Command::Feed(arguments) => feed::run(&arguments)?,
+        Command::Resume(arguments) => resume::run(&arguments)?,
+        Command::ResumeCrew { folder } => resume::crew::serve(&folder)?,
         Command::Sizes(arguments) => moving_in::sizes::run(&arguments)?,
         Command::Replay {
             database,
