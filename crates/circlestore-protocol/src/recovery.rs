@@ -128,6 +128,17 @@ pub struct Resume {
     /// The device that is to publish that state as a full checkpoint. There is none if the log has
     /// all those writes itself.
     pub source: Option<DeviceId>,
+    /// Drawn anew for each signature, since all else can be the same when one backup is resumed twice.
+    /// It is zero in what a relay proposes.
+    pub nonce: [u8; 8],
+}
+
+impl Resume {
+    /// The proposal that it answers.
+    pub fn as_proposed(self) -> Self {
+        let nonce = Default::default();
+        Self { nonce, ..self }
+    }
 }
 
 /// Which writes the log has of an audience that has resumed, and waits for no source.
@@ -253,7 +264,7 @@ pub struct Standing {
     pub cut: Position,
     /// The rosters whose changes after these positions it should return.
     pub wanted: Vec<(Audience, Position)>,
-    /// The resumes that it may sign as they are, once it has returned what it can of those.
+    /// The resumes that it may sign, each with a nonce of its own, once it has returned what it can of those.
     pub to_sign: Vec<RosterChange>,
     /// Why its choice gave nothing to sign.
     pub unmet: Option<Unmet>,

@@ -653,7 +653,7 @@ impl Rosters {
         let number = self.numbered_as(entry, position);
         let is_snapshot = matches!(roster.change, Change::Snapshot(_));
         let before = is_snapshot.then(|| self.rows_of(roster.audience));
-        (self.enact(entry.actor(), entry.stamp.id, roster, position)).note(entry, number, position);
+        (self.enact(entry.actor(), roster, position)).note(entry, number, position);
         if let Change::Store(crate::StoreChange::Restart(step)) = roster.change {
             self.store.restarts.enact(entry, step, position);
         }
@@ -686,7 +686,7 @@ impl Rosters {
     pub fn assuming(&self, author: DeviceId, roster: &RosterChange) -> Result<Self, Denial> {
         self.decide(author, roster, Self::NOW)?;
         let mut assumed = self.clone();
-        assumed.enact(roster.actor(author), Default::default(), roster, Self::NOW);
+        assumed.enact(roster.actor(author), roster, Self::NOW);
         assumed.take_touched_rows(roster.audience);
         Ok(assumed)
     }
@@ -702,7 +702,6 @@ impl Rosters {
     fn enact(
         &mut self,
         author: DeviceId,
-        id: crate::WriteId,
         roster: &RosterChange,
         position: Position,
     ) -> &mut RosterCore {
@@ -711,7 +710,7 @@ impl Rosters {
             self.enact_snapshot(roster.audience, snapshot, position);
         }
         if let Change::Recovery(change) = change {
-            self.enact_recovery(author, id, roster.audience, change, position);
+            self.enact_recovery(author, roster.audience, change, position);
         }
         let circle = roster.audience.circle().and_then(|it| self.circle(it));
         let lacks_history = circle.is_some_and(CircleRoster::lacks_history);

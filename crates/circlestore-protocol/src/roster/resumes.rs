@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Rosters;
 use crate::{
     Audience, Change, CircleChange, CodeKind, Denial, DeviceId, Entry, Hash, Motion, Position,
-    RecoveryChange, Rejection, Resume, Role, Setting, StoreChange, WriteId, WriteKind,
-    denial::require,
+    RecoveryChange, Rejection, Resume, Role, Setting, StoreChange, WriteKind, denial::require,
 };
 
 /// A [`Resume`] that is in a roster.
@@ -18,8 +17,6 @@ pub struct Resumption {
     pub previous: Position,
     /// The device that signed it.
     pub author: DeviceId,
-    /// Its entry's id. All else can be the same when one backup is resumed twice.
-    pub id: WriteId,
     /// Whether the device was an admin's or a manager's. The source's checkpoint then needs no vouch.
     pub is_countersigned: bool,
     /// What it says.
@@ -265,7 +262,6 @@ impl Rosters {
     pub(super) fn enact_recovery(
         &mut self,
         author: DeviceId,
-        id: WriteId,
         audience: Audience,
         change: &RecoveryChange,
         position: Position,
@@ -288,7 +284,6 @@ impl Rosters {
                     position,
                     previous: record.chain.last(),
                     author,
-                    id,
                     is_countersigned,
                     resume,
                 });

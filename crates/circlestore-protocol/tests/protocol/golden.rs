@@ -422,6 +422,7 @@ fn vectors_of_recovery() -> String {
         cut: position,
         head,
         source: Some(device),
+        nonce: [7; 8],
     });
     let to_sign = RosterChange {
         audience,

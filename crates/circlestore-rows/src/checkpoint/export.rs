@@ -62,6 +62,7 @@ struct RunWriter {
     last_version: Option<Versioned>,
     rows: u64,
     slice_records: usize,
+    tells_spanning: bool,
     /// Set once a migration has rewritten a circle table, if the audience is a circle.
     padded: Option<PaddedRun>,
     /// Set once the store's reference history is being written.
@@ -103,6 +104,13 @@ impl Export {
     /// Ends each slice at this many records, for a device on which the usual 8,192 take too long.
     pub fn with_slices_of(mut self, records: usize) -> Self {
         self.run.slice_records = records.clamp(1, block::MAX_RECORDS);
+        self
+    }
+
+    /// Has a circle's checkpoint say where each author last wrote to it and to the store at once. Readers from before
+    /// format 7 refuse that.
+    pub fn telling_spanning(mut self, tells: bool) -> Self {
+        self.run.tells_spanning = tells && self.run.audience != Audience::Store;
         self
     }
 
@@ -152,6 +160,7 @@ impl Export {
             RunWriter::new(self.run.audience, Some(started), now, started),
             Vec::new(),
         );
+        patch.tells_spanning = self.run.tells_spanning;
         while patch.section.is_some() {
             chunks.extend(patch.slice(rows)?);
         }
@@ -183,6 +192,7 @@ impl RunWriter {
             last_version: None,
             rows: 0,
             slice_records: SLICE_RECORDS,
+            tells_spanning: false,
             padded: None,
             births: None,
             known: KnownValues::default(),
@@ -441,9 +451,15 @@ impl RunWriter {
         room: &mut Room,
     ) -> Result<()> {
         rows.sequences().save()?;
+        let spanned = if self.tells_spanning { ", spanned" } else { "" };
+        // The sequence number is near the number, so their difference compresses well.
+        let select = format!(
+            "SELECT author, 0, number, number - write_sequence, writes, writes_hash, made{spanned} \
+             FROM circlestore__numbers WHERE audience = ?1 AND author > ?2 AND position > ?4 ORDER BY author"
+        );
         self.write_selected(
             rows,
-            NUMBERS,
+            &select,
             (Position::START, changed_after),
             room,
             |_| None,
@@ -532,8 +548,5 @@ const RESOLVED: &str = "SELECT position, resolved \
     ORDER BY position, resolved";
 const LOST: &str = "SELECT position, 0, length, device, write, loss \
     FROM circlestore__lost WHERE audience = ?1 AND position > ?2 AND position <= ?4 ORDER BY position";
-/// The sequence number is near the number, so their difference compresses well.
-const NUMBERS: &str = "SELECT author, 0, number, number - write_sequence, writes, writes_hash, made \
-    FROM circlestore__numbers WHERE audience = ?1 AND author > ?2 AND position > ?4 ORDER BY author";
 const REFERENCE_HISTORY: &str = "SELECT position, ordinal, body \
     FROM circlestore__reference_history WHERE (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";

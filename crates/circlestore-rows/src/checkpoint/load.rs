@@ -186,15 +186,20 @@ impl SectionLoader {
                 )
             }
             (Section::Numbers, _) => {
-                let PublishedNumbers { numbers, made, .. } =
-                    PublishedNumbers::of_record(&values).ok_or(MISSHAPEN)?;
+                let PublishedNumbers {
+                    numbers,
+                    made,
+                    spanned,
+                    ..
+                } = PublishedNumbers::of_record(&values).ok_or(MISSHAPEN)?;
+                let spanned = spanned.map_or(self.through, |it| it.min(self.through));
                 let times = [made.cast_signed(); 2];
                 (rows.sequences()).set_sequence_numbers(
                     self.audience,
                     position,
                     numbers,
                     times,
-                    self.through,
+                    [self.through, spanned],
                 )
             }
             (Section::Resolved, []) => {

@@ -23,6 +23,8 @@ pub struct PublishedNumbers {
     pub numbers: SequenceNumbers,
     /// The latest [time](crate::MadeAt::time) of those writes.
     pub made: u64,
+    /// The position of the last that had a part in the store too. Only a circle's checkpoint says, from format 7.
+    pub spanned: Option<Position>,
 }
 
 impl PublishedNumbers {
@@ -60,9 +62,15 @@ impl PublishedNumbers {
             Integer(writes),
             Integer(hash),
             Integer(made),
+            ref rest @ ..,
         ] = values
         else {
             return None;
+        };
+        let spanned = match *rest {
+            [] => None,
+            [Integer(at @ 0..)] => Some(Position(at.cast_unsigned())),
+            _ => return None,
         };
         Some(Self {
             author: Position(author.cast_unsigned()),
@@ -73,6 +81,7 @@ impl PublishedNumbers {
                 writes_hash: WritesHash(hash.to_le_bytes()),
             },
             made: made.cast_unsigned(),
+            spanned,
         })
     }
 }

@@ -28,7 +28,7 @@ pub(super) enum Section {
     /// The length of the audience's chain of writes, a device, a write and a loss.
     Lost,
     /// An author's number, by how much its sequence number is lower, and its writes. Its position
-    /// is where the author enrolled.
+    /// is where the author enrolled. A circle's may end with [a further one](crate::PublishedNumbers::spanned).
     Numbers,
     /// The body of a page.
     ReferenceHistory,

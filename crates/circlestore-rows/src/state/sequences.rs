@@ -10,7 +10,7 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, AuthorSequences, GivenBack, Position, SequenceNumbers, WritesHash,
+    Audience, AuthorSequences, CircleId, GivenBack, Position, SequenceNumbers, WritesHash,
 };
 use rusqlite::{Connection, OptionalExtension, Row};
 
@@ -47,6 +47,7 @@ struct Count {
     numbers: SequenceNumbers,
     times: [i64; 2],
     through: Position,
+    spanned: Position,
 }
 
 /// Each author's latest sequence numbers and count of writes, in each audience.
@@ -99,15 +100,41 @@ impl<'a> Sequences<'a> {
             numbers,
             times: made.times(),
             through: position,
+            spanned: Position::START,
         };
         match self.unsaved.0.borrow_mut().entry((audience, author)) {
             Entry::Vacant(first) => _ = first.insert(count),
             Entry::Occupied(mut earlier) => {
                 count.times = [0, 1].map(|it| count.times[it].max(earlier.get().times[it]));
+                count.spanned = earlier.get().spanned;
                 earlier.insert(count);
             }
         }
         Ok(true)
+    }
+
+    /// Notes that the write which a circle has just [counted](Self::count_write) has a part in the store too.
+    pub fn note_spanning(&self, circle: CircleId, author: Position) {
+        if let Some(count) = self
+            .unsaved
+            .0
+            .borrow_mut()
+            .get_mut(&(circle.into(), author))
+        {
+            count.spanned = count.through;
+        }
+    }
+
+    /// Whether a circle has a part of one of the store's writes after `cut`.
+    ///
+    /// A checkpoint or a folder from before format 7 does not say where an author's last such write is. Its own
+    /// position stands in, and counts if she has written to the store since.
+    pub fn spans_store_after(&self, circle: CircleId, cut: Position) -> Result<bool> {
+        let mut select = self.prepare(
+            "SELECT 1 FROM circlestore__numbers AS circle JOIN circlestore__numbers AS store USING (author) \
+             WHERE circle.audience = ?1 AND circle.spanned > ?3 AND store.audience = ?2 AND store.position > ?3",
+        )?;
+        Ok(select.exists((circle.to_string(), Audience::Store.to_string(), sql(cut)))?)
     }
 
     /// Notes that the write at `position` brings writes of an author back. False, and nothing changes,
@@ -123,7 +150,7 @@ impl<'a> Sequences<'a> {
         let Ok(next) = self.sequence_numbers(audience, author)?.take_back(given) else {
             return Ok(false);
         };
-        self.set_sequence_numbers(audience, author, next, made.times(), position)
+        self.set_sequence_numbers(audience, author, next, made.times(), [position; 2])
             .map(|()| true)
     }
 
@@ -195,14 +222,14 @@ impl<'a> Sequences<'a> {
             .collect::<Result<_, _>>()?)
     }
 
-    /// Stores an author's numbers as they are at `through`, with no check. The times only rise.
+    /// Stores an author's numbers as they are at `through`, with no check. The times and `spanned` only rise.
     pub(crate) fn set_sequence_numbers(
         &self,
         audience: Audience,
         author: Position,
         numbers: SequenceNumbers,
         times: [i64; 2],
-        through: Position,
+        [through, spanned]: [Position; 2],
     ) -> Result<()> {
         self.save()?;
         self.store(
@@ -212,6 +239,7 @@ impl<'a> Sequences<'a> {
                 numbers,
                 times,
                 through,
+                spanned,
             },
         )
     }
@@ -221,11 +249,12 @@ impl<'a> Sequences<'a> {
             numbers,
             times: [made, made_unchecked],
             through,
+            spanned,
         } = *count;
         let mut upsert = self.connection.prepare_cached(
-            "INSERT INTO circlestore__numbers VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) \
+            "INSERT INTO circlestore__numbers VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10) \
              ON CONFLICT DO UPDATE SET number = ?3, write_sequence = ?4, writes = ?5, writes_hash = ?6, \
-             made = max(made, ?7), made_unchecked = max(made_unchecked, ?8), position = ?9",
+             made = max(made, ?7), made_unchecked = max(made_unchecked, ?8), position = ?9, spanned = max(spanned, ?10)",
         )?;
         upsert.execute((
             audience.to_string(),
@@ -237,6 +266,7 @@ impl<'a> Sequences<'a> {
             made,
             made_unchecked,
             sql(through),
+            sql(spanned),
         ))?;
         Ok(())
     }

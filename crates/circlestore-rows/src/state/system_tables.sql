@@ -123,6 +123,7 @@ CREATE TABLE IF NOT EXISTS circlestore__numbers (
   made     INTEGER NOT NULL,
   made_unchecked   INTEGER NOT NULL,
   position INTEGER NOT NULL,
+  spanned  INTEGER NOT NULL, -- see `Sequences::spans_store_after`
   PRIMARY KEY (audience, author)
 ) WITHOUT ROWID;
 

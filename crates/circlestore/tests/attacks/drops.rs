@@ -297,6 +297,56 @@ fn nor_does_the_first_write_after_a_resume() {
     });
 }
 
+#[test]
+fn nor_does_one_that_is_saved_while_a_later_write_waits_for_its_circle_to_resume() {
+    for is_honest in [false, true] {
+        let mut stage = Stage::new();
+        let (ada, ben, cy) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cy"));
+        let circle = stage.circle(&cy, &[&ben]).to_string();
+        let insert = |audience: &str| format!("INSERT INTO note (audience) VALUES ('{audience}')");
+        run(&ben, &insert("store"));
+        stage.sync(&[&ben]);
+        let backup = stage.engine.backup();
+        // Ben has not read as far as the source, so his circle waits for Cy.
+        run(&ada, &insert("store"));
+        stage.sync(&[&ada]);
+        crate::resuming::restore(&mut stage, &backup);
+        for audience in ["store", "store", &circle] {
+            run(&ben, &insert(audience));
+        }
+        ada.restart_store().unwrap();
+        crate::resuming::try_sync(&mut stage, &[&ada, &ada]);
+        let mut sent = Vec::new();
+        for _ in 0..4 {
+            sent.clear();
+            let _ = stage.sync_with(&ben, |_, messages| {
+                messages.retain(|message| match message {
+                    ToRelay::Submit { submission, .. } if submission.entry.write().is_some() => {
+                        sent.push(submission.entry.clone());
+                        false
+                    }
+                    _ => true,
+                })
+            });
+            if !sent.is_empty() {
+                break;
+            }
+        }
+        let position = ada.status().unwrap().position.next();
+        force(&mut stage, sent[usize::from(!is_honest)].clone());
+
+        let receipts = (&sent[..1], position);
+        let _ = load_past(&mut stage, &ben, "store", receipts, Route::BroughtAlong);
+        let expected = if is_honest {
+            "applied"
+        } else {
+            "saved NoVerdict"
+        };
+        assert_eq!(outcomes(&ben)[1], expected.into());
+        assert_eq!(outcomes(&ben)[3], "pending".into());
+    }
+}
+
 fn drop_one_and_log_the_next(before: impl Fn(&mut Stage, &Device)) {
     for (in_store, route) in [
         (true, Route::BroughtAlong),

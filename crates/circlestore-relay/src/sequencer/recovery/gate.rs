@@ -114,7 +114,7 @@ impl RecoveryDesk {
     ) -> Result<(), Refusal> {
         let (rosters, audience) = (state.rosters(), roster.audience);
         if let Some(resume) = roster.change.resume() {
-            return self.check_resume(state, author, (roster, *resume), now);
+            return self.check_resume(state, author, (roster, resume.as_proposed()), now);
         }
         let reset_since = rosters.resets_since(roster);
         if let Some(since) = reset_since
@@ -184,7 +184,8 @@ fn check_is_current(
     expected: Resume,
 ) -> Result<(), Denial> {
     let head = rosters.chain(roster.audience).map(|it| it.head());
-    match roster.change.resume() == Some(&expected) && head == Some(roster.seen) {
+    let proposed = roster.change.resume().map(|it| it.as_proposed());
+    match proposed == Some(expected) && head == Some(roster.seen) {
         true => Ok(()),
         false => Err(Denial::Stale),
     }

@@ -60,6 +60,7 @@ impl<'a> Candidates<'a> {
             cut: chain.map(|it| it.last()).unwrap_or_default(),
             head: chain.map(|it| it.head()).unwrap_or_default(),
             source: None,
+            nonce: Default::default(),
         };
         let roster_last = rosters.chain(audience).map(|it| it.last());
         let least_cut = least_cut(state, &desk.trim_points, rosters, audience);
@@ -151,6 +152,7 @@ impl<'a> Candidates<'a> {
                 cut: it.copy.last,
                 head: it.copy.head,
                 source: Some(it.device),
+                nonce: Default::default(),
             }),
         }
     }

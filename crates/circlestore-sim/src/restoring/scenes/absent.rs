@@ -52,6 +52,30 @@ fn a_device_follows_a_second_resume_of_one_backup_however_much_it_had_read_of_th
 }
 
 #[test]
+fn a_device_follows_a_second_resume_that_answers_the_same_request_as_the_first() {
+    play(|it| {
+        it.sync(&[])?;
+        it.story.restart(ADMIN, Audience::Store, None)?;
+        // The admin's device goes back to where it had the request, and had read no resume.
+        let mut folder = None;
+        for has_followed in [false, true] {
+            folder = Some(it.story.stage.crash(ADMIN, folder)?);
+            it.lose(Restore::Declared)?;
+            it.story.stage.players[ADMIN].call_for_a_sync();
+            it.sync(&[ADMIN])?;
+            let rosters = &it.story.chronicle.history.rosters;
+            assert_eq!(rosters.resumes(Audience::Store).len(), 1);
+            if !has_followed {
+                it.write(CY, Audience::Store, "")?;
+                it.sync(&[CY])?;
+            }
+        }
+        let note = it.write(CY, it.team, "")?;
+        it.end_with_applied(note)
+    });
+}
+
+#[test]
 fn a_revoked_device_erases_a_circle_whose_source_has_published_while_it_was_away() {
     for has_followed in [false, true] {
         play(|it| {

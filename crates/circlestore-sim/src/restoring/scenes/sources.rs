@@ -207,6 +207,31 @@ fn a_member_who_is_ahead_of_a_store_that_has_resumed_without_her_is_still_her_ci
 }
 
 #[test]
+fn a_copy_is_a_source_although_its_author_has_also_made_a_lost_write_to_the_store() {
+    for is_loaded in [false, true] {
+        play_on(Stage::trim_soon, |it| {
+            it.sync(&[ADMIN, ANN, BEA, CY])?;
+            let mut notes = Vec::new();
+            for _ in 0..4 {
+                it.write(CY, Audience::Store, "")?;
+                notes.push(it.write(CY, it.team, "")?);
+                it.sync(&[BEA, CY])?;
+            }
+            if is_loaded {
+                it.story.stage.device(BEA).reload()?;
+                it.sync(&[BEA])?;
+            }
+            it.lose(Restore::Declared)?;
+            it.story.stage.players[CY].is_gone = true;
+            it.story.restart(ADMIN, Audience::Store, None)?;
+            it.sync(&[ADMIN])?;
+            it.sync(&[ANN, BEA])?;
+            it.end_with_applied(notes[3])
+        });
+    }
+}
+
+#[test]
 fn a_copy_that_rests_on_a_lost_write_of_the_store_is_only_listed() {
     for tie in 0..3 {
         play(|it| {

@@ -29,6 +29,27 @@ CREATE VIEW circlestore_outbox AS
     iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue
   ORDER BY seq;
 
+-- Authors' numbers.
+CREATE TABLE circlestore__counted AS SELECT * FROM circlestore__numbers;
+DROP TABLE circlestore__numbers;
+CREATE TABLE circlestore__numbers (
+  audience TEXT NOT NULL,
+  author   INTEGER NOT NULL,
+  number   INTEGER NOT NULL,
+  write_sequence   INTEGER NOT NULL,
+  writes   INTEGER NOT NULL,
+  writes_hash      INTEGER NOT NULL,
+  -- The latest time at which any of those writes was made. The second is in no checkpoint: see `Sequences::may_have`.
+  made     INTEGER NOT NULL,
+  made_unchecked   INTEGER NOT NULL,
+  position INTEGER NOT NULL,
+  spanned  INTEGER NOT NULL, -- see `Sequences::spans_store_after`
+  PRIMARY KEY (audience, author)
+) WITHOUT ROWID;
+INSERT INTO circlestore__numbers SELECT audience, author, number, write_sequence, writes, writes_hash, made, made_unchecked,
+  position, position FROM circlestore__counted;
+DROP TABLE circlestore__counted;
+
 -- Migrations and late writes.
 
 -- Deleted rows.

@@ -66,6 +66,7 @@ pub(in crate::sync) struct Publisher {
 
 struct Publication {
     due: Due,
+    tells_spanning: bool,
     key: AudienceKey,
     stage: PublicationPhase,
     runs: Vec<Vec<Chunk>>,
@@ -370,6 +371,7 @@ impl Publisher {
         self.rounds.add(audience);
         let publication = Publication {
             due,
+            tells_spanning: context.sync_state.rosters.store().rules().logs_have_terms,
             key: AudienceKey::generate(&mut context.device.random()),
             stage: if asks_horizon {
                 PublicationPhase::AskingHorizon
@@ -470,6 +472,7 @@ impl Publisher {
                 }
                 Export::new(audience, from, now, publication.reference_history_after)
                     .with_slices_of(records)
+                    .telling_spanning(publication.tells_spanning)
                     .with_threads(unpublished_rows.map_or(0, |_| THREADS_OF_AN_IMPORT))
             }
         };
@@ -614,6 +617,7 @@ mod tests {
     fn begin(publisher: &mut Publisher, chunks: usize) {
         let mut random = Random(&SystemEntropy);
         let mut publication = Publication {
+            tells_spanning: false,
             due: Due {
                 from: None,
                 level: 0,

@@ -253,6 +253,8 @@ pub(in crate::sync) fn count_without_receipt(
 pub(super) enum Presence {
     /// It has them all.
     Shown,
+    /// A resume has left no count to compare with, so each write needs a proof of its own.
+    Uncounted,
     /// It also has writes of another copy of this device, so nothing can be compared.
     HiddenByACopy,
     /// It has other writes than those.
@@ -281,6 +283,8 @@ pub(super) fn presence(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Resu
         Presence::HiddenByACopy
     } else if is_comparable {
         Presence::InDoubt
+    } else if !batch.sync_state.rosters.resumes(Audience::Store).is_empty() {
+        Presence::Uncounted
     } else {
         Presence::Shown
     })

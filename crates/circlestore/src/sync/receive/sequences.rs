@@ -41,11 +41,16 @@ pub(in crate::sync) fn count_write(
         None => count()?,
         Some(write) => write.count(database, made, count)?,
     };
-    if is_later {
-        Ok(())
-    } else {
-        Err(Tampering::Entry(position, Denial::OutOfOrder).into())
+    if !is_later {
+        return Err(Tampering::Entry(position, Denial::OutOfOrder).into());
     }
+    if let Some(circle) = part.audience.circle()
+        && entry.write().is_some_and(|it| it.in_store)
+    {
+        let author = sync_state.rosters.enrolment(entry.author);
+        database.rows().sequences().note_spanning(circle, author);
+    }
+    Ok(())
 }
 
 fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -> MadeAt {

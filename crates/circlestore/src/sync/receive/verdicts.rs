@@ -11,7 +11,7 @@ use super::{
 use crate::{
     ItemState, Result,
     storage::{Awaited, outbox},
-    sync::sync_state::SyncState,
+    sync::{recovery::OwnParts, sync_state::SyncState},
 };
 
 /// The store and its ready circles have been loaded to `target`.
@@ -30,6 +30,7 @@ pub(in crate::sync) fn learn_loaded_verdicts(
     for (id, ..) in &passed {
         expected_writes::count_through(batch, *id)?;
     }
+    let own = OwnParts::since_the_losses(batch);
     for (id, position, losses_seen) in passed {
         let (ready, hidden): (Vec<_>, Vec<_>) = losses_seen.into_iter().partition(|(it, _)| {
             it.circle().is_none_or(|circle| {
@@ -44,7 +45,7 @@ pub(in crate::sync) fn learn_loaded_verdicts(
                 &hidden.iter().map(|(it, _)| *it).collect::<Vec<_>>(),
             )?;
         } else {
-            read_verdict(batch, id, target, &ready)?;
+            read_verdict(batch, &own, id, target, &ready)?;
         }
     }
     reopened::settle(batch, Audience::Store, target)?;
@@ -94,6 +95,7 @@ pub(in crate::sync) fn learn_awaited_verdicts(
     circle: CircleId,
     reached: Position,
 ) -> Result<()> {
+    let mut own = None;
     for Awaited {
         id,
         position,
@@ -101,7 +103,8 @@ pub(in crate::sync) fn learn_awaited_verdicts(
     } in batch.database.awaited().awaited_in(circle)?
     {
         if position <= reached && shows_past(batch.sync_state, &batch.identity, circle, position) {
-            read_verdict(batch, id, reached, &[(circle.into(), losses_seen)])?;
+            let own = own.get_or_insert_with(|| OwnParts::since_the_losses(batch));
+            read_verdict(batch, own, id, reached, &[(circle.into(), losses_seen)])?;
             batch.database.awaited().stop_awaiting(id)?;
         }
     }
@@ -170,6 +173,7 @@ pub(super) fn shows_past(
 /// show that it applied. Nor does it unless one of the audiences is [sure to have the write](expected_writes).
 pub(in crate::sync) fn read_verdict(
     batch: &mut ReceiveBatch<'_>,
+    own: &OwnParts,
     id: WriteId,
     reached: Position,
     audiences: &[(Audience, u64)],
@@ -178,7 +182,11 @@ pub(in crate::sync) fn read_verdict(
     for &(audience, losses_seen) in audiences {
         let losses = batch.database.rows().losses();
         is_forgotten |= !losses.has_losses_since(audience, losses_seen)?;
-        presences.push(expected_writes::presence(batch, audience)?);
+        presences.push(match expected_writes::presence(batch, audience)? {
+            Presence::Uncounted if own.proves(batch, audience, id)? => Presence::Shown,
+            Presence::Uncounted => Presence::InDoubt,
+            presence => presence,
+        });
     }
     let presence = presences.into_iter().min().unwrap_or(Presence::Shown);
     match recorded_loss(batch, id, reached, audiences.iter().map(|it| it.0))? {

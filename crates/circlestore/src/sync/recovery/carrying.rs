@@ -111,13 +111,9 @@ fn rests_on_writes_after(
     if database.progress().chain.last() <= cut {
         return Ok(false);
     }
-    // An author's write to the circle may be half of one of her lost writes, or may depend on one.
-    let sequences = database.rows().sequences();
-    let in_store = sequences.authors_after(Audience::Store, cut)?;
-    let in_circle = sequences.authors_after(circle.into(), cut)?;
-    let wrote_to_both = |(author, _): &(_, _)| in_store.iter().any(|it| it.0 == *author);
-    Ok((chain.last() > cut && in_circle.iter().any(wrote_to_both))
-        || database.rows().is_tied_to_store_after(circle, cut)?)
+    let rows = database.rows();
+    let has_half_a_write = chain.last() > cut && rows.sequences().spans_store_after(circle, cut)?;
+    Ok(has_half_a_write || rows.is_tied_to_store_after(circle, cut)?)
 }
 
 /// `None` if a row is too large for any checkpoint.
@@ -132,7 +128,7 @@ fn export(
     // An export checks that changes are noted from its position on, although this one will see none.
     rows.stop_tracking(audience)?;
     rows.track(audience, through)?;
-    let mut export = Export::new(audience, None, through, Position::START);
+    let mut export = Export::new(audience, None, through, Position::START).telling_spanning(true);
     let slices = std::iter::from_fn(|| export.next_slice(rows).transpose());
     let mut chunks = match slices.collect::<Result<Vec<_>, _>>() {
         Err(circlestore_rows::Error::BadCheckpoint(_)) => return Ok(None),

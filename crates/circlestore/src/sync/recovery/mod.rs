@@ -48,6 +48,7 @@ pub(super) use self::{
     following::{follow_resumes, leave_for_restarted_log},
     lists::{list_before_the_end, list_circles_before, note_write},
     live::{Reporter, poll},
+    own_parts::OwnParts,
     parted::{Parted, intercept, note_hello},
     trust::{is_a_known_admins, is_revoked_in, keeps_the_custodian},
 };

@@ -67,7 +67,7 @@ impl HashesAtLosses {
 }
 
 /// Looks for the parts of the writes that are queued or in question.
-pub(super) struct OwnParts {
+pub(in crate::sync) struct OwnParts {
     /// A position up to here means the same entry as it did.
     shared: Position,
     hashes: HashesAtLosses,
@@ -76,7 +76,7 @@ pub(super) struct OwnParts {
 }
 
 impl OwnParts {
-    pub fn new(shared: Position, hashes: HashesAtLosses) -> Self {
+    pub(super) fn new(shared: Position, hashes: HashesAtLosses) -> Self {
         Self {
             shared,
             hashes,
@@ -84,7 +84,25 @@ impl OwnParts {
         }
     }
 
-    pub fn of_queued(
+    /// For the writes that are saved before the device can count its own again.
+    pub fn since_the_losses(batch: &ReceiveBatch<'_>) -> Self {
+        let record = &batch.sync_state.recovery.record;
+        let questions = record.questions.as_ref().or(record.answered.as_ref());
+        let hashes = questions.map(|it| it.hashes.clone());
+        Self::new(Position::START, hashes.unwrap_or_default())
+    }
+
+    /// Whether the audience's chain of this device's writes runs through that one.
+    pub fn proves(
+        &self,
+        batch: &ReceiveBatch<'_>,
+        audience: Audience,
+        id: WriteId,
+    ) -> Result<bool> {
+        self.is_in_chain(batch, (audience, batch.identity.id()), id)
+    }
+
+    pub(super) fn of_queued(
         &self,
         batch: &ReceiveBatch<'_>,
         item: &Item,
@@ -94,7 +112,7 @@ impl OwnParts {
         self.find(batch, (audience, batch.identity.id()), write, false)
     }
 
-    pub fn of_sent(
+    pub(super) fn of_sent(
         &self,
         batch: &ReceiveBatch<'_>,
         write: &SentWrite,
@@ -119,7 +137,7 @@ impl OwnParts {
     }
 
     /// The verdict on the parts that are present. One in another place may have another than it had.
-    pub fn verdict_on_kept(
+    pub(super) fn verdict_on_kept(
         &self,
         batch: &ReceiveBatch<'_>,
         write: &SentWrite,
@@ -168,14 +186,26 @@ impl OwnParts {
         let anywhere = Position::START..=Position::HIGHEST;
         let is_there = is_in_place
             || (rows.losses().loss_of(audience, author, id, anywhere)?).is_some()
-            || match self.chains.borrow_mut().entry((audience, author)) {
-                Entry::Occupied(known) => known.get().contains(&id),
-                Entry::Vacant(unknown) => {
-                    let ids = self.ids_in_chain(batch, audience, numbers.writes_hash)?;
-                    unknown.insert(ids).contains(&id)
-                }
-            };
+            || self.is_in_chain(batch, (audience, author), id)?;
         Ok(if is_there { Part::Present } else { Part::Taken })
+    }
+
+    fn is_in_chain(
+        &self,
+        batch: &ReceiveBatch<'_>,
+        (audience, author): (Audience, DeviceId),
+        id: WriteId,
+    ) -> Result<bool> {
+        Ok(match self.chains.borrow_mut().entry((audience, author)) {
+            Entry::Occupied(known) => known.get().contains(&id),
+            Entry::Vacant(unknown) => {
+                let author = batch.sync_state.rosters.enrolment(author);
+                let numbers =
+                    (batch.database.rows().sequences()).sequence_numbers(audience, author)?;
+                let ids = self.ids_in_chain(batch, audience, numbers.writes_hash)?;
+                unknown.insert(ids).contains(&id)
+            }
+        })
     }
 
     /// Follows a chain back from its `last` hash, for as long as its links are this device's writes.

@@ -40,7 +40,7 @@ pub(super) struct Questions {
     schemas: BTreeSet<(i64, Hash)>,
     /// The same for all items after this one, up to `through`.
     later_schema: Option<(i64, Hash)>,
-    hashes: HashesAtLosses,
+    pub hashes: HashesAtLosses,
 }
 
 impl Questions {
@@ -350,7 +350,7 @@ fn finish_those_in_the_log(
         outbox::mark_saved(batch.database, id, position)?;
         (present.iter()).try_for_each(|(audience, _)| forget_own_count(batch, *audience))?;
         let told = batch.events.len();
-        verdicts::read_verdict(batch, id, reached, &present)?;
+        verdicts::read_verdict(batch, own, id, reached, &present)?;
         // To the app it stays pending until all its parts have been found.
         if sent_writes::question_one(batch.database, seq)?
             && questioned::hide_verdict(batch.database, id)?.is_some()
@@ -399,7 +399,7 @@ fn settle_sent(
             let reached = batch.database.progress().data.position;
             sent_writes::settle(batch.database, write, reached)?;
             questioned::note_kept_parts(batch.database, write.id, kept)?;
-            verdicts::read_verdict(batch, write.id, reached, &write.losses_seen)?;
+            verdicts::read_verdict(batch, own, write.id, reached, &write.losses_seen)?;
             questioned::note_kept_parts(batch.database, write.id, KeptParts::None)?;
         }
         return show_verdict(batch, write);

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Body, Choice, DeviceId, Entry, Position, Resumption, RosterChange, Rosters, Standing,
+    Audience, Choice, DeviceId, Entry, Position, Resumption, RosterChange, Rosters, Standing,
     StoreStanding, Submission, WriteId,
     message::{CloseReason, Mark, PositionedEntry, ToDevice, ToRelay},
 };
@@ -32,6 +32,7 @@ use crate::{
             inbound::{InboundAction, verify},
             rosters, snapshots,
         },
+        send,
         sync_state::SyncState,
     },
 };
@@ -155,8 +156,9 @@ pub(in crate::sync) fn intercept(
 /// Its position does not say, since the same backup can be resumed again at the same one, or an earlier one.
 fn is_a_resume_to_follow(sync_state: &SyncState, sent: &PositionedEntry) -> bool {
     let mut known = sync_state.rosters.resumes(Audience::Store).iter();
+    let resume = sent.entry.roster().and_then(|it| it.change.resume());
     let is_followed = sent.position <= sync_state.recovery.record.followed
-        && known.any(|it| (it.position, it.id) == (sent.position, sent.entry.stamp.id));
+        && known.any(|it| (it.position, Some(&it.resume)) == (sent.position, resume));
     sent.entry.roster().is_some_and(is_the_stores_resume) && !is_followed
 }
 
@@ -245,7 +247,7 @@ fn sign(syncer: &mut Syncer, id: WriteId, resume: RosterChange) -> Result<()> {
         return Err(Tampering::Nonsense.into());
     }
     let stamp = numbered_anew(last).followed_by(id);
-    let body = Body::Roster(resume.into());
+    let body = send::with_nonce(syncer, resume);
     let entry = Entry::sign(syncer.device.store(), &syncer.identity, stamp, body);
     syncer.session.outgoing.push(ToRelay::Submit {
         attempt: 0,

@@ -1,6 +1,8 @@
 //! The roster changes of a [recovery](crate::sync::recovery), which pass the outbox by.
 
-use circlestore_protocol::{Body, Entry, Intent, RosterChange, Submission, WriteId};
+use circlestore_protocol::{
+    Body, Change, Entry, Intent, RecoveryChange, RosterChange, Submission, WriteId,
+};
 
 use super::sealing::{Basis, sender_of};
 use crate::{Result, Syncer};
@@ -22,14 +24,22 @@ pub(in crate::sync) fn send_resume(
         return Ok(false);
     }
     let basis = basis(syncer, now_ms)?;
+    let body = with_nonce(syncer, resume);
     let (sender, mut context) = sender_of(syncer);
     let id = id.unwrap_or_else(|| context.new_id());
     let stamp = sender.pipeline.next_stamp(basis.last, id);
-    let (store, body) = (context.device.store(), Body::Roster(resume.into()));
-    let entry = Entry::sign(store, context.identity, stamp, body);
+    let entry = Entry::sign(context.device.store(), context.identity, stamp, body);
     let wraps = Vec::new();
     sender.submit(&mut context, basis, Submission { entry, wraps });
     Ok(true)
+}
+
+/// Makes a resume that a relay has worded differ from every other.
+pub(in crate::sync) fn with_nonce(syncer: &mut Syncer, mut roster: RosterChange) -> Body {
+    if let Change::Recovery(RecoveryChange::Resume(resume)) = &mut roster.change {
+        resume.nonce = sender_of(syncer).1.new_id().0;
+    }
+    Body::Roster(roster.into())
 }
 
 /// Returns false if the rosters do not allow the change.
