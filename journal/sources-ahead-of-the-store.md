@@ -22,7 +22,7 @@ The relay cannot know in advance whether such a copy will do. So a circle waits 
 
 The first design recorded the store's latest write at each change of a circle. That rules out every circle that was written after the first lost write, which under load is most of them.
 The test is now made once, from the state. A copy is left behind if, after the cut, the store had a migration, a delete that reached the circle, or the insert of a row that it references.
-It is also left behind if one device wrote to both, since the state does not say which writes spanned the two. That last test is wider than it need be. Narrowing it takes a record for each spanning write, which a device that loads checkpoints would not have.
+It is also left behind if one device wrote to both, since the state does not say which writes spanned the two. That last test was wider than it need be, and [was later made exact](last-gaps-in-resuming.md).
 
 A copy that is left behind is listed, under limit A. It cannot be taken apart without a history, and taken whole it would have dangling references or half a write. The promise check does not excuse that case, so `--behind` can still report it.
 

@@ -1,6 +1,6 @@
 # admitted-u: a relay could pass a dropped write off as `applied`
 
-Status: fixed for copies, for format 5, and for the first write after a resume. A copy that cannot compare ends the write as `unknown` ([format 7](../format-7.md)). Left: nothing is compared for a write that was pending in format 5 beside more than six that lost, nor for one that is saved while its device is still recovering from a lost log. The rest of this page is from before that.
+Status: fixed for copies, for format 5, and [during and after a resume](../last-gaps-in-resuming.md). A copy that cannot compare ends the write as `unknown` ([format 7](../format-7.md)). Left: nothing is compared for a write that was pending in format 5 beside more than six that lost. The rest of this page is from before that.
 
 **How it showed.** A device has been copied, as by a restored backup. A relay gives one copy a receipt for its write, and logs a write of the other copy's in its place. It hides that from the first, which then loads a checkpoint past the position.
 Its write was `applied`, and was in nobody's rows. It needed no copy either: the relay could log the device's next write, and give no receipt for that.

@@ -80,6 +80,14 @@ fn many_stores_get_every_write_although_their_relay_is_killed() {
 }
 
 #[test]
+fn a_store_that_has_lost_a_day_resumes_with_every_write() {
+    let mut lab = std::process::Command::new(env!("CARGO_BIN_EXE_circlestore-lab"));
+    lab.args("resume --devices 8 --circles 2 --writes 3 --wait 1".split(' '));
+    let output = lab.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn a_relay_that_is_killed_under_load_loses_nothing_and_shows_as_a_stall() {
     let (succeeded, report) = lab(
         "run",

@@ -307,10 +307,12 @@ fn nor_does_one_that_is_saved_while_a_later_write_waits_for_its_circle_to_resume
         run(&ben, &insert("store"));
         stage.sync(&[&ben]);
         let backup = stage.engine.backup();
-        // Ben has not read as far as the source, so his circle waits for Cy.
-        run(&ada, &insert("store"));
-        stage.sync(&[&ada]);
+        // The circle will wait for Cy. The store loses nothing, so Ben has no load to count from.
+        stage.sync(&[&cy]);
+        run(&cy, &insert(&circle));
+        stage.sync(&[&cy, &ada]);
         crate::resuming::restore(&mut stage, &backup);
+        crate::resuming::try_sync(&mut stage, &[&cy]);
         for audience in ["store", "store", &circle] {
             run(&ben, &insert(audience));
         }
@@ -332,7 +334,7 @@ fn nor_does_one_that_is_saved_while_a_later_write_waits_for_its_circle_to_resume
                 break;
             }
         }
-        let position = ada.status().unwrap().position.next();
+        let position = ben.status().unwrap().position.next();
         force(&mut stage, sent[usize::from(!is_honest)].clone());
 
         let receipts = (&sent[..1], position);
