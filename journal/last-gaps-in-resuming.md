@@ -35,6 +35,11 @@ Each takes two or three losses in a row. The causes are read from the traces, an
 | 2928 | `restart --end` resumed a circle from the log alone, at 24. The store's source had reference history only after 38, so nobody can replay the circle. `least_cut` should count that history. A circle with no source would then still need a way on. |
 | 98 of `restores` | A folder that holds one resume is copied back, after devices have left that history for another. The relay says that it has resumed since they parted, so it does not stop. They rightly refuse to go back. |
 
+## The model's variants
+
+Nine of the 21 are mutants that seeds catch. Scenes catch three more: a resume that keeps the old key, a lost write that is tried again, and a write that is sent without its migration.
+Seven others were tried on an overloaded machine, where the runs were cut short before any failed. The mirror's two were not tried, since the simulation has no mirror.
+
 ## Timing
 
 `circlestore-lab resume` loses a day of 3,000 whole devices in 800 circles, and times the recovery. It has been run only with 20 devices or fewer, so the 60 s are not timed.

@@ -525,6 +525,12 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-circle-is-carried-over-whatever-it-rests-on", breaks: Order, edits: &[
         edit("circlestore/src/sync/recovery/carrying.rs", ".chain.last() <= cut {", ".chain.last() <= cut || true {"),
     ]},
+    Mutant { name: "a-copy-with-half-a-write-is-a-source", breaks: Order, edits: &[
+        edit("circlestore/src/sync/recovery/carrying.rs", "Ok(has_half_a_write ||", "Ok(has_half_a_write && false ||"),
+    ]},
+    Mutant { name: "a-device-that-has-read-further-stops-no-relay", breaks: Liveness, edits: &[
+        edit("circlestore-relay/src/sequencer/recovery/standing.rs", "through && is_proven &&", "through && false &&"),
+    ]},
     Mutant { name: "a-lost-removal-raises-no-doubt", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/recovery/doubts.rs", ".filter(|it| it.raise_doubt(rosters))", ".filter(|it| it.raise_doubt(rosters) && false)"),
     ]},
