@@ -17,6 +17,7 @@ pub mod targets {
     pub mod audit;
     pub mod checkpoint;
     pub mod code;
+    pub mod file;
     pub mod fold;
 
     pub mod migration;
@@ -47,6 +48,6 @@ macro_rules! listed {
 
 /// Every target.
 pub const TARGETS: &[Target] = listed![
-    audit, checkpoint, code, fold, migration, mirror, records, rosters, schema, statements,
+    audit, checkpoint, code, file, fold, migration, mirror, records, rosters, schema, statements,
     to_device, to_relay
 ];

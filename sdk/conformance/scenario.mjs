@@ -4,6 +4,7 @@
  */
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join, relative } from "node:path";
 import { after, before, describe, test } from "node:test";
@@ -285,12 +286,41 @@ for (const program of programs) {
       });
     });
 
+    test("a file that is stored offline reaches the readers of its row, and nobody else", async () => {
+      const photo = randomBytes(1_200_000);
+      const reads = async (agent, offset) =>
+        assert.ok((await agent.call("readFile", { file, offset })) === photo.toString("base64", offset));
+      await admin.call("setOnline", { online: false });
+      const file = await admin.call("putFile", { content: photo.toString("base64") });
+      const sql = "INSERT INTO note VALUES (?, 'wound', 'camera', ?)";
+      await admin.call("execute", { sql, parameters: [circle, file] });
+      assert.deepEqual(await admin.call("files"), [[file, "pending", "1200000"]]);
+      assert.equal(await admin.call("evictFile", { file }), "false");
+      await reads(admin, 0);
+      await each(nurses, (nurse) => assert.rejects(reads(nurse, 0), { name: "FileNotUploaded" }));
+      await admin.call("setOnline", { online: true });
+      await syncAll();
+      await assert.rejects(reads(outsider, 0), { name: "NotAMember" });
+      await assert.rejects(admin.call("pinFile", { file: "photo" }), { name: "BadFileReference" });
+      await each(nurses, async (nurse) => {
+        await reads(nurse, 7);
+        assert.equal(await nurse.call("evictFile", { file }), "true");
+        await nurse.call("setOnline", { online: false });
+        await assert.rejects(reads(nurse, 0), { name: "RelayUnreachable" });
+        await nurse.call("pinFile", { file });
+        await nurse.call("setOnline", { online: true });
+        await nurse.call("sync");
+        assert.deepEqual(await nurse.call("files"), [[file, "saved", "1200000"]]);
+      });
+    });
+
     test("removal hides a circle's rows, and deletes none", async () => {
       const notes = await admin.query("SELECT count(*) FROM note");
       await admin.call("removeMembers", { circle, users: nurses.map((nurse) => nurse.name) });
       await syncAll();
       await each(nurses, async (nurse) => assert.deepEqual(await nurse.query("SELECT * FROM note"), []));
       assert.deepEqual(await admin.query("SELECT count(*) FROM note"), notes);
+      await each(nurses, async (nurse) => assert.deepEqual(await nurse.call("files"), []));
     });
   });
 }

@@ -239,6 +239,8 @@ pub enum Command {
         name: String,
     },
 
+    File(crate::FileCommand),
+
     /// Only where there is a file system.
     #[cfg(feature = "native")]
     Export {

@@ -14,6 +14,7 @@ mod command;
 mod diagnostics;
 mod failure;
 mod feed;
+mod files;
 mod follower;
 #[cfg(feature = "native")]
 mod native;
@@ -30,6 +31,7 @@ pub use command::Command;
 pub use diagnostics::{Diagnostics, LogLevel};
 pub use failure::Failure;
 pub use feed::{FeedBatch, FeedChange, FeedColumn, FeedPage, FeedTable};
+pub use files::{FileCommand, FilePart, FileStatus};
 pub use follower::{Follower, HostAction};
 #[cfg(feature = "native")]
 pub use native::{Native, spawn_device_thread};

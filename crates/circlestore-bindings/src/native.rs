@@ -11,6 +11,7 @@ use circlestore::{Audience, Device, Following, Interrupt, Options};
 use crate::{
     AppSession, Connection, DeviceOrigin, Diagnostics, Failure, Log, LogRequest, Notice,
     OpenRequest, Tell,
+    files::{parse_file, range_of},
     value::{read_values, write_rows},
 };
 
@@ -129,6 +130,28 @@ impl Native {
         let interrupt = self.require_online()?;
         match self.device.sync_until(timeout, &interrupt) {
             Err(_) if interrupt.is_raised() => Err(Failure::offline()),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// Blocks as [`Device::get_file`] does, for so many bytes from an offset. Offline it gives only what is here.
+    pub fn get_file(
+        &self,
+        file: &str,
+        (offset, length): (u64, Option<u64>),
+        out: impl std::io::Write,
+        timeout: Option<Duration>,
+    ) -> Result<(), Failure> {
+        let online = self.require_online();
+        let interrupt = online.clone().unwrap_or_default();
+        if online.is_err() {
+            interrupt.raise();
+        }
+        let (file, range) = (parse_file(file)?, range_of(offset, length));
+        match (self.device).get_file_until(&file, range, out, timeout, &interrupt) {
+            Err(circlestore::Error::SyncTimeout) if interrupt.is_raised() => {
+                Err(Failure::offline())
+            }
             outcome => Ok(outcome?),
         }
     }

@@ -6,7 +6,7 @@ use circlestore::{ResultSet, Value, WriteId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Failure, FeedPage, Log,
+    Failure, FeedPage, FilePart, FileStatus, Log,
     value::{read_integer, read_rows, write_bytes, write_integer, write_rows},
 };
 
@@ -30,6 +30,8 @@ pub enum Reply {
     Status(Status),
     Log(Log),
     FeedPage(FeedPage),
+    Files(Vec<FileStatus>),
+    FilePart(FilePart),
     Position(u64),
     /// Base64 in JSON.
     Bytes(#[serde(serialize_with = "write_bytes")] Vec<u8>),

@@ -7,7 +7,10 @@ use circlestore::{
     Subscription, Ticket, UserId, Value, Watch, WatchPause,
 };
 
-use crate::{Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, reply::to_json};
+use crate::{
+    Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, files::FileReads,
+    reply::to_json,
+};
 
 /// One app's use of a device: its open transaction and its live queries. It stays on the thread
 /// that made it, since an open transaction holds the device's lock.
@@ -16,6 +19,7 @@ pub struct AppSession {
     transaction: Option<OpenTransaction>,
     watches: HashMap<String, Watch>,
     pause: Option<WatchPause>,
+    file_reads: FileReads,
     tell: Tell,
     _events: Subscription,
 }
@@ -31,6 +35,7 @@ impl AppSession {
             transaction: None,
             watches: HashMap::new(),
             pause: None,
+            file_reads: FileReads::default(),
             tell,
             _events,
         }
@@ -108,6 +113,7 @@ impl AppSession {
                 parameters,
             } => self.watch(watch, &sql, &parameters)?,
             Command::Unwatch { watch } => drop(self.watches.remove(&watch)),
+            Command::File(command) => return self.file_reads.run(&self.device, command),
             other => {
                 return call(
                     &ticket.map_or(self.device.clone(), |it| self.device.with_ticket(it)),
@@ -405,6 +411,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         | Command::Step { .. }
         | Command::Commit
         | Command::Rollback
+        | Command::File(_)
         | Command::Watch { .. }
         | Command::Unwatch { .. } => unreachable!("the session runs these itself"),
     })

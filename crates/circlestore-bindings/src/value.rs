@@ -127,6 +127,11 @@ pub(crate) fn write_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<
     serializer.serialize_str(&to_base64(bytes))
 }
 
+pub(crate) fn read_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    BASE64.decode(text.as_bytes()).map_err(D::Error::custom)
+}
+
 pub(crate) fn read_rows<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Vec<Vec<Value>>, D::Error> {

@@ -182,6 +182,9 @@ pub enum Command {
     Log(audit::AuditArguments),
     /// Give every confirmed change of a row once and in order, or keep a copy of the rows in PostgreSQL
     Feed(crate::feed::FeedArguments),
+    /// Store and fetch photos and other files that are too large for a row
+    #[command(subcommand)]
+    File(crate::file::FileCommand),
     /// Write all that this device reads to a plain SQLite file
     Export {
         /// A file that does not exist yet

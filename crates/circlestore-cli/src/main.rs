@@ -14,6 +14,7 @@ mod doctor;
 mod enrolment;
 mod failure;
 mod feed;
+mod file;
 mod folder;
 mod follow;
 mod from_mirror;
@@ -168,6 +169,7 @@ fn run(
         Command::Local { ddl } => local::run(&folder.open()?, ddl, output),
         Command::Log(arguments) => audit::log(&folder.open()?, arguments, output),
         Command::Feed(arguments) => feed::run(&folder.open()?, &arguments, output),
+        Command::File(command) => file::run(&folder.open()?, command, output),
         Command::Export { file } => audit::export(&folder.open()?, &file, output),
         Command::Types { kysely } => types::run(&folder.open()?, kysely, output),
         Command::Directory(command) => directory::run(&folder.open()?, command, output),

@@ -19,6 +19,8 @@ const QUIET: Duration = Duration::from_millis(300);
 const FRAME: Duration = Duration::from_millis(80);
 const WAITING: &str = "{spinner} {msg} {elapsed}";
 const LOADING: &str = "{spinner} {msg} {wide_bar:.cyan/dim} {percent}% {elapsed}";
+const MOVING: &str =
+    "{spinner} {msg} {wide_bar:.cyan/dim} {decimal_bytes}/{decimal_total_bytes} {elapsed}";
 const WORKING: &str = "{spinner} {msg} {wide_bar:.cyan/dim} {human_pos}/{human_len} {elapsed}";
 
 /// [`Device::sync`], with its progress shown. Whichever command syncs tells the user of her new
@@ -77,6 +79,16 @@ pub fn copy<T>(work: impl FnOnce(&dyn Fn(CopyProgress)) -> T) -> T {
         }
     };
     showing(&bar, || work(&report))
+}
+
+/// Runs `work`, which moves so many bytes and advances the bar as it goes.
+pub fn bytes<T>(what: &'static str, all: u64, work: impl FnOnce(&ProgressBar) -> T) -> T {
+    let bar = ProgressBar::hidden();
+    show_bytes(&bar, what, 0, all);
+    match console::Term::stderr().is_term() {
+        true => showing(&bar, || work(&bar)),
+        false => work(&bar),
+    }
 }
 
 /// Draws the bar while `work` runs, once that has taken a moment.
@@ -147,6 +159,9 @@ impl ProgressDisplay {
             Event::Uploading { rows, total_rows } => {
                 show(&self.bar, "uploading rows", rows, total_rows)
             }
+            Event::UploadingFiles { bytes, total_bytes } => {
+                show_bytes(&self.bar, "uploading files", bytes, total_bytes)
+            }
             // Without its name, a circle is shown by its id.
             Event::Circle { .. } => _ = self.names().learn(&self.device),
             Event::Loading {
@@ -178,6 +193,11 @@ fn show(bar: &ProgressBar, what: &'static str, done: u64, all: u64) {
     bar.set_message(what);
     bar.set_length(all.max(done));
     bar.set_position(done);
+}
+
+fn show_bytes(bar: &ProgressBar, what: &'static str, done: u64, all: u64) {
+    show(bar, what, done, all);
+    bar.set_style(style(MOVING));
 }
 
 fn style(template: &str) -> ProgressStyle {

@@ -180,6 +180,19 @@ impl AudienceKey {
             .ok()
     }
 
+    /// Seals one chunk of the file whose key this is, under a subkey for that number alone.
+    pub(crate) fn seal_file_chunk(&self, number: u32, plain: &[u8]) -> Vec<u8> {
+        self.cipher::<ChaCha20Poly1305>(&("file", number))
+            .encrypt(&Default::default(), plain)
+            .expect("the cipher takes up to 256 GiB")
+    }
+
+    pub(crate) fn open_file_chunk(&self, number: u32, sealed: &[u8]) -> Option<Vec<u8>> {
+        self.cipher::<ChaCha20Poly1305>(&("file", number))
+            .decrypt(&Default::default(), sealed)
+            .ok()
+    }
+
     /// Wraps the key for one device. A device that enrolled an unusable key gets an empty wrap, and
     /// stops nobody.
     pub fn wrap(

@@ -43,6 +43,7 @@ mod cores;
 mod denial;
 mod entry;
 mod extended;
+pub mod file;
 mod flow;
 mod guard;
 mod id;

@@ -239,6 +239,8 @@ pub enum ToRelay {
     OutboxWaits,
     /// As `AskReservation`, for a large circle's closed epoch.
     AskCircleReservation(CircleId),
+    /// A request about files. Answered by `File`.
+    File(crate::file::FileRequest),
 }
 
 /// Some of an audience's history.
@@ -545,4 +547,6 @@ pub enum ToDevice {
     /// Begins a revoked device's greeting, in a store that has resumed. It is sent no checkpoint and no later resume, so
     /// it could not otherwise tell which of its rows are the last copy.
     Kept(Vec<crate::KeptWrites>),
+    /// Answers `File`.
+    File(crate::file::FileReply),
 }

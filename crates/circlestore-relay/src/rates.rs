@@ -1,7 +1,7 @@
 //! How fast one user's devices may send and read, all taken together. A relay enforces this by
 //! reading no further from them.
 //!
-//! There are eight leaky buckets for each user:
+//! There are nine leaky buckets for each user:
 //!
 //! - **Messages** of any kind, at a high rate that always holds.
 //! - **Reads** of the log that are not live, at the same rate. Here the relay waits before it sends
@@ -15,6 +15,7 @@
 //!   user only while others, who write little, are writing too. A bulk import into a quiet store
 //!   runs at full speed.
 //! - **Uploads** of chunks, in the same circumstances. They wait aside, so her entries pass them.
+//! - **Files**, which is a budget for each day. Here it refuses, and the device tries later.
 //! - **Openings** of circles' epochs, in the same circumstances. All that she has saved up would keep
 //!   the sequencer and the disk busy for a tenth of a second if it came at once, so this spreads it.
 //! - **Large writes to the store**, in the same circumstances. Passing one on to every device keeps
@@ -83,6 +84,9 @@ const MOST_LARGE_SHARES: usize = 8;
 /// With the default rate, the largest write fits once.
 const LARGE_BURST: Duration = Duration::from_secs(32);
 
+/// A user may upload so many times as much in files as she may write. By default the largest file fits twice.
+const FILE_SHARES: f64 = 5.0;
+
 /// A leaky bucket, as the time at which it will be empty.
 #[derive(Debug, Default)]
 struct Bucket(Duration);
@@ -111,6 +115,7 @@ struct Buckets {
     unsaved: Bucket,
     saved: Bucket,
     uploads: Bucket,
+    files: Bucket,
     openings: Bucket,
     large: Bucket,
 }
@@ -419,6 +424,19 @@ impl UserRate {
     pub fn charge_download(&self, bytes: usize, limits: &Limits, now: Duration) {
         let cost = time_at(bytes, limits.user_bytes_per_second);
         self.buckets.lock().downloads.fill(cost, Duration::MAX, now);
+    }
+
+    /// Charges her budget for files, unless that would put her more than so many days ahead of it.
+    pub fn charge_file(&self, bytes: usize, days: u32, limits: &Limits, now: Duration) -> bool {
+        const DAY: Duration = Duration::from_secs(24 * 3600);
+        let budget = FILE_SHARES * limits.user_write_bytes_per_day.max(1) as f64;
+        let cost = DAY.mul_f64((bytes as f64 / budget).min(1.0));
+        let files = &mut self.buckets.lock().files;
+        let fits = files.level(now) + cost <= DAY * days;
+        if fits {
+            files.fill(cost, Duration::MAX, now);
+        }
+        fits
     }
 
     pub fn report(&self, limit: Limit, context: &RelayContext, store: StoreId) {

@@ -48,6 +48,7 @@ mod remedies;
 
 mod restoring;
 mod rival_admins;
+mod sharing_files;
 mod stage;
 mod story;
 mod suspending;

@@ -2,6 +2,7 @@
 
 use circlestore_protocol::{
     Body, Chunk, Entry, Manifest,
+    file::{FileReply, FileRequest},
     message::{PositionedEntry, ToDevice, ToRelay},
 };
 
@@ -76,6 +77,9 @@ pub fn describe_request(message: &ToRelay) -> String {
         ToRelay::Enrol { submission, .. } | ToRelay::Submit { submission, .. } => {
             describe_entry(&submission.entry)
         }
+        ToRelay::File(FileRequest::Piece { bytes, ends }) => {
+            format!("{} bytes of a chunk, ending {ends:?}", bytes.len())
+        }
         ToRelay::PutChunk(bytes) => format!("PutChunk {:?}", Chunk::of(bytes).hash),
         _ => format!("{message:?}"),
     }
@@ -138,6 +142,9 @@ pub fn describe_reply(message: &ToDevice) -> String {
                 at(&offer.load_plan),
                 offer.trimmed
             )
+        }
+        ToDevice::File(FileReply::Chunk(Ok((_, audiences)))) => {
+            format!("a chunk of a file of {audiences:?}")
         }
         ToDevice::Chunk { hash, bytes } => {
             format!(

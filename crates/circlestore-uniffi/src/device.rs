@@ -83,6 +83,14 @@ impl Core {
         }
     }
 
+    /// Runs long work on a thread of its own.
+    pub(crate) async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Native) -> std::result::Result<T, Failure> + Send + 'static,
+    ) -> Result<T> {
+        on_a_thread(&self.queue, &self.syncs, work).await
+    }
+
     async fn await_item(&self, id: String, reached: Milestone) -> Result<OutboxItem> {
         let events = self.listeners.subscribe();
         let mut commits_elsewhere = self.listeners.commits_elsewhere();

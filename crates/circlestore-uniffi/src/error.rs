@@ -58,6 +58,8 @@ errors! {
     WriteIncomplete
     // Why a pending item waits.
     OverBudget
+    // Why a file could not be stored or read.
+    BadFileReference FileTooLarge FileNotUploaded FileGone UnreadableFile
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed Suspended

@@ -11,6 +11,7 @@ mod device;
 mod error;
 mod events;
 mod feed;
+mod files;
 mod gate;
 mod opening;
 mod records;

@@ -176,6 +176,7 @@ replies! {
     Invitation: Reply::Invitation(invitation) => invitation,
     Undone: Reply::Undone(undone) => undone,
     bindings::FeedPage: Reply::FeedPage(page) => page,
+    Vec<bindings::FileStatus>: Reply::Files(files) => files,
     Status: Reply::Status(status) => status.into(),
 }
 

@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use circlestore_protocol::{
     Audience, BadCode, CircleId, CodeKind, Denial, DeviceId, Epoch, Position, Rejection, UserId,
-    WriteId, codec::Undecodable, limits,
+    WriteId,
+    codec::Undecodable,
+    file::{self, BadFileReference},
+    limits,
 };
 use circlestore_rows::schema::SchemaErrors;
 
@@ -23,6 +26,8 @@ pub enum Error {
     Schema(#[from] SchemaErrors),
     #[error(transparent)]
     Rows(#[from] circlestore_rows::Error),
+    #[error(transparent)]
+    File(#[from] FileError),
     #[error(
         "this device is not in the audience {0}; ask a manager or an admin to add you, then sync"
     )]
@@ -273,6 +278,74 @@ pub enum Error {
     InFollower { name: &'static str, message: String },
 }
 
+/// Why a file could not be stored or read.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum FileError {
+    #[error(transparent)]
+    BadReference(BadFileReference),
+    #[error(
+        "a file may have at most {} bytes (2 GiB); nothing was stored, so split it into several",
+        file::FILE_BYTES
+    )]
+    TooLarge,
+    #[error(
+        "no relay has this file yet, or no write that names it; the device that stored it must sync, so try again later"
+    )]
+    NotUploaded,
+    #[error(
+        "no write named this file within the retention, so the relay has deleted it; it comes back if the device that \
+         stored it still has it, and writes its reference into a row"
+    )]
+    Gone,
+    #[error(
+        "this device is in no audience whose rows have named this file; ask a manager to add you, or a member to share it"
+    )]
+    NotClaimed,
+    #[error(
+        "the disk has no room for this file; free some space or evict other files, and ask again"
+    )]
+    NoRoom,
+    #[error(
+        "a file was damaged on this device before it was saved, so it stays pending; store it again, and check the disk"
+    )]
+    Damaged,
+    #[error(
+        "the file's parts were not all given, or its draft was left for so long that it is gone; store it again"
+    )]
+    BadDraft,
+    #[error("cannot read the file to store ({0}); nothing was stored")]
+    Unreadable(std::io::Error),
+    #[error("cannot write the file's bytes out ({0})")]
+    Unwritable(std::io::Error),
+}
+
+impl FileError {
+    fn name(&self) -> &'static str {
+        match self {
+            Self::BadReference(_) => "BadFileReference",
+            Self::TooLarge => "FileTooLarge",
+            Self::NotUploaded => "FileNotUploaded",
+            Self::Gone => "FileGone",
+            Self::NotClaimed => "NotAMember",
+            Self::NoRoom => "DiskFull",
+            Self::Unwritable(error) if error.kind() == std::io::ErrorKind::StorageFull => {
+                "DiskFull"
+            }
+            Self::Damaged => "DatabaseDamaged",
+            Self::BadDraft | Self::Unreadable(_) => "UnreadableFile",
+            Self::Unwritable(_) => "StorageFailed",
+        }
+    }
+}
+
+impl From<BadFileReference> for Error {
+    fn from(error: BadFileReference) -> Self {
+        FileError::BadReference(error).into()
+    }
+}
+
 /// Why a folder does not open with the key that was given. Nothing in it has changed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant")]
@@ -331,6 +404,7 @@ impl Error {
         match self {
             Self::Schema(errors) => errors.name(),
             Self::Rows(error) => error.name(),
+            Self::File(error) => error.name(),
             Self::NotAMember(_) => "NotAMember",
             Self::ReadOnly(_) | Self::NotACreator | Self::RevokesOwnNewId(_) => {
                 Rejection::NotPermitted.name()

@@ -93,6 +93,13 @@ pub enum Event {
         /// All that there are.
         total_rows: u64,
     },
+    /// A relay has kept more of the files that are being uploaded. [`crate::Device::files`] tells of each.
+    UploadingFiles {
+        /// About how much it has kept since the device last had nothing to upload.
+        bytes: u64,
+        /// That, and about how much is left.
+        total_bytes: u64,
+    },
     /// A checkpoint that this device made is in the log.
     Published {
         /// Its audience.
@@ -162,6 +169,9 @@ impl Event {
             Self::Loaded { from, to } => tracing::info!(%from, %to, "caught up from checkpoints"),
             Self::Uploading { rows, total_rows } => {
                 tracing::trace!(rows, total_rows, "an upload goes on");
+            }
+            Self::UploadingFiles { bytes, total_bytes } => {
+                tracing::trace!(bytes, total_bytes, "an upload of files goes on");
             }
             Self::Published {
                 audience,

@@ -47,6 +47,7 @@ pub use api::destruction::Allow;
 pub use api::device::Device;
 pub use api::enrolment::{ExpectedCode, NewStore};
 pub use api::feed::FeedQuery;
+pub use api::files::{FileDraft, FileFetch, FileStatus};
 pub use api::live::{Subscription, Watch, WatchPause};
 pub use api::membership::{DraftCode, Invitation};
 pub use api::open_transaction::OpenTransaction;
@@ -55,6 +56,7 @@ pub use api::repairs::Undone;
 pub use api::staff;
 pub use api::status::{AudienceStatus, Status};
 pub use api::transaction::{Committed, FullRebase, Transaction};
+pub use circlestore_protocol::file::{BadFileReference, FileReference};
 pub use circlestore_protocol::{
     Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Pass, Position, StoreId, UserId, WriteId,
 };
@@ -64,11 +66,11 @@ pub use circlestore_rows::{
 };
 #[cfg(feature = "encryption")]
 pub use encryption::FolderKey;
-pub use error::{Error, KeyProblem, Result, Tampering};
+pub use error::{Error, FileError, KeyProblem, Result, Tampering};
 pub use event::{Event, UserDevice};
 pub use milestone::Milestone;
 #[cfg(feature = "native")]
-pub use native::{CopyProgress, Following, Interrupt, Options, SystemEntropy};
+pub use native::{CopyProgress, Following, Interrupt, Options, SystemEntropy, write_whole};
 pub use states::{AudienceState, ItemState, OutboxItem};
 pub use storage::{
     AppendOnlyFiles, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage, database_name,

@@ -126,6 +126,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             after,
             through,
         },
+        ToRelay::File(circlestore_protocol::file::FileRequest::Check(Vec::new())),
         ToRelay::AskReservation,
     ];
     let sessions = (1..=sent.len()).map(|length| as_ben(&sent[..length]));

@@ -258,6 +258,18 @@ class Device:
         """Asks a relay who changed an audience's rows, a table's or one row, as far as this device has synced."""
         return await self._core.log_values(audience, table, native.for_uniffi(key, core.Value), after, limit)
 
+    async def put_file(self, content: bytes | bytearray | memoryview | Folder) -> str:
+        """Stores these bytes, or the file at this path, with no network. Returns the reference to write into a row."""
+        if isinstance(content, bytes | bytearray | memoryview):
+            return await self._core.put_file_bytes(bytes(content))
+        return await self._core.put_file(os.fspath(content))
+
+    async def get_file(
+        self, file: str, out: Folder, offset: int = 0, length: int | None = None, timeout: timedelta | None = None
+    ) -> None:
+        """Writes a file, or a range of it, to `out`. It fetches what the device lacks, and fails as `sync` does."""
+        await self._core.get_file(file, os.fspath(out), offset, length, timeout)
+
     async def export(self, file: Folder) -> int:
         """Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position."""
         return await self._core.export_to(os.fspath(file))
@@ -288,6 +300,10 @@ class Device:
     ack_feed = _as_it_is(core.Core.ack_feed)
     set_feed_bound = _as_it_is(core.Core.set_feed_bound)
     drop_feed = _as_it_is(core.Core.drop_feed)
+    read_file = _as_it_is(core.Core.read_file)
+    files = _as_it_is(core.Core.files)
+    pin_file = _as_it_is(core.Core.pin_file)
+    evict_file = _as_it_is(core.Core.evict_file)
     invite = _as_it_is(core.Core.invite)
     link = _as_it_is(core.Core.link)
     devices = _as_it_is(core.Core.devices)

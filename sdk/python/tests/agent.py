@@ -101,6 +101,16 @@ class Agent:
                 return audit_actions(device.roster_log(audience))
             case {"call": "feed", "name": name}:
                 return [[it.cursor, it.kind, *map(told, it.changes)] for it in device.feed(name).batches]
+            case {"call": "putFile", "content": content}:
+                return device.put_file(base64.b64decode(content))
+            case {"call": "readFile", "file": file, "offset": offset}:
+                return base64.b64encode(device.read_file(file, offset)).decode()
+            case {"call": "files"}:
+                return [[it.file, it.state, str(it.local_bytes)] for it in device.files()]
+            case {"call": "pinFile", "file": file}:
+                device.pin_file(file)
+            case {"call": "evictFile", "file": file}:
+                return str(device.evict_file(file)).lower()
             case {"call": "ackFeed", "name": name, "cursor": cursor}:
                 device.ack_feed(name, cursor)
             case {"call": "export", "file": file}:

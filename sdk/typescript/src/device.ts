@@ -1,5 +1,12 @@
 import { CirclestoreError } from "./error.js";
 import { decodeFeedPage, type FeedPage } from "./feed.js";
+import {
+  type FileCall,
+  type FileContent,
+  type FileReadOptions,
+  type FileStatus,
+  FileTransfers,
+} from "./files.js";
 import { CLOSED, type Command, type Host, LONGEST_PAUSE_MS, toError } from "./host.js";
 import { isolated, type Listeners } from "./listeners.js";
 import { checkOptions, commandOf } from "./options.js";
@@ -30,6 +37,8 @@ export class Device {
   readonly #host: Host;
   readonly #listeners: Listeners;
   readonly #turns = new Turns();
+  readonly #fileCall: FileCall = (call, fields) => this.#run("file", { call, ...fields });
+  readonly #transfers = new FileTransfers(this.#fileCall, () => this.sync());
   #closing?: Promise<void>;
   #idleRollbacks = 0;
   #writes = 0;
@@ -421,6 +430,40 @@ export class Device {
   /** Removes a consumer, and all that is recorded for it. Returns whether there was one. */
   dropFeed(name: string): Promise<boolean> {
     return this.#run("dropFeed", { name });
+  }
+
+  /** Stores a file of up to 2 GiB, with no network. Write the reference into a row, and that row's readers can fetch it. */
+  putFile(content: FileContent): Promise<string> {
+    return this.#transfers.put(content);
+  }
+
+  /** A file, or a range of it. It fetches what the device lacks, and gives up when `sync` would. */
+  readFile(file: string, options: FileReadOptions = {}): Promise<Uint8Array> {
+    return this.#transfers.read(file, options);
+  }
+
+  /** The same in parts of up to 1 MiB, as they come. It waits for each call of `onBytes`. */
+  getFile(
+    file: string,
+    onBytes: (bytes: Uint8Array, left: number) => unknown,
+    options: FileReadOptions = {},
+  ): Promise<void> {
+    return this.#transfers.get(file, onBytes, options);
+  }
+
+  /** The files that are on this device, in whole or in part, and those that are pinned. */
+  files(): Promise<FileStatus[]> {
+    return this.#fileCall("list");
+  }
+
+  /** Pins a file, or takes the pin away. Syncing fetches a pinned file, and the cache never evicts it. */
+  async pinFile(file: string, pinned = true): Promise<void> {
+    await this.#fileCall("pin", { file, pinned });
+  }
+
+  /** Removes a file from this device. Returns false if it was stored here, and this copy is still needed. */
+  evictFile(file: string): Promise<boolean> {
+    return this.#fileCall("evict", { file });
   }
 
   /** Node only: writes all that the device shows to a new SQLite file, not encrypted. Returns its position. */

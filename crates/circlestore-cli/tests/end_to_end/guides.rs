@@ -29,6 +29,11 @@ fn the_guide_to_a_staff_directory_is_true() {
 }
 
 #[test]
+fn the_guide_to_files_is_true() {
+    follow(include_str!("../../../../docs/guide/files.md"));
+}
+
+#[test]
 fn the_guide_to_conflicts_is_true() {
     follow(include_str!("../../../../docs/guide/conflicts.md"));
 }

@@ -20,6 +20,7 @@ mod error_names;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod failing_calls;
 mod feeds;
+mod files;
 mod fixtures;
 mod folders;
 mod following;

@@ -46,6 +46,7 @@ fn every_feature_works_on_a_cluster() {
         "encryption",
         "local-tables",
         "audits",
+        "files",
         "change-feed"
     ];
     for (name, guide) in guides {

@@ -507,6 +507,36 @@ fn vectors_of_shortcuts() -> String {
     line(ToRelay::SurveyGaps { gaps, through }) + &line(ToDevice::Shortcut(None))
 }
 
+fn vectors_of_files() -> String {
+    use circlestore_protocol::file::*;
+
+    let key = AudienceKey::from_slice(&[7; 32]).unwrap();
+    let chunk = Chunk::of(&seal_chunk(&key, 1, b"photo")).hash;
+    let reference = FileReference::new(Default::default(), &chunk.0, 5, key).unwrap();
+    assert_eq!(
+        reference.to_string(),
+        "csfile1_AAAAAAAAAADoxx2SYnPQ1TwQMUmf-GsSGH9Z9Vk6CFDZPZpSg5PfqQUAAAAHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBzPrMTCh"
+    );
+    let (file, bytes) = (reference.id(), || b"sealed"[..].into());
+    let (claims, chunks) = (Claims::Added, vec![short_hash(chunk)]);
+    let requests = [
+        FileRequest::Check(vec![(file, vec![STORE])]),
+        FileRequest::Piece {
+            bytes: bytes(),
+            ends: Some(file),
+        },
+        FileRequest::Get(file, chunk),
+    ];
+    let replies = [
+        FileReply::Checked(Ok(vec![CheckedFile { claims, chunks }])),
+        FileReply::Received,
+        FileReply::Kept(Err(Refusal::StoreFull)),
+        FileReply::Chunk(Ok((bytes(), vec![STORE]))),
+        FileReply::Chunk(Err(NoChunk::Gone)),
+    ];
+    requests.map(ToRelay::File).map(line).concat() + &replies.map(ToDevice::File).map(line).concat()
+}
+
 #[test]
 fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
@@ -522,7 +552,8 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
             gaps: vec![(Position(9), Position(300))],
         }]))
         + &line(ToRelay::OutboxWaits)
-        + &line(ToRelay::AskCircleReservation(Default::default()));
+        + &line(ToRelay::AskCircleReservation(Default::default()))
+        + &vectors_of_files();
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

@@ -106,7 +106,7 @@ impl ChunkDesk {
         let mut chunks: Vec<_> = manifest.chunks().copied().collect();
         chunks.sort_by_key(|chunk| (chunk.hash, chunk.bytes));
         chunks.dedup();
-        let number = number.min(i64::MAX as u64);
+        let number = number.min(Upload::HIGHEST_ENTRY);
         let context = &self.log.context();
         let held = context
             .engine()

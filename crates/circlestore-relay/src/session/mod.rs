@@ -13,6 +13,7 @@ mod audit;
 mod chunks;
 mod enrolment;
 mod feed;
+mod files;
 mod forgetting;
 mod greeting;
 mod history;

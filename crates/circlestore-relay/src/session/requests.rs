@@ -1,12 +1,16 @@
 //! The receiving half of a live session. Signatures are verified here, so that they spread over
 //! cores and relays.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use circlestore_protocol::{
     Denial, DeviceId, Entry, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId, WriteKind,
     codec::{decode, encode},
+    file::{FileReply, FileRequest},
     limits,
     message::{CloseReason, Hello, Refusal, ToDevice, ToRelay},
 };
@@ -16,6 +20,7 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use super::{
     End,
     chunks::ChunkDesk,
+    files::FileDesk,
     parted,
     pieces::IncomingUpload,
     replies::{AwaitedAnswer, ChunkReply, Lane, Question, Replies},
@@ -40,6 +45,8 @@ pub(super) struct Requests {
     keys: PublicKeys,
     rate: Arc<UserRate>,
     desk: ChunkDesk,
+    /// Most sessions never need it.
+    files: OnceLock<Box<FileDesk>>,
     upload: IncomingUpload,
     downlink: Arc<Downlink>,
     questions: mpsc::Sender<Question>,
@@ -83,6 +90,7 @@ impl Requests {
             keys,
             rate,
             desk,
+            files: OnceLock::new(),
             upload: IncomingUpload::default(),
             downlink,
             questions,
@@ -162,6 +170,7 @@ impl Requests {
                 let reply = (self.upload).add((log, self.device), upload, offset, &bytes)?;
                 async { Ok(reply.into()) }.boxed()
             }
+            ToRelay::File(request) => return self.handle_file(request).await,
             ToRelay::Hello(hello) => return Ok(Handled::End(Sequel::Hello(hello, message))),
             ToRelay::Rest(position) => {
                 let resting = RestingDevice::new(self.store.clone(), self.device, position);
@@ -307,6 +316,24 @@ impl Requests {
             }
             request => Ok((request, message.len())),
         }
+    }
+
+    async fn handle_file(&self, request: FileRequest) -> Result<Handled, CloseReason> {
+        let open = || FileDesk::new(self.store.log.clone(), self.device, self.rate.clone()).into();
+        let desk = self.files.get_or_init(open);
+        let (reply, handled) = match request {
+            FileRequest::Check(files) => (Some(desk.check(files).await?), Handled::Done),
+            FileRequest::Get(file, hash) => (Some(desk.get(file, hash)), Handled::Done),
+            FileRequest::Piece { bytes, ends } => {
+                let received = async { Ok(ToDevice::File(FileReply::Received).into()) };
+                let received = Handled::Reply(received.boxed());
+                (desk.add(&bytes, ends).await?, received)
+            }
+        };
+        if let Some(reply) = reply {
+            self.queue_for_data(&self.chunks, reply).await;
+        }
+        Ok(handled)
     }
 
     async fn handle_chunk(&self, request: ToRelay) -> Result<(), CloseReason> {

@@ -1,4 +1,4 @@
-//! Deleting the chunks that no manifest names, or can come to name.
+//! Deleting the chunks that no manifest names, or can come to name, and the files that nobody has claimed.
 
 use crate::{
     Unserved,
@@ -13,6 +13,7 @@ const AT_ONCE: usize = 64;
 pub(super) async fn collect(log: &StoreLog) -> Result<bool, Unserved> {
     let context = &log.context();
     let mut uploads = context.engine().uploads(log.id(), None).await?;
+    let of_files = Vec::from_iter(uploads.extract_if(.., |it| it.is_of_a_file()));
     // A wrong clock can only cost a publisher its upload: a manifest that lacks a chunk is refused.
     let abandoned_before = context
         .host()
@@ -32,7 +33,15 @@ pub(super) async fn collect(log: &StoreLog) -> Result<bool, Unserved> {
         context.engine().drop_chunks(log.id(), some).await?;
         context.metrics().dropped_chunks.inc_by(some.len() as u64);
     }
-    Ok(!waiting.is_empty())
+    // Here too: a file's uploader keeps it until it is claimed, and then sends what is missing. A store that is stopped
+    // may have lost claims, which devices cannot make again until it resumes.
+    let retention_ms = context.limits().retention.as_millis() as u64;
+    let unclaimed_before = context.host().unix_ms().saturating_sub(retention_ms);
+    let has_unclaimed_files = match is_stopped {
+        true => !of_files.is_empty(),
+        false => (log.collect_files(of_files, unclaimed_before.min(abandoned_before))).await?,
+    };
+    Ok(has_unclaimed_files || !waiting.is_empty())
 }
 
 /// Whether the entry that it was held for may still come after this state.

@@ -82,6 +82,9 @@ async fn visit(
         };
     };
     let head = context.engine().head(id).await?;
+    if (stores.opened(id)).is_some_and(|store| store.log.take_news_of_files()) {
+        seen.idle_at = None;
+    }
     let is_only_a_copy = |mark: CopyMark| !mark.is_complete || head.position <= mark.through;
     if seen.idle_at == Some(head) || seen.copy_mark.is_some_and(is_only_a_copy) {
         return Ok(());

@@ -10,6 +10,7 @@ mod device;
 mod durability;
 mod engines;
 mod fan_out;
+mod files;
 mod flow;
 mod greeting_again;
 mod large_circles;

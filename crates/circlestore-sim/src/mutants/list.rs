@@ -549,4 +549,10 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "no-receipt-may-be-forgotten", breaks: Detection, edits: &[
         edit("circlestore/src/sync/receive/own_writes.rs", "!may_be_forgotten.contains(&at)", "!may_be_forgotten.contains(&at) || true"),
     ]},
+    Mutant { name: "purge-leaves-files", breaks: Secrecy, edits: &[
+        edit("circlestore/src/storage/file_store/cache.rs", "if news(database)?.is_none() {", "if news(database)?.is_some() {"),
+    ]},
+    Mutant { name: "lost-files-stay-lost", breaks: Saved, edits: &[
+        edit("circlestore/src/sync/files/checking.rs", "const SAMPLES: usize = 3;", "const SAMPLES: usize = 0;"),
+    ]},
 ];

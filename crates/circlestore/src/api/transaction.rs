@@ -8,7 +8,7 @@ use circlestore_rows::{Draft, ResultSet, Rows, Value, schema::Schema};
 use super::membership;
 use crate::{
     Allow, AudienceState, Device, Error, Result,
-    storage::{Database, QueuedMigration, Task, outbox, rebase, suspension},
+    storage::{Database, QueuedMigration, Task, file_store, outbox, rebase, suspension},
 };
 
 /// An open transaction. It sees its own changes and their delete actions. References are checked
@@ -156,6 +156,7 @@ impl Device {
             if !destroy {
                 migrated.check_spares_circles(ddl)?;
             }
+            file_store::checks::claim_in_text(database, ddl, Audience::Store)?;
             let follows = expected_head(database)?;
             outbox::push(
                 database,

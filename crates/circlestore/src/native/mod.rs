@@ -13,6 +13,7 @@ mod erase;
 mod export;
 #[allow(unsafe_code)]
 mod file_locks;
+mod file_transfers;
 mod files;
 mod flusher;
 mod folder;
@@ -31,6 +32,7 @@ use self::{commit_signal::CommitSignal, folder::Folder};
 pub use self::{
     device::Following,
     driver::Interrupt,
+    file_transfers::write_whole,
     import::CopyProgress,
     options::{Options, SystemEntropy},
 };

@@ -11,6 +11,7 @@ mod descriptions;
 mod directory;
 mod enrolment;
 mod failed_commits;
+pub(crate) mod file_store;
 mod files;
 mod footprint_index;
 pub(crate) mod free_pages;

@@ -378,6 +378,7 @@ pub(super) fn push_applied(
         undo: stored_undo::store(database.connection(), seq, &applied.undo)?,
         draft: draft.encode(),
     };
+    super::file_store::checks::claim_in_write(database, draft)?;
     let task = Task::Write(QueuedWrite::of(draft));
     push_item(database, id, task, Showing::of(applied), columns, content)?;
     if let Some(dependencies) = &mut database.outbox.dependencies {

@@ -242,3 +242,39 @@ CREATE TABLE circlestore__unconverted (
   number   INTEGER NOT NULL,
   body     BLOB NOT NULL
 );
+
+-- The files that this device has, wants or has claimed. See file_store/.
+CREATE TABLE circlestore__files (
+  slot       INTEGER PRIMARY KEY,
+  id         BLOB UNIQUE, -- NULL for a draft
+  state      TEXT NOT NULL, -- 'draft', 'pending', 'kept' or 'cached'
+  draft_key  BLOB,
+  reference  TEXT, -- NULL if the device has no use for the key
+  is_pinned  INTEGER NOT NULL DEFAULT FALSE,
+  used_at    INTEGER NOT NULL DEFAULT 0,
+  unsent     INTEGER, -- how many chunks relays still lack, if known
+  check_at   INTEGER,
+  kept_until INTEGER,
+  newness    INTEGER
+);
+CREATE INDEX circlestore__files_to_check ON circlestore__files (check_at) WHERE check_at IS NOT NULL;
+CREATE TABLE circlestore__file_chunks (
+  slot   INTEGER NOT NULL,
+  number INTEGER NOT NULL,
+  hash   BLOB NOT NULL,
+  bytes  BLOB NOT NULL,
+  PRIMARY KEY (slot, number)
+);
+CREATE TABLE circlestore__file_audiences (
+  slot     INTEGER NOT NULL,
+  audience TEXT NOT NULL,
+  claim    TEXT, -- this device's: 'owed', 'made' or none
+  PRIMARY KEY (slot, audience)
+) WITHOUT ROWID;
+CREATE TABLE circlestore__file_wants (
+  slot    INTEGER NOT NULL,
+  first   INTEGER NOT NULL,
+  last    INTEGER NOT NULL,
+  outcome BLOB,
+  PRIMARY KEY (slot, first, last)
+) WITHOUT ROWID;

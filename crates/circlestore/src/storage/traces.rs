@@ -11,8 +11,8 @@ use circlestore_protocol::{Audience, CircleId, DeviceId, PublicKeys, codec::enco
 use rusqlite::Connection;
 
 use super::{
-    Database, Durability, LockedDatabase, Seed, Settings, SharedDatabase, Sql, merges, parsed,
-    sent_writes, staging,
+    Database, Durability, LockedDatabase, Seed, Settings, SharedDatabase, Sql, file_store, merges,
+    parsed, sent_writes, staging,
 };
 use crate::{Error, Result};
 
@@ -21,7 +21,8 @@ pub(super) const OWED: &str = "tables to scrub";
 const FREE_PAGES: &str = "";
 
 /// The library's tables that can hold a circle's values or keys, or the names of a store's users.
-const OWN: [&str; 12] = [
+const OWN: [&str; 13] = [
+    "__files",
     "__sent_writes",
     "__held_over",
     "__queue",
@@ -44,6 +45,7 @@ pub(crate) fn note_purge(
 ) -> Result<()> {
     forget_own_content(database, device, audience)?;
     database.rows.hide_from_feeds(audience)?;
+    file_store::cache::purge(database, audience)?;
     owe_scrubbing(database, database.rows.tables_to_scrub(audience))
 }
 
@@ -55,6 +57,7 @@ pub(crate) fn note_purge_after_staging(
 ) -> Result<()> {
     forget_own_content(database, device, circle)?;
     database.rows.hide_from_feeds(circle)?;
+    file_store::cache::purge(database, circle)?;
     owe(database, database.rows.local_tables_to_scrub())
 }
 

@@ -8,6 +8,7 @@
 //! | `send` | chooses what may go out of the outbox, then seals it and tracks it until it is saved |
 //! | `load` | catches up from checkpoints |
 //! | `publish` | makes checkpoints, and vouches for those of others |
+//! | `files` | claims, uploads and fetches the app's files |
 //! | `recovery` | goes on after a relay has lost the end of its log |
 //! | `reloading` | reads the log again when the user asks |
 //! | `merger` | drops old versions from files that overwrite nothing, while there is time |
@@ -20,6 +21,7 @@ mod audit;
 mod body;
 mod connection;
 mod copies;
+mod files;
 mod legacy_restarts;
 mod load;
 mod merger;
@@ -55,6 +57,7 @@ use self::{
         session::Session,
     },
     copies::hidden_circles,
+    files::{FileContext, FileTransfers},
     load::{continuation, last_verdicts, loader::Loader, rereading, size::SizeRule, tails},
     merger::Merger,
     publish::export,
@@ -352,6 +355,7 @@ impl Syncer {
         if self.session.is_open() {
             hidden_circles::fetch(self, now_ms)?;
             send::send_entries(self, now_ms)?;
+            self.with_files(now_ms, FileTransfers::claim)?;
             load::shortcuts::survey(self)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
@@ -370,6 +374,7 @@ impl Syncer {
                 &self.rules,
             )?;
             self.download(now_ms);
+            self.with_files(now_ms, FileTransfers::poll)?;
             self.shrink(now_ms);
             self.merge(now_ms)?;
             if self.standing() == SyncStatus::Current {
@@ -479,7 +484,12 @@ impl Syncer {
             {
                 Some(crate::Error::RelayRestored)
             }
-            SyncStatus::Working if has_read_all => self.session.sender.obstacle(),
+            SyncStatus::Working if has_read_all => (self.session.sender.obstacle()).or_else(|| {
+                self.session
+                    .files
+                    .obstacle()
+                    .filter(|_| !self.session.has_work())
+            }),
             standing => standing.obstacle(),
         }
     }
@@ -541,6 +551,7 @@ impl Syncer {
         {
             SyncStatus::BadKey(audience, epoch)
         } else if session.has_work()
+            || session.files.is_busy()
             || self.shrinker == Shrinker::Shrinking
             || (self.owes_its_share_now() && session.publisher.is_busy())
             || self.merger.holds_up(self.owes_its_share_now())
@@ -631,6 +642,24 @@ impl Syncer {
         }
         let may_exit = self.owes_its_share_now();
         self.merger.poll(&self.device, now_ms, may_exit)
+    }
+
+    fn with_files(
+        &mut self,
+        now_ms: u64,
+        step: fn(&mut FileTransfers, FileContext<'_>) -> Result<()>,
+    ) -> Result<()> {
+        if !self.session.is_welcome() {
+            return Ok(());
+        }
+        let context = FileContext {
+            device: &self.device,
+            sync_state: &self.sync_state,
+            outgoing: &mut self.session.outgoing,
+            now_ms,
+            relay_unix_ms: self.greeting.relay_unix_ms(now_ms),
+        };
+        step(&mut self.session.files, context)
     }
 
     /// The loader runs transactions of its own, for which it needs the rest of the syncer.
@@ -810,7 +839,9 @@ impl Syncer {
 
     /// Whether connecting can wait, because the device is off screen and has nothing to send.
     pub fn may_stay_offline(&self) -> bool {
-        !self.pocket.is_on_screen() && pocket::last_item(&self.device).is_ok_and(|last| last == 0)
+        !self.pocket.is_on_screen()
+            && pocket::last_item(&self.device).is_ok_and(|last| last == 0)
+            && pocket::has_file_work(&self.device).is_ok_and(|has_any| !has_any)
     }
 
     /// Counts a failed connection, and returns how long to pause for as long as

@@ -15,6 +15,8 @@ struct Request: Decodable {
     let online, onScreen: Bool?
     let parameters, key: [Tagged]?
     let statements: [Statement]?
+    let content: Data?
+    let offset: UInt64?
 }
 
 /// A SQL value as the scenario writes it.
@@ -102,6 +104,11 @@ final class Agent {
         case "migrate": return try await device.migrate(ddl: request.ddl!)
         case "log": return try await log(request).entries.map { [json($0.name), json($0.error)] + $0.changes.map(\.change) }
         case "feed": return try await device.feed(name: request.name!).batches.map(told)
+        case "putFile": return try await device.putFileBytes(content: request.content!)
+        case "readFile": return try await device.readFile(file: request.file!, offset: request.offset!).base64EncodedString()
+        case "files": return try await device.files().map { [$0.file, $0.state, String($0.localBytes)] }
+        case "pinFile": try await device.pinFile(file: request.file!)
+        case "evictFile": return String(try await device.evictFile(file: request.file!))
         case "ackFeed": try await device.ackFeed(name: request.name!, cursor: request.cursor!)
         case "export": try await device.export(file: request.file!)
         case "digests": return try await device.status().audiences.mapValues { json($0.digest) }

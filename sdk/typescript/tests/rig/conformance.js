@@ -62,6 +62,11 @@ export async function answer(context, line) {
       const { batches } = await device.feed(name);
       return batches.map(({ cursor, kind, changes }) => [cursor, kind, ...changes.map(told)]);
     },
+    putFile: ({ content }) => device.putFile(fromJson({ blob: content })),
+    readFile: async ({ file, offset }) => toJson(await device.readFile(file, { offset })).blob,
+    files: async () => (await device.files()).map((it) => [it.file, it.state, `${it.localBytes}`]),
+    pinFile: ({ file }) => device.pinFile(file),
+    evictFile: async ({ file }) => `${await device.evictFile(file)}`,
     ackFeed: ({ name, cursor }) => device.ackFeed(name, cursor),
     export: async ({ file }) =>
       globalThis.document ? toJson(await device.exportBytes()) : void (await device.export(file)),

@@ -144,7 +144,7 @@ impl Pocket {
             "the relay says that it has lost access to something"
         } else if is_awaited {
             "the app has asked for a sync"
-        } else if last_item(device)? > rest.last_item {
+        } else if last_item(device)? > rest.last_item || has_file_work(device)? {
             waking = Waking::ToSend;
             "it has something to send"
         } else if now_ms >= rest.catch_up_at {
@@ -214,4 +214,8 @@ impl Pocket {
 pub(in crate::sync) fn last_item(device: &Device) -> Result<i64> {
     let mut database = device.lock();
     database.read(|database| Ok(database.outbox().items().back().map_or(0, |item| item.seq)))
+}
+
+pub(in crate::sync) fn has_file_work(device: &Device) -> Result<bool> {
+    (device.lock()).read(|database| crate::storage::file_store::has_work(database))
 }

@@ -17,6 +17,7 @@ use crate::{
     storage::Database,
     sync::{
         copies::{OwnSignatures, hidden_circles},
+        files::FileTransfers,
         load::{download::Downloads, loader::DueCircles, shortcuts::Survey},
         publish::{forgetting::Forgetting, publisher::Publisher, vouching::Vouching},
         receive::inbound::{InboundAction, InboundMessage, RosterExtras, merge},
@@ -42,6 +43,7 @@ pub(in crate::sync) struct Session {
     pub vouching: Vouching,
     pub forgetting: Forgetting,
     pub downloads: Downloads,
+    pub files: FileTransfers,
     pub due: DueCircles,
     pub shortcuts: Survey,
     /// The circles for which a request is on its way.
@@ -218,6 +220,7 @@ impl Session {
 
     pub fn confirm(&mut self) {
         self.pings += 1;
+        self.files.note_sync_wanted();
         self.is_awaited = true;
         if self.is_welcome() {
             self.outgoing.push(ToRelay::Ping(self.pings));
@@ -421,6 +424,10 @@ impl Session {
             (ToDevice::Trimmed(circle), true) => step(InboundAction::Trimmed(circle), vec![]),
             (ToDevice::Chunk { hash, bytes }, true) => {
                 step(InboundAction::Chunk(hash, bytes), vec![])
+            }
+            (ToDevice::File(reply), true) => {
+                self.files.hear(now_ms, reply);
+                Ok(None)
             }
             (ToDevice::ChunkKept { hash, kept }, true) => {
                 self.publisher.chunk_kept(hash, kept);

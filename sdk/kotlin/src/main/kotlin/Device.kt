@@ -313,6 +313,29 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Removes a consumer, and all that is recorded for it. Returns whether there was one. */
     suspend fun dropFeed(name: String): Boolean = dispatched { core.dropFeed(name) }
 
+    /** Stores a file of up to 2 GiB, with no network. Write the reference into a row, and its readers can fetch it. */
+    suspend fun putFile(content: File): String = dispatched { core.putFile(content.path) }
+
+    /** The same for bytes in memory. */
+    suspend fun putFile(content: ByteArray): String = dispatched { core.putFileBytes(content) }
+
+    /** Writes a file, or a range of it, to [out]. It fetches what the device lacks, and gives up when [sync] would. */
+    suspend fun getFile(file: String, out: File, offset: ULong = 0u, length: ULong? = null, timeout: Duration? = null) =
+        dispatched { core.getFile(file, out.path, offset, length, timeout?.toJavaDuration()) }
+
+    /** The same, into memory. */
+    suspend fun readFile(file: String, offset: ULong = 0u, length: ULong? = null, timeout: Duration? = null): ByteArray =
+        dispatched { core.readFile(file, offset, length, timeout?.toJavaDuration()) }
+
+    /** The files that are on this device, in whole or in part, and those that are pinned. */
+    suspend fun files(): List<FileStatus> = dispatched { core.files() }
+
+    /** Pins a file, or takes the pin away. Syncing fetches a pinned file, and the cache never evicts it. */
+    suspend fun pinFile(file: String, pinned: Boolean = true): Unit = dispatched { core.pinFile(file, pinned) }
+
+    /** Removes a file from this device. Returns false if it was stored here, and this copy is still needed. */
+    suspend fun evictFile(file: String): Boolean = dispatched { core.evictFile(file) }
+
     /** Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position. */
     suspend fun export(file: File): ULong = dispatched { core.exportTo(file.path) }
 

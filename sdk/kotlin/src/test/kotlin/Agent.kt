@@ -39,6 +39,12 @@ private class Agent(val folder: File, val scope: CoroutineScope) {
                 "migrate" -> return device.migrate(text("ddl"))
                 "log" -> return log(request).entries.map { listOf(it.name, it.error) + it.changes.map { it.change } }
                 "feed" -> return device.feed(text("name")).batches.map { listOf(it.cursor, it.kind) + it.changes.map(::told) }
+                "putFile" -> return device.putFile(Base64.getDecoder().decode(text("content")))
+                "readFile" ->
+                    return Base64.getEncoder().encodeToString(device.readFile(text("file"), text("offset").toULong()))
+                "files" -> return device.files().map { listOf(it.file, it.state, it.localBytes.toString()) }
+                "pinFile" -> device.pinFile(text("file"))
+                "evictFile" -> return device.evictFile(text("file")).toString()
                 "ackFeed" -> device.ackFeed(text("name"), text("cursor"))
                 "export" -> device.export(File(text("file")))
                 "digests" -> return device.status().audiences.mapValues { it.value.digest }

@@ -1,0 +1,201 @@
+//! Keeping files, and the claims on them, in the engine.
+//!
+//! Both are stored as chunks, so they are in every engine, backup and mirror, and count against the store's quota. Each
+//! file has two made-up publishers, which differ in their last bit. One has the file's chunks. The other has its
+//! **notes**: a claim for each audience, and a mark if the relay has ever deleted the file. A note is known by its hash,
+//! so listing them is enough, and none is ever read.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
+};
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Audience, Chunk, DeviceId, Hash,
+    codec::{digest, encode},
+    file::FileId,
+};
+
+use super::StoreLog;
+use crate::{
+    engine::{EngineError, Upload},
+    limits::ReadLane,
+};
+
+/// The [`Upload::held_for`] that tells what belongs to a file from a checkpoint's chunks. No entry has such a number.
+const OF_A_FILE: u64 = 1 << 62;
+/// A chunk's is raised to this when its file is claimed. A collector that has looked before then cannot delete it.
+const OF_A_CLAIMED_FILE: u64 = OF_A_FILE + 1;
+const DROPS_AT_ONCE: usize = 64;
+
+#[derive(Clone, Copy, serde::Serialize)]
+enum Note {
+    Claim(Audience),
+    Deleted,
+}
+
+impl Note {
+    fn hash(self) -> Hash {
+        Chunk::of(&encode(&self)).hash
+    }
+}
+
+/// The notes on one file.
+#[derive(Default)]
+pub(crate) struct FileNotes(BTreeSet<Hash>);
+
+impl FileNotes {
+    pub fn is_claimed_for(&self, audience: Audience) -> bool {
+        self.0.contains(&Note::Claim(audience).hash())
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        self.0.len() > usize::from(self.was_deleted())
+    }
+
+    pub fn was_deleted(&self) -> bool {
+        self.0.contains(&Note::Deleted.hash())
+    }
+}
+
+/// One file of one store, whether or not the engine has any of it.
+#[derive(Clone, Copy)]
+pub(crate) struct KeptFile<'a> {
+    log: &'a StoreLog,
+    /// That of its chunks.
+    publisher: DeviceId,
+}
+
+fn with_last_bit(DeviceId(mut bytes): DeviceId, is_set: bool) -> DeviceId {
+    bytes[7] = bytes[7] & !1 | u8::from(is_set);
+    DeviceId(bytes)
+}
+
+impl KeptFile<'_> {
+    pub async fn notes(self) -> Result<FileNotes, EngineError> {
+        let notes = self.list(with_last_bit(self.publisher, true)).await?;
+        Ok(FileNotes(notes.iter().map(|it| it.chunk.hash).collect()))
+    }
+
+    /// [`Self::hold_chunks`] must follow, before anyone is told which chunks there are.
+    pub async fn claim(self, audience: Audience) -> Result<(), EngineError> {
+        self.note(Note::Claim(audience)).await
+    }
+
+    pub async fn chunks(self) -> Result<Vec<Upload>, EngineError> {
+        self.list(self.publisher).await
+    }
+
+    /// The chunks of a file that is claimed. No collector that is at work can delete them any more.
+    pub async fn hold_chunks(self) -> Result<Vec<Upload>, EngineError> {
+        let (engine, store) = (self.log.context().engine(), self.log.id());
+        loop {
+            let chunks = self.chunks().await?;
+            let loose = chunks.iter().filter(|it| it.held_for < OF_A_CLAIMED_FILE);
+            let loose = Vec::from_iter(loose.map(|it| it.chunk));
+            let hold = || engine.hold_chunks(store, self.publisher, &loose, OF_A_CLAIMED_FILE);
+            if loose.is_empty() || hold().await? {
+                return Ok(chunks);
+            }
+        }
+    }
+
+    pub async fn put_chunk(self, bytes: Bytes) -> Result<(), EngineError> {
+        let kept = self.put(self.publisher, bytes).await;
+        self.log.has_new_files.store(true, Ordering::Relaxed);
+        kept
+    }
+
+    /// A chunk that is here and sound.
+    pub async fn chunk(self, hash: Hash) -> Result<Option<Bytes>, EngineError> {
+        let (context, store) = (self.log.context(), self.log.id());
+        let read = context.engine().chunk(store, self.publisher, hash);
+        let found = context.in_turn(ReadLane::Chunks, read).await?;
+        if found.as_ref().is_some_and(|it| Chunk::of(it).hash != hash) {
+            context.metrics().bad_chunks.inc();
+            tracing::error!(%store, "a chunk of a file is damaged");
+            return Ok(None);
+        }
+        Ok(found)
+    }
+
+    async fn note(self, note: Note) -> Result<(), EngineError> {
+        let publisher = with_last_bit(self.publisher, true);
+        self.put(publisher, encode(&note).into()).await
+    }
+
+    async fn list(self, publisher: DeviceId) -> Result<Vec<Upload>, EngineError> {
+        let context = self.log.context();
+        let read = context.engine().uploads(self.log.id(), Some(publisher));
+        context.in_turn(ReadLane::Chunks, read).await
+    }
+
+    async fn put(self, publisher: DeviceId, bytes: Bytes) -> Result<(), EngineError> {
+        let (context, store) = (self.log.context(), self.log.id());
+        let upload = Upload {
+            publisher,
+            chunk: Chunk::of(&bytes),
+            at_ms: context.host().unix_ms(),
+            held_for: OF_A_FILE,
+        };
+        context.engine().put_chunk(store, upload, bytes).await
+    }
+}
+
+impl Upload {
+    /// Whether it is a file's chunk, or a note on a file.
+    pub fn is_of_a_file(&self) -> bool {
+        matches!(self.held_for, OF_A_FILE | OF_A_CLAIMED_FILE)
+    }
+
+    /// The most that a checkpoint's chunk is held for.
+    pub(crate) const HIGHEST_ENTRY: u64 = OF_A_FILE - 1;
+}
+
+impl StoreLog {
+    pub fn file(&self, file: FileId) -> KeptFile<'_> {
+        let hash = digest("file", &file);
+        let publisher = DeviceId(std::array::from_fn(|index| hash.0[index]));
+        KeptFile {
+            log: self,
+            publisher: with_last_bit(publisher, false),
+        }
+    }
+
+    /// Whether a file has been uploaded here since the last call.
+    pub fn take_news_of_files(&self) -> bool {
+        self.has_new_files.swap(false, Ordering::Relaxed)
+    }
+
+    /// Deletes the files that nobody has claimed, and that have had no chunk since `abandoned_before`. `uploads` is all
+    /// that belongs to files, as of one moment. Returns whether some unclaimed files are left.
+    pub async fn collect_files(
+        &self,
+        uploads: Vec<Upload>,
+        abandoned_before: u64,
+    ) -> Result<bool, EngineError> {
+        let mut files = BTreeMap::<DeviceId, (Vec<Upload>, FileNotes)>::new();
+        for upload in uploads {
+            let publisher = with_last_bit(upload.publisher, false);
+            let (chunks, notes) = files.entry(publisher).or_default();
+            if publisher == upload.publisher {
+                chunks.push(upload);
+            } else {
+                notes.0.insert(upload.chunk.hash);
+            }
+        }
+        files.retain(|_, (chunks, notes)| !chunks.is_empty() && !notes.is_claimed());
+        let unclaimed = files.len();
+        files.retain(|_, (chunks, _)| chunks.iter().all(|it| it.at_ms < abandoned_before));
+        let (log, context) = (self, self.context());
+        for (&publisher, (chunks, _)) in &files {
+            KeptFile { log, publisher }.note(Note::Deleted).await?;
+            for some in chunks.chunks(DROPS_AT_ONCE) {
+                context.engine().drop_chunks(log.id(), some).await?;
+                context.metrics().dropped_chunks.inc_by(some.len() as u64);
+            }
+        }
+        Ok(files.len() < unclaimed)
+    }
+}
