@@ -13,6 +13,8 @@ A copy of a circle was no source if one device had written both to it and to the
 
 A checkpoint or folder from before format 7 has no such column, and gets the wide test. The new scene fails with the wide test. It passes without the checkpoint's column, so nothing yet shows that column's effect.
 
+The larger checkpoints changed the timing of seed 245, which then showed an older bug. A circle whose shortcut began with a full checkpoint lost its position, and so skipped the store's later deletes. The position is now set again after the import.
+
 ## One backup resumed twice
 
 A resume bore the id of the admin's request. If her device never read the entry, it signed the same one for the next restore, and a device that had followed the first took the second for a replay.

@@ -334,6 +334,10 @@ impl Load {
                 // joins on. Otherwise its first would have to be a full one.
                 let through = transfer.through.position;
                 batch.database.rows_mut().track(circle.into(), through)?;
+                // A shortcut that starts with a full checkpoint has emptied the circle, and its position with it.
+                if !transfer.is_from_nothing() {
+                    batch.database.rows_mut().lag(circle, through)?;
+                }
                 work.phase = CirclePhase::Folding(Position::START);
             }
             CirclePhase::Folding(folded) => {
