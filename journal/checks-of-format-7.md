@@ -234,10 +234,11 @@ All 77 comparisons of stored data held at 6642157c. `--sdk`, `--control` and the
 11. **A late insert loses where version 6 applied it.** Insert a row offline. Let an admin make two migrations, in either order: `DELETE FROM dose WHERE id = 'another'` and `UPDATE dose SET level = level + 1`.
     The insert loses as `SchemaChanged`, and its content is in the conflicts. Either migration alone lets it through. By hand, 7a2b6cb9 does the same, and 52ec8ed2 applies it.
     [The guide's last case of a guess](../docs/guide/migrations.md#writes-made-under-the-older-schema) covers this, although it does not say that the two statements may be in different migrations.
-12. **A late write loses because it shares a table with an earlier one. Open.** With the check's schema, make two writes offline: update a visit, and insert a bed. Let each also insert a tick.
+12. **A late write loses because it shares a table with an earlier one.** With the check's schema, make two writes offline: update a visit, and insert a bed. Let each also insert a tick.
     Let an admin convert the beds' wards, and delete another visit in a second migration. The bed's write loses as `SchemaChanged`, and its content is in the conflicts. Without the ticks it applies.
     By hand, 7a2b6cb9 does the same, and 52ec8ed2 applies it. The likely cause is that the first write counts as made after the second migration, and a device's writes to one table keep their order.
     The guide says that only of a backfill, so the check was left as it is, and any run can fail like this. An app that adds to a log table in every transaction would meet it.
+    This and finding 11 are fixed by [one rule](late-writes.md#a-write-meets-each-statement-alone).
 
 ### What changed in the check this time
 

@@ -41,8 +41,8 @@ mod verdict;
 
 pub use capture::{
     ConflictResolver, Dependencies, Draft, FirstRows, GuardRules, InsertedRows, LateWrites,
-    LogDescriber, LoggedChange, MetRows, MissedWrites, RestorePlanner, RestoreStep, ResultSet,
-    RowFilter, TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
+    LogDescriber, LoggedChange, MissedWrites, RestorePlanner, RestoreStep, ResultSet, RowFilter,
+    TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
 };
 pub use capture::{LooseRow, LooseRows, PuttingBack, Retrier, RetryTerms};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};

@@ -154,6 +154,7 @@ pub const REQUIRED: &[&str] = &[
     "item dismissed",
     "converting: a late write applies",
     "converting: a late write loses",
+    "converting: a queue passes several migrations",
     "converting: a strict write is retried",
     "migrating: a column's type",
     "migrating: a key's columns",

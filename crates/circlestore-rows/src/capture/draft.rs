@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     cascades,
     dependencies::{Assumptions, Fingerprint, InsertedRows},
+    late_writes::Passage,
     meaning::{self, Meaning, Rekeyed},
     restore,
 };
@@ -38,9 +39,9 @@ pub struct Draft {
     /// Needed only until it is queued.
     #[serde(skip)]
     pub(super) assumptions: Assumptions,
-    /// Whether a conversion has given it other values, so that it counts as made before that migration.
+    /// `None` until it meets a migration that rewrites a table.
     #[serde(skip)]
-    pub(super) is_altered: bool,
+    pub(super) passage: Option<Passage>,
 }
 
 impl Draft {
@@ -57,15 +58,23 @@ impl Draft {
         }
     }
 
+    /// How many rewrites its values were made after, or have been converted for.
+    pub fn rewrites_seen(&self) -> u32 {
+        match self.passage {
+            Some(Passage::Failed { seen }) => seen,
+            _ => (self.parts.values().map(|it| it.terms.rewrites_seen)).fold(0, Ord::max),
+        }
+    }
+
     /// Its bytes in a device's folder.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = pack(Vec::new(), self);
         let has_more = |part: &OpenedPart| part.terms.strict || part.has_additions();
-        if !self.is_altered && !self.parts.values().any(has_more) {
+        if self.passage.is_none() && !self.parts.values().any(has_more) {
             return bytes;
         }
         let additions = self.parts.values().map(|part| &part.terms.additions);
-        pack(additions.fold(bytes, pack), &self.is_altered)
+        pack(additions.fold(bytes, pack), &self.passage)
     }
 
     /// The reverse of [`Self::encode`].
@@ -80,7 +89,7 @@ impl Draft {
         for part in draft.parts.values_mut() {
             (part.terms.additions, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         }
-        draft.is_altered = rest == [1];
+        draft.passage = postcard::from_bytes(rest).map_err(damaged)?;
         Ok(draft)
     }
 

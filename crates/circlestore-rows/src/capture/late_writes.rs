@@ -1,13 +1,15 @@
 //! Converting this device's undecided writes, once it has read a migration that they were not made for.
 //!
-//! A write gets one of two places. Either it counts as made just before the migrations, and its values are taken
-//! through them. Or they leave its values as they are, and it counts as made just after. A write that would need both
-//! places, or has a change that [cannot be converted](crate::state::converting), stays as it is. Readers then make it lose
-//! as `SchemaChanged`. A device's writes to one table keep their order, so once one counts as made after, the later ones do too.
+//! A write's values are taken through each statement that converts a row by itself. No other statement is run again, so a
+//! `DELETE`, a backfill or a copy stays as it was without the write. A write with a change that
+//! [cannot be converted](crate::state::converting) stays as it is, and readers make it lose as `SchemaChanged`.
+//!
+//! Each write is converted by itself: its outcome depends on the queue only through the rows on which it was shown.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use circlestore_protocol::{Audience, Position, limits};
+use serde::{Deserialize, Serialize};
 
 use super::{Draft, dependencies::Fingerprint, restore::row_of};
 use crate::{
@@ -16,47 +18,26 @@ use crate::{
     part::brief,
     schema::{LATEST, TableId},
     state::{
-        converting::{ConvertedChange, Missed, SeenRow, Since},
+        converting::{Missed, SeenRow, Since},
         edit::RowEdit,
         kept::Redoing,
         tables::Tables,
     },
-    value::Row,
 };
 
 const NOTHING: &Read = &Vec::new();
 
-/// What a device knows of the rows that migrations have met, since it last showed its undecided writes. After a load it
-/// knows nothing.
-#[derive(Default)]
-pub struct MetRows {
-    /// The migration that met the very rows on which the writes were shown.
-    first: Option<Position>,
-    /// The confirmed rows that they update, as each migration met them.
-    confirmed: BTreeMap<Key, BTreeMap<Position, Option<Row>>>,
-    /// The tables of the writes that have so far come to count as made after the migrations.
-    passed_over: BTreeSet<TableId>,
-}
-
-impl MetRows {
-    /// For writes that are shown on the rows which the migration at `position` is about to meet.
-    pub fn starting_at(position: Position) -> Self {
-        Self {
-            first: Some(position),
-            ..Self::default()
-        }
-    }
-
-    /// That migration, if there is one.
-    pub fn first(&self) -> Option<Position> {
-        self.first
-    }
-
-    /// Has [`LateWrites::note_rows`] look at the rows that one of the writes updates.
-    pub fn watch(&mut self, late_writes: &LateWrites<'_>, shown: &Undo) {
-        let updates = late_writes.seen_rows(shown).filter(|it| it.1.new.is_some());
-        (self.confirmed).extend(updates.map(|it| (it.0, BTreeMap::new())));
-    }
+/// What a draft remembers of the migrations that it has met.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Passage {
+    /// It fits the schema of the position `to`.
+    Converted {
+        /// How many rewrites its store part had seen when it was made. See [`Since::first_seen`].
+        first_seen: Option<u32>,
+        to: Position,
+    },
+    /// It is to lose, and may have been sent as it is. Its values have been through `seen` rewrites.
+    Failed { seen: u32 },
 }
 
 /// Brings undecided writes to the present schema.
@@ -69,29 +50,17 @@ impl<'a> LateWrites<'a> {
         Self { tables }
     }
 
-    /// Whether a migration has rewritten a table since the draft was made or converted.
+    /// Whether the draft must go through [`Self::convert`] before it is shown or sent.
     pub fn is_late(&self, draft: &Draft) -> bool {
         let schema = self.tables.catalog().schema();
-        draft.parts.iter().any(|(audience, part)| {
-            part.changes_rows() && part.terms.rewrites_seen < schema.rewrites_seen_in(*audience)
-        })
-    }
-
-    /// Whether the migration at `position` has made writes late.
-    pub fn are_made_by(&self, position: Position) -> bool {
-        let schema = self.tables.catalog().schema();
-        schema.rewrites_at(position).next().is_some()
-    }
-
-    /// Notes the watched rows as the migration at `position` is about to meet them. No write may be on.
-    pub fn note_rows(&self, met: &mut MetRows, position: Position) -> Result<()> {
-        let schema = self.tables.catalog().schema();
-        for (key, rows) in &mut met.confirmed {
-            if key.table(schema).past.dropped.is_none() {
-                rows.insert(position, self.tables.row_with(key)?.1);
-            }
+        match draft.passage {
+            Some(Passage::Failed { .. }) => false,
+            // Even a rename can complete a move that an earlier migration began with a copy.
+            Some(Passage::Converted { to, .. }) => to < schema.latest_position(),
+            _ => draft.parts.iter().any(|(audience, part)| {
+                part.changes_rows() && part.terms.rewrites_seen < schema.rewrites_seen_in(*audience)
+            }),
         }
-        Ok(())
     }
 
     /// What a write did to each row that was there before it.
@@ -103,36 +72,44 @@ impl<'a> LateWrites<'a> {
         })
     }
 
-    /// The write as it is to be sent now, or `None` if it must lose. `shown` is what it did when it was last applied.
-    pub fn convert(&self, draft: &Draft, shown: &Undo, met: &mut MetRows) -> Result<Option<Draft>> {
-        let changes = draft.parts.values().flat_map(|it| &it.changes);
-        let written = BTreeSet::from_iter(changes.map(RowChange::table));
-        let mut converting = Converting {
+    /// Makes the draft what is to be sent now. Returns false if it must lose, and its changes are then as they were.
+    ///
+    /// `shown` is what it did when it was last applied, and `met_by` the migration that then met those very rows.
+    /// After a load there is none.
+    pub fn convert(
+        &self,
+        draft: &mut Draft,
+        shown: &Undo,
+        met_by: Option<Position>,
+    ) -> Result<bool> {
+        let first_seen = match draft.passage {
+            Some(Passage::Converted { first_seen, .. }) => first_seen,
+            _ => (draft.parts.get(&Audience::Store))
+                .filter(|it| it.changes_rows())
+                .map(|it| it.terms.rewrites_seen),
+        };
+        let converting = Converting {
             tables: self.tables,
             seen: self.seen_rows(shown).collect(),
-            met,
+            met_by,
+            first_seen,
             inserted: Vec::new(),
-            is_altered: draft.is_altered,
-            is_passed_over: !written.is_disjoint(&met.passed_over),
         };
-        let mut draft = draft.clone();
-        for (&audience, part) in draft.parts.iter_mut().filter(|it| it.1.changes_rows()) {
-            match converting.part(audience, part) {
-                Err(Error::Rule(_)) => return Ok(None),
-                converted => converted?,
+        match converting.write(draft.clone()) {
+            Err(Error::Rule(_)) => {
+                let seen = draft.rewrites_seen();
+                draft.passage = Some(Passage::Failed { seen });
+                // Readers make it lose for a rewrite that it has missed, and the last migration may have none.
+                if let Some((part, seen)) = draft.parts.get_mut(&Audience::Store).zip(first_seen) {
+                    part.terms.rewrites_seen = seen;
+                }
+                Ok(false)
+            }
+            converted => {
+                *draft = converted?;
+                Ok(true)
             }
         }
-        draft.inserted.0.extend(converting.inserted);
-        draft.is_altered = converting.is_altered;
-        let bytes: usize = draft.parts.values().map(|it| it.encode().len()).sum();
-        let has_a_place = !(converting.is_altered && converting.is_passed_over);
-        if !has_a_place || bytes > limits::WRITE_BYTES {
-            return Ok(None);
-        }
-        if converting.is_passed_over {
-            met.passed_over.extend(written);
-        }
-        Ok(Some(draft))
     }
 }
 
@@ -141,11 +118,10 @@ struct Converting<'a> {
     tables: Tables<'a>,
     /// What it did to each row that was there before it.
     seen: BTreeMap<Key, &'a RowEdit>,
-    met: &'a MetRows,
+    met_by: Option<Position>,
+    first_seen: Option<u32>,
     /// The rows that it now inserts into other tables.
     inserted: Vec<Fingerprint>,
-    is_altered: bool,
-    is_passed_over: bool,
 }
 
 /// What one part has missed, table by table.
@@ -155,7 +131,7 @@ struct MissedTables<'a> {
 }
 
 impl<'a> MissedTables<'a> {
-    /// `None` if the table's changes stay as they are, and can have either place.
+    /// `None` if the table's changes stay as they are.
     fn of(&mut self, table: TableId) -> Result<Option<&Missed<'a>>> {
         let schema = self.since.tables.catalog().schema();
         let unknown = || Loss::SchemaChanged.because("it was made under another schema");
@@ -165,17 +141,34 @@ impl<'a> MissedTables<'a> {
                 new.insert((self.since).missed(schema.table(table).ok_or_else(unknown)?)?)
             }
         };
-        Ok(Some(&*missed).filter(|it| !it.is_nothing() || it.was_looked_at()))
+        Ok(Some(&*missed).filter(|it| !it.is_nothing()))
     }
 }
 
 impl Converting<'_> {
+    fn write(mut self, mut draft: Draft) -> Result<Draft> {
+        for (&audience, part) in draft.parts.iter_mut().filter(|it| it.1.changes_rows()) {
+            self.part(audience, part)?;
+        }
+        let bytes: usize = draft.parts.values().map(|it| it.encode().len()).sum();
+        if bytes > limits::WRITE_BYTES {
+            return Err(Loss::SchemaChanged.because("a conversion has made it too large"));
+        }
+        draft.inserted.0.extend(self.inserted);
+        draft.passage = Some(Passage::Converted {
+            first_seen: self.first_seen,
+            to: self.tables.catalog().schema().latest_position(),
+        });
+        Ok(draft)
+    }
+
     fn part(&mut self, audience: Audience, part: &mut OpenedPart) -> Result<()> {
         let (tables, terms) = (self.tables, &mut part.terms);
         let since = Since {
             tables,
             audience,
             seen: terms.rewrites_seen,
+            first_seen: self.first_seen.filter(|_| audience == Audience::Store),
             now: LATEST,
             is_a_verdict: false,
         };
@@ -197,8 +190,7 @@ impl Converting<'_> {
             let seen = seen.map(|(without, with)| SeenRow {
                 without,
                 with,
-                met_by: self.met.first,
-                confirmed: self.met.confirmed.get(&key),
+                met_by: self.met_by,
             });
             let read = terms.reads.get(index).unwrap_or(NOTHING);
             let expected = terms.additions.expected.get(index).unwrap_or(NOTHING);
@@ -208,9 +200,8 @@ impl Converting<'_> {
                 let read = self.strict_read(missed, read, edit)?;
                 put(&mut terms.reads, index, read);
             }
-            let expected;
-            (*change, expected) = self.note(converted);
-            put(&mut terms.additions.expected, index, expected);
+            *change = converted.change;
+            put(&mut terms.additions.expected, index, converted.expected);
             if is_copied {
                 let (table, row) = row_of(tables, audience, change);
                 self.inserted.push(Fingerprint::of(table, &row));
@@ -218,18 +209,12 @@ impl Converting<'_> {
         }
         for (change, read) in &mut terms.additions.meant {
             if let Some(missed) = all_missed.of(change.table())? {
-                (*change, _) = self.note(missed.convert(change, (read, NOTHING), None)?);
+                *change = missed.convert(change, (read, NOTHING), None)?.change;
             }
         }
         self.check_named(audience, &terms.purpose)?;
         terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
         Ok(())
-    }
-
-    fn note(&mut self, converted: ConvertedChange) -> (RowChange, Read) {
-        self.is_altered |= converted.is_altered;
-        self.is_passed_over |= converted.is_passed_over;
-        (converted.change, converted.expected)
     }
 
     /// What a strict write would have read after the migrations. It was shown, so it had read the row that it was shown on.

@@ -38,7 +38,7 @@ pub use dependencies::{Dependencies, InsertedRows};
 pub use draft::Draft;
 pub use guard::GuardRules;
 pub use history::LogDescriber;
-pub use late_writes::{LateWrites, MetRows};
+pub use late_writes::LateWrites;
 pub use loose_rows::{LooseRow, LooseRows, PuttingBack};
 pub use missed_writes::MissedWrites;
 pub use parents::RestorePlanner;

@@ -144,8 +144,10 @@ impl Retrier<'_> {
         claims.sort();
         read.sort();
         // The write may have been converted since.
-        let seen = draft.parts.values().map(|it| it.terms.rewrites_seen).max();
-        let converted_to = schema.rewrites().iter().take(seen.unwrap_or(0) as usize);
+        let converted_to = schema
+            .rewrites()
+            .iter()
+            .take(draft.rewrites_seen() as usize);
         let is_strict = draft.parts.values().any(|it| it.terms.strict);
         // A conversion has worked some of its values out from others. No retry has this hash, so none writes them back.
         let is_derived = draft.parts.values().any(|it| it.expects_values());

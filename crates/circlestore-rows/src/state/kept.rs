@@ -240,6 +240,7 @@ impl Content<'_> {
             tables,
             audience: self.audience,
             seen: schema.rewrites_through(self.position),
+            first_seen: None,
             now,
             is_a_verdict: matches!(by, Redoing::Folding(..)),
         };

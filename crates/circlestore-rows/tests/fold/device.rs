@@ -7,8 +7,8 @@ use circlestore_protocol::{
     UserId, WriteId,
 };
 use circlestore_rows::{
-    Draft, Entropy, FoldInput, Loss, MetRows, OpenedPart, Result, RosterView, Rows, Undo, Value,
-    Verdicts, schema::SchemaErrors,
+    Draft, Entropy, FoldInput, Loss, OpenedPart, Result, RosterView, Rows, Undo, Value, Verdicts,
+    schema::SchemaErrors,
 };
 use rusqlite::Connection;
 
@@ -197,23 +197,23 @@ impl Device {
 
     /// A write as its device sends it once it has this one's schema, but has not read what came between.
     pub fn converted(&self, entry: &Entry) -> Entry {
-        self.converted_with(entry, &mut MetRows::default())
+        self.converted_with(entry, None)
     }
 
-    /// The same, where it knows which rows the migrations have met.
-    pub fn converted_with(&self, entry: &Entry, met: &mut MetRows) -> Entry {
+    /// The same, where it knows the migration that has met the rows on which it was shown.
+    pub fn converted_with(&self, entry: &Entry, met_by: Option<Position>) -> Entry {
         let parts = entry.parts.iter().cloned();
-        let draft = Draft::of_parts(parts.filter_map(|(of, part)| Some((of, part?))), []);
+        let mut draft = Draft::of_parts(parts.filter_map(|(of, part)| Some((of, part?))), []);
         let late_writes = self.rows.late_writes();
         if !late_writes.is_late(&draft) {
             return entry.clone();
         }
-        match late_writes.convert(&draft, &entry.shown, met).unwrap() {
-            Some(draft) => Entry {
-                parts: Entry::new(draft.parts).parts,
-                ..entry.clone()
-            },
-            None => entry.clone(),
+        late_writes
+            .convert(&mut draft, &entry.shown, met_by)
+            .unwrap();
+        Entry {
+            parts: Entry::new(draft.parts).parts,
+            ..entry.clone()
         }
     }
 

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use circlestore_protocol::{Audience, Position, StoreFormat};
-use circlestore_rows::{Loss, MetRows, schema::Schema};
+use circlestore_rows::{Draft, Loss, schema::Schema};
 
 use crate::{
     device::{A, Entry},
@@ -650,7 +650,7 @@ fn a_late_value_passes_a_statement_that_is_shown_to_fill_only_nulls() {
         let then_convert = format!("{}; UPDATE price SET amount = amount * 100", fills[1]);
         assert_eq!(
             after_missing(REPRICE, &[&then_convert]),
-            (lost_now(), by_format("700", "500").into())
+            (None, "700".into())
         );
     });
 }
@@ -731,7 +731,7 @@ fn a_late_value_loses_if_a_copy_that_its_author_had_seen_comes_back() {
 }
 
 #[test]
-fn a_late_value_cannot_be_both_converted_and_missing_from_a_copy_of_its_table() {
+fn a_late_value_loses_if_its_column_is_copied_and_then_computed_from_others() {
     in_both_formats(|| {
         let backup = "CREATE TABLE backup AS SELECT * FROM price;";
         let convert = "UPDATE price SET amount = amount * 100 WHERE earlier > 0";
@@ -1079,8 +1079,8 @@ fn dose_after(
         entry = member.device.make(&set(late));
     }
     member.migrate(ddl);
-    let met = is_exact.then(|| MetRows::starting_at(member.device.position));
-    let entry = (member.device).converted_with(&entry, &mut met.unwrap_or_default());
+    let met = is_exact.then_some(member.device.position);
+    let entry = (member.device).converted_with(&entry, met);
     if !after.is_empty() {
         member.write(&set(after));
     }
@@ -1151,26 +1151,23 @@ fn a_reader_converts_no_write() {
 }
 
 #[test]
-fn a_late_write_is_not_converted_if_a_delete_elsewhere_would_have_read_its_row() {
+fn a_late_write_is_converted_although_a_delete_elsewhere_would_have_read_its_row() {
     let schema = "CREATE TABLE tag (name TEXT PRIMARY KEY);
         CREATE TABLE dose (id TEXT PRIMARY KEY, amount INTEGER, name TEXT, shown AS (lower(name)));
         CREATE TABLE stock (id TEXT PRIMARY KEY, amount INTEGER)";
-    let lost = Some(Loss::SchemaChanged);
     for unused in [
         "name NOT IN (SELECT name FROM dose)",
         "NOT EXISTS (SELECT 1 FROM dose WHERE shown = 'b')",
         "NOT EXISTS (SELECT 1 FROM dose NATURAL JOIN tag)",
     ] {
-        for (late, loss) in [
-            ("UPDATE dose SET amount = 6, name = 'b'", lost),
-            ("INSERT INTO dose VALUES ('e', 6, 'b')", lost),
-            ("DELETE FROM dose; INSERT INTO stock VALUES ('s', 1)", lost),
-            // The first counts as made before the migration, and the second as made after it.
+        for (late, amounts) in [
+            ("UPDATE dose SET amount = 6, name = 'b'", "6000"),
+            ("INSERT INTO dose VALUES ('e', 6, 'b')", "5000 6000"),
             (
-                "UPDATE dose SET amount = 6",
-                lost.filter(|_| unused.contains("NATURAL")),
+                "DELETE FROM dose; INSERT INTO stock VALUES ('s', 1)",
+                "1000",
             ),
-            ("UPDATE dose SET name = 'b'", None),
+            ("UPDATE dose SET name = 'b'", "5000"),
         ] {
             let mut member = member_of(schema);
             member.write(
@@ -1180,34 +1177,72 @@ fn a_late_write_is_not_converted_if_a_delete_elsewhere_would_have_read_its_row()
             member.migrate(&format!(
                 "DELETE FROM tag WHERE {unused}; UPDATE dose SET amount = amount * 1000; UPDATE stock SET amount = amount * 1000"
             ));
-            assert_eq!(member.fold(&write), loss, "{late}, beside {unused}");
+            assert_eq!(member.fold(&write), None, "{late}, beside {unused}");
+            let all = "SELECT amount FROM dose UNION ALL SELECT amount FROM stock ORDER BY 1";
+            assert_eq!(member.device.read(all).join(" "), amounts);
         }
     }
 }
 
-#[test]
-fn a_write_is_not_converted_behind_one_to_its_table_that_counts_as_made_after_the_migration() {
-    let mut member = member_of(&format!(
-        "CREATE TABLE dose ({CIRCLE}, id TEXT, amount INTEGER, is_over INTEGER, PRIMARY KEY (circle, id));
-         CREATE TABLE stock (id TEXT PRIMARY KEY, amount INTEGER)"
-    ));
-    member.write("INSERT INTO dose VALUES ($A, 'd', 5, 1)");
-    let mut writes = Vec::new();
-    for sql in [
-        "UPDATE dose SET is_over = 0",
-        "UPDATE dose SET amount = 6",
-        "INSERT INTO stock VALUES ('s', 1)",
-    ] {
-        let write = member.device.make(sql);
-        member.device.show(&write);
-        writes.push(write);
+/// As [`after_missing`], for a device that converts its write at each migration.
+fn after_meeting_each(late: &str, migrations: &[&str]) -> (Option<Loss>, String) {
+    let mut member = member_of(PRICES);
+    member.write("INSERT INTO price VALUES ('tea', 5, 4, 10); INSERT INTO exchange VALUES (100)");
+    let mut draft = member.device.draft(late).unwrap();
+    for ddl in migrations {
+        let (_, shown) = member.device.show(&Entry::new(draft.parts.clone()));
+        member.device.rows.shown().undo(&shown).unwrap();
+        member.migrate(ddl);
+        let (late_writes, met_by) = (member.device.rows.late_writes(), member.device.position);
+        if late_writes.is_late(&draft) {
+            late_writes
+                .convert(&mut draft, &shown, Some(met_by))
+                .unwrap();
+        }
+        draft = Draft::decode(&draft.encode()).unwrap();
     }
-    (writes.iter().rev()).for_each(|it| member.device.rows.shown().undo(&it.shown).unwrap());
-    member.migrate("DELETE FROM dose WHERE is_over; UPDATE dose SET amount = amount * 10; UPDATE stock SET amount = amount * 10");
-    let mut met = MetRows::starting_at(member.device.position);
-    for (write, loss) in writes.iter().zip([None, Some(Loss::SchemaChanged), None]) {
-        let write = member.device.converted_with(write, &mut met);
-        assert_eq!(member.device.loss(&write), loss);
+    let loss = member.device.loss(&Entry::new(draft.parts));
+    assert_eq!(member.device.conflicts().len(), usize::from(loss.is_some()));
+    let amounts = member.device.read("SELECT amount FROM price ORDER BY id");
+    (loss, amounts.join(" "))
+}
+
+#[test]
+fn a_late_write_fares_the_same_whether_it_meets_migrations_together_or_one_by_one() {
+    let scale = "UPDATE price SET amount = amount * 100";
+    let delete = "DELETE FROM price WHERE id = 'salt'";
+    let backfill = "ALTER TABLE price ADD factor INTEGER; UPDATE price SET factor = (SELECT rate FROM exchange)";
+    let mix = "UPDATE price SET amount = amount * factor";
+    let replace = "ALTER TABLE price DROP amount; ALTER TABLE price RENAME cents TO amount";
+    let rescale = "UPDATE price SET cents = cents * (SELECT rate FROM exchange)";
+    let copy = "CREATE TABLE copy AS SELECT * FROM price";
+    let switch = "ALTER TABLE price RENAME TO old; ALTER TABLE copy RENAME TO price";
+    let lost = Some(Loss::SchemaChanged);
+    for (late, migrations, loss, amounts) in [
+        (STOCK, &[delete, scale][..], None, "900 500"),
+        (STOCK, &[scale, delete], None, "900 500"),
+        (REPRICE, &[scale, copy, delete, scale], None, "70000"),
+        (STOCK, &[backfill, scale], None, "900 500"),
+        (STOCK, &[COPY_OUT[1], replace], None, "900 500"),
+        (REPRICE, &[COPY_OUT[1], replace], None, "700"),
+        // Each of these would leave the value wrong, or where no app looks.
+        (STOCK, &[backfill, mix], lost, "500"),
+        (STOCK, &[COPY_OUT[1], rescale], lost, "5"),
+        (REPRICE, &[scale, copy, switch], lost, "500"),
+        (
+            "DELETE FROM price",
+            &[UPPER_KEYS, DROP_LOWER_KEYS],
+            lost,
+            "5",
+        ),
+    ] {
+        let expected = (loss, amounts.to_owned());
+        assert_eq!(after_missing(late, migrations), expected, "{migrations:?}");
+        assert_eq!(
+            after_meeting_each(late, migrations),
+            expected,
+            "{migrations:?}"
+        );
     }
 }
 

@@ -151,9 +151,7 @@ fn each_tools_way_of_rebuilding_a_referenced_table_keeps_its_rows_and_its_childr
         let call = witness.device.make("UPDATE client SET calls = calls + 1 WHERE id = 'c1'");
         witness.fold(call);
         assert_eq!(witness.fold(late), None);
-        // A table without a key numbers its rows, so a copy to one is not run on a single row.
-let loss = if ddl.contains("AS SELECT") { Loss::SchemaChanged } else { Loss::UniqueTaken };
-assert_eq!(witness.fold(nameless), Some(loss), "{ddl}");
+        assert_eq!(witness.fold(nameless), Some(Loss::UniqueTaken), "{ddl}");
         let device = &mut witness.device;
         let rows = ["c1|6|Ada|10", "c2|2|Anon|20", "c3|3|Cy|30"];
         assert_eq!(device.read("SELECT * FROM client ORDER BY id"), rows, "{ddl}");

@@ -1,12 +1,14 @@
 //! A round in which one device writes offline while migrations and a rival's writes apply.
 //!
 //! The rows must end as plain SQLite's do in some order of the writes that applied. No write may come after a
-//! statement that has given one of its columns another meaning.
+//! statement that has given one of its columns another meaning. No write changes what a `DELETE` or a backfill has done.
 
 use circlestore::{ItemState, Value, WriteId};
 
 use super::{
-    ADMIN, RIVAL, Story, WRITER, plain_rows,
+    ADMIN, RIVAL, Story, WRITER,
+    once::Once,
+    plain_rows,
     statements::{Change, Reach, Statement, Table},
 };
 use crate::{
@@ -201,9 +203,10 @@ impl Round<'_> {
             };
             orders = orders.iter().flat_map(longer).collect();
         }
-        let mut serial = Vec::new();
+        let (mut serial, mut once) = (Vec::new(), Once::default());
+        self.run_plainly(&[], &[], &mut once)?;
         for places in &orders {
-            serial.extend(self.run_plainly(&applied, places)?);
+            serial.extend(self.run_plainly(&applied, places, &mut once)?);
         }
         ensure!(
             serial.contains(&rows),
@@ -228,7 +231,12 @@ impl Round<'_> {
     }
 
     /// The rows if each write comes just before the event that has its place, unless that is no order to allow.
-    fn run_plainly(&self, writes: &[&[Change]], places: &[usize]) -> Checked<Option<Vec<String>>> {
+    fn run_plainly(
+        &self,
+        writes: &[&[Change]],
+        places: &[usize],
+        once: &mut Once,
+    ) -> Checked<Option<Vec<String>>> {
         let (plain, mut table) = (self.story.plain()?, &self.first);
         plain.execute_batch(&(table.create(&table.name) + &self.seeds))?;
         let (mut rescaled, mut made) = (Vec::<&str>::new(), Vec::new());
@@ -243,8 +251,8 @@ impl Round<'_> {
             }
             match self.events.get(place) {
                 Some(Event::Migration(statements, after)) => {
-                    for statement in statements {
-                        plain.execute_batch(&statement.sql)?;
+                    for (index, statement) in statements.iter().enumerate() {
+                        once.run(&plain, (place, index), &statement.sql)?;
                         rescaled.extend(&statement.rescales);
                     }
                     table = after;

@@ -4,6 +4,8 @@
 //! same statements, one after another.
 
 mod late_writes;
+mod once;
+mod queues;
 mod retries;
 mod statements;
 
@@ -40,7 +42,7 @@ pub fn play(seed: u64, diary: &Diary) -> Checked {
             _ => late_writes::play(&mut story, round)?,
         }
     }
-    Ok(())
+    queues::play(&mut story)
 }
 
 impl Story {

@@ -8,11 +8,11 @@ use crate::mix::pick;
 /// How a migration's statement comes by its values.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
-    /// Each from the column's own.
+    /// Each from the column's own, or it only deletes rows.
     OneColumn,
     /// From other columns of the row.
     OneRow,
-    /// From other rows or from nothing, or it deletes rows.
+    /// From other rows or from nothing.
     Further,
 }
 
@@ -143,7 +143,7 @@ impl Table {
             ),
             5 => statement(
                 format!("DELETE FROM {name} WHERE {p} % 3 = 0;"),
-                Reach::Further,
+                Reach::OneColumn,
                 &[],
             ),
             6 => statement(set("total = total * 2".into()), Reach::Further, &["total"]),

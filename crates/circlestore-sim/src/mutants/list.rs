@@ -91,7 +91,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/local/search.rs", ".is_some_and(|it| hash(&it) == indexed)", ".is_none_or(|it| true || hash(&it) == indexed)"),
     ]},
     Mutant { name: "late-writes-are-not-converted", breaks: Agreement, edits: &[
-        edit(LATE_WRITES, "(*change, expected) = self.note(converted);", "(_, expected) = self.note(converted);"),
+        edit(LATE_WRITES, "*change = converted.change;", ""),
     ]},
     Mutant { name: "readers-take-unconverted-writes", breaks: Agreement, edits: &[
         edit(LATE, "match is_late {", "match is_late && false {"),
@@ -100,13 +100,13 @@ pub const MUTANTS: &[Mutant] = &[
         edit(ADMISSION, "folded.is_some_and(|it| it < migration)", "folded.is_some_and(|_| false)"),
     ]},
     Mutant { name: "converted-writes-expect-nothing", breaks: Agreement, edits: &[
-        edit(LATE_WRITES, "(converted.change, converted.expected)", "(converted.change, Read::new())"),
+        edit(LATE_WRITES, "index, converted.expected)", "index, Read::new())"),
     ]},
-    Mutant { name: "a-late-write-has-two-places", breaks: Agreement, edits: &[
-        edit(LATE_WRITES, "converting.is_altered && converting.is_passed_over", "false"),
+    Mutant { name: "late-writes-meet-migrations-together", breaks: Outcome, edits: &[
+        edit("circlestore/src/storage/late_writes.rs", "if database.outbox.items()", "if database.overlay.met_by.is_none() && database.outbox.items()"),
     ]},
     Mutant { name: "late-writes-pass-joins", breaks: Agreement, edits: &[
-        edit("circlestore-rows/src/state/converting/mod.rs", "self.others.spoiled.contains(id)", "false"),
+        edit("circlestore-rows/src/state/converting/mod.rs", "others.spoiled.extend(", "Touched::new().extend("),
     ]},
     Mutant { name: "retries-write-whole-rows", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/capture/draft.rs", "&edits, &deleted, rekeyed)", "&edits, &deleted, &Rekeyed::default())"),

@@ -23,8 +23,8 @@ pub(super) struct Overlay {
     off: Off,
     /// It is built when a fold first needs it, so a device that only queues writes never has one.
     index: Option<FootprintIndex>,
-    /// The rows that migrations have met while the writes are off.
-    pub met: circlestore_rows::MetRows,
+    /// The migration that has met the very rows on which the writes were last shown, while they are off.
+    pub met_by: Option<circlestore_protocol::Position>,
 }
 
 enum Off {

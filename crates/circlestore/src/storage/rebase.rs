@@ -142,7 +142,7 @@ pub(crate) fn put_writes_back(database: &mut Database, device: DeviceId) -> Resu
             count += 1;
         }
     }
-    database.overlay.met = Default::default();
+    database.overlay.met_by = None;
     if count > 0 {
         let queued = database.outbox.items().len();
         tracing::trace!(count, queued, "applied undecided writes again");

@@ -75,8 +75,6 @@ pub(crate) enum SideEffectKind {
     /// It has been renamed, and its former name is that of a view which may select from another table. This is
     /// noted at every migration after which it holds.
     Accompanied,
-    /// A DELETE may have chosen its rows by these columns. No verdict depends on this.
-    Consulted(BTreeSet<ColumnId>),
 }
 
 /// What is known of an assignment to a column.
@@ -106,8 +104,7 @@ impl SideEffectKind {
             | Self::Filled
             | Self::Sifted
             | Self::Displaced
-            | Self::Accompanied
-            | Self::Consulted(_) => true,
+            | Self::Accompanied => true,
         }
     }
 }
@@ -163,17 +160,15 @@ impl StatementReader {
     /// Notes what is read by a statement that does more than any lineage says. Any of its words
     /// counts as a table or a column if there is one of that name.
     pub(super) fn note_reads(&mut self, parts: &RowStatement, target: usize) {
+        // A DELETE takes no value elsewhere.
+        if parts.verb == RowVerb::Delete {
+            return;
+        }
         let (position, rest) = (self.draft.position, parts.rest);
         let words =
             [parts.with, rest].map(|text| (0..text.tokens.len()).map(move |at| text.name(at)));
         let words: BTreeSet<_> = words.into_iter().flatten().collect();
-        let compares_unnamed_columns = || {
-            parts.with.has_in_table()
-                || rest.has_in_table()
-                || words.iter().any(|it| it.eq_ignore_ascii_case("natural"))
-        };
-        let reads_all = parts.with.find(TK_STAR).or(rest.find(TK_STAR)).is_some()
-            || parts.verb == RowVerb::Delete && compares_unnamed_columns();
+        let reads_all = parts.with.find(TK_STAR).or(rest.find(TK_STAR)).is_some();
         let named = words.iter().filter_map(|it| self.draft.position_of(it));
         let updated = (parts.verb == RowVerb::Update).then_some(target);
         for index in named.chain(updated).collect::<BTreeSet<_>>() {
@@ -188,15 +183,6 @@ impl StatementReader {
                     .filter_map(|it| table.column_named(it))
                     .collect(),
             };
-            if parts.verb == RowVerb::Delete {
-                let columns = self.draft.tables[index].with_inputs(columns);
-                let inputs = columns.iter().flat_map(|&id| &lineage.flows[id].inputs);
-                self.note_side_effect(
-                    &lineage,
-                    SideEffectKind::Consulted(inputs.copied().collect()),
-                );
-                continue;
-            }
             let reads_a_formula = columns.iter().any(|&id| table.columns[id].generated);
             let inputs = columns.iter().flat_map(|&id| &lineage.flows[id].inputs);
             self.note_side_effect(&lineage, SideEffectKind::Read(inputs.copied().collect()));
@@ -506,7 +492,6 @@ impl StatementReader {
             match (&mut known.kind, &kind) {
                 (SideEffectKind::Read(known), SideEffectKind::Read(more))
                 | (SideEffectKind::ReadIndirectly(known), SideEffectKind::ReadIndirectly(more))
-                | (SideEffectKind::Consulted(known), SideEffectKind::Consulted(more))
                 | (SideEffectKind::Overwritten(known), SideEffectKind::Overwritten(more))
                 | (SideEffectKind::Converted(known), SideEffectKind::Converted(more)) => {
                     return known.extend(more);

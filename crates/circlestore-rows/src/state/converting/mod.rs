@@ -10,7 +10,7 @@
 mod updates;
 mod whole_rows;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position};
 
@@ -28,8 +28,11 @@ pub(crate) use updates::SeenRow;
 pub(crate) struct Since<'a> {
     pub(crate) tables: Tables<'a>,
     pub(crate) audience: Audience,
-    /// How many rewrites its author had seen.
+    /// How many rewrites its values are for.
     pub(crate) seen: u32,
+    /// How many its author had seen, if it has been converted before. A migration can complete what an earlier one began,
+    /// as by dropping the original of a copy that lacks the change.
+    pub(crate) first_seen: Option<u32>,
     /// Where it is to be folded.
     pub(crate) now: Position,
     /// Whether every reader must come to the same result. Devices may differ in what they have recorded of the side
@@ -45,6 +48,8 @@ pub(crate) struct Missed<'a> {
     /// `now`, or the last position before the table's rows were copied to one with another key.
     until: Position,
     steps: Vec<Step<'a>>,
+    /// Those that the change has been taken through before.
+    earlier_steps: Vec<Step<'a>>,
     copy: Option<(TableId, Step<'a>)>,
     others: OtherStatements,
 }
@@ -57,17 +62,20 @@ struct Step<'a> {
     conversion: &'a Conversion,
 }
 
+/// Columns, each with the last migration that has done something to it.
+type Touched = BTreeMap<ColumnId, Position>;
+
 /// What the statements that cannot be run on one row have done.
 #[derive(Default)]
 struct OtherStatements {
     /// `None` if they have not looked at the table at all.
-    read: Option<BTreeSet<ColumnId>>,
-    /// The same for those that have only chosen by it which rows to delete.
-    consulted: Option<BTreeSet<ColumnId>>,
-    /// The columns whose values may now mean something else, or be kept somewhere else.
-    spoiled: BTreeSet<ColumnId>,
+    read: Option<Touched>,
+    /// Of those, the columns that have since given way to what was made from them.
+    moved: Touched,
+    /// The columns whose values may now mean something else.
+    spoiled: Touched,
     /// The columns whose NULLs they have filled.
-    filled: BTreeSet<ColumnId>,
+    filled: Touched,
     has_deleted: bool,
     /// Whether a key may now find another row, or only the original of a copy that apps use in its place.
     has_replaced_rows: bool,
@@ -78,11 +86,6 @@ pub(crate) struct ConvertedChange {
     pub(crate) change: RowChange,
     /// The values that its row must still have.
     pub(crate) expected: Read,
-    /// Whether it has other values than it had. Its place is then before the migrations.
-    pub(crate) is_altered: bool,
-    /// Whether a statement would have had another outcome with it, and has not been run again. Its place is then
-    /// after the migrations.
-    pub(crate) is_passed_over: bool,
 }
 
 impl<'a> Since<'a> {
@@ -90,7 +93,8 @@ impl<'a> Since<'a> {
         let catalog = self.tables.catalog();
         let schema = catalog.schema();
         let (mut effects, mut copy) = (Vec::new(), None);
-        for (index, effect) in schema.side_effects_missed(table.id, (self.seen, self.now)) {
+        let first_seen = self.first_seen.unwrap_or(self.seen);
+        for (index, effect) in schema.side_effects_missed(table.id, (first_seen, self.now)) {
             let position = effect.position;
             if self.is_a_verdict && !self.tables.rules_at(position)?.writers_convert_late_writes {
                 continue;
@@ -104,10 +108,10 @@ impl<'a> Since<'a> {
                     };
                     copy = Some((*into, step));
                 }
-                kind => effects.push(kind),
+                kind => effects.push((position, kind)),
             }
         }
-        let rewrites = schema.rewrites_missed(self.seen, self.now);
+        let rewrites = schema.rewrites_missed(first_seen, self.now);
         let steps = (rewrites.filter(|(_, it)| it.table == table.id)).filter_map(|(index, it)| {
             Some(Step {
                 index,
@@ -115,36 +119,34 @@ impl<'a> Since<'a> {
                 conversion: it.conversion.as_ref()?,
             })
         });
+        let (earlier_steps, steps) = steps.partition(|it| it.index < self.seen as usize);
         let mut missed = Missed {
             since: self,
             catalog,
             table,
             until: (copy.as_ref()).map_or(self.now, |(_, it)| Position(it.position.0 - 1)),
-            steps: steps.collect(),
+            steps,
+            earlier_steps,
             copy,
             others: OtherStatements::default(),
         };
-        missed.others = missed.judge(&effects);
+        missed.others = missed.judge(&effects, schema.seen_through(first_seen));
         Ok(missed)
     }
 }
 
 impl Missed<'_> {
-    /// Whether every change to the table stays as it is, and has a place after the migrations.
+    /// Whether every change to the table stays as it is.
     pub(crate) fn is_nothing(&self) -> bool {
         let others = &self.others;
         self.steps.is_empty()
+            && self.earlier_steps.is_empty()
             && self.copy.is_none()
             && others.read.is_none()
             && others.spoiled.is_empty()
             && others.filled.is_empty()
             && !others.has_deleted
             && !others.has_replaced_rows
-    }
-
-    /// Whether a statement that cannot be run again has looked at the table's rows.
-    pub(crate) fn was_looked_at(&self) -> bool {
-        self.others.read.is_some() || self.others.consulted.is_some()
     }
 
     /// Whether a migration has made other values out of this column's.
@@ -170,40 +172,40 @@ impl Missed<'_> {
                 self.table.name_at(self.until)
             )));
         }
-        let as_it_is = |is_passed_over| ConvertedChange {
+        let as_it_is = || ConvertedChange {
             change: change.clone(),
             expected: Read::new(),
-            is_altered: false,
-            is_passed_over,
         };
         match change {
             // No statement has read it, so it was meant to go. Readers keep the change as a conflict.
-            _ if self.table.past.is_dropped_at(self.until) => Ok(as_it_is(false)),
+            _ if self.table.past.is_dropped_at(self.until) => Ok(as_it_is()),
             RowChange::Insert { values, .. } => self.convert_insert(values, expected),
             RowChange::Update { key, values, .. } => {
                 self.convert_update((key, values), (read, expected), seen)
             }
-            RowChange::Delete { .. } => Ok(as_it_is(self.was_looked_at())),
+            RowChange::Delete { .. } => Ok(as_it_is()),
         }
     }
 
-    fn judge(&self, effects: &[&SideEffectKind]) -> OtherStatements {
+    /// `then` is the last migration that the change's author is known to have seen.
+    fn judge(&self, effects: &[(Position, &SideEffectKind)], then: Position) -> OtherStatements {
         let mut others = OtherStatements::default();
         let (mut has_gained_rows, mut is_displaced) = (false, false);
-        for effect in effects {
+        for &(position, effect) in effects {
+            let touched = |&id: &ColumnId| (id, position);
             match effect {
-                SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => {
-                    others.read.get_or_insert_default().extend(columns)
-                }
-                SideEffectKind::Consulted(columns) => {
-                    others.consulted.get_or_insert_default().extend(columns)
-                }
+                SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => others
+                    .read
+                    .get_or_insert_default()
+                    .extend(columns.iter().map(touched)),
                 SideEffectKind::Assigned(Assignment::Fill, columns) => {
-                    others.filled.extend(columns)
+                    others.filled.extend(columns.iter().map(touched))
                 }
                 SideEffectKind::Assigned(_, columns)
                 | SideEffectKind::Converted(columns)
-                | SideEffectKind::Overwritten(columns) => others.spoiled.extend(columns),
+                | SideEffectKind::Overwritten(columns) => {
+                    others.spoiled.extend(columns.iter().map(touched))
+                }
                 SideEffectKind::KeyAssigned | SideEffectKind::Refilled => {
                     others.has_replaced_rows = true
                 }
@@ -215,25 +217,21 @@ impl Missed<'_> {
         }
         // A statement that has only read a value does no harm, unless the original has since given way to what it made.
         let (table, now) = (self.table, self.until);
-        let then = self.catalog.schema().seen_through(self.since.seen);
         if let Some(read) = &others.read {
             let cascades = (table.references.iter()).any(|it| it.on_delete == OnDelete::Cascade);
             others.has_replaced_rows |= is_displaced
                 || table.past.is_dropped_at(now)
                 || table.name_at(then) != table.name_at(now)
                 || has_gained_rows && (others.has_deleted || cascades);
-            let has_given_way = |&&id: &&ColumnId| {
+            let has_given_way = |id: ColumnId| {
                 let column = &table.columns[id];
                 !table.keeps(id, now)
                     || column.name_at(then) != column.name_at(now)
                     || (self.outputs()).any(|it| it.column == id && !it.inputs.iter().eq([&id]))
             };
-            others.spoiled.extend(read.iter().filter(has_given_way));
+            others.moved.clone_from(read);
+            others.moved.retain(|&id, _| has_given_way(id));
         }
-        // A conversion may have made the NULLs that were then filled.
-        let converted = self.outputs().filter(|it| !it.only_fills);
-        (others.spoiled)
-            .extend((converted.map(|it| it.column)).filter(|it| others.filled.contains(it)));
         others
     }
 
@@ -242,7 +240,7 @@ impl Missed<'_> {
     }
 
     fn is_read(&self, id: ColumnId) -> bool {
-        (self.others.read.as_ref()).is_some_and(|it| it.contains(&id))
+        (self.others.read.as_ref()).is_some_and(|it| it.contains_key(&id))
     }
 
     fn keeps(&self, id: ColumnId) -> bool {
@@ -253,11 +251,35 @@ impl Missed<'_> {
         self.table.columns[id].merge.name().is_some()
     }
 
-    fn refuse_spoiled(&self, mut written: impl Iterator<Item = ColumnId>) -> Result<()> {
-        match written.find(|id| self.others.spoiled.contains(id)) {
+    /// Whether the column has been spoiled since the change was last converted.
+    fn is_spoiled(&self, id: ColumnId) -> bool {
+        let converted_to = self.catalog.schema().seen_through(self.since.seen);
+        self.others.spoiled.get(&id) > Some(&converted_to)
+    }
+
+    /// Refuses values for columns that now have another meaning or another place.
+    fn check_written(&self, mut written: impl Iterator<Item = ColumnId>) -> Result<()> {
+        match written.find(|&id| self.is_spoiled(id) || self.others.moved.contains_key(&id)) {
             Some(id) => Err(self.refusal(id)),
             None => Ok(()),
         }
+    }
+
+    /// The same for a new `value` that a step gives a column. A NULL may only have made room for a backfill.
+    fn check_made(&self, step: &Step<'_>, id: ColumnId, value: &Value) -> Result<()> {
+        let others = &self.others;
+        let follows = |touched: &Touched| touched.get(&id) >= Some(&step.position);
+        let is_overtaken = follows(&others.spoiled)
+            || follows(&others.moved)
+            || value.is_null() && follows(&others.filled);
+        (!is_overtaken)
+            .then_some(())
+            .ok_or_else(|| self.refusal(id))
+    }
+
+    /// Whether an output is made from a NULL of this row that a backfill may have filled in others.
+    fn lacks_a_backfill(&self, output: &Output, row: &Row) -> bool {
+        (output.other_inputs()).any(|id| row[id].is_null() && self.others.filled.contains_key(&id))
     }
 
     fn refusal(&self, id: ColumnId) -> Error {
@@ -268,19 +290,19 @@ impl Missed<'_> {
         ))
     }
 
-    /// A row after one step, and whether that keeps it.
-    fn run(&self, step: &Step<'_>, row: &Row) -> Result<(Row, bool)> {
+    /// A row after one step, even if that would delete it.
+    fn run(&self, step: &Step<'_>, row: &Row) -> Result<Row> {
         let converted = self.catalog.convert(step.index, step.conversion, row)?;
         let mut row = row.clone();
         for (output, value) in step.conversion.outputs.iter().zip(converted.values) {
             row[output.column] = value;
         }
-        Ok((row, converted.is_kept))
+        Ok(row)
     }
 
     /// A row that was there all along, as the migrations have left it.
     pub(crate) fn convert_row(&self, row: &Row) -> Result<Row> {
-        (self.steps.iter()).try_fold(self.widened(row), |row, step| Ok(self.run(step, &row)?.0))
+        (self.steps.iter()).try_fold(self.widened(row), |row, step| self.run(step, &row))
     }
 
     /// The columns that some step computes.
@@ -305,10 +327,13 @@ struct Trail {
 }
 
 impl Trail {
-    fn of(written: impl Iterator<Item = ColumnId>) -> Self {
+    fn of(missed: &Missed<'_>, written: impl Iterator<Item = ColumnId>) -> Self {
+        let own = BTreeSet::from_iter(written);
+        let earlier = (missed.earlier_steps.iter()).flat_map(|it| it.lasting_outputs(missed.table));
+        let carried = earlier.filter(|it| own.contains(&it.column) && missed.keeps(it.column));
         Self {
-            own: written.collect(),
-            used: BTreeSet::new(),
+            used: carried.flat_map(Output::other_inputs).collect(),
+            own,
         }
     }
 

@@ -5,7 +5,7 @@
 //! the update expects all the columns concerned to be as they would be without it. And its device must know that the
 //! migration read those very values. The present row cannot show that, since one may have been changed back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use circlestore_protocol::Position;
 
@@ -24,8 +24,6 @@ pub(crate) struct SeenRow<'a> {
     pub(crate) with: &'a Row,
     /// The migration that met just this row, if the device has read the log up to one.
     pub(crate) met_by: Option<Position>,
-    /// The confirmed row under its key, as that migration and each later one met it.
-    pub(crate) confirmed: Option<&'a BTreeMap<Position, Option<Row>>>,
 }
 
 /// An update on its way through the steps.
@@ -39,7 +37,6 @@ struct Update<'a> {
     set: BTreeSet<ColumnId>,
     expected: BTreeSet<ColumnId>,
     trail: Trail,
-    is_passed_over: bool,
 }
 
 impl Missed<'_> {
@@ -49,9 +46,9 @@ impl Missed<'_> {
         (read, expected): (&Read, &Read),
         seen: Option<SeenRow<'_>>,
     ) -> Result<ConvertedChange> {
-        let (table, others) = (self.table, &self.others);
+        let table = self.table;
         let written = || values.iter().map(|it| it.0);
-        self.refuse_spoiled(written())?;
+        self.check_written(written())?;
         let mut with = match seen {
             Some(seen) => self.widened(seen.with),
             None => {
@@ -68,21 +65,19 @@ impl Missed<'_> {
             missed: self,
             read,
             seen,
-            with: with.clone(),
+            with,
             without: seen.map(|it| self.widened(it.without)),
             set: written().collect(),
             expected: expected.iter().map(|it| it.0).collect(),
-            trail: Trail::of(written()),
-            is_passed_over: others.has_deleted
-                || written().any(|id| self.is_read(id) || others.filled.contains(&id)),
+            trail: Trail::of(self, written()),
         };
         self.steps.iter().try_for_each(|it| update.take(it))?;
         // Such a column may have come by its value in a way that the steps do not show.
-        self.refuse_spoiled(update.set.union(&update.expected).copied())?;
+        let mut used = update.set.union(&update.expected);
+        if let Some(&id) = used.find(|&&id| self.is_spoiled(id)) {
+            return Err(self.refusal(id));
+        }
 
-        update.is_passed_over |= (others.consulted.iter()).any(|it| !it.is_disjoint(&update.set));
-        let is_altered = (update.set.iter().filter(|&&id| self.keeps(id)))
-            .any(|&id| update.with[id] != with[id] || !written().any(|it| it == id));
         // A value with a rule is sent as it was written, and not as it was merged.
         with = update.with;
         let ruled = values.iter().filter(|it| self.has_a_rule(it.0));
@@ -102,8 +97,6 @@ impl Missed<'_> {
                 values: sent.map(|id| (id, std::mem::take(&mut with[id]))).collect(),
             },
             expected,
-            is_altered,
-            is_passed_over: update.is_passed_over,
         })
     }
 }
@@ -111,11 +104,9 @@ impl Missed<'_> {
 impl Update<'_> {
     fn take(&mut self, step: &Step<'_>) -> Result<()> {
         let missed = self.missed;
-        let (with, is_kept) = missed.run(step, &self.with)?;
+        let with = missed.run(step, &self.with)?;
         let without = self.without.as_ref().map(|it| missed.run(step, it));
-        let (without, was_kept) = without.transpose()?.unzip();
-        let may_delete = step.conversion.stages.iter().any(|it| it.filter.is_some());
-        self.is_passed_over |= may_delete && !(is_kept && was_kept == Some(true));
+        let without = without.transpose()?;
 
         let mut derived = Vec::new();
         for output in step.lasting_outputs(missed.table) {
@@ -124,6 +115,9 @@ impl Update<'_> {
                 let differs = without.as_ref().is_none_or(|it| it[id] != with[id]);
                 self.check(step, output, &with[id], differs)?;
                 self.expect_inputs(step, output)?;
+                if with[id] != self.with[id] {
+                    missed.check_made(step, id, &with[id])?;
+                }
                 let takes_over = self.trail.follow(missed, output);
                 derived.extend((differs || takes_over).then_some(id));
             }
@@ -141,7 +135,9 @@ impl Update<'_> {
     /// Refuses an output that the update cannot carry, where it would get this `value`.
     fn check(&self, step: &Step<'_>, output: &Output, value: &Value, differs: bool) -> Result<()> {
         let (missed, id) = (self.missed, output.column);
-        let is_sound = if !self.set.contains(&id) {
+        let is_sound = if missed.lacks_a_backfill(output, &self.with) {
+            false
+        } else if !self.set.contains(&id) {
             let takes_over = output
                 .other_inputs()
                 .any(|it| self.set.contains(&it) && !missed.keeps(it));
@@ -175,36 +171,16 @@ impl Update<'_> {
         }
         let is_a_lost_amount =
             |&id: &ColumnId| missed.has_a_rule(id) && !missed.keeps(id) && self.set.contains(&id);
+        let were_read_as_seen = self.seen.and_then(|it| it.met_by) == Some(step.position);
         if self.without.is_none()
             || taken.iter().any(is_a_lost_amount)
-            || !self.were_read_as_seen(step, &taken)?
+            || !(taken.is_empty() || were_read_as_seen)
         {
             return Err(missed.refusal(output.column));
         }
         self.expected
             .extend(inputs.into_iter().chain([output.column]));
         Ok(())
-    }
-
-    /// Whether nobody can have changed these columns between the row that was seen and the step.
-    fn were_read_as_seen(&self, step: &Step<'_>, columns: &[ColumnId]) -> Result<bool> {
-        let (missed, met_by) = (self.missed, self.seen.and_then(|it| it.met_by));
-        if columns.is_empty() || met_by == Some(step.position) {
-            return Ok(true);
-        }
-        let confirmed = |at: Position| self.seen?.confirmed?.get(&at);
-        match met_by.and_then(confirmed).zip(confirmed(step.position)) {
-            Some((Some(first), Some(last))) => {
-                let mut earlier = missed.steps.iter().filter(|it| it.position < step.position);
-                let run = |row: Row, it| missed.run(it, &row).map(|it| it.0);
-                let untouched = earlier.try_fold(missed.widened(first), run)?;
-                let last = missed.widened(last);
-                Ok(columns.iter().all(|&id| untouched[id] == last[id]))
-            }
-            // An earlier write of this device inserts it.
-            Some((None, None)) => Ok(true),
-            _ => Ok(false),
-        }
     }
 
     /// Whether it adds to a column in which its author read NULL, and the step puts something other than zero there.
@@ -215,7 +191,7 @@ impl Update<'_> {
         }
         let mut row = self.with.clone();
         row[id] = Value::Null;
-        let (filled, _) = self.missed.run(step, &row)?;
+        let filled = self.missed.run(step, &row)?;
         Ok(![Value::Null, Value::Integer(0), Value::Real(0.0)].contains(&filled[id]))
     }
 }

@@ -15,21 +15,26 @@ impl Missed<'_> {
         let mut given = self.catalog.blank_row(table, self.since.audience);
         (sent.iter().zip(values)).for_each(|(&id, value)| given[id] = value.clone());
         let written = sent.iter().zip(values).filter(|it| !it.1.is_null());
-        let mut trail = Trail::of(written.map(|it| *it.0));
-        self.refuse_spoiled(trail.own.iter().copied())?;
+        let mut trail = Trail::of(self, written.map(|it| *it.0));
+        self.check_written(trail.own.iter().copied())?;
 
-        let mut is_passed_over = self.was_looked_at()
-            || others.has_deleted
-            || !others.spoiled.is_empty()
-            || !others.filled.is_empty();
         let mut row = given.clone();
         for step in &self.steps {
-            let is_kept;
-            (row, is_kept) = self.run(step, &row)?;
-            is_passed_over |= !is_kept;
+            let converted = self.run(step, &row)?;
             for output in step.lasting_outputs(table) {
+                let id = output.column;
                 trail.follow(self, output);
+                // Its author's value must not be mixed with one that the other rows have got, and this one has not.
+                let lacks_an_input = self.lacks_a_backfill(output, &row)
+                    || (output.other_inputs()).any(|it| others.spoiled.contains_key(&it));
+                if lacks_an_input && trail.own.contains(&id) {
+                    return Err(self.refusal(id));
+                }
+                if converted[id] != row[id] {
+                    self.check_made(step, id, &converted[id])?;
+                }
             }
+            row = converted;
         }
         let altered = sent.iter().copied();
         let altered = Vec::from_iter(altered.filter(|&id| row[id] != given[id] && self.keeps(id)));
@@ -37,9 +42,7 @@ impl Missed<'_> {
             row[id] = Value::Null;
         }
         if let Some((into, step)) = &self.copy {
-            let mut copied = self.follow_copy(&row, *into, step)?;
-            copied.is_passed_over |= is_passed_over;
-            return Ok(copied);
+            return self.follow_copy(&row, *into, step);
         }
 
         // What it says nothing of stays as it is in a row that it is merged into.
@@ -69,8 +72,6 @@ impl Missed<'_> {
                 values: sent.map(|&id| std::mem::take(&mut row[id])).collect(),
             },
             expected,
-            is_altered: !altered.is_empty(),
-            is_passed_over,
         })
     }
 
@@ -100,14 +101,11 @@ impl Missed<'_> {
         };
         let since = Since {
             seen: schema.rewrites_through(step.position),
+            first_seen: None,
             ..self.since
         };
         let no_row = (into.merges_inserts).then(|| (into.version_column(), Value::Null));
         let expected = Read::from_iter(no_row);
-        let converted = (since.missed(into)?).convert(&insert, (&Read::new(), &expected), None)?;
-        Ok(ConvertedChange {
-            is_altered: true,
-            ..converted
-        })
+        (since.missed(into)?).convert(&insert, (&Read::new(), &expected), None)
     }
 }

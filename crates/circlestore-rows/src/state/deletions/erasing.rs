@@ -129,6 +129,7 @@ impl Record {
                     tables,
                     audience: self.audience,
                     seen: schema.rewrites_through(deleted.as_of),
+                    first_seen: None,
                     now: at,
                     is_a_verdict: self.is_state,
                 };

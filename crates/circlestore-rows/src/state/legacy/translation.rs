@@ -43,8 +43,7 @@ impl<'a> Translator<'a> {
     pub(crate) fn concerns(&self, table: TableId) -> bool {
         let schema = self.tables.catalog().schema();
         let mut effects = schema.side_effects_missed(table, (self.seen, self.position));
-        !self.conversions_of(table).is_empty()
-            || effects.any(|(_, it)| !matches!(it.kind, SideEffectKind::Consulted(_)))
+        !self.conversions_of(table).is_empty() || effects.next().is_some()
     }
 
     /// The change as it is to be folded. `None` means that it needs no conversion. `stored` is the
@@ -315,7 +314,6 @@ impl<'a> Translator<'a> {
             | SideEffectKind::Sifted
             | SideEffectKind::Displaced
             | SideEffectKind::Accompanied
-            | SideEffectKind::Consulted(_)
             | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
@@ -388,8 +386,7 @@ impl<'a> Translator<'a> {
                 SideEffectKind::Copied { .. }
                 | SideEffectKind::Sifted
                 | SideEffectKind::Displaced
-                | SideEffectKind::Accompanied
-                | SideEffectKind::Consulted(_) => false,
+                | SideEffectKind::Accompanied => false,
             };
             if is_replaced {
                 return Err(taken_elsewhere(table, position));

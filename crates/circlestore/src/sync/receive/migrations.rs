@@ -49,7 +49,6 @@ pub(super) fn migrate(
 ) -> Result<Option<&'static str>> {
     late_writes::prepare_for_migration(batch.database, batch.identity.id(), position)?;
     batch.take_writes_off()?;
-    late_writes::note_rows_to_be_met(batch.database, position)?;
     let (terms, rows) = (migration.terms, batch.database.rows_mut());
     let head = || {
         let anchors = rows.originals().anchors();

@@ -174,10 +174,7 @@ fn note_lost_schemas(
     };
     let kept_rewrites = schema.rewrites_through(kept);
     let mut note = |seq, made_at, draft: Draft| {
-        let is_converted = draft
-            .parts
-            .values()
-            .any(|it| it.terms.rewrites_seen > kept_rewrites);
+        let is_converted = draft.rewrites_seen() > kept_rewrites;
         let made_under = lost.iter().rfind(|it| it.applied_at <= made_at);
         if let Some(anchor) = made_under.or(is_converted.then_some(latest)) {
             questions.schemas.insert((seq, anchor.head()));
