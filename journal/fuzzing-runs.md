@@ -34,3 +34,17 @@ The latest run was at 2d25e61d, with the same kind of build, and found nothing. 
 The seeds had gained an undo, with its guard and its summary's tag. Each target ran for ten minutes on a busy machine, which gave it about five and a half minutes of processor time.
 `handover` got ten more on four workers, but tried only 18,969 inputs in all. `to_relay` tried 14,544, and `to_device` 28,647.
 The later fixes to handovers and to the undo's guard have not been fuzzed. No seed has a rewind, a write that is given back, or a handover whose key is only in a wrap.
+
+## Format 7's parsers
+
+Ten minutes each, at a low priority on a busy machine, from 95fbd6c8. None crashed or hung, and none took over 136 MB. The mirror's target starts a relay for each input, so it is far from exhausted.
+
+| target | inputs |
+| --- | --- |
+| `checkpoint` | 180,147 |
+| `mirror` | 4,799 |
+| `to_relay` | 55,617 |
+| `to_device` | 86,785 |
+| `records` | 103,439 |
+| `fold` | 375,911 |
+| `rosters` | 3,289,837 |
