@@ -17,10 +17,20 @@ A write holds at most 2 MiB, so an agency's 3 MB wound photo was refused. [The g
 - The simulation found that a pinned empty file outlived a purge. Nothing of it was ever fetched, so the device never learned its audience.
 - An unclaimed file in a quiet store was never collected: an upload does not move the head, so the store counted as idle.
 
+## Two losses, and the rule that ends both
+
+At first only a file's author could upload it, and only someone who could fetch it could claim it. So a restore lost a file for good if her device was gone, and a
+reference that was copied just before a removal claimed nothing. Now **whoever has all of a file may upload it and claim it**. She could have stored those bytes anew, so that gives her nothing.
+
+| question | considered | chosen, and why |
+| --- | --- | --- |
+| What shows that a device has the file | The reference. But a removed member who kept her rows could then fetch every photo that she never opened. The index. But reading one byte would then do. A secret that is derived from all the bytes. That needs a longer reference, and a second pass over 2 GiB. | Sending every chunk in one session. No message changed. The price: such an upload starts over when its connection ends. |
+| How a reader notices a restore | Samples, as an author takes. But the file that she read last need not be the newest, and another reader may have mended just those. | The greeting says so, and she then checks all that she has. Ordinary sessions pay nothing. |
+| What a revoked author erases | Nothing of her own. But a stolen phone would keep a week's photos. | What a relay has confirmed since the last restore that she has heard of. |
+| A claim that still fails | Any reader who can fetch the file makes it. But an outsider with a leaked reference could then have a member's device share the file with her. | The file is listed as `unshared`, reported once, and claimed again until that works. |
+
 ## Not done
 
 - Deleting files that were once claimed, and object storage on a cluster.
-- Letting a reader upload a file that a restore has lost. A relay would have to check each chunk against the index.
-- Telling a member that her claim was ignored.
 - A photo in the Larkspur app. Swift's calls were generated, and not compiled. The two mutants are listed, and were not hunted.
 - Files were not timed on a quiet machine.

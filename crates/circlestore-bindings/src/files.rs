@@ -71,7 +71,7 @@ pub struct FilePart {
 pub struct FileStatus {
     pub file: String,
     pub size: u64,
-    /// `pending` or `saved`.
+    /// `pending`, `saved` or `unshared`.
     pub state: String,
     pub saved_bytes: u64,
     pub local_bytes: u64,

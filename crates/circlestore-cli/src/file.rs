@@ -86,9 +86,7 @@ pub fn run(device: &Device, command: FileCommand, output: Output) -> Result<()> 
             let evicted = device.evict_file(&parse(&reference)?)?;
             let text = match evicted {
                 true => "It is no longer on this device.",
-                false => {
-                    "It stays, since it was stored here, and relays have not yet had it for the store's retention."
-                }
+                false => "It stays, since relays have not yet had it for the store's retention.",
             };
             output.reply(json!({ "evicted": evicted }), text)
         }

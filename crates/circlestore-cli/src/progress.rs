@@ -27,6 +27,13 @@ const WORKING: &str = "{spinner} {msg} {wide_bar:.cyan/dim} {human_pos}/{human_l
 /// devices, since no later one would.
 pub fn sync(device: &Device, timeout: Option<Duration>) -> circlestore::Result<()> {
     let before = device.devices().ok();
+    let _subscription = device.subscribe(|event| {
+        if let Event::Trouble(error) = event
+            && matches!(**error, circlestore::Error::File(_))
+        {
+            let _ = console::Term::stderr().write_line(&format!("{}: {error}", error.name()));
+        }
+    });
     let synced = sync_with_bar(device, timeout);
     // A device that has only now joined has no list to compare with.
     if let (Some(before), Ok(after)) = (before.filter(|it| !it.is_empty()), device.devices()) {

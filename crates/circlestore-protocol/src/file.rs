@@ -44,7 +44,7 @@ const ENCODED_LENGTH: usize = 108;
 /// What a relay knows a file by.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileId {
-    /// The only user whose devices may upload it.
+    /// The user who stored it. She can always fetch and claim it.
     pub uploader: UserId,
     /// The hash of its index.
     pub index: Hash,
@@ -130,6 +130,11 @@ pub fn hash_in(index: &[u8], number: u32) -> Option<Hash> {
     (hashes.get(number.checked_sub(1)? as usize).copied()).map(Hash)
 }
 
+/// The hashes that an index lists, in order.
+pub fn hashes_in(index: &[u8]) -> impl Iterator<Item = Hash> {
+    index.as_chunks().0.iter().copied().map(Hash)
+}
+
 fn checksum(fields: &Fields) -> Checksum {
     prefix(digest("file reference", fields))
 }
@@ -192,7 +197,7 @@ pub enum FileReply {
 pub struct CheckedFile {
     /// What has come of the claims.
     pub claims: Claims,
-    /// If the user is its uploader: the [`short_hash`] of each chunk that is durable.
+    /// Unless they are ignored: the [`short_hash`] of each chunk that is durable.
     pub chunks: Vec<[u8; 8]>,
 }
 
@@ -208,7 +213,7 @@ pub enum Claims {
     Known,
     /// Some were new, and all are now durable.
     Added,
-    /// The device could not fetch the file, and so cannot let others.
+    /// Some are new, and the device can neither fetch the file nor has sent all of it in this session.
     Ignored,
 }
 

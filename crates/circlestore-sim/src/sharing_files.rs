@@ -43,6 +43,7 @@ struct Story {
     files: Vec<StoredFile>,
     mentions: Vec<Mention>,
     removals: BTreeSet<(usize, Audience)>,
+    evictions: BTreeSet<(usize, usize)>,
     columns: usize,
 }
 
@@ -89,13 +90,14 @@ impl Story {
             circles.push(circle);
         }
         stage.settle()?;
-        let (files, mentions, removals, columns) = Default::default();
+        let (files, mentions, removals, evictions, columns) = Default::default();
         Ok(Self {
             stage,
             circles,
             files,
             mentions,
             removals,
+            evictions,
             columns,
         })
     }
@@ -159,7 +161,10 @@ impl Story {
         match self.stage.rng.u8(..3) {
             0 => self.mention(player, *file, Some(*audience)),
             1 => Ok(device.pin_file(&self.files[*file].reference, true)?),
-            _ => Ok(device.evict_file(&self.files[*file].reference).map(drop)?),
+            _ => {
+                self.evictions.insert((player, *file));
+                Ok(device.evict_file(&self.files[*file].reference).map(drop)?)
+            }
         }
     }
 
@@ -218,12 +223,25 @@ impl Story {
         let is_in_view = |it: &Mention| it.audience.circle().is_none_or(|it| circles.contains(&it));
         let may_read = self.files[file].author == player
             || (self.mentions.iter()).any(|it| it.file == file && is_in_view(it));
-        // Whoever copied a reference may have lost the right to share it before a relay heard of that.
+        let reference = self.files[file].reference.clone();
+        // Whoever copied a reference may have lost the right to share it before a relay heard of that. She must know.
+        let is_excused = |copied @ (writer, _): (usize, Audience), audience: Audience| {
+            let theirs = self.stage.device(writer).files().unwrap_or_default();
+            let is_told = theirs
+                .iter()
+                .any(|it| it.file == reference && it.is_unshared);
+            self.removals.contains(&copied)
+                && (is_told
+                    || self.removals.contains(&(writer, audience))
+                    || self.evictions.contains(&(writer, file)))
+        };
         let must_read = self.rows_of(player)?.into_iter().any(|row| {
             let mention = &self.mentions[row];
-            mention.file == file && mention.copied.is_none_or(|it| !self.removals.contains(&it))
+            mention.file == file
+                && !mention
+                    .copied
+                    .is_some_and(|it| is_excused(it, mention.audience))
         });
-        let reference = self.files[file].reference.clone();
         let listed = device.files()?.into_iter().find(|it| it.file == reference);
         let is_pending = listed.as_ref().is_some_and(|it| it.is_pending);
         ensure!(!is_pending, Liveness, "file {file} is still pending");

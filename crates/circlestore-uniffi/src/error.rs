@@ -59,7 +59,7 @@ errors! {
     // Why a pending item waits.
     OverBudget
     // Why a file could not be stored or read.
-    BadFileReference FileTooLarge FileNotUploaded FileGone UnreadableFile
+    BadFileReference FileTooLarge FileNotUploaded FileGone FileNotShared UnreadableFile
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed Suspended

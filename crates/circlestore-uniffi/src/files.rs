@@ -75,7 +75,7 @@ impl Core {
     }
 }
 
-/// A file's reference and size, whether it is `pending` or `saved`, and about how much of it relays and this device have.
+/// A file's reference and size, whether it is `pending`, `saved` or `unshared`, and about how much of it relays and this device have.
 #[uniffi::remote(Record)]
 pub struct FileStatus {
     pub file: String,

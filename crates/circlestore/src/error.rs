@@ -291,7 +291,7 @@ pub enum FileError {
     )]
     TooLarge,
     #[error(
-        "no relay has this file yet, or no write that names it; the device that stored it must sync, so try again later"
+        "no relay has this file yet, or no write that names it; a device that has it must sync, so try again later"
     )]
     NotUploaded,
     #[error(
@@ -303,6 +303,11 @@ pub enum FileError {
         "this device is in no audience whose rows have named this file; ask a manager to add you, or a member to share it"
     )]
     NotClaimed,
+    #[error(
+        "a row that was written here names a file that this device cannot fetch, so its readers cannot either; the list of \
+         files shows it as `unshared`; ask someone who can fetch it to write its reference there"
+    )]
+    NotShared,
     #[error(
         "the disk has no room for this file; free some space or evict other files, and ask again"
     )]
@@ -328,6 +333,7 @@ impl FileError {
             Self::TooLarge => "FileTooLarge",
             Self::NotUploaded => "FileNotUploaded",
             Self::Gone => "FileGone",
+            Self::NotShared => "FileNotShared",
             Self::NotClaimed => "NotAMember",
             Self::NoRoom => "DiskFull",
             Self::Unwritable(error) if error.kind() == std::io::ErrorKind::StorageFull => {

@@ -43,6 +43,7 @@ export type CommitErrorName =
   | "FileTooLarge"
   | "FileNotUploaded"
   | "FileGone"
+  | "FileNotShared"
   | "UnreadableFile"
   | "NothingToUndo"
   | "CannotRestore"

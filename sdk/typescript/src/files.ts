@@ -20,7 +20,8 @@ export interface FileStatus {
   /** Its reference. */
   file: string;
   size: number;
-  state: "pending" | "saved";
+  /** `unshared`: a row that was written here names it, and that row's readers cannot fetch it. */
+  state: "pending" | "saved" | "unshared";
   /** About how much of it relays have. */
   savedBytes: number;
   /** About how much of it this device has. */

@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use crate::{
     NOTES,
+    resuming::{restore_and_restart, transfer},
     rig::{Device, Ran, Relay, Site, circlestore, eventually, metric},
 };
 
@@ -134,7 +135,10 @@ fn a_member_shares_a_file_by_copying_its_reference_and_an_outsider_cannot() {
     name_in(&cleo, &other, &file);
     cleo.ok(&["file", "pin", &file]);
     cleo.sync();
-    assert_eq!(listed(&cleo, &file), Value::Null);
+    let refused = listed(&cleo, &file);
+    assert!(
+        refused["state"] == "unshared" && refused["local_bytes"] == 0 && refused["pinned"] == false
+    );
     assert_fails(&cleo, &file, "NotAMember");
 
     name_in(&ben, &other, &file);
@@ -270,4 +274,98 @@ fn bad_input_is_refused_by_name_and_leaves_nothing_behind() {
         assert_fails(&ada, reference, "BadFileReference");
     }
     assert_eq!(get(&ada, &file, &["--offset", "99"]), Ok(Vec::new()));
+}
+
+#[test]
+fn a_reader_gives_back_a_file_that_a_restore_has_lost_with_its_authors_device() {
+    let (site, photo) = (Site::new(), content(20 * CHUNK));
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let [ben, cleo, dan] = ["ben", "cleo", "dan"].map(|it| ada.invite(it));
+    let team = ada.circle("team", &["ben", "cleo"]);
+    ben.sync();
+    // The backup has this one's chunks, and not its claim.
+    let unclaimed = put(&site, &ben, &photo);
+    ben.sync();
+    transfer("backup", &site, &relay);
+    let files = [unclaimed, put(&site, &ben, &photo)];
+    for file in &files {
+        name_in(&ben, &team, file);
+        ben.sync();
+        ada.sync();
+        assert_reads(&ada, file, &photo);
+    }
+
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["restart", "--end"]);
+    for file in &files {
+        assert_eq!(ada.ok(&["file", "evict", file])["evicted"], true);
+        assert_reads(&cleo, file, &photo);
+        assert_fails(&dan, file, "NotAMember");
+    }
+}
+
+#[test]
+fn a_revoked_author_erases_her_file_only_if_a_relay_has_had_it_since_the_last_restore() {
+    let (site, photo) = (Site::new(), content(CHUNK + 1));
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let names = ["ben", "cleo", "dan"];
+    let authors = names.map(|it| ada.invite(it));
+    let team = ada.circle("team", &names);
+    transfer("backup", &site, &relay);
+    let files = authors.each_ref().map(|author| {
+        author.sync();
+        let file = put(&site, author, &photo);
+        name_in(author, &team, &file);
+        author.sync();
+        file
+    });
+    ada.change(&["revoke", "ben"]);
+
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["restart", "--end"]);
+    authors[2].sync();
+    ada.change(&["revoke", "cleo"]);
+    ada.change(&["revoke", "dan"]);
+    for author in &authors {
+        assert_eq!(author.sync()["revoked"], true);
+    }
+    assert_reads(&authors[0], &files[0], &photo);
+    assert_reads(&authors[1], &files[1], &photo);
+    assert_eq!(listed(&authors[2], &files[2]), Value::Null);
+    assert_reads(&ada, &files[2], &photo);
+}
+
+#[test]
+fn a_member_who_copies_a_reference_and_loses_access_shares_what_she_holds_and_is_told_of_the_rest()
+{
+    let (site, photo) = (Site::new(), content(3 * CHUNK));
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (ben, cleo) = (ada.invite("ben"), ada.invite("cleo"));
+    let team = ada.circle("team", &["ben"]);
+    let other = ada.circle("other", &["ben", "cleo"]);
+    let [held, begun] = [(); 2].map(|()| put(&site, &ada, &photo));
+    name_in(&ada, &team, &format!("{held} {begun}"));
+    ada.sync();
+    ben.sync();
+    assert_reads(&ben, &held, &photo);
+    get(&ben, &begun, &["--length", "1"]).unwrap();
+    name_in(&ben, &other, &format!("{held} {begun}"));
+    assert_eq!(listed(&ben, &held)["state"], "pending");
+    ada.change(&["circle", "remove", "team", "ben"]);
+
+    assert!(ben.run(&["sync"]).stderr.contains("FileNotShared"));
+    assert_eq!(listed(&ben, &held)["state"], "saved");
+    assert_reads(&cleo, &held, &photo);
+    assert_eq!(listed(&ben, &begun)["state"], "unshared");
+    assert_fails(&ben, &begun, "NotAMember");
+    assert_fails(&cleo, &begun, "NotAMember");
+
+    name_in(&ada, &other, &begun);
+    ada.sync();
+    assert!(!ben.run(&["sync"]).stderr.contains("FileNotShared"));
+    assert_eq!(listed(&ben, &begun)["state"], "saved");
+    assert_reads(&cleo, &begun, &photo);
 }

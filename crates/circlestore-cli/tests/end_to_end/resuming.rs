@@ -17,7 +17,7 @@ fn sync(devices: &[&Device]) {
 }
 
 /// Runs `backup` or `restore` between the relay's folder and the site's one backup.
-fn transfer(command: &str, site: &Site, relay: &Relay) {
+pub fn transfer(command: &str, site: &Site, relay: &Relay) {
     let mut transfer = circlestore(&[command, "--json"]);
     transfer.arg(site.path("backup"));
     Ran::of(transfer.arg("--data").arg(&relay.data)).ok();
@@ -30,7 +30,7 @@ fn restore(site: &Site, relay: &mut Relay) {
     relay.start();
 }
 
-fn restore_and_restart(site: &Site, relay: &mut Relay, admin: &Device) {
+pub fn restore_and_restart(site: &Site, relay: &mut Relay, admin: &Device) {
     restore(site, relay);
     assert_eq!(admin.error(&["sync"]), "RelayRolledBack");
     assert_eq!(admin.change(&["restart"]), "applied");

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, DeviceId, Hash, Rosters,
+    Audience, Chunk, DeviceId, Hash, Rosters,
     codec::encode,
     file::{self, CheckedFile, Claims, FileId, FileReply, NoChunk, short_hash},
     message::{Budget, CloseReason, Refusal, ToDevice},
@@ -13,7 +13,10 @@ use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::replies::{AwaitedAnswer, ChunkReply};
+use super::{
+    replies::{AwaitedAnswer, ChunkReply},
+    shown_files::ShownFiles,
+};
 use crate::{
     engine::EngineError,
     log::{FileNotes, StoreLog},
@@ -42,12 +45,18 @@ struct Caller {
     log: Arc<StoreLog>,
     device: DeviceId,
     rate: Arc<UserRate>,
+    shown: Arc<Mutex<ShownFiles>>,
 }
 
 impl FileDesk {
     pub fn new(log: Arc<StoreLog>, device: DeviceId, rate: Arc<UserRate>) -> Self {
         Self {
-            caller: Caller { log, device, rate },
+            caller: Caller {
+                log,
+                device,
+                rate,
+                shown: Arc::default(),
+            },
             partial: Mutex::default(),
             working: Semaphore::new(2 * file::IN_FLIGHT_CHUNKS).into(),
         }
@@ -91,7 +100,10 @@ impl FileDesk {
             (file, Bytes::from(std::mem::take(&mut *partial)))
         };
         let caller = self.caller.clone();
-        let work = async move { FileReply::Kept(caller.keep(file, bytes).await) };
+        // This is decided in the order of arrival, since the index may not be stored yet when the next chunk comes.
+        let is_expected = caller.is_uploader_of(file)
+            || (caller.shown.lock()).note(file, Chunk::of(&bytes).hash, &bytes);
+        let work = async move { FileReply::Kept(caller.keep(file, bytes, is_expected).await) };
         Ok(Some(self.start(work).await))
     }
 
@@ -128,13 +140,14 @@ impl Caller {
     ) -> Result<CheckedFile, Refusal> {
         let (file, failed) = (self.log.file(id), |error| self.failed(error));
         let notes = file.notes().await.map_err(failed)?;
-        let is_uploader = self.is_uploader_of(id);
-        if !is_uploader && self.audiences_claiming(&notes).is_empty() {
+        let names_some = !audiences.is_empty();
+        // The device need not be in these audiences: the entry that creates one may be behind this request.
+        audiences.retain(|audience| !notes.is_claimed_for(*audience));
+        let are_all_known = names_some && audiences.is_empty();
+        if !are_all_known && !self.may_claim(id, &notes) {
             let (claims, chunks) = (Claims::Ignored, Vec::new());
             return Ok(CheckedFile { claims, chunks });
         }
-        // The device need not be in these audiences: the entry that creates one may be behind this request.
-        audiences.retain(|audience| !notes.is_claimed_for(*audience));
         let claims = match audiences.len() {
             0 => Claims::Known,
             new => self.spend(new * LEAST_CHARGE, 2).map(|()| Claims::Added)?,
@@ -142,19 +155,19 @@ impl Caller {
         let puts = stream::iter(audiences).map(|audience| file.claim(audience));
         let puts = puts.buffered(CHECKS_AT_ONCE).try_collect::<()>();
         puts.await.map_err(failed)?;
-        let chunks = match (is_uploader, notes.is_claimed() || claims == Claims::Added) {
-            (true, true) => file.hold_chunks().await.map_err(failed)?,
-            (true, false) => file.chunks().await.map_err(failed)?,
-            (false, _) => Vec::new(),
+        let chunks = match notes.is_claimed() || claims == Claims::Added {
+            true => file.hold_chunks().await.map_err(failed)?,
+            false => file.chunks().await.map_err(failed)?,
         };
         let chunks = chunks.iter().take(file::CHUNKS);
         let chunks = chunks.map(|it| short_hash(it.chunk.hash)).collect();
         Ok(CheckedFile { claims, chunks })
     }
 
-    async fn keep(&self, id: FileId, bytes: Bytes) -> Result<(), Refusal> {
+    /// Anyone may send a chunk that the file's index lists, since that cannot change the file.
+    async fn keep(&self, id: FileId, bytes: Bytes, is_expected: bool) -> Result<(), Refusal> {
         let (log, context) = (&self.log, self.log.context());
-        if !self.is_uploader_of(id) {
+        if !(self.is_in_the_store() && (is_expected || self.is_listed(id, &bytes).await?)) {
             return Err(circlestore_protocol::Denial::Invalid.into());
         }
         (context.restricted().refusal(log.id())).map_or(Ok(()), Err)?;
@@ -187,10 +200,25 @@ impl Caller {
         Ok((chunk.ok_or(absent)?, audiences))
     }
 
+    async fn is_listed(&self, id: FileId, bytes: &[u8]) -> Result<bool, Refusal> {
+        let index = self.log.file(id).chunk(id.index).await;
+        let index = index.map_err(|error| self.failed(error))?;
+        let hash = Chunk::of(bytes).hash;
+        Ok(index.is_some_and(|index| file::hashes_in(&index).any(|it| it == hash)))
+    }
+
+    fn may_claim(&self, file: FileId, notes: &FileNotes) -> bool {
+        self.is_uploader_of(file)
+            || !self.audiences_claiming(notes).is_empty()
+            || (self.is_in_the_store() && self.shown.lock().has_all_of(file))
+    }
+
     fn is_uploader_of(&self, file: FileId) -> bool {
-        let view = self.log.view();
-        self.rate.user() == Some(file.uploader)
-            && view.state.rosters().may_fetch(self.device, Audience::Store)
+        self.rate.user() == Some(file.uploader) && self.is_in_the_store()
+    }
+
+    fn is_in_the_store(&self) -> bool {
+        (self.log.view().state.rosters()).may_fetch(self.device, Audience::Store)
     }
 
     /// Those that the device is in now.

@@ -27,6 +27,7 @@ mod resting;
 mod revoked;
 mod roster_plan;
 mod rosters;
+mod shown_files;
 
 use std::sync::{Arc, OnceLock};
 

@@ -20,7 +20,11 @@ fn piece(bytes: &[u8], ends: Option<FileId>) -> ToRelay {
 }
 
 fn upload(world: &mut World, who: usize, file: FileId) -> Result<(), Refusal> {
-    let received = world.ask(who, &piece(SEALED, Some(file)));
+    send(world, who, file, SEALED)
+}
+
+fn send(world: &mut World, who: usize, file: FileId, chunk: &[u8]) -> Result<(), Refusal> {
+    let received = world.ask(who, &piece(chunk, Some(file)));
     assert_eq!(received, ToDevice::File(FileReply::Received));
     match world.answer(who) {
         Some(ToDevice::File(FileReply::Kept(kept))) => kept,
@@ -82,4 +86,30 @@ fn uploads_end_with_the_users_budget_and_an_endless_chunk_ends_the_connection() 
     world.ask(ADA, &piece(&vec![0; SEALED_CHUNK_BYTES], None));
     world.send(ADA, &piece(b"x", None));
     assert_eq!(world.answer(ADA), bye(CloseReason::BadMessage));
+}
+
+#[test]
+fn an_outsider_can_add_only_a_files_own_chunks_and_can_claim_it_once_she_has_sent_them_all() {
+    let (mut world, _, cy, circle) = World::with_circle(Limits::default());
+    let chunks: [&[u8]; 2] = [b"first", b"second"];
+    let index = chunks.map(|it| Chunk::of(it).hash.0).concat();
+    let file = FileId {
+        uploader: world[cy].user(),
+        index: Chunk::of(&index).hash,
+    };
+    for chunk in [&index, chunks[0], chunks[1]] {
+        assert_eq!(send(&mut world, cy, file, chunk), Ok(()));
+    }
+    assert_eq!(claim(&mut world, cy, file, circle.into()), Claims::Added);
+
+    for chunk in [&index, chunks[0], chunks[0], &index] {
+        assert_eq!(send(&mut world, ADA, file, chunk), Ok(()));
+        assert_eq!(
+            send(&mut world, ADA, file, b"other"),
+            Err(Denial::Invalid.into())
+        );
+        assert_eq!(claim(&mut world, ADA, file, STORE), Claims::Ignored);
+    }
+    assert_eq!(send(&mut world, ADA, file, chunks[1]), Ok(()));
+    assert_eq!(claim(&mut world, ADA, file, STORE), Claims::Added);
 }

@@ -16,7 +16,9 @@ use crate::{
     storage::{
         Database, Durability, Sql,
         file_store::{
-            self, cache, drafts,
+            self, cache,
+            checks::{IS_UNSHARED, OWES_CLAIMS},
+            drafts,
             wants::{self, Want},
         },
         suspension,
@@ -32,13 +34,15 @@ impl FileDraft {
     pub const PART_BYTES: usize = 4 * CHUNK_BYTES;
 }
 
-/// A file of which a device has something, or that it has pinned.
+/// A file of which a device has something, or that it has pinned, or has yet to share.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct FileStatus {
     /// The file.
     pub file: FileReference,
-    /// Whether it was stored here, and no relay has all of it yet.
+    /// Whether this device has yet to give a relay some of it, or a claim on it.
     pub is_pending: bool,
+    /// Whether a row that was written here names it, and relays do not let this device share it with that row's readers.
+    pub is_unshared: bool,
     /// About how many of its bytes relays have.
     pub saved_bytes: u64,
     /// About how many of them this device has.
@@ -48,9 +52,13 @@ pub struct FileStatus {
 }
 
 impl FileStatus {
-    /// `pending` or `saved`.
+    /// `pending`, `saved` or `unshared`.
     pub fn state(&self) -> &'static str {
-        if self.is_pending { "pending" } else { "saved" }
+        match (self.is_pending, self.is_unshared) {
+            (true, _) => "pending",
+            (false, true) => "unshared",
+            (false, false) => "saved",
+        }
     }
 }
 
@@ -155,21 +163,23 @@ impl Device {
         Ok(fetch)
     }
 
-    /// The files that are on this device, in whole or in part, and those that are pinned. The latest to be used is last.
+    /// The files that are on this device, in whole or in part, and those that are pinned or not yet shared.
+    /// The latest to be used is last.
     pub fn files(&self) -> Result<Vec<FileStatus>> {
-        let sql = "SELECT reference, state = 'pending', unsent, is_pinned,
+        let sql = format!("SELECT reference, state = 'pending' OR {OWES_CLAIMS}, {IS_UNSHARED}, iif(state = 'pending', unsent, 0), is_pinned,
                      (SELECT count(*) FROM circlestore__file_chunks WHERE slot = file.slot AND number > 0)
-                   FROM circlestore__files AS file WHERE reference IS NOT NULL ORDER BY used_at, slot";
-        type Row = (String, bool, Option<u32>, bool, u32);
+                   FROM circlestore__files AS file WHERE reference IS NOT NULL ORDER BY used_at, slot");
+        type Row = (String, bool, bool, Option<u32>, bool, u32);
         let rows: Vec<Row> = self.lock().read(|database| {
             suspension::require_none(database)?;
-            database.select(sql, [], |row| row.try_into())
+            database.select(&sql, [], |row| row.try_into())
         })?;
-        let status = |(reference, is_pending, unsent, is_pinned, chunks): Row| {
+        let status = |(reference, is_pending, is_unshared, unsent, is_pinned, chunks): Row| {
             let file: FileReference = reference.parse()?;
-            let unsent = unsent.map_or(file.size(), bytes_in) * u64::from(is_pending);
+            let unsent = unsent.map_or(file.size(), bytes_in);
             Ok(FileStatus {
                 is_pending,
+                is_unshared,
                 saved_bytes: file.size().saturating_sub(unsent),
                 local_bytes: file.size().min(bytes_in(chunks)),
                 is_pinned,
@@ -190,8 +200,8 @@ impl Device {
         Ok(())
     }
 
-    /// Removes a file and its pin from this device. Returns false, and changes nothing, if the file was stored here and
-    /// this copy is still needed: it is pending, or a write has named it within the store's retention.
+    /// Removes a file and its pin from this device. Returns false, and changes nothing, if this copy is still needed:
+    /// relays lack some of it, or it was stored here and a write has named it within the store's retention.
     pub fn evict_file(&self, file: &FileReference) -> Result<bool> {
         self.change_files(Durability::Durable, |database| {
             let slot = file_store::find(database, file.id())?;

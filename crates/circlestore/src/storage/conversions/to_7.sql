@@ -289,7 +289,7 @@ CREATE TABLE circlestore__file_chunks (
 CREATE TABLE circlestore__file_audiences (
   slot     INTEGER NOT NULL,
   audience TEXT NOT NULL,
-  claim    TEXT, -- this device's: 'owed', 'made' or none
+  claim    TEXT, -- this device's: 'owed', 'made', 'ignored' or none
   PRIMARY KEY (slot, audience)
 ) WITHOUT ROWID;
 CREATE TABLE circlestore__file_wants (

@@ -3,7 +3,9 @@
 use circlestore_protocol::{Audience, file::NoChunk};
 
 use super::{
-    Slot, delete_from, news, slots,
+    Slot,
+    checks::{IS_UNSHARED, OWES_CLAIMS, SOON},
+    delete_from, news, slots,
     wants::{self, FetchFailure},
 };
 use crate::{
@@ -17,7 +19,7 @@ pub(crate) const CACHE_BYTES: i64 = 256 << 20;
 const ABANDONED_AFTER_MS: i64 = 24 * 3_600_000;
 
 /// Conditions on `file`, a row of `circlestore__files`.
-const HAS_AUDIENCES: &str =
+pub(super) const HAS_AUDIENCES: &str =
     "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot)";
 const IS_OUT_OF_VIEW_BUT_FOR: &str =
     "NOT EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot
@@ -31,12 +33,14 @@ pub(crate) fn erase(database: &Database, slot: Slot) -> Result<()> {
     forget_if_unused(database, slot)
 }
 
-/// Forgets the key of a file of which the device has and wants nothing, and the rest too unless it has claims to check.
+/// Forgets the key of a file of which the device has, wants and has yet to share nothing. The rest goes too, unless it has
+/// claims to check.
 pub(super) fn forget_if_unused(database: &Database, slot: Slot) -> Result<()> {
-    let sql = "UPDATE circlestore__files SET reference = NULL WHERE slot = ?1 AND state = 'cached' AND NOT is_pinned
+    let sql = format!("UPDATE circlestore__files AS file SET reference = NULL WHERE slot = ?1 AND state = 'cached'
+               AND NOT is_pinned AND NOT {OWES_CLAIMS} AND NOT {IS_UNSHARED}
                AND NOT EXISTS (SELECT 1 FROM circlestore__file_chunks WHERE slot = ?1)
-               AND NOT EXISTS (SELECT 1 FROM circlestore__file_wants WHERE slot = ?1) RETURNING check_at IS NULL";
-    if database.select(sql, [slot], |row| row.get::<_, bool>(0))? == [true] {
+               AND NOT EXISTS (SELECT 1 FROM circlestore__file_wants WHERE slot = ?1) RETURNING check_at IS NULL");
+    if database.select(&sql, [slot], |row| row.get::<_, bool>(0))? == [true] {
         delete_from(database, &["files", "file_audiences"], slot)?;
     }
     Ok(())
@@ -53,15 +57,15 @@ pub(crate) fn evict(database: &Database, slot: Slot) -> Result<bool> {
     erase(database, slot).map(|()| true)
 }
 
-/// Evicts the files that have gone unused for longest, until the rest fit. It spares those that are being read, and
-/// `latest`, so that a file which is larger than the cache can be read in parts.
+/// Evicts the files that have gone unused for longest, until the rest fit. It spares those that are being read or
+/// shared, and `latest`, so that a file which is larger than the cache can be read in parts.
 pub(crate) fn trim(database: &Database, most_bytes: i64, latest: Option<Slot>) -> Result<()> {
     let abandoned_before = database.unix_ms() as i64 - ABANDONED_AFTER_MS;
-    let sql = "SELECT slot, (SELECT coalesce(sum(length(bytes)), 0) FROM circlestore__file_chunks WHERE slot = file.slot),
-                 slot IS ? OR used_at > ? AND slot IN (SELECT slot FROM circlestore__file_wants)
-               FROM circlestore__files AS file WHERE state = 'cached' AND NOT is_pinned ORDER BY used_at";
+    let sql = format!("SELECT slot, (SELECT coalesce(sum(length(bytes)), 0) FROM circlestore__file_chunks WHERE slot = file.slot),
+                 slot IS ? OR {OWES_CLAIMS} OR used_at > ? AND slot IN (SELECT slot FROM circlestore__file_wants)
+               FROM circlestore__files AS file WHERE state = 'cached' AND NOT is_pinned ORDER BY used_at");
     let files: Vec<(Slot, i64, bool)> =
-        database.select(sql, (latest, abandoned_before), |row| row.try_into())?;
+        database.select(&sql, (latest, abandoned_before), |row| row.try_into())?;
     let mut excess = files.iter().map(|(_, bytes, _)| bytes).sum::<i64>() - most_bytes;
     for (slot, bytes, is_spared) in files {
         if excess > 0 && bytes > 0 && !is_spared && evict(database, slot)? {
@@ -71,14 +75,20 @@ pub(crate) fn trim(database: &Database, most_bytes: i64, latest: Option<Slot>) -
     Ok(())
 }
 
-/// Relays have had the file and its claims for the retention, so it is now like any other in the cache.
+/// Relays need nothing more of this device for the file, so it is now like any other in the cache.
 pub(super) fn release(database: &mut Database, slot: Slot) -> Result<()> {
     let sql = "UPDATE circlestore__files SET state = 'cached', check_at = NULL, newness = NULL WHERE slot = ?";
     database.run(sql, [slot])?;
     let sql = "UPDATE circlestore__file_audiences SET claim = NULL WHERE slot = ?";
     database.run(sql, [slot])?;
-    let has_outlived_a_purge =
-        format!("{IS_OUT_OF_VIEW_BUT_FOR} AND slot = ?2 AND reference IS NOT NULL");
+    tidy(database, slot)
+}
+
+/// Erases what the device had of a file only because a relay needed it.
+pub(super) fn tidy(database: &mut Database, slot: Slot) -> Result<()> {
+    let has_outlived_a_purge = format!(
+        "{IS_OUT_OF_VIEW_BUT_FOR} AND slot = ?2 AND state = 'cached' AND reference IS NOT NULL"
+    );
     if !slots(database, &has_outlived_a_purge, ("", slot))?.is_empty() {
         erase(database, slot)?;
         traces::owe_scrubbing(database, Vec::new())?;
@@ -87,7 +97,7 @@ pub(super) fn release(database: &mut Database, slot: Slot) -> Result<()> {
 }
 
 /// Erases the files that the device could read only through this audience. Its own stay while it must keep them. A
-/// revoked device can upload nothing again, so it keeps only those that no other member can fetch.
+/// revoked device can upload nothing again, so it keeps only those that other members may be unable to fetch.
 pub(in crate::storage) fn purge(database: &Database, audience: Audience) -> Result<()> {
     if news(database)?.is_none() {
         return Ok(());
@@ -95,9 +105,9 @@ pub(in crate::storage) fn purge(database: &Database, audience: Audience) -> Resu
     let purged = match audience {
         Audience::Store if !database.progress().revoked => Vec::new(),
         Audience::Store => {
-            let is_elsewhere = "state = 'cached' OR state = 'kept'
+            let is_elsewhere = "state = 'cached' OR state = 'kept' AND check_at > ?
                 AND EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'made')";
-            slots(database, is_elsewhere, [])?
+            slots(database, is_elsewhere, [SOON])?
         }
         Audience::Circle(circle) => {
             let was_only_there =

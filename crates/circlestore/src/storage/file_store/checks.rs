@@ -2,7 +2,8 @@
 //!
 //! A **check** sends a file's claims, and learns which of its chunks the relay has. That one step claims a file, resumes
 //! its upload, finds it saved, and finds that a relay has lost it. A device goes on checking each file that it has stored
-//! or claimed until a relay has had all of it for the store's retention. Times here are by the relay's clock.
+//! or claimed until a relay has had all of it for the store's retention. After a restore it checks those that it has
+//! only read too, since it may have the last copy. Times here are by the relay's clock.
 
 use circlestore_protocol::{
     Audience, Hash,
@@ -23,6 +24,13 @@ pub(crate) const BEFORE_WRITES: i64 = 0;
 pub(crate) const SOON: i64 = 1;
 const CHECK_EVERY_MS: i64 = 24 * 3_600_000;
 
+/// Conditions on `file`, a row of `circlestore__files`.
+const HAS_OWN_CLAIMS: &str = "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim IS NOT NULL)";
+pub(crate) const OWES_CLAIMS: &str =
+    "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'owed')";
+pub(crate) const IS_UNSHARED: &str = "(reference IS NOT NULL
+    AND EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'ignored'))";
+
 /// A check that is due.
 pub(crate) struct Check {
     pub slot: Slot,
@@ -36,8 +44,10 @@ pub(crate) enum Finding {
     InOrder,
     /// It has had all of that for the retention, so the file is now part of the cache.
     Released,
-    /// It lacked a claim, or takes none from this device.
+    /// It lacked a claim.
     LackedClaims,
+    /// It has begun to ignore a claim, so the readers of a row that was written here cannot fetch the file.
+    Unshared,
     /// It lacks these chunks, by number and hash.
     LacksChunks(Vec<(u32, Hash)>),
     /// A chunk of a pending file is on no relay, and no longer here.
@@ -72,11 +82,10 @@ pub(crate) fn claim_in_text(database: &Database, text: &str, audience: Audience)
     for file in FileReference::all_in(text) {
         let slot = find_or_add(database, file.id())?;
         let owe = "INSERT INTO circlestore__file_audiences VALUES (?, ?, 'owed')
-                   ON CONFLICT DO UPDATE SET claim = 'owed' WHERE claim IS NULL";
+                   ON CONFLICT DO UPDATE SET claim = 'owed' WHERE claim IS NULL OR claim = 'ignored'";
         if database.run(owe, (slot, audience.to_string()))? > 0 {
-            let sql =
-                "UPDATE circlestore__files SET check_at = ?, kept_until = NULL WHERE slot = ?";
-            database.run(sql, [BEFORE_WRITES, slot])?;
+            let sql = "UPDATE circlestore__files SET check_at = ?, kept_until = NULL, reference = coalesce(reference, ?) WHERE slot = ?";
+            database.run(sql, (BEFORE_WRITES, file.to_string(), slot))?;
             note_news(database)?;
         }
     }
@@ -100,17 +109,21 @@ pub(crate) fn newest(database: &Database, most: usize) -> Result<Vec<Slot>> {
     slots(database, is_newest, [SOON, most as i64])
 }
 
+/// The relay may have lost any file. Until one is checked, its copy here counts as the last.
 pub(crate) fn make_all_due(database: &Database) -> Result<()> {
-    let sql = "UPDATE circlestore__files SET check_at = ?1 WHERE check_at > ?1";
-    database.run(sql, [SOON]).map(drop)
+    let sql = format!(
+        "UPDATE circlestore__files AS file SET check_at = ?1
+         WHERE check_at > ?1 OR check_at IS NULL AND (state = 'kept' OR {})",
+        cache::HAS_AUDIENCES
+    );
+    database.run(&sql, [SOON]).map(drop)
 }
 
 pub(crate) fn prepare(database: &Database, slot: Slot) -> Result<Check> {
     let sql = "SELECT id FROM circlestore__files WHERE slot = ?";
     let id: Vec<u8> = (database.connection()).query_one(sql, [slot], |row| row.get(0))?;
-    let sql =
-        "SELECT audience FROM circlestore__file_audiences WHERE slot = ? AND claim IS NOT NULL
-               ORDER BY claim = 'made' LIMIT ?";
+    let sql = "SELECT audience FROM circlestore__file_audiences WHERE slot = ?
+               ORDER BY claim IS NOT 'owed', claim IS NOT 'ignored', claim IS NULL LIMIT ?";
     let claims = database.select(sql, [slot, NAMED_AUDIENCES as i64], |row| parsed(row, 0))?;
     let file = decode(&id)?;
     Ok(Check { slot, file, claims })
@@ -129,7 +142,9 @@ pub(crate) fn conclude(
         return Ok(Finding::InOrder);
     };
     let (slot, was_pending) = (check.slot, state == "pending");
-    let owes_claims = note_claims_made(database, check)?;
+    let was_unshared = is_unshared(database, slot)?;
+    let owes_claims = note_claims(database, check, answer.claims)?;
+    let is_own = database.progress().user == Some(check.file.uploader);
     let next = |at: i64| if owes_claims { BEFORE_WRITES } else { at };
 
     match compare_chunks(database, check, answer)? {
@@ -138,7 +153,7 @@ pub(crate) fn conclude(
             database.run(sql, [chunks.len() as i64, next(SOON), slot])?;
             return Ok(Finding::LacksChunks(chunks));
         }
-        Finding::Damaged if was_pending => {
+        Finding::Damaged if was_pending && is_own => {
             let sql = "UPDATE circlestore__files SET check_at = ? WHERE slot = ?";
             database.run(sql, [next(now + CHECK_EVERY_MS), slot])?;
             return Ok(Finding::Damaged);
@@ -148,45 +163,60 @@ pub(crate) fn conclude(
 
     let is_news = was_pending || answer.claims == Claims::Added;
     let kept_until = kept_until.filter(|_| !is_news);
-    if kept_until.is_some_and(|it| it <= now) && !owes_claims {
+    let is_unshared = is_unshared(database, slot)?;
+    let is_kept = is_own && state != "cached";
+    let is_only_read = !is_kept && !is(database, slot, HAS_OWN_CLAIMS)?;
+    if is_only_read || (kept_until.is_some_and(|it| it <= now) && !owes_claims && !is_unshared) {
         return cache::release(database, slot).map(|()| Finding::Released);
     }
     let kept_until = kept_until.unwrap_or(now + database.rows().retention_ms()?.max(1));
     let check_at = match answer.claims {
         // After a restore, the claim through which this device can fetch the file may not be back yet.
-        Claims::Ignored => now + 1,
+        Claims::Ignored if now < kept_until => now + 1,
+        Claims::Ignored => now + CHECK_EVERY_MS,
         Claims::Known | Claims::Added => kept_until.min(now + CHECK_EVERY_MS),
     };
     // A relay deletes a file that nobody claims. It goes up again once a write names it, and not before.
     let check_at = Some(next(check_at)).filter(|_| owes_claims || !check.claims.is_empty());
     database.run(
-        "UPDATE circlestore__files SET state = iif(state = 'pending', 'kept', state), check_at = ?2, kept_until = ?3,
+        "UPDATE circlestore__files SET state = iif(?6, 'kept', 'cached'), check_at = ?2, kept_until = ?3,
            newness = CASE WHEN ?4 THEN NULL WHEN NOT ?5 THEN newness
              ELSE (SELECT coalesce(max(newness), 0) + 1 FROM circlestore__files WHERE check_at IS NOT NULL) END
          WHERE slot = ?1",
-        (slot, check_at, kept_until, answer.claims == Claims::Ignored, is_news),
+        (slot, check_at, kept_until, answer.claims == Claims::Ignored, is_news, is_kept),
     )?;
+    cache::tidy(database, slot)?;
     Ok(match answer.claims {
         Claims::Known => Finding::InOrder,
+        Claims::Ignored if is_unshared && !was_unshared => Finding::Unshared,
         Claims::Added | Claims::Ignored => Finding::LackedClaims,
     })
 }
 
-/// Returns whether others are still owed.
-fn note_claims_made(database: &Database, check: &Check) -> Result<bool> {
+/// Notes what has come of the device's own claims, and returns whether others are still owed.
+fn note_claims(database: &Database, check: &Check, claims: Claims) -> Result<bool> {
+    let claim = match claims {
+        Claims::Known | Claims::Added => "made",
+        Claims::Ignored => "ignored",
+    };
     for audience in &check.claims {
-        let sql = "UPDATE circlestore__file_audiences SET claim = 'made' WHERE slot = ? AND audience = ? AND claim = 'owed'";
-        database.run(sql, (check.slot, audience.to_string()))?;
+        let sql = "UPDATE circlestore__file_audiences SET claim = ?1 WHERE slot = ?2 AND audience = ?3 AND claim <> ?1";
+        database.run(sql, (claim, check.slot, audience.to_string()))?;
     }
-    let sql = "SELECT 1 FROM circlestore__file_audiences WHERE slot = ? AND claim = 'owed' LIMIT 1";
-    Ok(!database.select(sql, [check.slot], |_| Ok(()))?.is_empty())
+    is(database, check.slot, OWES_CLAIMS)
 }
 
-/// It is `Damaged` if neither the relay nor the device has the whole file.
+fn is_unshared(database: &Database, slot: Slot) -> Result<bool> {
+    is(database, slot, IS_UNSHARED)
+}
+
+fn is(database: &Database, slot: Slot, condition: &str) -> Result<bool> {
+    Ok(!slots(database, &format!("slot = ? AND {condition}"), [slot])?.is_empty())
+}
+
+/// It is `Damaged` if neither the relay nor the device has the whole file. A relay that ignores the claims lists no
+/// chunks. A device that has them all then sends them all, which lets it claim the file.
 fn compare_chunks(database: &Database, check: &Check, answer: &CheckedFile) -> Result<Finding> {
-    if database.progress().user != Some(check.file.uploader) {
-        return Ok(Finding::InOrder);
-    }
     let index = chunk(database, check.slot, 0)?;
     let all = index.map(|it| it.len() / size_of::<Hash>() + 1);
     let mut chunks = hashes(database, check.slot)?;

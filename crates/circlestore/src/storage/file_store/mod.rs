@@ -6,8 +6,8 @@
 //! | state | meaning | its chunks may go |
 //! | --- | --- | --- |
 //! | `draft` | it is being stored, and has no reference yet | if it is abandoned |
-//! | `pending` | it was stored here, and relays lack some of it | never |
-//! | `kept` | it is saved, but a relay could yet lose it, or delete it for want of a claim | if it is unclaimed, and the app evicts it |
+//! | `pending` | all of it is here, and relays lack some | never |
+//! | `kept` | it is the user's own and saved, but a relay could yet lose it, or delete it for want of a claim | if it is unclaimed, and the app evicts it |
 //! | `cached` | any other | at any time |
 //!
 //! The app and the syncer may be in different processes, so the app leaves its requests in these tables too.

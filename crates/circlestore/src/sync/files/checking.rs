@@ -116,11 +116,8 @@ impl Checking {
                     uploading.start(slot, file, chunks);
                 }
                 Finding::LacksChunks(_) | Finding::LackedClaims => {}
-                Finding::Damaged => {
-                    events.push(Event::Trouble(
-                        crate::Error::from(FileError::Damaged).into(),
-                    ));
-                }
+                Finding::Unshared => events.push(trouble(FileError::NotShared)),
+                Finding::Damaged => events.push(trouble(FileError::Damaged)),
             }
             has_lost_some |= is_sample;
         }
@@ -154,4 +151,8 @@ impl Checking {
         }
         requests
     }
+}
+
+fn trouble(error: FileError) -> Event {
+    Event::Trouble(crate::Error::from(error).into())
 }

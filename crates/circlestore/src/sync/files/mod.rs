@@ -58,6 +58,20 @@ impl FileContext<'_> {
     }
 }
 
+/// Follows the news that the relay has gone back to a backup.
+pub(in crate::sync) fn note_restore(device: &Device) -> Result<()> {
+    let mut locked = device.lock();
+    if locked
+        .read(|database| file_store::news(database))?
+        .is_none()
+    {
+        return Ok(());
+    }
+    locked.write(Durability::Durable, |database| {
+        file_store::checks::make_all_due(database)
+    })
+}
+
 impl FileTransfers {
     pub fn is_busy(&self) -> bool {
         self.may_owe_checks

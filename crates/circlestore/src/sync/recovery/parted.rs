@@ -108,6 +108,7 @@ pub(in crate::sync) fn intercept(
         (_, message @ ToDevice::Bye(_)) => return Ok(Some(message)),
         (_, ToDevice::Kept(kept)) if !is_welcome => syncer.session.kept_writes = Some(kept),
         (Parted::No | Parted::Unchecked, ToDevice::Parted) if !is_welcome => {
+            crate::sync::files::note_restore(&syncer.device)?;
             report(syncer, Reporting::default(), &[])?;
         }
         (Parted::No | Parted::Unchecked, ToDevice::Standing(standing)) if is_welcome => {
@@ -119,6 +120,7 @@ pub(in crate::sync) fn intercept(
                     .iter()
                     .any(|it| is_a_resume_to_follow(&syncer.sync_state, it)) =>
         {
+            crate::sync::files::note_restore(&syncer.device)?;
             let cursor = syncer.cursors()?.roster.position;
             read_rosters(
                 syncer,
