@@ -4,6 +4,9 @@
 ALTER TABLE note ADD COLUMN author TEXT REFERENCES circlestore_users;
 ALTER TABLE note SET RULES /* write: author(author) */;
 
+-- The reference of a file. Only those who can read the note can fetch it.
+ALTER TABLE note ADD COLUMN photo TEXT;
+
 -- A dose is signed, and stays as it was recorded. Only the team's manager can strike one out.
 ALTER TABLE dose ADD COLUMN nurse TEXT REFERENCES circlestore_users;
 ALTER TABLE dose SET RULES /* write: append */ /* write: author(nurse) */ /* delete: managers */;

@@ -8,6 +8,7 @@ import { useEffect, useState } from "react";
 import { Activity, INBOX_SIZE } from "./activity";
 import { Office } from "./office";
 import { Avatar, Progress, shareOf } from "./parts";
+import { usePendingPhotos } from "./photo";
 import { Schedule } from "./schedule";
 import { type Session, SessionContext } from "./session";
 import { Supplies } from "./supplies";
@@ -45,6 +46,7 @@ export function App({ device, setOnline, startOver }: Props) {
     [device.user],
   );
   const [counts] = useQuery<{ pending: number; unsaved: number; inbox: number }>(device, COUNTS).rows;
+  const photos = usePendingPhotos(device, counts?.pending);
   const loading = useQuery<{ id: string; name: string | null }>(
     device,
     "SELECT id, name FROM circlestore_circles WHERE state = 'reloading'",
@@ -102,7 +104,9 @@ export function App({ device, setOnline, startOver }: Props) {
     ? `${counts.pending} on this phone`
     : counts?.unsaved
       ? `${counts.unsaved} not saved`
-      : { connected: "All saved", connecting: "Connecting…", offline: "Working offline" }[connection];
+      : photos > 0
+        ? `${photos} ${photos > 1 ? "photos" : "photo"} on this phone`
+        : { connected: "All saved", connecting: "Connecting…", offline: "Working offline" }[connection];
   return (
     <SessionContext value={{ device, me, attempt }}>
       <header>
@@ -110,7 +114,7 @@ export function App({ device, setOnline, startOver }: Props) {
         <div className="grow">
           <strong>{me.name}</strong>
           <small
-            className={`standing ${counts?.pending ? "pending" : counts?.unsaved ? "unsaved" : connection}`}
+            className={`standing ${counts?.pending || photos ? "pending" : counts?.unsaved ? "unsaved" : connection}`}
           >
             {standing}
           </small>

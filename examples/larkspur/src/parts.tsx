@@ -53,7 +53,7 @@ export function shareOf(event: DeviceEvent): { audience: string; share: number }
 
 /** A form that clears itself once its action has worked. The action is also told which button was pressed. */
 export function Entry(props: {
-  action(field: (name: string) => string): Promise<boolean>;
+  action(field: (name: string) => string, fields: FormData): Promise<boolean>;
   children: ReactNode;
 }) {
   const isBusy = useRef(false);
@@ -67,7 +67,7 @@ export function Entry(props: {
     if (!form.reportValidity() || isBusy.current) return;
     isBusy.current = true;
     try {
-      if (await props.action((name) => String(fields.get(name) ?? "").trim())) form.reset();
+      if (await props.action((name) => String(fields.get(name) ?? "").trim(), fields)) form.reset();
     } finally {
       isBusy.current = false;
     }

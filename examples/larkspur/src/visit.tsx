@@ -5,6 +5,7 @@ import { useState } from "react";
 
 import { DROP_DRAFT, useDraft } from "./draft";
 import { Empty, Entry } from "./parts";
+import { Photo } from "./photo";
 import { nameOf, PAGE, useRows, useSession } from "./session";
 
 export interface VisitRow {
@@ -24,6 +25,7 @@ export interface VisitRow {
 interface NoteRow {
   id: string;
   body: string;
+  photo: string | null;
   written_at: string;
   author: string | null;
   name: string | null;
@@ -34,7 +36,7 @@ const MEDICATION = `
          (SELECT ${nameOf("nurse")} FROM dose WHERE circle = ?1 AND medication = medication.id AND due_at = ?3) AS given
   FROM medication WHERE circle = ?1 AND patient = ?2 ORDER BY drug`;
 const NOTES = `
-  SELECT note.id, body, written_at, author, ${nameOf("author")} AS name
+  SELECT note.id, body, photo, written_at, author, ${nameOf("author")} AS name
   FROM visit CROSS JOIN note ON visit.id = note.visit
   WHERE circle = ? AND patient = ? ORDER BY written_at DESC, note.id DESC LIMIT ?`;
 
@@ -130,26 +132,24 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
   const [most, setMost] = useState(PAGE);
   const notes = useRows<NoteRow>(NOTES, team, visit.patient, most);
   const draft = useDraft(team, visit.id);
-  // One write: everyone sees that the visit is done, and the team sees the note with it.
-  const write = (field: (name: string) => string) =>
-    attempt(
-      device.transaction(async (transaction) => {
-        await transaction.execute("INSERT INTO note (circle, visit, body) VALUES (?, ?, ?)", [
-          team,
-          visit.id,
-          field("body"),
-        ]);
-        await transaction.execute(DROP_DRAFT, [team, visit.id]);
-        if (field("finish"))
-          await transaction.execute("UPDATE visit SET status = 'done' WHERE id = ?", [visit.id]);
-      }),
-    );
+  async function save(field: (name: string) => string, chosen: File) {
+    const photo = chosen.size > 0 ? await device.putFile(chosen) : null;
+    // One write: everyone sees that the visit is done, and the team sees the note with it.
+    await device.transaction(async (transaction) => {
+      const row = [team, visit.id, field("body"), photo];
+      await transaction.execute("INSERT INTO note (circle, visit, body, photo) VALUES (?, ?, ?, ?)", row);
+      await transaction.execute(DROP_DRAFT, [team, visit.id]);
+      if (field("finish"))
+        await transaction.execute("UPDATE visit SET status = 'done' WHERE id = ?", [visit.id]);
+    });
+  }
   return (
     <section>
       <h2>Notes</h2>
       <div className="card list">
-        <Entry action={write}>
+        <Entry action={(field, fields) => attempt(save(field, fields.get("photo") as File))}>
           <textarea name="body" aria-label="Note" placeholder="How did it go?" rows={2} required {...draft} />
+          <input name="photo" aria-label="Photo" type="file" accept="image/*" />
           <button>Save note</button>
           {visit.status === "planned" && (
             <button className="primary" name="finish" value="yes">
@@ -184,6 +184,7 @@ function Note({ note, team }: { note: NoteRow; team: string }) {
     <div className="row">
       <p className="grow note">
         {note.body}
+        {note.photo && <Photo key={note.photo} file={note.photo} />}
         <small>
           {note.name ?? "Unsigned"} ·{" "}
           {when.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })}
