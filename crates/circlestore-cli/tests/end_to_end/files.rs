@@ -369,3 +369,56 @@ fn a_member_who_copies_a_reference_and_loses_access_shares_what_she_holds_and_is
     assert_eq!(listed(&ben, &begun)["state"], "saved");
     assert_reads(&cleo, &begun, &photo);
 }
+
+#[test]
+fn a_reader_who_must_read_her_circle_again_after_a_restore_keeps_its_files() {
+    let (site, photo) = (Site::new(), content(2 * CHUNK));
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+    transfer("backup", &site, &relay);
+    let team = ada.circle("team", &["ben", "cleo"]);
+    ben.sync();
+    let file = put(&site, &ben, &photo);
+    name_in(&ben, &team, &file);
+    ben.sync();
+    ada.sync();
+    // Only Cleo reads this, so she is ahead of the source.
+    name_in(&ben, &team, "nothing");
+    ben.link("tablet");
+    cleo.ok(&["file", "pin", &file]);
+    cleo.sync();
+
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["restart", "--end"]);
+    cleo.sync();
+    assert_reads(&ada, &file, &photo);
+    cleo.ok(&["reload"]);
+    cleo.sync();
+    assert_eq!(listed(&cleo, &file)["pinned"], true);
+}
+
+#[test]
+fn a_file_follows_its_row_through_an_undo_and_a_migration() {
+    let (site, photo) = (Site::new(), content(1_000));
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+    let team = ada.circle("team", &["ben"]);
+    ben.sync();
+    let file = put(&site, &ben, &photo);
+    name_in(&ben, &team, &file);
+    ben.sync();
+    let delete = ben.write("DELETE FROM note");
+    ben.sync();
+    ada.change(&["revoke", "ben"]);
+    ada.change(&[
+        "migrate",
+        &site.file("rename.sql", "ALTER TABLE note RENAME TO memo"),
+    ]);
+    ada.ok(&["undo", &delete]);
+    ada.change(&["circle", "add", "team", "cleo"]);
+    cleo.sync();
+    assert!(cleo.rows("SELECT * FROM memo")[0].contains(&file));
+    assert_reads(&cleo, &file, &photo);
+}
