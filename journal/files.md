@@ -29,8 +29,14 @@ reference that was copied just before a removal claimed nothing. Now **whoever h
 | What a revoked author erases | Nothing of her own. But a stolen phone would keep a week's photos. | What a relay has confirmed since the last restore that she has heard of. |
 | A claim that still fails | Any reader who can fetch the file makes it. But an outsider with a leaked reference could then have a member's device share the file with her. | The file is listed as `unshared`, reported once, and claimed again until that works. |
 
+## Object storage
+
+With `--files`, a cluster keeps each chunk's row in PostgreSQL and only its bytes in S3. Listing, holding and conditional deletes stay transactions, so backups, mirrors and quotas did not change.
+Naming an object by its hash alone was rejected: a collector's slow delete could take the object of a later upload. The name has the upload's time, and the price is a second object for a chunk that is sent twice.
+
 ## Not done
 
-- Deleting files that were once claimed, and object storage on a cluster.
-- A photo in the Larkspur app. Swift's calls were generated, and not compiled. The two mutants are listed, and were not hunted.
+- Deleting files that were once claimed. Lists of each audience's files are not enough. A migration can copy a reference from the store into every circle with no claim, a reference can stand inside
+  another file or in a write that is still in an outbox, and one member's word must not destroy a circle's files.
+- Swift's calls were generated, and not compiled. The two mutants are listed, and were not hunted.
 - Files were not timed on a quiet machine.

@@ -54,6 +54,12 @@ pub struct ClusterStorage {
         arg(long, value_name = "FILE", requires = "cluster_ca")
     )]
     pub cluster_key: Option<PathBuf>,
+    /// Keep files in s3://BUCKET/PREFIX, or a folder that every relay shares, and not in PostgreSQL
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, value_name = "PLACE", requires = "postgres")
+    )]
+    pub files: Option<String>,
     /// Writes wait while etcd holds this much, or half of its own quota
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = ETCD_LIMIT_BYTES))]
     pub etcd_limit_bytes: u64,
@@ -72,6 +78,7 @@ impl ClusterStorage {
             cluster_ca: None,
             cluster_cert: None,
             cluster_key: None,
+            files: None,
             etcd_limit_bytes: ETCD_LIMIT_BYTES,
             etcd_retention_ms: ETCD_RETENTION_MS,
         }
@@ -130,6 +137,9 @@ pub enum JoinClusterError {
         "cannot use TLS to PostgreSQL: {0}; give its authority's PEM certificate as --postgres-ca"
     )]
     PostgresTls(#[source] Box<dyn std::error::Error + Send + Sync>),
+    /// The place for files is unusable.
+    #[error("cannot use --files: {0}")]
+    Files(#[source] Box<dyn std::error::Error + Send + Sync>),
     /// A certificate or a key is missing, unreadable or unusable.
     #[error(
         "cannot use the cluster's certificates: {0}; give the authority, a certificate and its key, all as PEM"
@@ -166,9 +176,11 @@ impl JoinClusterError {
     /// The error's public name.
     pub fn name(&self) -> &'static str {
         match self {
-            Self::Incomplete | Self::EtcdUrl(..) | Self::PostgresUrl(_) | Self::Unadvertised(_) => {
-                "BadCluster"
-            }
+            Self::Incomplete
+            | Self::Files(_)
+            | Self::EtcdUrl(..)
+            | Self::PostgresUrl(_)
+            | Self::Unadvertised(_) => "BadCluster",
             Self::Tls(_) | Self::PostgresTls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",
             Self::Format(_) | Self::NotConverted(_) => "UnknownFormat",

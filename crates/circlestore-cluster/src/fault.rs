@@ -36,6 +36,10 @@ pub(crate) enum Fault {
         "the archive ends at position {archived}, and the log in etcd, which ends at {head}, does not lead there"
     )]
     RolledBack { archived: Position, head: Position },
+    #[error(
+        "a file is in object storage, and was not found there; give the --files that the cluster's relays have"
+    )]
+    NoObject,
     #[error("the tail has reached its bound")]
     Full,
     /// A transaction that several requests were part of has failed.

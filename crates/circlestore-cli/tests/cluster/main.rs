@@ -15,6 +15,7 @@ mod copies;
 mod disasters;
 mod faults;
 mod feeds;
+mod files;
 mod load;
 mod mirror;
 mod stores;

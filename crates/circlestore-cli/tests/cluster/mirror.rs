@@ -14,7 +14,7 @@ use crate::{
     },
 };
 
-fn in_a_folder(story: impl FnOnce(&Site, &Mirror)) {
+pub fn in_a_folder(story: impl FnOnce(&Site, &Mirror)) {
     let site = Site::new();
     let mirror = Mirror {
         place: site.path("mirror").display().to_string(),

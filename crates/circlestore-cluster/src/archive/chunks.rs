@@ -11,13 +11,15 @@ use crate::fault::Fault;
 const PUT: &str =
     "INSERT INTO chunks VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT (store, publisher, hash)
     DO UPDATE SET at_ms = $5, held_for = greatest(chunks.held_for, $6), bytes = $7";
-const GET: &str = "SELECT bytes FROM chunks WHERE store = $1 AND publisher = $2 AND hash = $3";
+const GET: &str = "SELECT publisher, hash, length, at_ms, held_for, bytes FROM chunks
+    WHERE store = $1 AND publisher = $2 AND hash = $3";
 const HOLD: &str = "UPDATE chunks SET held_for = greatest(held_for, $3) WHERE store = $1 AND publisher = $2
     AND hash = ANY($4) AND (hash, length) IN (SELECT * FROM unnest($4::bytea[], $5::bigint[])) RETURNING 1";
 const LIST: &str = "SELECT publisher, hash, length, at_ms, held_for FROM chunks
     WHERE store = $1 AND publisher BETWEEN $2 AND $3 ORDER BY publisher, hash";
 const DROP: &str = "DELETE FROM chunks WHERE store = $1 AND (publisher, hash, at_ms, held_for)
-    IN (SELECT * FROM unnest($2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[]))";
+    IN (SELECT * FROM unnest($2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[]))
+    RETURNING publisher, hash, length, at_ms, held_for";
 
 impl Archive {
     pub async fn put_chunk(
@@ -54,7 +56,7 @@ impl Archive {
         at_least: AtLeast,
         publisher: DeviceId,
         hash: Hash,
-    ) -> Result<Option<Bytes>, Fault> {
+    ) -> Result<Option<(Upload, Bytes)>, Fault> {
         let rows = self
             .look(
                 at_least,
@@ -62,7 +64,9 @@ impl Archive {
                 &[&&at_least.store.0[..], &&publisher.0[..], &&hash.0[..]],
             )
             .await?;
-        rows.first().map(|row| bytes_in(row, 0)).transpose()
+        rows.first()
+            .map(|row| Ok((upload_in(row)?, bytes_in(row, 5)?)))
+            .transpose()
     }
 
     pub async fn hold_chunks(
@@ -110,11 +114,12 @@ impl Archive {
         rows.iter().map(upload_in).collect()
     }
 
+    /// Returns those that it has deleted.
     pub async fn drop_chunks(
         &self,
         store: StoreId,
         uploads: &[Upload],
-    ) -> Result<((), Edition), Fault> {
+    ) -> Result<(Vec<Upload>, Edition), Fault> {
         let (publishers, hashes, times, holds): &(Vec<_>, Vec<_>, Vec<_>, Vec<_>) = &uploads
             .iter()
             .map(|it| {
@@ -128,8 +133,10 @@ impl Archive {
             .collect();
         let change = |node: ArchiveConnection| async move {
             node.query(DROP, &[&&store.0[..], publishers, hashes, times, holds])
-                .await
-                .map(drop)
+                .await?
+                .iter()
+                .map(upload_in)
+                .collect()
         };
         self.edit(store, change).await
     }

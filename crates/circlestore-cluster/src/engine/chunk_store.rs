@@ -1,4 +1,4 @@
-//! Checkpoints and trimming, which live in the archive alone.
+//! Checkpoints and trimming, which live in the archive alone. Only a file's bytes may be in [`FileObjects`].
 //!
 //! A change is made on the primary, and its edition is announced in etcd before it returns. A read
 //! asks etcd for the edition, and then any node that has it. So every read sees every change, with
@@ -11,8 +11,9 @@ use circlestore_relay::{
     engine::{Batch, Chunks, EngineError, Trimming, Upload},
     record::Record,
 };
+use futures_util::future::try_join_all;
 
-use super::{Archiver, Clustered, OpenLogs};
+use super::{Archiver, Clustered, FileObjects, OpenLogs};
 use crate::{
     archive::{AtLeast, Edition},
     fault::Fault,
@@ -74,7 +75,18 @@ impl Chunks for Clustered {
         upload: Upload,
         bytes: Bytes,
     ) -> Result<(), EngineError> {
-        let put = self.logs.archive.put_chunk(store, upload, &bytes).await?;
+        let in_its_row: &[u8] = match &self.logs.files {
+            Some(files) if FileObjects::is_for(&upload) => {
+                files.put(store, &upload, bytes.clone()).await?;
+                &[]
+            }
+            _ => &bytes,
+        };
+        let put = self
+            .logs
+            .archive
+            .put_chunk(store, upload, in_its_row)
+            .await?;
         self.logs.announce(store, put).await?;
         let mirroring = self.logs.mirroring.lock().upgrade();
         if let Some(shift) = mirroring {
@@ -89,11 +101,24 @@ impl Chunks for Clustered {
         publisher: DeviceId,
         hash: Hash,
     ) -> Result<Option<Bytes>, EngineError> {
-        Ok(self
-            .logs
-            .archive
-            .chunk(self.logs.latest(store).await?, publisher, hash)
-            .await?)
+        let mut missed_at_ms = None;
+        loop {
+            let latest = self.logs.latest(store).await?;
+            let upload = match self.logs.archive.chunk(latest, publisher, hash).await? {
+                Some((upload, bytes)) if bytes.is_empty() && FileObjects::is_for(&upload) => upload,
+                found => return Ok(found.map(|it| it.1)),
+            };
+            if let Some(files) = &self.logs.files
+                && let Some(bytes) = files.get(store, &upload).await?
+            {
+                return Ok(Some(bytes));
+            }
+            // The chunk may have been dropped since its row was read.
+            if missed_at_ms.replace(upload.at_ms) == Some(upload.at_ms) {
+                tracing::error!(%store, "{}", Fault::NoObject);
+                return Err(Fault::NoObject.into());
+            }
+        }
     }
 
     async fn hold_chunks(
@@ -127,9 +152,13 @@ impl Chunks for Clustered {
     }
 
     async fn drop_chunks(&self, store: StoreId, uploads: &[Upload]) -> Result<(), EngineError> {
-        self.logs
-            .announce(store, self.logs.archive.drop_chunks(store, uploads).await?)
-            .await
+        let dropped = self.logs.archive.drop_chunks(store, uploads).await?;
+        let mut dropped = self.logs.announce(store, dropped).await?;
+        dropped.retain(FileObjects::is_for);
+        if let Some(files) = &self.logs.files {
+            try_join_all(dropped.iter().map(|it| files.delete(store, it))).await?;
+        }
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 mod archiver;
 mod bound;
 mod chunk_store;
+mod file_objects;
 mod follow;
 mod merge;
 mod operating;
@@ -34,7 +35,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::archiver::Archiver;
-use self::follow::TailFollowing;
+use self::{file_objects::FileObjects, follow::TailFollowing};
 use crate::{
     ClusterStorage, JoinClusterError, UnknownFormat,
     archive::{Archive, AtLeast},
@@ -71,6 +72,7 @@ pub(crate) struct OpenLogs {
     pub metrics: ClusterMetrics,
     /// While this relay is mirroring.
     pub mirroring: Mutex<Weak<Shift>>,
+    files: Option<FileObjects>,
     tail_limit: u64,
     retention: Duration,
     is_full: AtomicBool,
@@ -91,6 +93,7 @@ impl Clustered {
             archive: Archive::new(storage)?,
             metrics,
             mirroring: Mutex::default(),
+            files: storage.files.as_deref().map(FileObjects::at).transpose()?,
             tail_limit: storage.etcd_limit_bytes,
             retention: Duration::from_millis(storage.etcd_retention_ms),
             is_full: AtomicBool::new(false),
@@ -298,6 +301,9 @@ impl Engine for Clustered {
     }
 
     async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
+        if let Some(files) = &self.logs.files {
+            files.delete_store(store).await?;
+        }
         Ok(self.logs.forget(store).await?)
     }
 

@@ -1,0 +1,157 @@
+//! Files on a cluster that keeps them in object storage.
+
+use std::{
+    fs,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use crate::{
+    SCHEMA,
+    cluster::Cluster,
+    mirror::in_a_folder,
+    rig::{
+        Device, Ran, Site, circlestore, eventually,
+        mirrors::{Mirror, bytes_under, with_a_server},
+    },
+};
+
+const FILE_BYTES: usize = 1_000_000;
+
+/// A file's reference and its content.
+type Stored = (String, Vec<u8>);
+
+fn put(device: &Device) -> Stored {
+    let (path, mut content) = (device.folder.with_extension("in"), vec![0; FILE_BYTES]);
+    fastrand::fill(&mut content);
+    fs::write(&path, &content).unwrap();
+    (
+        device.field(&["file", "put", path.to_str().unwrap()], "file"),
+        content,
+    )
+}
+
+fn name_and_sync(device: &Device, (file, _): &Stored) {
+    device.write(&format!("INSERT INTO item VALUES (uuid7(), '{file}')"));
+    device.ok(&["sync", "--timeout", "100"]);
+}
+
+fn assert_reads(device: &Device, (file, content): &Stored) {
+    let out = device.folder.with_extension("out");
+    device.ok(&[
+        "file",
+        "get",
+        file,
+        "--timeout",
+        "100",
+        "--out",
+        out.to_str().unwrap(),
+    ]);
+    assert!(fs::read(out).unwrap() == *content);
+}
+
+/// A folder also has a mark of its own, which stays.
+fn bytes_of_objects(storage: &Mirror) -> u64 {
+    bytes_under(&storage.files).saturating_sub(bytes_under(&storage.files.join("identity")))
+}
+
+/// Three devices upload without a pause while each relay is killed in turn. Returns the files that were saved.
+fn upload_among_kills(cluster: &mut Cluster, ada: &Device) -> Vec<Stored> {
+    let (saved, is_over) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    let authors = ["ben", "cleo", "dan"].map(|name| ada.invite(name));
+    thread::scope(|scope| {
+        for author in &authors {
+            scope.spawn(|| {
+                // The bound ends the threads of a test that has failed.
+                for _ in (0..1000).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                    let stored = put(author);
+                    name_and_sync(author, &stored);
+                    saved.lock().unwrap().push(stored);
+                }
+            });
+        }
+        for member in 0..3 {
+            cluster.members[member].relay.kill();
+            let before = saved.lock().unwrap().len();
+            eventually("uploads go on", || {
+                saved.lock().unwrap().len() >= before + 6
+            });
+            cluster.members[member].relay.start();
+        }
+        is_over.store(true, Ordering::Relaxed);
+    });
+    saved.into_inner().unwrap()
+}
+
+fn saved_files_outlive_kills_and_leave_with_their_store(site: &Site, storage: &Mirror) {
+    let place = format!("--files={}", storage.place);
+    let mut cluster = Cluster::start_with(&[&place], &storage.environment);
+    let ada = site.store(&cluster.urls().join(","), SCHEMA);
+    let saved = upload_among_kills(&mut cluster, &ada);
+    saved.iter().for_each(|it| assert_reads(&ada, it));
+    let all_bytes = (saved.len() * FILE_BYTES) as u64;
+    assert!(bytes_of_objects(storage) > all_bytes);
+    let primary = cluster.nodes.leader("postgres");
+    let in_rows = cluster
+        .nodes
+        .sql(&primary, "SELECT sum(octet_length(bytes)) FROM chunks");
+    assert!(in_rows.parse::<u64>().unwrap() < all_bytes / 100);
+
+    let operate = |words: &[&str]| {
+        let mut command = circlestore(words);
+        command.args(cluster.nodes.flags(&cluster.nodes.each("etcd", "url")));
+        Ran::of(
+            command
+                .arg("--json")
+                .envs(storage.environment.iter().cloned()),
+        )
+    };
+    let [partial, whole] = ["partial", "whole"].map(|it| site.path(it).display().to_string());
+    assert!(!operate(&["backup", &partial]).status.success());
+    operate(&["backup", &whole, &place]).ok();
+    assert!(bytes_under(whole.as_ref()) > all_bytes);
+
+    let store = ada.field(&["status"], "store");
+    operate(&["stores", "suspend", &store]).ok();
+    operate(&["stores", "delete", &store, "--yes"]).ok();
+    eventually("its objects are deleted", || bytes_of_objects(storage) == 0);
+}
+
+fn an_unclaimed_files_objects_are_deleted_and_come_back(site: &Site, storage: &Mirror) {
+    let place = format!("--files={}", storage.place);
+    let flags = [&place, "--retention=1s", "--upload-grace=1s"];
+    let cluster = Cluster::start_with(&flags, &storage.environment);
+    let ada = site.store(&cluster.urls().join(","), SCHEMA);
+    let ben = ada.invite("ben");
+    let stored = put(&ada);
+    ada.sync();
+    eventually("its objects are deleted", || bytes_of_objects(storage) == 0);
+    name_and_sync(&ada, &stored);
+    assert_reads(&ben, &stored);
+    assert!(bytes_of_objects(storage) > FILE_BYTES as u64);
+}
+
+#[test]
+fn saved_files_outlive_kills_and_leave_with_their_store_in_a_folder() {
+    in_a_folder(saved_files_outlive_kills_and_leave_with_their_store);
+}
+
+#[test]
+#[ignore = "needs an S3 server"]
+fn saved_files_outlive_kills_and_leave_with_their_store_in_s3() {
+    with_a_server(saved_files_outlive_kills_and_leave_with_their_store);
+}
+
+#[test]
+fn an_unclaimed_files_objects_are_deleted_and_come_back_in_a_folder() {
+    in_a_folder(an_unclaimed_files_objects_are_deleted_and_come_back);
+}
+
+#[test]
+#[ignore = "needs an S3 server"]
+fn an_unclaimed_files_objects_are_deleted_and_come_back_in_s3() {
+    with_a_server(an_unclaimed_files_objects_are_deleted_and_come_back);
+}
