@@ -15,7 +15,7 @@ use crate::{
     mirror::in_a_folder,
     rig::{
         Device, Ran, Site, circlestore, eventually,
-        mirrors::{Mirror, bytes_under, with_a_server},
+        mirrors::{self, Mirror, bytes_under, with_a_server},
     },
 };
 
@@ -154,4 +154,32 @@ fn an_unclaimed_files_objects_are_deleted_and_come_back_in_a_folder() {
 #[ignore = "needs an S3 server"]
 fn an_unclaimed_files_objects_are_deleted_and_come_back_in_s3() {
     with_a_server(an_unclaimed_files_objects_are_deleted_and_come_back);
+}
+
+#[test]
+#[ignore = "needs an S3 server"]
+fn while_s3_is_down_a_file_stays_pending_and_its_write_is_saved() {
+    let (site, address) = (Site::new(), mirrors::listen().1);
+    let storage = mirrors::at(&site, address);
+    let place = format!("--files={}", storage.place);
+    let cluster = Cluster::start_with(&[&place], &storage.environment);
+    let ada = site.store(&cluster.urls().join(","), SCHEMA);
+    let (ben, stored) = (ada.invite("ben"), put(&ada));
+    ada.write(&format!(
+        "INSERT INTO item VALUES ('photo', '{}')",
+        stored.0
+    ));
+    assert!(!ada.run(&["sync", "--timeout", "3"]).status.success());
+    let _follower = ada.follow();
+    ada.write("INSERT INTO item VALUES ('later', NULL)");
+    eventually("both writes arrive", || {
+        ben.sync();
+        ben.count("item") == 2
+    });
+    let state = || ada.ok(&["file", "list"])["files"][0]["state"].take();
+    assert_eq!(state(), "pending");
+
+    let _server = mirrors::start_server(&site, address);
+    eventually("the file is saved", || state() == "saved");
+    assert_reads(&ben, &stored);
 }
