@@ -42,8 +42,9 @@ class DefaultStore:
     def __init__(self, run: "Run", dice: random.Random, phone: type["Phone"]) -> None:
         self.run, self.dice, self.wire = run, dice, Wire(run.servers.relays)
         self.new_phone = lambda user: phone(run, user, self.wire, False)
-        (schema := run.root / "memo.sql").write_text(SCHEMA)
         self.ada = ada = self.new_phone("ada")
+        # Several stores are founded at once, so each has its own file.
+        (schema := run.root / f"{ada.name}.sql").write_text(SCHEMA)
         reply = ada.insist("init", "--relay", ",".join(self.wire.urls), "--schema", schema, "--user", "ada")
         assert "store" in reply, reply
         self.ben, self.cleo = self.enrol("ben"), self.enrol("cleo")

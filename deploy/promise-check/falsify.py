@@ -324,6 +324,24 @@ def the_feed_leaves_out_a_write(record: Record, _: Judge) -> None:
     with_last_batch(record, 0)
 
 
+@breaks(159)
+def a_reader_gets_another_file(record: Record, _: Judge) -> None:
+    reads = [it for it in record.of["file"] if it["may_read"]]
+    reads[-1]["given"] = next(it["given"] for it in reads if it["given"] != reads[-1]["given"])
+
+
+@breaks(159)
+def a_saved_file_is_lost(record: Record, _: Judge) -> None:
+    read = next(it for it in record.of["file"] if it["reader"].startswith("eve") and it["size"])
+    read.update(error="FileNotUploaded", given=None)
+
+
+@breaks(160)
+def an_outsider_gets_a_file(record: Record, _: Judge) -> None:
+    read = next(it for it in record.of["file"] if not it["may_read"] and it["size"])
+    read.update(error=None, given=read["stored"])
+
+
 def falsify(root, judge):
     """Returns whether any lie went unnoticed."""
     missed = 0

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import defaults
 import feeds
+import files
 import hosting
 from loss import Loss
 from model import CODES, STORE_PARENTS, Model, filled, footprint, plain, reference, tidy
@@ -115,6 +116,7 @@ class Judge:
         self.report_times, self.heads = [it[0] for it in reports], [0, *accumulate((it[1] for it in reports), max)]
         for step in (self.read_orders, self.read_log, self.read_rosters, self.replay, self.check_order, self.check_events, self.check_calls, self.check_secrets, self.check_answers, self.check_defaults, self.check_end, self.check_ending):
             step()
+        files.check(self)
 
     def check(self, promises, holds, evidence=lambda: ""):
         for promise in promises if isinstance(promises, tuple) else (promises,):
@@ -478,7 +480,7 @@ class Judge:
         model.roll_back()
         is_justified = errors == {"DeviceCopied"} and any(it["parent"] and it["user"] == entry["name"] for it in self.phones.values())
         if len(parts) == 1 and errors and errors <= EXACT and kind == "write":
-            is_justified = errors <= reasons or errors == {"SchemaChanged"} and self.may_need_a_guess(item, parts)
+            is_justified = errors <= reasons
         elif errors == {"DependsOnLostWrite"} and kind == "write" and not self.has_short_window:
             is_justified = self.rests_on_a_loss(item, parts)
         elif errors == {"DependsOnLostWrite"} and self.follows_a_lost_step(item, position):
@@ -510,12 +512,6 @@ class Judge:
         # The first step has the deleted rows. Nothing builds on a later one that only sets references.
         with_rows = steps[:1] + [entries for entries in steps[1:] if any(it[0] == "insert" for it in entries[0]["parts"]["store"])]
         return any(all(it["verdicts"]["store"] != "applied" for it in entries) for entries in with_rows)
-
-    def may_need_a_guess(self, item: dict, parts: dict[str, list[tuple]]) -> bool:
-        """Whether, since its author looked, one migration has converted a value that the write sets, and another has deleted from that table."""
-        met = [self.migrations[self.log[at]["id"]] for at in self.gone_at_migration if at > self.floor(item)]
-        tables = {table for _, table, row in parts.get("store", []) if "level" in row}
-        return any(it["what"] == "convert" for it in met) and any(it["what"] == "delete" and it["table"] in tables for it in met)
 
     def meant(self, item: dict, changes: list[tuple]) -> list[tuple]:
         """The conflicts of a strict write have its author's own deletes and updates of keys, and not the rows that follow from them."""

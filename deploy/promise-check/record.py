@@ -19,6 +19,7 @@ from pathlib import Path
 
 from defaults import DefaultStore
 from disks import Disks
+from files import FileStore
 from hosting import HostedStore
 from model import CODES, STORE_PARENTS, reference
 from servers import Cluster, Embedded
@@ -514,6 +515,7 @@ class Run:
         self.disks, self.passes, self.restores, self.has_old_backup = Disks(root), {}, restore, False
         self.first_circles, self.invited, self.witnessed, self.choices = [], [], 0, self.dice.choice([3, 10, 30])
         self.has_custodian, self.is_imported, self.has_indexes, self.dismisses = (self.dice.random() < 0.5 for _ in range(4))
+        self.file_store: FileStore | None = None
 
     @functools.cache
     def liking(self, what):
@@ -587,7 +589,7 @@ class Run:
             threads += [self.thread(it.name, self.live, it, mode) for it, mode in self.crowd]
             threads += [self.thread(it.name, self.keep, it) for it in self.keepers]
             threads += [self.thread("admin", self.administer), self.thread("boss", self.manage)]
-            threads += [self.thread("defaults", self.use_defaults), self.thread("hosting", self.host_stores)] if not self.control else []
+            threads += [self.thread("defaults", self.use_defaults), self.thread("hosting", self.host_stores), self.thread("files", self.share_files)] if not self.control else []
             threads += [self.thread("old backup", self.back_up_early)] if self.restores and not self.is_trimmed else []
             for thread in threads:
                 thread.join()
@@ -660,6 +662,15 @@ class Run:
     def host_stores(self, dice: random.Random) -> None:
         """A relay with a mirror loses its folder too often to keep a restriction."""
         self.tell(dice, HostedStore, [[HostedStore.restrict] * (not self.has_mirror) + [HostedStore.suspend_among_three], [HostedStore.follow_a_directory, HostedStore.outlast_a_thief]])
+
+    def share_files(self, dice: random.Random) -> None:
+        self.file_store = FileStore(self, dice, SmallStorePhone)
+        self.file_store.share()
+
+    def read_files(self, _: random.Random) -> None:
+        if self.file_store:
+            self.file_store.read_all()
+            self.file_store.search_servers()
 
     def tell(self, dice: random.Random, kind: type[DefaultStore], stories: list[list]) -> None:
         """Goes through each story at least once, and on for as long as the faults last."""
@@ -975,6 +986,7 @@ class Run:
         everyone(lambda _, phone: phone.settle(patience))
         self.servers.restart_relays()
         self.servers.await_whole()
+        file_reader = self.thread("last reads of files", self.read_files)
         code = self.witness.insist("link").get("code", "none")
         if not self.control and (address := self.servers.relay_from_backup("stopped")):
             visitor = self.phone("witness", False, Wire([address]))
@@ -1014,7 +1026,8 @@ class Run:
             reply = self.witness.insist("log", "--after", self.witnessed, "--limit", 10**6, *(["--circle", aud] if aud != "store" else []))
             self.note("audit", aud=aud, asked=self.witnessed, through=status["position"], **reply)
         self.note_digests("last", list(self.phones.values()))
-        clear = subprocess.run(["grep", "-rlaE", "-D", "skip", r"zt(store|[0-9a-f]{24})-[a-z0-9]+~|CREATE TABLE trolley", self.root / "data", self.root / "logs"], capture_output=True, text=True)
+        file_reader.join()
+        clear = subprocess.run(["grep", "-rlaE", "-D", "skip", r"zt(store|[0-9a-f]{24})-[a-z0-9]+~|CREATE TABLE trolley", self.root / "data", self.root / "logs", *[self.root / "mirror"] * self.has_mirror], capture_output=True, text=True)
         self.note("servers-searched", files=clear.stdout.split())
 
     def note_digests(self, stage: str, phones: list[Phone]) -> None:
