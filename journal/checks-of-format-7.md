@@ -300,3 +300,35 @@ Each change was compared with the documented rule by a reader who had not writte
 
 Four records were judged again, and no result changed. 9312 and 9331 hold. 9316 still fails P154, since its record has the mistake of change n. 9334 still fails by finding 12.
 None of the four has a case of k, or of l in a circle, so those two repairs are untested. No new run was made, and no lie was added.
+
+## The runs with files
+
+Another person who wrote none of the product made these, with the release build. The machine's load was between 10 and 220.
+
+| commit | seed | seconds, flags | writes in the log | result |
+| --- | --- | --- | --- | --- |
+| d97beadf | 9500 | 45 `--embedded` | 1,099 | **Failed:** changes q and r. |
+| d97beadf | 9501 | 45 `--embedded --storm` | 713 | **Failed:** q and r. |
+| d97beadf | 9502 | 45 | 982 | **Failed:** q, r and s. |
+| d97beadf | 9503 | 45 `--storm` | 689 | **Failed:** q and r. |
+| d97beadf | 9504 | 45 `--mirror` | 810 | **Failed:** q, r and s. |
+| d97beadf | 9505 | 45 `--restore` | 1,070 | **Failed:** q and r. |
+| d97beadf | 9506 | 45 `--behind` | 785 | **Failed:** q and r. |
+| d97beadf | 9507 | 30 `--embedded` | 514 | **Failed:** P47 and P67. A paused relay was ended by `SIGHUP`, and restarted within what the record calls an outage. |
+
+In 9507 the shell that had started the check exited in that second. The likely cause is that Linux hangs up an orphaned process group which has a stopped member. Later runs were started with `setsid`.
+
+At d97beadf all 77 comparisons of stored data held, and all 16 cases of known losses. `./run upgrade` found no violation in 6,416 writes on a cluster, of which 1,142 were pending at an update.
+Of the 12 cases of links and hosting, one **failed**: Debian's etcd 3.4 reached its quota, and writes never resumed. That version does not report its quota, and the case does not set the limit that
+[the guide](../docs/operating/cluster.md) then asks for. `/readyz` answered 200 meanwhile.
+
+| | what changed in the check |
+| --- | --- |
+| q | (A mistake in the new story.) An outsider's `file get` of an empty file succeeds, since the reference states the size. Only that is allowed, and she must now lack the row too. Nobody else has read this change. |
+| r | (Another.) A reader had to have a row before she had synced. She now syncs. |
+| s | (Another.) Three threads wrote one schema file, and one read it empty. Each store has its own. |
+| t | Change m is taken back, since finding 11 is fixed. The records of 9500 to 9506 were judged again, and only r's mistake showed. |
+
+The list now has 165 promises, of which the same 73 have an exception. No fix removed a whole one.
+
+13. **A device's queries can go back while it replays the store after a paper key's hold.** That breaks P31. It was found by reading [the feed's journal](change-feed.md), and no run of the check looks for it.
