@@ -115,6 +115,16 @@ fn name_of_other_totals(audience: Audience) -> String {
     format!("{EXPECTED}{audience}, or")
 }
 
+fn name_of_early_totals(audience: Audience) -> String {
+    format!("{EXPECTED}{audience}, early")
+}
+
+/// The total after each saved write that was counted only because a later one left the outbox first.
+fn early_totals(database: &Database, audience: Audience) -> Result<Vec<(WriteId, Total)>> {
+    let stored = database.get(&name_of_early_totals(audience))?;
+    Ok(stored.unwrap_or_default())
+}
+
 /// Counts an item that is said to be in the log, after the saved ones before it. A load may finish them
 /// in another order than the log's.
 pub(in crate::sync) fn count_through(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
@@ -139,7 +149,7 @@ fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, fate: Fate) -> Result<()> {
             None => (expected.hash, Vec::new()),
         };
         let mut others = expected.other_totals(batch.database, audience)?;
-        let mut hashes_before = Vec::new();
+        let (mut hashes_before, mut early) = (Vec::new(), Vec::new());
         let items = batch.database.outbox().items();
         let first = items.partition_point(|it| it.seq <= expected.through);
         for item in items.range(first..).take_while(|it| it.seq <= last) {
@@ -156,7 +166,16 @@ fn count(batch: &mut ReceiveBatch<'_>, id: WriteId, fate: Fate) -> Result<()> {
                 let fate = if item.id == id { fate } else { Fate::Logged };
                 others = other_totals_after(others, expected.total(), item.id, fate);
                 (expected.count, expected.hash) = with(expected.total(), item.id);
+                if item.id != id {
+                    early.push((item.id, expected.total()));
+                }
             }
+        }
+        if !early.is_empty() {
+            let mut totals = early_totals(batch.database, audience)?;
+            totals.retain(|(it, _)| batch.database.outbox().item(*it).is_some());
+            totals.extend(early);
+            (batch.database).put(&name_of_early_totals(audience), &totals)?;
         }
         for (seq, hash) in hashes_before {
             outbox::note_hash_before(batch.database, seq, hash);
@@ -290,6 +309,25 @@ pub(super) fn presence(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Resu
     })
 }
 
+/// Whether the state has this write, although it is from before the last of the counted ones.
+pub(super) fn is_in_earlier_total(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+    id: WriteId,
+) -> Result<bool> {
+    let author = batch.sync_state.rosters.enrolment(batch.identity.id());
+    let found = (batch.database.rows().sequences()).sequence_numbers(audience, author)?;
+    let totals = early_totals(batch.database, audience)?;
+    Ok(totals_with(id, totals).any(|it| it == (found.write_count, found.writes_hash)))
+}
+
+fn totals_with(id: WriteId, totals: Vec<(WriteId, Total)>) -> impl Iterator<Item = Total> {
+    let mut from_it = totals.into_iter().skip_while(move |(it, _)| *it != id);
+    let first = from_it.next().map(|(_, total)| total);
+    // Worked out again, since the count may have started afresh between two records.
+    std::iter::successors(first, move |it| Some(with(*it, from_it.next()?.0)))
+}
+
 /// In format 5 a write is left out of the hash if it went out as withdrawn. It has then lost. Returns whether
 /// that can explain the hash that was `found`.
 fn may_lack_withdrawn(
@@ -415,4 +453,21 @@ pub(in crate::sync) fn lose_count(batch: &mut ReceiveBatch<'_>, audience: Audien
         ..Expected::nothing(batch)
     };
     batch.database.put(&name(audience), &unknown)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_early_total_proves_only_the_writes_that_it_was_made_from() {
+        let [first, second, third] = [1, 2, 3].map(|it| WriteId([it; 8]));
+        let one = with(Total::default(), first);
+        let (both, afresh) = (with(one, second), with(Total::default(), second));
+        let proofs = |id, last| Vec::from_iter(totals_with(id, vec![(first, one), (second, last)]));
+        assert_eq!(proofs(first, both), [one, both]);
+        assert_eq!(proofs(second, both), [both]);
+        assert_eq!(proofs(third, both), []);
+        assert!(!proofs(first, afresh).contains(&afresh));
+    }
 }

@@ -183,6 +183,8 @@ pub(in crate::sync) fn read_verdict(
         let losses = batch.database.rows().losses();
         is_forgotten |= !losses.has_losses_since(audience, losses_seen)?;
         presences.push(match expected_writes::presence(batch, audience)? {
+            Presence::Shown => Presence::Shown,
+            _ if expected_writes::is_in_earlier_total(batch, audience, id)? => Presence::Shown,
             Presence::Uncounted if own.proves(batch, audience, id)? => Presence::Shown,
             Presence::Uncounted => Presence::InDoubt,
             presence => presence,
