@@ -78,6 +78,10 @@ A draft now remembers where it started, so it loses however the log was cut into
 
 A new round of the story plays up to 6 writes that share a log table against up to 5 migrations. The rows must equal plain SQLite's.
 Seed 2932, where a restore gave a wrong value, was the derived value that a join had since rescaled. That restore is now refused.
+With only this change to the library, the seed's trace at e96bb40f is the same up to that restore, and the seed holds.
+
+The check of backfills at first looked only at a statement's own inputs. After `cents = amount * factor` and then `amount = cents`, a late insert applied with NULL for its amount.
+It now follows the missing value from column to column. The check of rescaled columns also covers a derived value that happens to equal its column's default.
 
 **What is left.** The round at first demanded that every write applies, and seeds 53 and 167 failed. A write still loses if a column may have been copied and is then computed from others, as by `a = a + b`, which looks like clearing the original of a move.
 The checker sees a copy too readily: a `*` that multiplies counts as `SELECT *`, and an `UPDATE` after a `DELETE` of the same migration counts as a read of other rows. So those two losses are needless, and the round excuses just that pattern.

@@ -1214,7 +1214,9 @@ fn a_late_write_fares_the_same_whether_it_meets_migrations_together_or_one_by_on
     let backfill = "ALTER TABLE price ADD factor INTEGER; UPDATE price SET factor = (SELECT rate FROM exchange)";
     let mix = "UPDATE price SET amount = amount * factor";
     let replace = "ALTER TABLE price DROP amount; ALTER TABLE price RENAME cents TO amount";
-    let rescale = "UPDATE price SET cents = cents * (SELECT rate FROM exchange)";
+    let as_its_default =
+        "ALTER TABLE price ADD cents INTEGER DEFAULT 9; UPDATE price SET cents = amount";
+    let shift = "UPDATE price SET cents = cents + (SELECT rate FROM exchange)";
     let copy = "CREATE TABLE copy AS SELECT * FROM price";
     let switch = "ALTER TABLE price RENAME TO old; ALTER TABLE copy RENAME TO price";
     let lost = Some(Loss::SchemaChanged);
@@ -1227,7 +1229,8 @@ fn a_late_write_fares_the_same_whether_it_meets_migrations_together_or_one_by_on
         (REPRICE, &[COPY_OUT[1], replace], None, "700"),
         // Each of these would leave the value wrong, or where no app looks.
         (STOCK, &[backfill, mix], lost, "500"),
-        (STOCK, &[COPY_OUT[1], rescale], lost, "5"),
+        (STOCK, &[COPY_OUT[1], RESCALE], lost, "5"),
+        (STOCK, &[as_its_default, shift], lost, "5"),
         (REPRICE, &[scale, copy, switch], lost, "500"),
         (
             "DELETE FROM price",
@@ -1266,4 +1269,42 @@ fn a_converted_update_keeps_a_reference_whose_parent_was_missing_when_it_was_las
         assert_eq!(member.fold(&late), None);
         assert_eq!(member.device.read("SELECT ward FROM bed"), [ward]);
     }
+}
+
+const RESCALE: &str = "UPDATE price SET cents = cents * (SELECT rate FROM exchange)";
+
+#[test]
+fn a_lost_insert_is_not_restored_if_its_value_has_moved_to_a_column_that_a_join_has_rescaled() {
+    // With the default, the move leaves the new column of this row as it was.
+    for default in ["", "DEFAULT 900"] {
+        let mut member = member_of(PRICES);
+        let lost = member.device.make(STOCK);
+        member.write("INSERT INTO price (id) VALUES ('milk'); INSERT INTO exchange VALUES (100)");
+        assert_eq!(member.fold(&lost), Some(Loss::DuplicateKey));
+        member.write("DELETE FROM price");
+        let refusal = |member: &mut Member| {
+            let resolver = member.device.rows.resolver();
+            let draft = resolver.draft_restoration(lost.id, None);
+            draft.err().map(|it| it.name())
+        };
+        member.migrate(&format!(
+            "ALTER TABLE price ADD cents INTEGER {default}; UPDATE price SET cents = amount * 100;
+             ALTER TABLE price DROP amount"
+        ));
+        assert_eq!(refusal(&mut member), None);
+        member.migrate(RESCALE);
+        assert_eq!(refusal(&mut member), Some("CannotRestore"), "{default}");
+    }
+}
+
+#[test]
+fn a_late_insert_loses_if_its_value_meets_a_backfill_by_way_of_another_column() {
+    let migrations = [
+        "ALTER TABLE price ADD factor INTEGER; UPDATE price SET factor = (SELECT rate FROM exchange)",
+        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * factor",
+        "UPDATE price SET amount = cents",
+    ];
+    let lost = (Some(Loss::SchemaChanged), "500".to_owned());
+    assert_eq!(after_missing(STOCK, &migrations), lost);
+    assert_eq!(after_meeting_each(STOCK, &migrations), lost);
 }

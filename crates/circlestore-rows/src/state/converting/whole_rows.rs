@@ -1,7 +1,13 @@
 //! Converting an insert, which has all of its row.
 
+use std::collections::BTreeSet;
+
 use super::{ConvertedChange, Missed, Since, Step, Trail};
-use crate::{Read, Result, RowChange, Value, schema::TableId, value::Row};
+use crate::{
+    Read, Result, RowChange, Value,
+    schema::{ColumnId, TableId},
+    value::Row,
+};
 
 impl Missed<'_> {
     /// The row is inserted even if a statement would have deleted it: a write must not apply and leave nothing.
@@ -10,7 +16,7 @@ impl Missed<'_> {
         values: &[Value],
         expected: &Read,
     ) -> Result<ConvertedChange> {
-        let (table, others) = (self.table, &self.others);
+        let table = self.table;
         let sent = Vec::from_iter(table.sent_columns(self.until));
         let mut given = self.catalog.blank_row(table, self.since.audience);
         (sent.iter().zip(values)).for_each(|(&id, value)| given[id] = value.clone());
@@ -18,23 +24,26 @@ impl Missed<'_> {
         let mut trail = Trail::of(self, written.map(|it| *it.0));
         self.check_written(trail.own.iter().copied())?;
 
-        let mut row = given.clone();
+        let (mut row, mut stale) = (given.clone(), BTreeSet::new());
+        for step in &self.earlier_steps {
+            stale = self.stale_after(step, &row, &stale);
+        }
         for step in &self.steps {
+            stale = self.stale_after(step, &row, &stale);
             let converted = self.run(step, &row)?;
             for output in step.lasting_outputs(table) {
                 let id = output.column;
                 trail.follow(self, output);
-                // Its author's value must not be mixed with one that the other rows have got, and this one has not.
-                let lacks_an_input = self.lacks_a_backfill(output, &row)
-                    || (output.other_inputs()).any(|it| others.spoiled.contains_key(&it));
-                if lacks_an_input && trail.own.contains(&id) {
-                    return Err(self.refusal(id));
-                }
-                if converted[id] != row[id] {
+                // What is made from its author's values may happen to equal the column's default.
+                let is_derived = output.other_inputs().any(|it| trail.own.contains(&it));
+                if converted[id] != row[id] || is_derived && !row[id].is_null() {
                     self.check_made(step, id, &converted[id])?;
                 }
             }
             row = converted;
+        }
+        if let Some(&id) = stale.intersection(&trail.own).next() {
+            return Err(self.refusal(id));
         }
         let altered = sent.iter().copied();
         let altered = Vec::from_iter(altered.filter(|&id| row[id] != given[id] && self.keeps(id)));
@@ -73,6 +82,22 @@ impl Missed<'_> {
             },
             expected,
         })
+    }
+
+    /// The columns that rest on a value which the other rows have got, and this one has not. Its author's values must
+    /// not be among them. `row` and `stale` are those before the step.
+    fn stale_after(
+        &self,
+        step: &Step<'_>,
+        row: &Row,
+        stale: &BTreeSet<ColumnId>,
+    ) -> BTreeSet<ColumnId> {
+        let is_stale = |id| stale.contains(&id) || self.others.spoiled.contains_key(&id);
+        let made = (step.lasting_outputs(self.table))
+            .filter(|it| self.lacks_a_backfill(it, row) || it.other_inputs().any(is_stale));
+        made.map(|it| it.column)
+            .chain(stale.iter().copied())
+            .collect()
     }
 
     /// Takes a row through the copy that gave its table another key, and on from there.
