@@ -13,6 +13,7 @@
 //! Each step follows from what is on disk and in the roster, so after a crash the device goes on
 //! where it was.
 
+pub(super) mod early_verdicts;
 pub(super) mod hidden_circles;
 
 use std::collections::BTreeSet;
@@ -312,6 +313,7 @@ pub(in crate::sync) fn settle_new_identity(batch: &mut ReceiveBatch<'_>) -> Resu
     }
     batch.database.progress_mut().identity.settle();
     batch.take_writes_off()?;
+    early_verdicts::take(batch)?;
     verdicts::learn_loaded_verdicts(batch, batch.database.progress().data.position)
 }
 
@@ -514,11 +516,14 @@ pub(in crate::sync) fn is_own_in_block(
     author: DeviceId,
     id: WriteId,
 ) -> bool {
-    let successor = batch.database.progress().identity.successor();
-    let is_successors = successor.is_some_and(|it| it.id() == author)
-        && !batch.session.began_revoked()
-        && batch.database.outbox().index_of(id).is_some();
-    is_successors || is_own(batch.database, &batch.identity, author, id)
+    is_successors(batch.database, author, id) && !batch.session.began_revoked()
+        || is_own(batch.database, &batch.identity, author, id)
+}
+
+/// Whether an entry is for a queued item, and bears the id that this device is about to take.
+pub(in crate::sync) fn is_successors(database: &Database, author: DeviceId, id: WriteId) -> bool {
+    let successor = database.progress().identity.successor();
+    successor.is_some_and(|it| it.id() == author) && database.outbox().index_of(id).is_some()
 }
 
 /// Whether an item that this copy rejects may be in the log all the same, now or later.

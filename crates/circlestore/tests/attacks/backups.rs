@@ -377,6 +377,42 @@ fn a_device_that_stops_at_any_step_of_the_change_goes_on_from_there_and_so_does_
 }
 
 #[test]
+fn a_backup_from_during_the_change_learns_the_verdicts_in_a_circle_that_its_load_replays() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let circle = ward.stage.circle(&ada, &[&ben]);
+    ward.stage.sync(&[&ben]);
+    let restored = ward.copy("ben", "restored");
+    take(&ben, 1);
+    ward.stage.sync(&[&ben]);
+    let insert = |device: &Device, id: &str| {
+        let sql = format!("INSERT INTO stock VALUES ('{circle}', '{id}', 0)");
+        device.execute(&sql, &[]).unwrap().write.unwrap()
+    };
+    let queued = ["gloves", "gowns"].map(|id| insert(&restored, id));
+    insert(&ada, "gowns");
+    ward.stage.sync(&[&ada]);
+    let (from, to) = (ward.path("restored"), ward.path("backup"));
+    let back_up = |_: &mut Stage, sent: &mut Vec<ToRelay>| {
+        if sent.iter().any(|it| matches!(it, ToRelay::Enrol { .. })) {
+            std::fs::copy(&from, &to).unwrap();
+        }
+    };
+    ward.stage.sync_with(&restored, back_up).unwrap();
+    // The backup lacks this write, so the hash of the circle's writes tells it nothing.
+    insert(&restored, "caps");
+    ward.stage.sync(&[&restored, &ada]);
+    ward.forget_receipts();
+    ward.stage.lie = Box::new(|_| {});
+
+    let backup = ward.open("backup", |_| {});
+    ward.stage.sync(&[&backup, &backup]);
+    assert_eq!(backup.id(), restored.id());
+    let outcomes = queued.map(|id| outcome(&backup, id));
+    assert_eq!(outcomes, ["applied", "lost DuplicateKey"]);
+}
+
+#[test]
 fn an_enrolment_that_is_lost_on_its_way_is_sent_again() {
     let (mut ward, ben) = Ward::new(false);
     let restored = ward.copy("ben", "restored");

@@ -12,7 +12,7 @@ use crate::{
     storage::{Sql, staging, traces},
     sync::{
         connection::phase::EndReason,
-        copies::hidden_circles,
+        copies::{early_verdicts, hidden_circles},
         publish::{unvouched, witness},
         receive::{batch::ReceiveBatch, circles, verdicts},
         recovery,
@@ -33,6 +33,7 @@ pub(super) fn arrive(batch: &mut ReceiveBatch<'_>, outcome: Outcome) -> Result<(
     for (id, loss) in outcome.verdicts {
         verdicts::take_loaded_verdict(batch, id, outcome.target, loss)?;
     }
+    early_verdicts::keep(batch.database, outcome.successors_verdicts)?;
     for (audience, position, publisher) in outcome.divergences {
         let error = Error::Diverged {
             audience,

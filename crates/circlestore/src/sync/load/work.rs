@@ -85,6 +85,10 @@ pub(super) struct Outcome {
     pub has_scrubbed: bool,
     /// This device's writes in the tails.
     pub verdicts: Vec<(WriteId, Option<Loss>)>,
+    /// Its queued writes there that bear the id which it is about to take. They are not saved, since the
+    /// record of a load that an earlier version began must still be read.
+    #[serde(skip)]
+    pub successors_verdicts: Vec<(WriteId, Option<Loss>)>,
     /// The checkpoints in the tails that differ from the rows: each one's audience, pin and
     /// publisher. They are reported last, since a staging copy may yet turn out to be damaged.
     pub divergences: Vec<(Audience, Position, DeviceId)>,
@@ -349,7 +353,7 @@ impl Load {
                 let page = place.read_page(rows.connection(), owner, circle, *folded)?;
                 if let Some(last) = page.last() {
                     *folded = last.position;
-                    work.fold_page(batch, page, &mut outcome.verdicts)?;
+                    work.fold_page(batch, page, outcome)?;
                     outcome.hold_back_divergences(&mut batch.events);
                 } else if !is_downloaded {
                     return Ok(Step::Waiting);
@@ -397,17 +401,16 @@ impl CircleWork {
         &mut self,
         batch: &mut ReceiveBatch<'_>,
         page: Vec<PositionedEntry>,
-        verdicts: &mut Vec<(WriteId, Option<Loss>)>,
+        outcome: &mut Outcome,
     ) -> Result<()> {
         let page = unseal_page(batch.sync_state, self.circle, page);
         // The checks and the witnessing that live writes get work on the circle as the device holds
         // it. So the load's own copy stands in for that, during this page alone.
         self.exchange_held(batch.sync_state);
         let mut store = StoreState::MayHaveChanged;
-        let folded = page.into_iter().try_for_each(|unsealed| {
-            verdicts.extend(self.fold(batch, unsealed?, &mut store)?);
-            Ok(())
-        });
+        let folded = page
+            .into_iter()
+            .try_for_each(|unsealed| self.fold(batch, unsealed?, &mut store, outcome));
         self.exchange_held(batch.sync_state);
         if self.held.load.as_ref().is_some_and(|load| load.is_surveyed) {
             report_applied(batch, self.circle.into(), self.applied);
@@ -421,13 +424,14 @@ impl CircleWork {
         }
     }
 
-    /// Returns the verdict if the write is this device's own.
+    /// Notes the verdict if the write is this device's own.
     fn fold(
         &mut self,
         batch: &mut ReceiveBatch<'_>,
         (position, entry, body): TailWrite,
         store: &mut StoreState,
-    ) -> Result<Option<(WriteId, Option<Loss>)>> {
+        outcome: &mut Outcome,
+    ) -> Result<()> {
         let entry = &entry;
         let (circle, invalid) = (self.circle, Tampering::Entry(position, Denial::Invalid));
         let write = entry.write().ok_or(invalid)?;
@@ -444,7 +448,7 @@ impl CircleWork {
                 .advance_lagging(circle, position)?;
             witness::witness(batch, position, entry, write, part.audience, &body)?;
             *store = StoreState::MayHaveChanged;
-            return Ok(None);
+            return Ok(());
         }
         let (opened, chain) = (
             vec![(part.audience, body)],
@@ -462,10 +466,12 @@ impl CircleWork {
         // A queued write that another device gives back may have parts that are yet to come.
         let is_whole =
             entry.sequence_proof().is_some() || batch.database.outbox().item(id).is_none();
-        Ok(
-            (is_whole && copies::is_own(batch.database, &batch.identity, entry.actor(), id))
-                .then(|| (id, verdicts.loss())),
-        )
+        if is_whole && copies::is_own(batch.database, &batch.identity, entry.actor(), id) {
+            outcome.verdicts.push((id, verdicts.loss()));
+        } else if is_whole && copies::is_successors(batch.database, entry.actor(), id) {
+            outcome.successors_verdicts.push((id, verdicts.loss()));
+        }
+        Ok(())
     }
 }
 
