@@ -406,6 +406,15 @@ impl<'a> UndoPlanner<'a> {
         Ok(missing.rows.len() + missing.references.len() + missing.out_of_reach + in_conflicts)
     }
 
+    /// How many rows [`Self::draft_return_of_set_aside`] leaves out, because later writes have deleted them too.
+    /// Ask before that write is queued, since it takes away the conflicts that tell of them.
+    pub fn count_deleted_again(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
+        let mut kept = self.tables.kept(audience, undo.position, &deletions::ALL)?;
+        let all = kept.len();
+        self.tables.leave_out_deleted_since(&mut kept)?;
+        Ok(all - kept.len())
+    }
+
     /// How many rows the delete has set aside in the audience, and how many conflicts it has left.
     fn count_conflicts(&self, undo: &Undeleting, audience: Audience) -> Result<(usize, usize)> {
         let mut select = self.tables.connection().prepare_cached(
@@ -428,7 +437,7 @@ impl<'a> UndoPlanner<'a> {
         }
         let kinds = match slice.stage {
             Some(UndoStage::References) => "+change = 'update'",
-            Some(UndoStage::Rows) | None => "change IN ('delete', 'update', 'too long')",
+            Some(UndoStage::Rows) | None => "change IN ('delete', 'update', 'too long', 'expired')",
         };
         let mut room = slice.bytes;
         for record in tables

@@ -709,3 +709,14 @@ fn a_restore_leaves_out_a_row_whose_delete_reaches_the_log_just_before_it() {
     assert_eq!(device.undo(&stop, BEN), (1, 0));
     assert_eq!(device.read(IN_CARE).len(), 4);
 }
+
+#[test]
+fn an_undo_counts_a_row_as_left_if_it_was_forgotten_beside_a_reference_that_lasts() {
+    let mut device = with_rows();
+    let delete = device.write("DELETE FROM chart WHERE id = 'in'; UPDATE chart SET home = NULL");
+    for _ in 0..2 {
+        device.forget_all();
+    }
+    assert_eq!(device.undo(&delete, BEN), (1, 1));
+    assert_eq!(device.read("SELECT id || home FROM chart"), ["outw"]);
+}

@@ -481,3 +481,28 @@ fn a_removed_member_keeps_no_row_of_an_undo_that_has_lost() {
         assert_eq!(column(&it.ben, &kept), []);
     }
 }
+
+#[test]
+fn an_undo_counts_a_row_that_was_set_aside_and_then_deleted_as_left() {
+    let mut stage = Stage::with_schema(&SCHEMA.replace("SET NULL", "CASCADE"));
+    let (ann, ben) = (stage.hire("Ann"), stage.hire("Ben"));
+    let team = stage.circle(&ann, &[&ben]);
+    run(&ann, "INSERT INTO ward VALUES ('w')");
+    let insert = format!("INSERT INTO chart VALUES ('{team}', 'c', 'w'), ('{team}', 'd', 'w')");
+    run(&ann, &insert);
+    stage.sync(&[&ann, &ben]);
+    let first = ann.execute(DELETE_THE_WARD, &[]).unwrap().write.unwrap();
+    let second = ben.execute(DELETE_THE_CHART, &[]).unwrap().write.unwrap();
+    for device in [&ann, &ben, &ann] {
+        stage.sync(&[device]);
+    }
+
+    let ids = "SELECT id FROM chart ORDER BY id";
+    assert_eq!(ann.undo_delete(first, None).unwrap().left, 1);
+    stage.sync(&[&ann, &ben]);
+    assert_eq!(column(&ben, ids), ["d".into()]);
+
+    assert_eq!(ann.undo_delete(second, None).unwrap().left, 0);
+    stage.sync(&[&ann, &ben]);
+    assert_eq!(column(&ben, ids), ["c".into(), "d".into()]);
+}

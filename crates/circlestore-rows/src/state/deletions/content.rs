@@ -34,8 +34,10 @@ pub(crate) enum Kind {
     Parent,
     /// A deleted row that was too large to keep.
     TooLong,
-    /// One that an undo has used, or that has expired beside others that last.
+    /// One that an undo has used, or that has nothing left to tell of.
     Spent,
+    /// A deleted row that was forgotten before any undo brought it back, while other records of its write last.
+    Expired,
     /// One whose table has been dropped, or whose references are all [superseded](super::superseding).
     Erased,
     /// How far the audience's records have been [forgotten](super::forgetting).
@@ -47,13 +49,14 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    const NAMES: [(Self, &str); 10] = [
+    const NAMES: [(Self, &str); 11] = [
         (Self::Delete, "delete"),
         (Self::Update, "update"),
         (Self::Missed, "missed"),
         (Self::Parent, "parent"),
         (Self::TooLong, "too long"),
         (Self::Spent, "spent"),
+        (Self::Expired, "expired"),
         (Self::Erased, "erased"),
         (Self::Forgotten, "forgotten"),
         (Self::Returned, "returned"),

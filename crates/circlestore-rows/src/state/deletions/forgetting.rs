@@ -35,6 +35,16 @@ pub struct Expired {
     pub for_ms: u64,
 }
 
+impl Kind {
+    /// What a forgotten record becomes beside others that last. An undo of those must still count each row that is gone.
+    fn once_forgotten(self) -> Self {
+        match self {
+            Self::Delete | Self::TooLong | Self::Expired => Self::Expired,
+            _ => Self::Spent,
+        }
+    }
+}
+
 impl Tables<'_> {
     /// Whether a `Forget` of this position would change anything here.
     pub(crate) fn has_records_from(&self, audience: Audience, through: Position) -> Result<bool> {
@@ -109,7 +119,7 @@ impl Filing<'_> {
                 if !lasting.is_empty() {
                     let kept = match lasting.contains(&record.ordinal) {
                         true => record,
-                        false => record.emptied(Kind::Spent),
+                        false => record.emptied(record.kind.once_forgotten()),
                     };
                     self.insert(&Record {
                         kept_from: now,

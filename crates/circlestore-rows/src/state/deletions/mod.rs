@@ -296,7 +296,8 @@ impl<'a> Tables<'a> {
         position: Position,
         ordinals: &Range<u32>,
     ) -> Records<'a> {
-        let free = "is_state AND NOT is_undoing AND change NOT IN ('spent', 'forgotten')";
+        let free =
+            "is_state AND NOT is_undoing AND change NOT IN ('spent', 'expired', 'forgotten')";
         Records {
             select: self.records_where(audience, free).select,
             ..self.records(audience, position, ordinals)
