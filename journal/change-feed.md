@@ -38,7 +38,9 @@ None of these alternatives was built, so they have no numbers.
   After that, 239 of 240 seeds held, and the other showed an older fault of recovery.
 - A replacement was thought to be right at any position. When a paper key's hold ended, the device replayed the store in view, so a consumer got an early state and then writes that it had already had.
   The simulation's checker forgot an audience's position at each replacement, and no longer does. Now no audience is replaced until the rows are back where they were.
-  The first fix made queries and writes wait too. That failed 14 of 114 seeds, because the simulation reads a device during such a replay, and was taken back. So the app's own queries can still show earlier states meanwhile.
+  The first fix made queries and writes wait too. That failed 14 of 114 seeds, because the simulation reads a device during such a replay. The second gave feeds a mark of their own, and left queries going back.
+  Both missed that a reset already reads the store again behind the rows in view. The end of a hold now does the same, so nothing waits, and the mark is gone. Circles are `reloading` meanwhile.
+  Where the rows cannot stay, as on a device that is revoked meanwhile, the app gets `StoreReloading`. The checker had excused a device that went back after a hold, which is why no seed showed the bug.
 - The feed's cost was expected to be what grew with the circles. The syncer's did: a device took 31 s to join 1,500, and looked at each of them after every roster change. With scoped reviews, 8,000 take 12 s.
   `drop_unused_keys` and `drop_those_cut_short` still visit every circle after a block with a roster change. Blocks of writes do not.
 

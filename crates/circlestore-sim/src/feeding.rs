@@ -213,11 +213,6 @@ impl FeedCopy {
     }
 
     fn compare(&self, index: usize, device: &Device) -> circlestore::Result<Checked> {
-        // A copy does not follow its device back to an earlier state.
-        let status = device.status()?;
-        if !status.revoked && self.positions.get(&Audience::Store) > Some(&status.position) {
-            return Ok(Ok(()));
-        }
         let names = "SELECT name FROM pragma_table_list WHERE type = 'table' AND name NOT GLOB 'circlestore_*'
                      AND name NOT GLOB 'sqlite_*' AND name NOT GLOB 'local__*'";
         let names = match device.query(names, &[]) {

@@ -30,6 +30,8 @@ pub struct Agreed {
 #[derive(Clone, Default)]
 pub struct Sight {
     pub(super) position: u64,
+    /// The furthest position of the earlier looks.
+    furthest: u64,
     pub(super) listed: BTreeSet<Audience>,
     pub(super) ready: BTreeSet<Audience>,
     /// Since then it has left a revoked id behind, and so must reload its circles.
@@ -37,7 +39,7 @@ pub struct Sight {
 }
 
 impl Sight {
-    fn of(status: &Status) -> Self {
+    fn of(status: &Status, before: &Self) -> Self {
         let ready = status
             .audiences
             .iter()
@@ -45,6 +47,7 @@ impl Sight {
         let listed = status.audiences.keys().copied().collect();
         Self {
             position: status.position.0,
+            furthest: before.furthest.max(before.position),
             listed,
             has_taken_id_early: false,
             ready: ready.map(|(audience, _)| *audience).collect(),
@@ -61,12 +64,20 @@ impl Checker {
             return Ok(());
         }
         let status = device.status()?;
-        let sight = Sight::of(&status);
+        let sight = Sight::of(&status, &self.watched[phone].sight);
         let shows_own_writes = self.check_outbox(phone, device, sight.position)?;
         self.check_audiences(phone, &status, &sight)?;
+        let is_hidden = self.refuses_queries(phone, device, &sight)?;
+        ensure!(
+            sight.position >= sight.furthest || is_hidden || self.last_reset > 0,
+            Secrecy,
+            "d{phone} goes back from {} to {}, and hides what came between",
+            sight.furthest,
+            sight.position
+        );
         // Before the latest reset, a device may or may not have heard of it, and either history is
         // right.
-        if sight.position >= self.last_reset.max(1) {
+        if sight.position >= self.last_reset.max(1) && !is_hidden {
             self.diary.count(if shows_own_writes {
                 "look at rows beneath and with undecided writes"
             } else {
@@ -86,13 +97,23 @@ impl Checker {
         Ok(())
     }
 
+    /// Whether a revoked device, which reads the log again for its last verdicts, keeps its app from the rows meanwhile.
+    fn refuses_queries(&self, phone: usize, device: &Device, sight: &Sight) -> Checked<bool> {
+        if sight.ready.contains(&Audience::Store) || !self.is_revoked_since(phone, 0) {
+            return Ok(false);
+        }
+        let all_rows = &self.expecting()?.at(sight.position.max(1)).catalog.all_rows;
+        let answer = device.query(all_rows, &[]);
+        Ok(answer.is_err_and(|error| error.name() == "StoreReloading"))
+    }
+
     fn check_audiences(&self, phone: usize, status: &Status, sight: &Sight) -> Checked {
         let (id, before, position) = (
             self.watched[phone].id,
             &self.watched[phone].sight,
             sight.position,
         );
-        // A device that was on hold shows old rows, and reads everything again once it is confirmed.
+        // A device that was on hold shows old rows, and loads its circles again once it is confirmed.
         let was_on_hold = |audience| self.was_on_hold_since(phone, Some(audience), before.position);
         // Only a bad key, a reset or a reload from a checkpoint takes rows out of view that the
         // device may still read.
@@ -108,7 +129,7 @@ impl Checker {
             .ready
             .difference(&sight.ready)
             .filter(|it| !self.may_lack_key(**it) && !self.may_lack_key(Audience::Store))
-            .filter(|it| !was_on_hold(**it) && !must_reload(**it));
+            .filter(|it| (**it == Audience::Store || !was_on_hold(**it)) && !must_reload(**it));
         for &audience in before.listed.difference(&sight.listed).chain(hidden) {
             let was_removed = self.members.lost_since(id, audience, before.position)
                 || self.is_revoked_since(phone, before.position)
@@ -119,14 +140,6 @@ impl Checker {
                 "d{phone} hides {audience} with no removal in the log"
             );
         }
-        let goes_back =
-            position < before.position && self.last_reset == 0 && !was_on_hold(Audience::Store);
-        ensure!(
-            !goes_back,
-            Secrecy,
-            "d{phone} goes back from {} to {position}, and hides what came between",
-            before.position
-        );
         for &audience in &sight.ready {
             // A circle is in view on the device that creates it before it is in the log.
             let periods = self.members.periods_of(id, audience);

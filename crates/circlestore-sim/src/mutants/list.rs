@@ -48,6 +48,10 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "anyone-creates-circles-in-a-new-store", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/store/enact.rs", ".creators_start_limited {", ".creators_start_limited && false {"),
     ]},
+    Mutant { name: "the-end-of-a-hold-shows-earlier-states", breaks: Secrecy, edits: &[
+        edit("circlestore/src/sync/receive/on_hold.rs", "rereading::begin(batch)",
+            "super::writes::rewind_cursors(batch)?; Ok(batch.database.rows_mut().purge_all()?)"),
+    ]},
     Mutant { name: "a-feed-misses-what-is-loaded", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/state/feed/recorder.rs", "it.set_stale(audience, true)", "it.is_stale(audience).map(drop)"),
     ]},

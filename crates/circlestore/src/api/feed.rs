@@ -113,10 +113,7 @@ impl Device {
 
 /// The stale audiences about which a consumer can be told now. The others are still loading.
 fn due(database: &Database, feed: &Feed<'_>, limit: u32) -> Result<Vec<Audience>> {
-    // After an earlier state, a consumer would be given writes that it has had.
-    let is_loading = database.rows().schema().is_none()
-        || database.is_reading_again()?
-        || database.is_behind_former_rows()?;
+    let is_loading = database.rows().schema().is_none() || database.is_reading_again()?;
     if is_loading && !database.progress().revoked {
         return Ok(Vec::new());
     }

@@ -99,9 +99,7 @@ pub(crate) const FORMAT: u32 = 7;
 
 /// What an import was asked to do is kept under this name, as a hash.
 pub(crate) const IMPORT_REQUEST: &str = "import request";
-/// See [`Database::is_behind_former_rows`].
-pub(crate) const FURTHEST_ROWS_AT: &str = "furthest rows at";
-/// The name of the record that says where a restored log ended when the device began to read it.
+/// The name of the record that says how far a device must read the log again, such as to the end of a restored one.
 const RESTORED_HEAD: &str = "restored head";
 /// While the store is read again from its start, the position of the rows that stay in view.
 pub(crate) const FORMER_ROWS_AT: &str = "former rows at";
@@ -544,15 +542,9 @@ impl Database {
         self.put(RESTORED_HEAD, &head)
     }
 
-    /// Comes before the rows go back to the log's start.
-    pub fn note_replay(&self) -> Result<()> {
-        let earlier = self.get(FURTHEST_ROWS_AT)?.unwrap_or_default();
-        self.put(FURTHEST_ROWS_AT, &self.rows_position()?.max(earlier))
-    }
-
-    /// Whether a replay has yet to bring the rows back to where they have been.
-    pub fn is_behind_former_rows(&self) -> Result<bool> {
-        Ok(self.get(FURTHEST_ROWS_AT)? > Some(self.rows_position()?))
+    /// Keeps queries, writes and feeds from the rows until these are back at `shown`, where the app has seen them.
+    pub fn hide_rows_before(&self, shown: Position) -> Result<()> {
+        self.begin_reading_again(shown.max(self.get(RESTORED_HEAD)?.unwrap_or_default()))
     }
 
     /// Whether the rows in view [are older ones](Self::is_reading_again). A reload keeps its former rows in view instead.

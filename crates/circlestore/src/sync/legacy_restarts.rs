@@ -220,8 +220,6 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
 
     batch.database.forget(UNCONFIRMED)?;
     writes::replay_store(batch)?;
-    // The restored log may never reach the positions of the one that is lost.
-    batch.database.forget(crate::storage::FURTHEST_ROWS_AT)?;
     // Taking the circles out of view has just noted the trim points of the log that is lost.
     first_trim_points::forget(batch.database)?;
     // A link says nothing of the restored log, whose changes before the restart may contradict it.

@@ -290,8 +290,8 @@ fn the_only_admin_and_a_custodian_who_has_signed_out_need_no_confirmation() {
     }
 }
 
-#[test]
-fn a_feed_never_goes_back_when_a_hold_ends() {
+/// Ada, and a device that is on hold. It shows twelve notes of the store, and twelve of its user's own circle.
+fn on_hold_after_a_long_log() -> (Stage, Device, Device) {
     let (mut stage, [ada, _, cleo], _) = with_team();
     let own = stage.circle(&cleo, &[]);
     // The log must take several blocks.
@@ -303,7 +303,62 @@ fn a_feed_never_goes_back_when_a_hold_ends() {
     let [paper] = lose(&mut stage, &cleo);
     write(&mut stage, &ada, Audience::Store, "withheld");
     let new = join(&mut stage, &paper);
+    (stage, ada, new)
+}
 
+fn end_hold(stage: &mut Stage, ada: &Device, new: &Device) {
+    stage.sync(&[ada]);
+    (ada.confirm_user(new.user().unwrap(), Some(&number_of(new)))).unwrap();
+    stage.sync(&[ada]);
+}
+
+const STORE_NOTES: &str = "SELECT 1 FROM note WHERE audience = 'store'";
+
+#[test]
+fn queries_and_writes_meet_no_earlier_state_when_a_hold_ends() {
+    let (mut stage, ada, new) = on_hold_after_a_long_log();
+    end_hold(&mut stage, &ada, &new);
+    let count = "INSERT INTO note (audience, body)
+                 SELECT 'store', 'counted ' || count(*) FROM note WHERE audience = 'store'";
+    let (mut reached, mut has_written) = (new.status().unwrap().position, false);
+    let mut look = || {
+        let status = new.status().unwrap();
+        assert!(status.position >= reached);
+        reached = status.position;
+        assert!(column(&new, STORE_NOTES).len() >= 12 + usize::from(has_written));
+        let own = column(&new, "SELECT 1 FROM note WHERE audience <> 'store'");
+        let ready = "SELECT 1 FROM circlestore_circles WHERE state = 'ready'";
+        assert_eq!(own.len(), 12 * column(&new, ready).len().min(1));
+        if !has_written && status.audiences[&Audience::Store].error.is_none() {
+            run(&new, count);
+            has_written = true;
+        }
+    };
+    stage.sync_with(&new, |_, _| look()).unwrap();
+    look();
+    try_sync(&mut stage, &new);
+    stage.sync(&[&ada]);
+    assert_eq!(notes(&new).len(), 26);
+    assert!(notes(&ada).contains(&"counted 12".into()));
+}
+
+#[test]
+fn a_device_that_is_revoked_just_after_its_hold_shows_no_earlier_state() {
+    let (mut stage, ada, new) = on_hold_after_a_long_log();
+    end_hold(&mut stage, &ada, &new);
+    ada.revoke(&[], &[new.id()]).unwrap();
+    stage.sync(&[&ada]);
+    let ended = stage.sync_with(&new, |_, _| match new.query(STORE_NOTES, &[]) {
+        _ if new.status().unwrap().revoked => {}
+        Ok(notes) => assert!(notes.rows.len() >= 12),
+        Err(error) => assert!(["Suspended", "StoreReloading"].contains(&error.name())),
+    });
+    assert_eq!(ended.unwrap(), SyncStatus::Revoked);
+}
+
+#[test]
+fn a_feed_never_goes_back_when_a_hold_ends() {
+    let (mut stage, ada, new) = on_hold_after_a_long_log();
     let (mut reached, mut copied) = (BTreeMap::new(), BTreeMap::new());
     let mut consume = || {
         for batch in new.feed("copy", Default::default()).unwrap().batches {
@@ -324,9 +379,7 @@ fn a_feed_never_goes_back_when_a_hold_ends() {
     consume();
     assert_eq!(consume(), 24);
 
-    stage.sync(&[&ada]);
-    (ada.confirm_user(new.user().unwrap(), Some(&number_of(&new)))).unwrap();
-    stage.sync(&[&ada]);
+    end_hold(&mut stage, &ada, &new);
     stage.sync_with(&new, |_, _| _ = consume()).unwrap();
     consume();
     assert_eq!(consume(), 25);

@@ -177,6 +177,8 @@ fn replace_rows(syncer: &mut Syncer, shown: Position) -> Result<()> {
     let outcome = syncer.transact(|batch| {
         batch.take_writes_off()?;
         batch.database.rows_mut().purge_all()?;
+        // A key that only a later block needs must not hold up those on disk. That block is sent again.
+        batch.database.progress_mut().missing = None;
         let rereading = batch.sync_state.rereading.take();
         if let Some(transfer) = batch.sync_state.transfers.get(&Audience::Store) {
             let mut load = Load::of_store(batch.sync_state, transfer, Position::START);
@@ -214,8 +216,11 @@ fn fold_blocks(batch: &mut ReceiveBatch<'_>, shown: Position) -> Result<()> {
     loop {
         let progress = batch.database.progress();
         let after = progress.data.position;
-        if after >= shown || progress.missing.is_some() {
+        if after >= shown {
             return Ok(());
+        }
+        if progress.missing.is_some() {
+            return batch.database.hide_rows_before(shown);
         }
         let mut blocks = (batch.database).select(sql, (BLOCKS, after.0.to_be_bytes()), |row| {
             Ok(decode(row.get_ref(0)?.as_blob()?))

@@ -3,14 +3,15 @@
 //! It has the keys from before the revocation of her last device, and gets no others. Waiting for the store's next key
 //! would keep her own circles from loading, so it passes over the store's later writes. Its rows then stay as they
 //! were at the revocation. Every write that it folds in a circle is older than that, so each verdict is the true one.
-//! Once the hold ends, it reads the store again.
+//! Once the hold ends, it [reads the store again](rereading) behind those rows.
 
 use circlestore_protocol::{Audience, Epoch, Position, Rosters};
 
-use super::{batch::ReceiveBatch, writes};
+use super::batch::ReceiveBatch;
 use crate::{
     Result,
     storage::{Sql, WITHHELD},
+    sync::load::rereading,
 };
 
 /// Whether it goes on without the store's keys that it lacks.
@@ -34,12 +35,12 @@ pub(super) fn passes_over(
     Ok(batch.sync_state.withheld.is_some())
 }
 
-/// Follows any news of the store's roster, in the same transaction. So nothing is ever written on the old rows.
+/// Follows any news of the store's roster, in the same transaction. So no later write is ever folded into the old rows.
 pub(super) fn read_again_if_over(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     if batch.sync_state.withheld.is_none() || is_on_hold(batch) {
         return Ok(());
     }
-    writes::replay_store(batch)
+    rereading::begin(batch)
 }
 
 /// The store's cursors have gone back to the log's start.

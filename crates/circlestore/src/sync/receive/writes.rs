@@ -341,8 +341,10 @@ fn conclude(
 }
 
 /// Starts again from the log's first entry, with no rows. It keeps the outbox.
+/// The app gets `StoreReloading` until the device is back where it was. [`rereading`] spares it that.
 pub(in crate::sync) fn replay_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    batch.database.note_replay()?;
+    let shown = batch.database.rows_position()?;
+    batch.database.hide_rows_before(shown)?;
     rewind_cursors(batch)?;
     Ok(batch.database.rows_mut().purge_all()?)
 }
