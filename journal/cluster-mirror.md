@@ -36,7 +36,8 @@ would either hold up the log, or leave a manifest without its chunks for as long
 
 ## What is left
 
-- Nobody reads the objects back. A missing one is noticed within a day, and a flipped bit only by a restore.
+- No relay reads the objects back. A missing one is noticed within a day, and a flipped bit only by `verify-mirror`, which an operator must schedule.
+  That is a restore whose result is thrown away. Checking only each object's hash would be cheaper, but would miss a gap.
 - Filing lists all of a store's chunks, in the mirror and in PostgreSQL. With very many files that is its main cost.
 - A restore takes one store at a time, and has not been timed on thousands.
 - The lag and the requests in the manual follow from the constants. Neither has been measured under load, and the mirror is not in the simulation.

@@ -74,6 +74,15 @@ pub struct Restore {
 }
 
 #[derive(clap::Args)]
+pub struct VerifyMirror {
+    /// A folder, or s3://BUCKET/PREFIX; the folder for temporary files needs room for the largest store twice
+    place: String,
+    /// Only this store
+    #[arg(long, value_name = "ID")]
+    store: Option<StoreId>,
+}
+
+#[derive(clap::Args)]
 #[command(mut_arg("etcd", |etcd| etcd.required(true)))]
 pub struct BackupArguments {
     /// The folder of an embedded relay that has been stopped
@@ -214,6 +223,12 @@ fn copy_back(arguments: Restore, output: Output) -> Result<()> {
             return Err(CommandFailure::UnfinishedBackup(restored.len()));
         }
         Ok(restored)
+    })
+}
+
+pub fn verify_mirror(VerifyMirror { place, store }: VerifyMirror, output: Output) -> Result<()> {
+    report(output, "Verified", async {
+        from_mirror::verify(from_mirror::open(&place, store).await?).await
     })
 }
 

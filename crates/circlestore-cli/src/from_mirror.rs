@@ -1,4 +1,4 @@
-//! `restore --from-mirror`: each store is unpacked into a temporary folder, and restored as from a backup.
+//! `restore --from-mirror` and `verify-mirror`: each store is unpacked into a temporary folder, and restored as from a backup.
 
 use std::path::Path;
 
@@ -32,13 +32,35 @@ pub async fn open(place: &str, only: Option<StoreId>) -> Result<MirrorReader> {
     }
 }
 
-pub async fn restore(mut mirror: MirrorReader, to: &dyn Engine) -> Result<Vec<(StoreId, Tip)>> {
+pub async fn restore(mirror: MirrorReader, to: &dyn Engine) -> Result<Vec<(StoreId, Tip)>> {
+    each_store(mirror, async |mirror, store| {
+        restore_one(mirror, store, to).await
+    })
+    .await
+}
+
+/// Restores each store and throws the result away, so it finds exactly what a restore would.
+pub async fn verify(mirror: MirrorReader) -> Result<Vec<(StoreId, Tip)>> {
+    each_store(mirror, async |mirror, store| {
+        let scratch = scratch()?;
+        let discarded = Embedded::open(scratch.path())?;
+        let restored = restore_one(mirror, store, &discarded).await;
+        discarded.close().await;
+        restored
+    })
+    .await
+}
+
+async fn each_store(
+    mut mirror: MirrorReader,
+    read: impl AsyncFn(&mut MirrorReader, StoreId) -> Result<Tip>,
+) -> Result<Vec<(StoreId, Tip)>> {
     let mut outcomes = Vec::new();
     for store in mirror.stores() {
         let mut tries = 1;
         // What is wrong with one store must not keep the others from being restored.
         outcomes.push(loop {
-            match restore_one(&mut mirror, store, to).await {
+            match read(&mut mirror, store).await {
                 Err(CommandFailure::Mirror(MirrorError::Damaged(..))) if tries < TRIES => {
                     tries += 1
                 }

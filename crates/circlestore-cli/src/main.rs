@@ -108,7 +108,9 @@ fn run(
     // A relay's log is its output, and a copy logs what it left out. The rest log only on request.
     logging::start(match command {
         Command::Relay(_) => LevelFilter::INFO,
-        Command::Backup(_) | Command::Restore(_) | Command::Move(_) => LevelFilter::ERROR,
+        Command::Backup(_) | Command::Restore(_) | Command::VerifyMirror(_) | Command::Move(_) => {
+            LevelFilter::ERROR
+        }
         _ => LevelFilter::OFF,
     });
     let folder = folder.with_key()?;
@@ -117,6 +119,7 @@ fn run(
         Command::Relay(arguments) => relay::run(*arguments, output),
         Command::Backup(arguments) => backup::backup(*arguments, output),
         Command::Restore(arguments) => backup::restore(*arguments, output),
+        Command::VerifyMirror(arguments) => backup::verify_mirror(arguments, output),
         Command::Move(arguments) => backup::move_to_cluster(*arguments, output),
         Command::Stores(command) => stores::run(*command, output),
         Command::Upgrade => administration::upgrade(&folder.open()?, output),

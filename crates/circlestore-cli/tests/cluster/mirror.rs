@@ -34,6 +34,11 @@ fn restore(mirror: &Mirror, flags: &[String]) -> Ran {
     Ran::of(command.args(flags).envs(mirror.environment.clone()))
 }
 
+fn verify(mirror: &Mirror) -> Ran {
+    let mut command = circlestore(&["verify-mirror", "--json", &mirror.place]);
+    Ran::of(command.envs(mirror.environment.clone()))
+}
+
 /// Restores a device's store into a folder, as soon as the mirror has all that the device has read.
 fn restore_when_level(mirror: &Mirror, device: &Device, folder: &Path) {
     let status = device.status();
@@ -205,6 +210,41 @@ fn writes_go_on_while_the_mirror_is_down_and_reach_it_afterwards() {
         assert_eq!(restore(mirror, &to_another).error(), "MirrorDamaged");
         let relay = Relay::new(site.path("restored")).started();
         assert_serves(&relay.url, &ada, "ben");
+    });
+}
+
+#[test]
+fn verifying_passes_a_mirror_in_use_and_finds_one_flipped_bit() {
+    in_a_folder(|_, mirror| {
+        assert_eq!(verify(mirror).error(), "BadMirror");
+        let mut cluster = start(mirror, &[]);
+        let load = Load::start(&cluster, &enrol(&cluster));
+        let store = cluster.site.device("ada").field(&["status"], "store");
+        let copies = || {
+            let objects = fs::read_dir(mirror.files.join("stores").join(&store));
+            let is_copy = |name: &str| name.starts_with("copy-") && !name.contains('#');
+            let objects = objects.into_iter().flatten().flatten();
+            Vec::from_iter(objects.filter(|it| is_copy(&it.file_name().to_string_lossy())))
+        };
+        eventually("the store has been filed", || !copies().is_empty());
+        for member in &mut cluster.members {
+            member.relay.kill();
+            assert_eq!(verify(mirror).ok()["stores"][0]["store"], store);
+            member.relay.start();
+            load.await_progress();
+            verify(mirror).ok();
+        }
+        load.finish("kills while the mirror is verified");
+        drop(cluster);
+
+        verify(mirror).ok();
+        for copy in copies() {
+            let mut bytes = fs::read(copy.path()).unwrap();
+            let middle = bytes.len() / 2;
+            bytes[middle] ^= 1;
+            fs::write(copy.path(), bytes).unwrap();
+        }
+        assert_eq!(verify(mirror).error(), "MirrorDamaged");
     });
 }
 
