@@ -56,7 +56,7 @@ use super::receive::batch::ReceiveBatch;
 use crate::{
     Result,
     storage::{
-        Database, Item, Sql, missing_authors,
+        Database, Item, Lane, Sql, missing_authors,
         restart_records::{self, KnownMembers},
         sent_writes, stamped_changes,
     },
@@ -159,7 +159,11 @@ impl Recovery {
         }
         match item.task.shuts_out_of() {
             None => !self.is_open(rosters, audience),
-            Some(Audience::Store) => false,
+            Some(Audience::Store) if item.turn.lane == Lane::Urgent => false,
+            // The device's own revocation would erase the rows that others are waiting for.
+            Some(Audience::Store) => {
+                (self.waiting.iter()).any(|(_, wait)| *wait == Wait::Checkpoint(me))
+            }
             // It may be the remedy for a doubt. Before the circle has resumed, it could erase the best copy.
             Some(circle) => {
                 let is_resuming = |(of, wait): &(_, Wait)| {
