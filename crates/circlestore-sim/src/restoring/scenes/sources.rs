@@ -8,7 +8,7 @@ use crate::{stage::Stage, violation::Checked};
 impl Scene {
     /// All but Eve work until the circle's roster has forgotten how to check the writes in the backup.
     /// Returns one of those, and the last write.
-    fn outlast_the_retention(&mut self) -> Checked<(usize, usize)> {
+    pub(super) fn outlast_the_retention(&mut self) -> Checked<(usize, usize)> {
         let at_work = [ADMIN, ANN, BEA, CY, DAN];
         let backed_up = self.write(ANN, self.team, "")?;
         self.sync(&at_work)?;
