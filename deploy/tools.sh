@@ -52,7 +52,7 @@ need_rust_build() {
 # share anew for each set of them. An install from git names its own in RELEASE_PACKAGES.
 build_release() {
   local packages
-  read -ra packages <<<"${RELEASE_PACKAGES:-cli lab mobile napi python}"
+  read -ra packages <<<"${RELEASE_PACKAGES:-c cli lab mobile napi python}"
   need_rust_build
   cargo build --release --manifest-path "$root/Cargo.toml" "${packages[@]/#/--package=circlestore-}" "$@"
 }

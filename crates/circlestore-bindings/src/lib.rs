@@ -17,9 +17,13 @@ mod feed;
 mod files;
 mod follower;
 #[cfg(feature = "native")]
+mod json_device;
+#[cfg(feature = "native")]
 mod native;
 mod notice;
 mod opening;
+#[cfg(feature = "native")]
+mod presence;
 mod reply;
 mod session;
 mod value;
@@ -33,6 +37,8 @@ pub use failure::Failure;
 pub use feed::{FeedBatch, FeedChange, FeedColumn, FeedPage, FeedTable};
 pub use files::{FileCommand, FilePart, FileStatus};
 pub use follower::{Follower, HostAction};
+#[cfg(feature = "native")]
+pub use json_device::JsonDevice;
 #[cfg(feature = "native")]
 pub use native::{Native, spawn_device_thread};
 pub use notice::{Connection, Notice, Tell};

@@ -1,17 +1,14 @@
 //! A device in a folder, which syncs on the library's own thread.
 
-use std::{
-    path::Path,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use circlestore::{Audience, Device, Following, Interrupt, Options};
+use circlestore::{Audience, Device, Options};
 
 use crate::{
     AppSession, Connection, DeviceOrigin, Diagnostics, Failure, Log, LogRequest, Notice,
     OpenRequest, Tell,
     files::{parse_file, range_of},
+    presence::Presence,
     value::{read_values, write_rows},
 };
 
@@ -19,8 +16,7 @@ use crate::{
 /// it.
 pub struct Native {
     device: Device,
-    /// While it is online: the follower, and what ends the syncs under way.
-    following: Mutex<Option<(Following, Interrupt)>>,
+    presence: Presence,
     tell: Tell,
     _diagnostics: Option<Diagnostics>,
 }
@@ -61,9 +57,10 @@ impl Native {
                 )
             }
         };
+        let device = device?;
         Ok(Self {
-            device: device?,
-            following: Mutex::default(),
+            presence: Presence::new(device.clone(), tell.clone()),
+            device,
             tell: ending_on_revocation(tell),
             _diagnostics,
         })
@@ -107,31 +104,24 @@ impl Native {
     /// Starts or stops following. Stopping waits for the device's lock, so no transaction may be
     /// open.
     pub fn set_online(&self, online: bool) {
-        let mut following = self.following();
-        if online && following.as_ref().is_none_or(|(it, _)| it.has_ended()) {
-            (self.tell)(Connection::Connecting.into());
-            let interrupt = following.take().map(|(_, it)| it).unwrap_or_default();
-            *following = Some((self.device.follow(), interrupt));
-        } else if let Some((follower, interrupt)) = following.take_if(|_| !online) {
-            // This comes first, or a sync would take over from the follower.
-            interrupt.raise();
-            drop(follower);
-            (self.tell)(Connection::Offline.into());
-        }
+        self.presence.set_online(online);
     }
 
-    /// As [`Device::set_on_screen`]. It never blocks.
+    /// As [`Device::set_on_screen`]. An offline device that goes off screen becomes
+    /// [dormant](Device::set_dormant), so then no transaction may be open.
     pub fn set_on_screen(&self, on_screen: bool) {
-        self.device.set_on_screen(on_screen);
+        self.presence.set_on_screen(on_screen);
     }
 
     /// Blocks as [`Device::sync`] does, or until the device is taken offline.
     pub fn sync(&self, timeout: Option<Duration>) -> Result<(), Failure> {
-        let interrupt = self.require_online()?;
-        match self.device.sync_until(timeout, &interrupt) {
-            Err(_) if interrupt.is_raised() => Err(Failure::offline()),
-            outcome => Ok(outcome?),
-        }
+        self.presence.sync(timeout)
+    }
+
+    /// Syncs for at most `timeout`, and returns whether the device became current. One that is off screen
+    /// then disconnects and is [dormant](Device::set_dormant), until it is put on screen or online.
+    pub fn sync_in_background(&self, timeout: Duration) -> Result<bool, Failure> {
+        self.presence.sync_in_background(timeout)
     }
 
     /// Blocks as [`Device::get_file`] does, for so many bytes from an offset. Offline it gives only what is here.
@@ -142,7 +132,7 @@ impl Native {
         out: impl std::io::Write,
         timeout: Option<Duration>,
     ) -> Result<(), Failure> {
-        let online = self.require_online();
+        let online = self.presence.require_online();
         let interrupt = online.clone().unwrap_or_default();
         if online.is_err() {
             interrupt.raise();
@@ -158,23 +148,12 @@ impl Native {
 
     /// Blocks as [`Device::log`] does.
     pub fn log(&self, request: &LogRequest) -> Result<Log, Failure> {
-        self.require_online()?;
+        self.presence.require_online()?;
         let query = request.query(&self.device)?;
         Ok(match request.after {
             Some(_) => self.device.log_forwards(&query)?.into(),
             None => self.device.log(&query)?.into(),
         })
-    }
-
-    fn require_online(&self) -> Result<Interrupt, Failure> {
-        let interrupt = self.following().as_ref().map(|(_, it)| it.clone());
-        interrupt.ok_or_else(Failure::offline)
-    }
-
-    fn following(&self) -> MutexGuard<'_, Option<(Following, Interrupt)>> {
-        self.following
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -173,6 +173,14 @@ impl Core {
         on_a_thread(&self.queue, &self.syncs, move |native| native.sync(timeout)).await
     }
 
+    /// For a phone's background task: syncs for at most `timeout`, and returns whether the device became
+    /// current. One that is off screen then disconnects and holds no file lock, so the app may be
+    /// suspended. It connects again when it is put on screen or online.
+    pub async fn sync_in_background(&self, timeout: Duration) -> Result<bool> {
+        let sync = move |native: &Native| native.sync_in_background(timeout);
+        on_a_thread(&self.queue, &self.syncs, sync).await
+    }
+
     /// Asks a relay who changed an audience's rows, and when, as far as this device has synced.
     pub async fn log_values(
         &self,

@@ -180,6 +180,8 @@ pub enum Error {
     CommitInDoubt(#[source] Box<Error>),
     #[error("{} is open elsewhere; stop everything that uses it, and try again", .0.display())]
     FolderInUse(PathBuf),
+    #[error("{} was erased, salvaged or given a new key while this device was dormant; open it again", .0.display())]
+    ChangedWhileDormant(PathBuf),
     #[error(
         "another commit has changed what this transaction read; roll it back, and run it again"
     )]
@@ -440,6 +442,7 @@ impl Error {
             Self::NotJoined => "NotJoined",
             Self::NewerFormat(_) => "NewerFormat",
             Self::OlderFormat(_) => "OlderFormat",
+            Self::ChangedWhileDormant(_) => "Closed",
             Self::WrongKey(_) => "WrongKey",
             Self::FolderInUse(_) | Self::ReadIsStale | Self::ChangesQueued => "Busy",
             Self::KeyChangeUnfinished(_) => "KeyChangeUnfinished",

@@ -350,6 +350,7 @@ class Device:
     set_online = _as_it_is(core.Core.set_online)
     set_on_screen = _as_it_is(core.Core.set_on_screen)
     sync = _as_it_is(core.Core.sync)
+    sync_in_background = _as_it_is(core.Core.sync_in_background)
 
 
 async def _close_when_open(starting: asyncio.Task[Device]) -> None:

@@ -260,3 +260,4 @@ class Device:
     set_online = _blocking(aio.Device.set_online)
     set_on_screen = _blocking(aio.Device.set_on_screen)
     sync = _blocking(aio.Device.sync)
+    sync_in_background = _blocking(aio.Device.sync_in_background)

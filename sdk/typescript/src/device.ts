@@ -42,6 +42,7 @@ export class Device {
   #closing?: Promise<void>;
   #idleRollbacks = 0;
   #writes = 0;
+  #watches = 0;
   #pausedAt?: number;
 
   /** Use `create`, `join` or `open`. */
@@ -466,7 +467,7 @@ export class Device {
     return this.#fileCall("evict", { file });
   }
 
-  /** Node only: writes all that the device shows to a new SQLite file, not encrypted. Returns its position. */
+  /** Not in browsers: writes all that the device shows to a new SQLite file, not encrypted. Returns its position. */
   export(file: string): Promise<number> {
     return this.#run("export", { file });
   }
@@ -512,9 +513,23 @@ export class Device {
    */
   async sync(options: { timeoutMs?: number } = {}): Promise<void> {
     checkOptions("sync", options, ["timeoutMs"]);
-    const timeoutMs =
-      options.timeoutMs && Math.min(Math.max(Math.ceil(options.timeoutMs), 0), LONGEST_TIMEOUT_MS);
+    const timeoutMs = options.timeoutMs && forATimer(options.timeoutMs);
     const started = await this.#inTurn(async () => ({ done: this.#host.sync(timeoutMs) }));
+    return started.done;
+  }
+
+  /**
+   * For a phone's background task, and not for browsers: syncs for at most so long, and returns whether the device
+   * became current. One that is off screen then disconnects and holds no file lock, until it is put on screen or online.
+   */
+  async syncInBackground(options: { timeoutMs: number }): Promise<boolean> {
+    checkOptions("syncInBackground", options, ["timeoutMs"]);
+    const sync = this.#host.syncInBackground?.bind(this.#host);
+    if (!sync) throw new CirclestoreError("BadArgument", "a browser has no background tasks; use sync");
+    if (typeof options?.timeoutMs !== "number") {
+      throw new CirclestoreError("BadArgument", "syncInBackground needs timeoutMs, as a number");
+    }
+    const started = await this.#inTurn(async () => ({ done: sync(forATimer(options.timeoutMs)) }));
     return started.done;
   }
 
@@ -583,7 +598,8 @@ export class Device {
     onRows: (found: JsonRows) => void,
     onError: (error: CirclestoreError) => void,
   ): T.Unsubscribe {
-    const watch = crypto.randomUUID();
+    // A browser's tabs share one core. React Native has no `crypto`, and no tabs either.
+    const watch = globalThis.crypto?.randomUUID?.() ?? String(++this.#watches);
     const command = { command: "watch", watch, sql, parameters: parameters.map(encodeValue) };
     this.#listeners.watches.set(watch, { command, onRows, onError });
     this.#startWatch(watch);
@@ -625,6 +641,10 @@ export class Device {
       signal?.removeEventListener("abort", lookAgain);
     }
   }
+}
+
+function forATimer(milliseconds: number): number {
+  return Math.min(Math.max(Math.ceil(milliseconds), 0), LONGEST_TIMEOUT_MS);
 }
 
 function rethrow(error: CirclestoreError): never {

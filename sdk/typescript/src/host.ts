@@ -49,6 +49,8 @@ export interface Host {
   tryQuery?<V>(sql: string, parameters: JsonValue[], decode: (found: JsonRows) => V): Promise<V> | undefined;
   /** Waits until the device is current. Commands go on meanwhile. */
   sync(timeoutMs: number | undefined): Promise<void>;
+  /** A browser has no background tasks. */
+  syncInBackground?(timeoutMs: number): Promise<boolean>;
   /** Reads an audit from a relay. Commands go on meanwhile. */
   log(query: object): Promise<unknown>;
   /** With no argument, connects unless another tab has chosen otherwise. */

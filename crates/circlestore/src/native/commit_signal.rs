@@ -3,7 +3,7 @@
 //! Each process that wants to hear listens on a socket in the folder. A writer connects to those
 //! sockets before it commits, and hangs up afterwards. If it is killed in between, the system hangs
 //! up for it. So a listener that looks at the database whenever a connection ends misses no commit,
-//! and it needs no timer.
+//! and it needs no timer. A folder that is too deep for a socket has [a pipe](super::commit_pipe).
 
 use std::{
     fs::{File, TryLockError},
@@ -11,7 +11,10 @@ use std::{
     net::Shutdown,
     os::{
         fd::{AsFd, AsRawFd},
-        unix::net::{UnixListener, UnixStream},
+        unix::{
+            fs::FileTypeExt,
+            net::{UnixListener, UnixStream},
+        },
     },
     path::{Path, PathBuf},
     time::Duration,
@@ -19,10 +22,14 @@ use std::{
 
 use circlestore_rows::Entropy;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use super::{SystemEntropy, folder::create_private};
+use super::{
+    SystemEntropy,
+    commit_pipe::{self, PipeWriter},
+    folder::create_private,
+};
 use crate::storage::CommitNews;
 
 /// Writers hold a shared lock on this file while they commit. Each new socket appends a byte, so
@@ -30,6 +37,11 @@ use crate::storage::CommitNews;
 const REGISTER: &str = "commit.lock";
 const SOCKET_SUFFIX: &str = ".listener";
 const COMMIT_PAUSE: Duration = Duration::from_millis(1);
+/// How often a pipe's listener looks whether a writer has died in its commit.
+const LOOK_IN_A_COMMIT: Timespec = Timespec {
+    tv_sec: 0,
+    tv_nsec: 100_000_000,
+};
 const IS_LINUX: bool = cfg!(any(target_os = "linux", target_os = "android"));
 
 /// One handle's part in the signalling, as a writer and as the maker of its listener.
@@ -51,14 +63,29 @@ struct OtherSockets {
 /// A commit that is under way. Dropping this tells the listeners that it is over.
 pub(crate) struct Committing<'a> {
     signal: &'a CommitSignal,
-    connections: Vec<Socket>,
+    connections: Vec<Connection>,
+}
+
+enum Connection {
+    Socket(Socket),
+    Pipe(#[allow(dead_code, reason = "held for its lifetime")] PipeWriter),
 }
 
 /// A handle's own socket.
 pub(super) struct CommitListener {
     path: PathBuf,
-    socket: UnixListener,
+    inlet: Inlet,
     stop: UnixStream,
+}
+
+enum Inlet {
+    Socket(UnixListener),
+    Pipe {
+        pipe: File,
+        register: File,
+        /// Whether a commit was under way when the last wait ended.
+        is_in_commit: bool,
+    },
 }
 
 /// Dropping this ends a listener's present wait, and all later ones.
@@ -79,7 +106,7 @@ impl CommitSignal {
 
     /// Call it just before a commit. It never waits for a listener, and never fails the commit.
     pub fn begin(&self) -> Committing<'_> {
-        // This fails only in the instant when a new listener, whose socket is there already, looks.
+        // This fails only in the instant when a listener, whose socket is there already, looks.
         let _ = self.register.try_lock_shared();
         let mut others = self.others.lock();
         let listed_at = self.registrations().unwrap_or(0);
@@ -90,14 +117,11 @@ impl CommitSignal {
         }
         let mut connections = Vec::new();
         others.names.retain(|name| match self.connect(name) {
-            Ok(connection) => {
+            Ok(Some(connection)) => {
                 connections.push(connection);
                 true
             }
-            // Its process was killed. Other systems say the same of one that is only suspended.
-            Err(error) if IS_LINUX && error.kind() == io::ErrorKind::ConnectionRefused => {
-                std::fs::remove_file(self.path.join(name)).is_err()
-            }
+            Ok(None) => std::fs::remove_file(self.path.join(name)).is_err(),
             // A listener whose queue is full has enough to wake it.
             Err(error) => error.kind() != io::ErrorKind::NotFound,
         });
@@ -120,11 +144,29 @@ impl CommitSignal {
 
     /// Makes this handle's socket, which hears of every commit that begins from now on.
     pub(super) fn listen(&self) -> io::Result<(CommitListener, ListenerStop)> {
+        self.listen_on(|name| {
+            let socket = UnixListener::bind(self.address(name));
+            socket.map(Inlet::Socket).or_else(|_| self.make_pipe(name))
+        })
+    }
+
+    fn make_pipe(&self, name: &str) -> io::Result<Inlet> {
+        Ok(Inlet::Pipe {
+            register: File::open(self.path.join(REGISTER))?,
+            pipe: commit_pipe::create(&self.path.join(name))?,
+            is_in_commit: false,
+        })
+    }
+
+    fn listen_on(
+        &self,
+        make: impl FnOnce(&str) -> io::Result<Inlet>,
+    ) -> io::Result<(CommitListener, ListenerStop)> {
         // It gets its name only once it listens, or a writer could take it for a dead one's.
         let unnamed = self.own_socket.replace(SOCKET_SUFFIX, ".new");
         let (stop, stopper) = UnixStream::pair()?;
         let mut listener = CommitListener {
-            socket: UnixListener::bind(self.address(&unnamed))?,
+            inlet: make(&unnamed)?,
             path: self.path.join(unnamed),
             stop,
         };
@@ -145,11 +187,23 @@ impl CommitSignal {
         }
     }
 
-    fn connect(&self, name: &str) -> io::Result<Socket> {
+    /// Returns `None` if the listener's process has died.
+    fn connect(&self, name: &str) -> io::Result<Option<Connection>> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
-        socket.connect(&SockAddr::unix(self.address(name))?)?;
-        Ok(socket)
+        let Err(error) = SockAddr::unix(self.address(name)).and_then(|it| socket.connect(&it))
+        else {
+            return Ok(Some(Connection::Socket(socket)));
+        };
+        let path = self.path.join(name);
+        if std::fs::metadata(&path)?.file_type().is_fifo() {
+            Ok(PipeWriter::begin(&path)?.map(Connection::Pipe))
+        } else if IS_LINUX && error.kind() == io::ErrorKind::ConnectionRefused {
+            // Other systems say the same of a process that is only suspended.
+            Ok(None)
+        } else {
+            Err(error)
+        }
     }
 
     /// A socket's path may have only about 100 bytes. Linux has a short one for any open folder.
@@ -182,31 +236,52 @@ impl Drop for Committing<'_> {
     fn drop(&mut self) {
         // Closing alone would not show while a forked child has the socket too.
         for connection in &self.connections {
-            let _ = connection.shutdown(Shutdown::Both);
+            if let Connection::Socket(socket) = connection {
+                let _ = socket.shutdown(Shutdown::Both);
+            }
         }
         let _ = self.signal.register.unlock();
     }
 }
 
 impl CommitListener {
-    /// Waits until another handle's commit has ended, or this listener is stopped.
-    pub fn wait(&self) -> io::Result<()> {
-        if self.await_readable(&self.socket)? {
-            // A writer sends nothing, so its connection is readable only once it has ended.
-            self.await_readable(&self.socket.accept()?.0)?;
+    /// Waits until another handle's commit may have ended, or this listener is stopped.
+    pub fn wait(&mut self) -> io::Result<()> {
+        match &mut self.inlet {
+            Inlet::Socket(socket) => {
+                if await_readable(socket, &self.stop, None)? {
+                    // A writer sends nothing, so its connection is readable only once it has ended.
+                    await_readable(&socket.accept()?.0, &self.stop, None)?;
+                }
+            }
+            Inlet::Pipe {
+                pipe,
+                register,
+                is_in_commit,
+            } => {
+                await_readable(pipe, &self.stop, is_in_commit.then_some(&LOOK_IN_A_COMMIT))?;
+                // In this order, a commit that the lock does not show has ended or has a byte to come.
+                commit_pipe::drain(pipe);
+                *is_in_commit = register.try_lock().is_err();
+                register.unlock()?;
+            }
         }
         Ok(())
     }
+}
 
-    /// Returns false if it was stopped instead.
-    fn await_readable(&self, socket: &impl AsFd) -> io::Result<bool> {
-        let mut both = [
-            PollFd::new(&self.stop, PollFlags::IN),
-            PollFd::new(socket, PollFlags::IN),
-        ];
-        rustix::io::retry_on_intr(|| poll(&mut both, None))?;
-        Ok(both[0].revents().is_empty())
-    }
+/// Returns false if it was stopped instead.
+fn await_readable(
+    file: &impl AsFd,
+    stop: &UnixStream,
+    patience: Option<&Timespec>,
+) -> io::Result<bool> {
+    let mut both = [
+        PollFd::new(stop, PollFlags::IN),
+        PollFd::new(file, PollFlags::IN),
+    ];
+    rustix::io::retry_on_intr(|| poll(&mut both, patience))?;
+    Ok(both[0].revents().is_empty())
 }
 
 impl Drop for CommitListener {
@@ -243,7 +318,8 @@ mod tests {
         for folder in [root.path().into(), root.path().join("deep".repeat(50))] {
             std::fs::create_dir_all(&folder).unwrap();
             let [reader, writer] = two_handles(&folder);
-            let ((listener, _stop), (woke, woken)) = (reader.listen().unwrap(), mpsc::channel());
+            let ((mut listener, _stop), (woke, woken)) =
+                (reader.listen().unwrap(), mpsc::channel());
             std::thread::spawn(move || woke.send(listener.wait().is_ok()));
             let mut committing = writer.begin();
             assert!(woken.recv_timeout(Duration::from_millis(100)).is_err());
@@ -251,6 +327,47 @@ mod tests {
             committing.connections.clear();
             assert_eq!(woken.recv_timeout(Duration::from_secs(60)), Ok(true));
         }
+    }
+
+    fn is_in_commit(listener: &CommitListener) -> bool {
+        matches!(
+            listener.inlet,
+            Inlet::Pipe {
+                is_in_commit: true,
+                ..
+            }
+        )
+    }
+
+    #[test]
+    fn a_pipes_listener_has_a_timer_only_until_the_commit_ends_or_its_writer_dies() {
+        let folder = tempfile::tempdir().unwrap();
+        let [reader, writer] = two_handles(folder.path());
+        let (mut listener, _stop) = reader.listen_on(|name| reader.make_pipe(name)).unwrap();
+        for dies in [false, true] {
+            let committing = writer.begin();
+            listener.wait().unwrap();
+            assert!(is_in_commit(&listener));
+            if dies {
+                std::mem::forget(committing);
+                writer.register.unlock().unwrap();
+            } else {
+                drop(committing);
+            }
+            listener.wait().unwrap();
+            assert!(!is_in_commit(&listener));
+        }
+    }
+
+    #[test]
+    fn a_full_pipe_holds_up_no_commit_and_a_dead_listeners_pipe_is_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        let [reader, writer] = two_handles(folder.path());
+        let (suspended, _stop) = reader.listen_on(|name| reader.make_pipe(name)).unwrap();
+        let dead = folder.path().join(format!("dead{SOCKET_SUFFIX}"));
+        drop(commit_pipe::create(&dead).unwrap());
+        (0..40_000).for_each(|_| drop(writer.begin()));
+        assert!(suspended.path.exists() && !dead.exists());
     }
 
     #[test]
@@ -276,7 +393,7 @@ mod tests {
     fn a_listener_can_be_stopped_while_a_writer_is_suspended_in_its_commit() {
         let folder = tempfile::tempdir().unwrap();
         let [reader, writer] = two_handles(folder.path());
-        let (listener, stop) = reader.listen().unwrap();
+        let (mut listener, stop) = reader.listen().unwrap();
         let _committing = writer.begin();
         let waiting = std::thread::spawn(move || listener.wait());
         drop(stop);

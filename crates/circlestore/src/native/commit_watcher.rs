@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{Device, Error, Event, Milestone, OutboxItem, Result, api::device::DeviceInner};
 
-/// How often to look instead, in a folder that can have no socket.
+/// How often to look instead, in a folder that can have no socket and no pipe.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 struct WatchingThread {
@@ -40,7 +40,7 @@ impl WatchingThread {
     fn start(device: Weak<DeviceInner>, signal: Arc<CommitSignal>) -> Self {
         let is_stopped = Arc::<AtomicBool>::default();
         let listener = signal.listen().inspect_err(|error| {
-            tracing::warn!(%error, "the folder can have no socket, so a timer looks for commits");
+            tracing::warn!(%error, "the folder can have no pipe, so a timer looks for commits");
         });
         let (listener, stop) = listener.ok().unzip();
         let thread = thread::spawn({

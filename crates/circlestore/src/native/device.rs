@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     CopyProgress, Device, Error, FolderKey, Log, LogQuery, Milestone, NewStore, Options,
-    OutboxItem, Result, Rotation, SystemEntropy, api::host::Host,
+    OutboxItem, Result, Rotation, SystemEntropy, api::host::Host, storage::Dormancy,
 };
 
 /// A device syncing in the background. Dropping it stops that, and waits for the transaction in
@@ -114,12 +114,15 @@ impl Device {
             Rotation::SYNC_PATIENCE,
         );
         let lock = || proxy::lock_or_wait(self, folder, limit, interrupt);
-        let Some(_lock) = interrupt.ending_waits(limit.deadline, lock)? else {
+        let Some(lock) = interrupt.ending_waits(limit.deadline, lock)? else {
             return Ok(());
         };
-        blocking::on_another_thread(|| {
+        let outcome = blocking::on_another_thread(|| {
             driver::run(self, folder, Goal::Once(limit, interrupt.clone()))
-        })
+        });
+        drop(lock);
+        self.let_go_if_dormant();
+        outcome
     }
 
     /// Keeps syncing in the background, through any failure, until the result is dropped or the
@@ -145,6 +148,7 @@ impl Device {
                         .listeners
                         .tell(crate::Event::Disconnected(error.into()));
                 }
+                device.let_go_if_dormant();
                 on_end();
             });
         Following {
@@ -218,6 +222,26 @@ impl Device {
         screen::set_on_screen(self, is_on_screen)
     }
 
+    /// A dormant device holds no file lock between calls, unless it is syncing or following. iOS kills an
+    /// app that it suspends with a lock in a shared folder. This waits for the transaction in hand.
+    ///
+    /// Every call still works, but without a key each opens the database anew. Another process may erase
+    /// the folder or change its key meanwhile, and calls then fail as `Closed`.
+    pub fn set_dormant(&self, is_dormant: bool) {
+        if let Some(folder) = self.folder_if_any() {
+            folder.tenancy.set_dormant(is_dormant);
+            self.let_go_if_dormant();
+        }
+    }
+
+    fn let_go_if_dormant(&self) {
+        if let Some(folder) = self.folder_if_any().filter(|it| it.tenancy.should_let_go()) {
+            // The locks go when this use of the database ends.
+            let _use = self.lock();
+            folder.wait_for_log();
+        }
+    }
+
     /// Asks a relay who changed some rows or a roster, and when, up to where this device has
     /// synced.
     ///
@@ -270,6 +294,7 @@ impl Device {
 
     pub(super) fn at_home(self, folder: Folder) -> Self {
         self.lock().set_commit_news(folder.commits.clone());
+        self.lock().set_dormancy(folder.tenancy.clone());
         self.0.host.get_or_init(|| Box::new(folder));
         self
     }

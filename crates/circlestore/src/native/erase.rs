@@ -2,11 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use super::{
-    commit_signal,
-    folder::{self, Tenancy},
-    layout,
-};
+use super::{commit_signal, folder, layout, tenancy::Tenancy};
 use crate::{Error, Result};
 
 /// Does the work of [`Device::erase`](crate::Device::erase).

@@ -13,44 +13,36 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
 };
 
 use circlestore_pages::disk::FileLock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{CommitSignal, Options, commit_watcher::OutboxNews, layout, screen::Screen};
+use super::{
+    CommitSignal, Options, commit_watcher::OutboxNews, layout, screen::Screen, tenancy::Tenancy,
+};
 use crate::{Device, Error, Result, Storage, api::enrolment::OtherSyncer};
 
 const LOCK: &str = "sync.lock";
 const SCREEN_LOCK: &str = "screen.lock";
 const DOORBELL: &str = "sync.doorbell";
 
-const LEAVING_PAUSE: Duration = Duration::from_micros(500);
-const LEAVING_TRIES: u32 = 2_000;
-
 pub(crate) struct Folder {
     path: PathBuf,
     pub(super) options: Options,
     pub(super) screen: Screen,
     files: layout::Files,
-    _tenancy: Tenancy,
+    pub(super) tenancy: Arc<Tenancy>,
     ringer: Option<UnixDatagram>,
     /// The count of registered sockets when the doorbell was last found missing.
     had_no_doorbell_at: Mutex<Option<u64>>,
     rung: Notify,
-    syncing_here: AtomicBool,
     lock_waiter: Arc<LockWaiter>,
     pub(super) commits: Arc<CommitSignal>,
     pub(super) outbox_news: Arc<OutboxNews>,
     /// Whether a thread is listening for other processes' commits.
     pub(super) has_commit_watcher: AtomicBool,
-}
-
-/// A lock on the folder itself. All who have it open share it, and a change of key needs it alone.
-pub(super) struct Tenancy {
-    _folder: FileLock,
 }
 
 /// The right to sync a folder. The system takes it back if the process dies.
@@ -94,20 +86,19 @@ impl Folder {
             root_certificates: root_certificates.transpose().map_err(failed)?,
             ..options
         };
-        let tenancy = Tenancy::shared(path).map_err(failed)?;
+        let tenancy = Tenancy::shared(path)?.into();
         let files = layout::Files::open(path, options.key.as_ref())?;
         Ok(Self {
             path: path.into(),
             files,
             options,
             screen: Screen::new(path.join(SCREEN_LOCK)),
-            _tenancy: tenancy,
+            tenancy,
             ringer: UnixDatagram::unbound()
                 .ok()
                 .filter(|socket| socket.set_nonblocking(true).is_ok()),
             had_no_doorbell_at: Mutex::default(),
             rung: Notify::new(),
-            syncing_here: false.into(),
             lock_waiter: Arc::default(),
             commits: CommitSignal::new(path).map_err(failed)?.into(),
             outbox_news: Arc::default(),
@@ -126,7 +117,7 @@ impl Folder {
 
     /// Wakes whoever syncs this folder, if anyone does.
     pub fn ring(&self) {
-        if self.syncing_here.load(Ordering::Acquire) {
+        if self.tenancy.is_syncing() {
             self.rung.notify_one();
         } else if let Some(ringer) = &self.ringer {
             // Looking for the doorbell costs several percent of a commit, so one that was not
@@ -157,7 +148,7 @@ impl Folder {
         let file = create_private(&self.path.join(LOCK)).map_err(|source| self.failed(source))?;
         match file.try_lock() {
             Ok(()) => {
-                self.syncing_here.store(true, Ordering::Release);
+                self.tenancy.set_syncing(true);
                 Ok(Some(SyncLock {
                     folder: self,
                     _file: file.into(),
@@ -224,37 +215,6 @@ impl Folder {
     }
 }
 
-impl Tenancy {
-    /// Waits for a change of key to end.
-    fn shared(path: &Path) -> io::Result<Self> {
-        let folder = File::open(path)?;
-        folder.lock_shared().map(|()| Self {
-            _folder: folder.into(),
-        })
-    }
-
-    /// Gives the threads of a device that has just been dropped a moment to end.
-    pub fn sole(path: &Path) -> Result<Self> {
-        let failed = |source| Error::Io {
-            path: path.into(),
-            source,
-        };
-        let folder = File::open(path).map_err(failed)?;
-        for _ in 0..LEAVING_TRIES {
-            match folder.try_lock() {
-                Ok(()) => {
-                    return Ok(Self {
-                        _folder: folder.into(),
-                    });
-                }
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LEAVING_PAUSE),
-                Err(TryLockError::Error(source)) => return Err(failed(source)),
-            }
-        }
-        Err(Error::FolderInUse(path.into()))
-    }
-}
-
 /// Whether a file of this name is one of the locks, or the doorbell.
 pub(super) fn is_own_name(name: &str) -> bool {
     [LOCK, SCREEN_LOCK, DOORBELL].contains(&name)
@@ -291,6 +251,6 @@ impl Drop for Doorbell<'_> {
 
 impl Drop for SyncLock<'_> {
     fn drop(&mut self) {
-        self.folder.syncing_here.store(false, Ordering::Release);
+        self.folder.tenancy.set_syncing(false);
     }
 }

@@ -322,6 +322,9 @@ pub(super) fn tls_config(options: &Options) -> Result<rustls::ClientConfig> {
         }
     }
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    // A phone keeps its roots where that does not look, so it gets Mozilla's.
+    #[cfg(any(target_os = "android", target_os = "ios"))]
+    roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
     let builder = rustls::ClientConfig::builder_with_provider(provider.into());
     let builder = builder
         .with_safe_default_protocol_versions()

@@ -4,6 +4,7 @@
 mod audit;
 mod blocking;
 mod chunk_client;
+mod commit_pipe;
 mod commit_signal;
 mod commit_watcher;
 mod connector;
@@ -26,6 +27,7 @@ mod rekey;
 mod retry_after;
 mod salvage;
 mod screen;
+mod tenancy;
 
 use self::{commit_signal::CommitSignal, folder::Folder};
 

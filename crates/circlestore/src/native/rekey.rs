@@ -14,8 +14,9 @@ use rusqlite::Connection;
 
 use super::{
     files::{connect, set_journal_mode},
-    folder::{Tenancy, create_private},
+    folder::create_private,
     layout::{self, DECRYPTED, ENCRYPTED, Files, PAGE_FILE},
+    tenancy::Tenancy,
 };
 use crate::{
     DatabaseFiles, Error, FolderKey, Result, database_name,

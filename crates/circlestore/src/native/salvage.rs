@@ -5,8 +5,9 @@ use std::{io::Write, path::Path};
 use circlestore_pages::NativeDisk;
 
 use super::{
-    folder::{Tenancy, create_private},
+    folder::create_private,
     layout::{self, PAGE_FILE},
+    tenancy::Tenancy,
 };
 use crate::{FolderKey, Result, encryption::named};
 

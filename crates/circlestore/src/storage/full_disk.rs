@@ -43,6 +43,13 @@ impl Database {
 
     pub(super) fn close_if_read_only(&mut self) -> Result<()> {
         if self.access == Access::ReadOnly && self.connection().is_autocommit() {
+            self.close()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self) -> Result<()> {
+        if self.access != Access::Closed {
             self.rows = Rows::open(Connection::open_in_memory()?, self.entropy.clone())?;
             self.access = Access::Closed;
             self.version = None;

@@ -9,6 +9,7 @@ mod code_seed;
 mod conversions;
 mod descriptions;
 mod directory;
+mod dormancy;
 mod enrolment;
 mod failed_commits;
 pub(crate) mod file_store;
@@ -78,6 +79,7 @@ pub(crate) use self::{
     code_seed::CodeSeed,
     descriptions::{describe, kind_of},
     directory::Directory,
+    dormancy::Dormancy,
     enrolment::Enrolment,
     files::CommitNews,
     identity::Successor,
@@ -199,6 +201,7 @@ pub(crate) struct Database {
     may_use_temporary_files: bool,
     /// Tells the other processes that share a folder of each commit.
     commit_news: Option<Arc<dyn CommitNews>>,
+    dormancy: Option<Arc<dyn Dormancy>>,
     /// The files that it is one of, and which one.
     files: Option<Arc<dyn DatabaseFiles>>,
     number: u64,
@@ -271,6 +274,7 @@ impl Database {
                 overlay: Overlay::default(),
                 sender: Weak::new(),
                 commit_news: None,
+                dormancy: None,
                 stored_progress: ReadProgress::default(),
                 version: None,
                 in_step_at: None,
@@ -315,7 +319,7 @@ impl Database {
     /// Starts a transaction in the file that is in use, and takes in what other processes have done.
     fn begin(&mut self, start: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
         self.abandon_unfinished();
-        self.reconnect_if_closed()?;
+        self.begin_use()?;
         loop {
             let state = match start(self) {
                 Ok(()) => self.refresh(),

@@ -38,7 +38,7 @@ impl SharedDatabase {
 impl LockedDatabase {
     fn new(mut database: ArcMutexGuard<RawMutex, Database>) -> Self {
         // A transaction tries again, and reports the error.
-        let _ = database.reconnect_if_closed();
+        let _ = database.begin_use();
         Self(database)
     }
 
@@ -80,7 +80,10 @@ impl LockedDatabase {
             if tries == 0 {
                 written = self.write_mark();
             }
-            if ArcMutexGuard::unlocked(&mut self.0, || pause(tries)) {
+            let goes_on = ArcMutexGuard::unlocked(&mut self.0, || pause(tries));
+            // Another thread's use may have ended meanwhile.
+            self.0.begin_use()?;
+            if goes_on {
                 tries += 1;
             } else if self.write_mark() != written {
                 tries = 0;
@@ -98,7 +101,7 @@ impl LockedDatabase {
 impl Drop for LockedDatabase {
     fn drop(&mut self) {
         // If this fails, the next use tries again.
-        let _ = self.0.close_if_read_only();
+        let _ = self.0.end_use();
     }
 }
 

@@ -296,6 +296,7 @@ fn carried_tables() -> Result<Vec<String>> {
 /// another process has switched a staging copy in.
 pub(crate) fn lock_current(shared: &SharedDatabase) -> Result<LockedDatabase> {
     let mut database = shared.lock();
+    database.begin_use()?;
     if database.files.is_some() && in_use::is_replaced(database.rows.connection())? {
         database.follow_switch()?;
     }

@@ -2,6 +2,7 @@
 
 mod agency;
 mod chunk_cache;
+mod dormant;
 mod growth;
 mod large_circles;
 mod large_loads;

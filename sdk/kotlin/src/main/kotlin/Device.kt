@@ -364,6 +364,12 @@ class Device private constructor(private val core: Core) : AutoCloseable {
      */
     suspend fun sync(timeout: Duration? = null) = dispatched { core.sync(timeout?.toJavaDuration()) }
 
+    /**
+     * For a phone's background task: syncs for at most [timeout], and returns whether the device became current.
+     * One that is off screen then disconnects and holds no file lock, until it is put on screen or online.
+     */
+    suspend fun syncInBackground(timeout: Duration): Boolean = dispatched { core.syncInBackground(timeout.toJavaDuration()) }
+
     /** Blocks until the calls made so far are finished, and lets go of the database. Pending writes stay in it. */
     override fun close() = runBlocking { core.shutDown() }
 
