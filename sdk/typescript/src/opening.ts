@@ -9,7 +9,7 @@ import { withStanding } from "./overview.js";
 import type { ImportedStore, JoinOptions, NewStore, Options } from "./types.js";
 import { toBase64 } from "./values.js";
 
-/** `name` is a folder in Node. In a browser it tells one origin's devices apart. */
+/** `name` is a folder in Node. In a browser or React Native it tells one app's devices apart. */
 export interface Ways {
   /** Creates a store on the relays, with a new device as its first admin. */
   create(name: string, store: NewStore | ImportedStore, options?: Options): Promise<Device>;
@@ -32,7 +32,7 @@ function founding(store: NewStore | ImportedStore): Enrolment {
   return { how: "import", from, store: { ...rest, schema } };
 }
 
-export function waysOn(openHost: OpenHost): Ways {
+export function waysOn(openHost: OpenHost, onOpen?: (device: Device) => void): Ways {
   async function start(name: string, enrolment: Enrolment, options: Options = {}): Promise<Device> {
     const { key, salvage, allowPlain, rootCertificates, logLevel, onEvent, online } = options;
     checkOptions("a device", options, OPTIONS);
@@ -55,7 +55,9 @@ export function waysOn(openHost: OpenHost): Ways {
       }
       const identity = (await host.run({ command: "identity" })) as Identity;
       await host.setOnline(online);
-      return withStanding(new Device(host, listeners, identity), () => listeners.standing);
+      const device = withStanding(new Device(host, listeners, identity), () => listeners.standing);
+      onOpen?.(device);
+      return device;
     } catch (error) {
       await host.close();
       throw error;

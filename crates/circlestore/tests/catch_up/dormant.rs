@@ -22,7 +22,12 @@ fn open(folder: &Path, key: Option<FolderKey>) -> Device {
 }
 
 fn dormant(agency: &Agency, key: &Option<FolderKey>) -> Device {
-    let ben = agency.hire_with("Ben", |options| options.key = key.clone());
+    drop(agency.hire("Ben"));
+    let folder = agency.path_of("Ben");
+    if key.is_some() {
+        Device::change_key(&folder, None, key.as_ref()).unwrap();
+    }
+    let ben = open(&folder, key.clone());
     ben.set_dormant(true);
     ben
 }

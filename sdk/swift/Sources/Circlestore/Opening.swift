@@ -37,3 +37,41 @@ extension Core {
         try await openInFolder(folder: folder, options: options.protecting(folder, enrols: false))
     }
 }
+
+enum Platform {
+    #if os(iOS)
+        @TaskLocal static var phone: (any Phone)? = ApplePhone()
+    #else
+        @TaskLocal static var phone: (any Phone)? = nil
+    #endif
+}
+
+extension Options {
+    /// Keeps a phone's folder out of backups, and adds its key unless the app has given one. Only a new device gets a
+    /// new key, so a folder that was made in the clear still opens.
+    func protecting(_ path: String, enrols: Bool) async throws -> Options {
+        var options = self
+        do {
+            guard let phone = Platform.phone, try phone.prepare(path, create: enrols) else { return self }
+            options.key = try key ?? phone.findKey(path)
+            if options.key == nil, enrols, try await holdsNoDevice(path) {
+                options.key = try phone.makeKey(path)
+            }
+        } catch let error where !(error is CirclestoreError) {
+            throw CirclestoreError.StorageFailed(message: "cannot protect the folder \(path) (\(error))")
+        }
+        return options
+    }
+}
+
+/// Any other failure is thrown, since a guess could leave a new device in the clear.
+private func holdsNoDevice(_ path: String) async throws -> Bool {
+    do {
+        try await Core.openInFolder(folder: path, options: Options(online: false)).close()
+        return false
+    } catch CirclestoreError.NotJoined {
+        return false
+    } catch CirclestoreError.NoDevice {
+        return true
+    }
+}

@@ -21,7 +21,8 @@ export async function answer(context, line) {
   const keep = async (opening) => void devices.push(await opening);
 
   const calls = {
-    create: ({ relays, schema, user, token }) => keep(sdk.create(name, { relays, schema, user, token })),
+    create: ({ relays, schema, user, token, encrypted }) =>
+      keep(sdk.create(name, { relays, schema, user, token }, encrypted && { key: new Uint8Array(32) })),
     join: ({ code }) => keep(sdk.join(name, code)),
     open: () => keep(sdk.open(name, { online: false })),
     setOnline: ({ online }) => device.setOnline(online),
@@ -80,6 +81,15 @@ export async function answer(context, line) {
         times.push(performance.now() - began);
       }
       return times;
+    },
+    async timeQueries({ sql, rows, below, count }) {
+      const keys = Array.from({ length: count }, () => Math.floor(Math.random() ** 3 * below));
+      const began = performance.now();
+      for (const key of keys) {
+        const found = await device.query(sql, [key]);
+        if (found.length !== rows || found[0].id !== key) throw new Error(`wrong rows for ${key}`);
+      }
+      return (performance.now() - began) / count;
     },
     async digests() {
       const { audiences } = await device.status();

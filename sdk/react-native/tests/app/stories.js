@@ -1,0 +1,88 @@
+/** What ../hermes.test.js runs in Hermes. Each gets the agent's device, and returns what it saw. */
+
+import { create, erase, open } from "circlestore";
+import { drizzle } from "circlestore/drizzle";
+import { CirclestoreDialect } from "circlestore/kysely";
+import { useQuery } from "circlestore/react";
+import { sqliteTable, text } from "drizzle-orm/sqlite-core";
+import { Kysely } from "kysely";
+import { createElement, useEffect } from "react";
+import { AppState, phone } from "react-native";
+import { create as render } from "react-test-renderer";
+
+/** @param {Promise<unknown>} promise */
+const nameOf = (promise) =>
+  promise.then(
+    () => "no error",
+    ({ name }) => name,
+  );
+
+export async function drivers(device) {
+  const item = sqliteTable("item", { name: text() });
+  const [orm, builder] = [drizzle(device), new Kysely({ dialect: new CirclestoreDialect(device) })];
+  await orm.transaction((transaction) => transaction.insert(item).values({ name: "gloves" }));
+  await builder.insertInto("item").values({ name: "masks" }).execute();
+  return [
+    await orm.select().from(item).orderBy(item.name),
+    await builder.selectFrom("item").select("name").orderBy("name").execute(),
+  ];
+}
+
+export function hook(device) {
+  return new Promise((resolve, reject) => {
+    function Items() {
+      const { rows, loading, error } = useQuery(device, "SELECT name FROM item");
+      useEffect(() => {
+        if (error) reject(error);
+        else if (rows.length > 0) resolve(rows);
+        else if (!loading) device.execute("INSERT INTO item VALUES ('gloves')").catch(reject);
+      }, [rows, loading, error]);
+      return null;
+    }
+    render(createElement(Items));
+  });
+}
+
+export async function keys(device, store) {
+  const opens = (name, options) => nameOf(open(name, options).then((it) => it.close()));
+  const key = new Uint8Array(32);
+  await device.close();
+  await (await create("own", store, { key })).close();
+  const seen = {
+    byDefault: await opens("device"),
+    withAnotherKey: await opens("device", { key }),
+    withItsOwnKey: await opens("own", { key }),
+    withoutItsOwnKey: await opens("own"),
+    outsideItsHome: await opens("../device"),
+  };
+  phone.findKey = async () => null;
+  phone.makeKey = () => Promise.reject(new Error("the key store is locked"));
+  seen.afterTheKeyIsLost = await nameOf(create("device", store));
+  await erase("device");
+  seen.whenTheKeyStoreFails = await nameOf(create("device", store));
+  return { ...seen, afterThat: await opens("device") };
+}
+
+export async function leaveScreenOnIos(device) {
+  const taskEnded = new Promise((resolve) => (phone.endTask = resolve));
+  const written = device.execute("INSERT INTO item VALUES ('gloves')");
+  AppState.become("background");
+  await taskEnded;
+  const [{ state }] = await device.query("SELECT state FROM circlestore_outbox WHERE id = ?", [
+    (await written).write,
+  ]);
+  return [state, device.connection];
+}
+
+export async function comeBack(device) {
+  AppState.become("active");
+  const { write } = await device.execute("INSERT INTO item VALUES ('masks')");
+  return (await device.verdict(write)).state;
+}
+
+export async function queryUntilATimerFires(device) {
+  let hasFired = false;
+  setTimeout(() => (hasFired = true), 1);
+  while (!hasFired) await device.query("SELECT 1");
+  return [await device.query("SELECT ? AS é", ["a\0🩺"]), await nameOf(device.query("SELECT '\ud83e'"))];
+}
