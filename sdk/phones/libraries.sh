@@ -12,7 +12,7 @@ build_for_android() (
   cargo ndk --platform 26 -t arm64-v8a -t armeabi-v7a -t x86 -t x86_64 -o "$2" build --release -p "circlestore-$1"
 )
 
-# build_xcframework CRATE OUTPUT HEADER [XCODEBUILD-ARGUMENT...]: for iOS and its simulator. The framework is dynamic, so
+# build_xcframework CRATE OUTPUT HEADER: for iOS and its simulator. The framework is dynamic, so
 # that it keeps its SQLite to itself. With a static library, the app's linker could choose Apple's.
 build_xcframework() (
   cd "$root"
@@ -39,5 +39,5 @@ build_xcframework() (
     slices+=(-framework "$framework")
   done
   rm -rf "$2"
-  xcodebuild -create-xcframework "${slices[@]}" "${@:4}" -output "$2"
+  xcodebuild -create-xcframework "${slices[@]}" -output "$2"
 )

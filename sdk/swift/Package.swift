@@ -4,10 +4,15 @@
 import PackageDescription
 
 #if os(Linux)
-    let library: Target = .systemLibrary(name: "CirclestoreFFI", path: "generated")
+    let libraries: [Target] = [.systemLibrary(name: "CirclestoreFFI", path: "generated")]
+    let native: [Target.Dependency] = ["CirclestoreFFI"]
     let linking: [LinkerSetting] = [.linkedLibrary("circlestore_mobile")]
 #else
-    let library: Target = .binaryTarget(name: "CirclestoreFFI", path: "CirclestoreFFI.xcframework")
+    let libraries: [Target] = ["CirclestoreFFI", "CirclestoreMac"].map { .binaryTarget(name: $0, path: "\($0).xcframework") }
+    let native: [Target.Dependency] = [
+        .target(name: "CirclestoreFFI", condition: .when(platforms: [.iOS])),
+        .target(name: "CirclestoreMac", condition: .when(platforms: [.macOS])),
+    ]
     // These hold the system's root certificates.
     let linking: [LinkerSetting] = [.linkedFramework("Security"), .linkedFramework("CoreFoundation")]
 #endif
@@ -16,9 +21,8 @@ let package = Package(
     name: "Circlestore",
     platforms: [.iOS(.v15), .macOS(.v12)],
     products: [.library(name: "Circlestore", targets: ["Circlestore"])],
-    targets: [
-        library,
-        .target(name: "Circlestore", dependencies: ["CirclestoreFFI"], linkerSettings: linking),
+    targets: libraries + [
+        .target(name: "Circlestore", dependencies: native, linkerSettings: linking),
         .executableTarget(name: "QuickStart", dependencies: ["Circlestore"], path: "examples"),
         .executableTarget(name: "Agent", dependencies: ["Circlestore"], path: "Tests/Agent"),
         .testTarget(name: "PhoneTests", dependencies: ["Circlestore"]),

@@ -17,13 +17,14 @@ android {
         sourceCompatibility = JavaVersion.VERSION_17
         targetCompatibility = JavaVersion.VERSION_17
     }
-    sourceSets["main"].java.srcDirs("src/main/kotlin", "../src/main/kotlin", "build/kotlin-bindings")
+    sourceSets["main"].java.srcDirs("src/main/kotlin", "src/work/kotlin", "../src/main/kotlin", "build/kotlin-bindings")
     sourceSets["main"].jniLibs.srcDir("build/libraries")
 }
 
 kotlin { jvmToolchain(17) }
 
 dependencies {
+    api("androidx.work:work-runtime:2.10.0")
     api("org.jetbrains.kotlinx:kotlinx-coroutines-core:1.10.2")
     implementation("net.java.dev.jna:jna:5.17.0@aar")
 }
