@@ -45,6 +45,11 @@ test("a device is encrypted with a key from the key store, or is not made", asyn
   });
 });
 
+test("a file that one device stores is fetched by another, whole or in part", async (t) => {
+  const story = await newApp(t);
+  assert.deepEqual(await story("files"), { range: [250, 0, 1], size: 1_200_000, isSame: true });
+});
+
 test("on iOS a device sends its writes and disconnects before the app is suspended, and comes back with it", async (t) => {
   const story = await newApp(t);
   assert.deepEqual(await story("leaveScreenOnIos"), ["applied", "offline"]);

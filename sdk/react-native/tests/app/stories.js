@@ -1,6 +1,6 @@
 /** What ../hermes.test.js runs in Hermes. Each gets the agent's device, and returns what it saw. */
 
-import { create, erase, open } from "circlestore";
+import { create, erase, join, open } from "circlestore";
 import { drizzle } from "circlestore/drizzle";
 import { CirclestoreDialect } from "circlestore/kysely";
 import { useQuery } from "circlestore/react";
@@ -61,6 +61,25 @@ export async function keys(device, store) {
   await erase("device");
   seen.whenTheKeyStoreFails = await nameOf(create("device", store));
   return { ...seen, afterThat: await opens("device") };
+}
+
+export async function files(device) {
+  // More than one part, so that it crosses in several calls.
+  const photo = Uint8Array.from({ length: 1_200_000 }, (_, at) => at % 251);
+  const file = await device.putFile(photo);
+  await device.execute("INSERT INTO item VALUES (?)", [file]);
+  const { code } = await device.invite("Ben");
+  await device.sync();
+  const ben = await join("ben", code);
+  try {
+    await ben.sync();
+    const [{ name }] = await ben.query("SELECT name FROM item");
+    const range = await ben.readFile(name, { offset: 250, length: 3 });
+    const whole = await ben.readFile(name);
+    return { range: [...range], size: whole.length, isSame: whole.every((byte, at) => byte === photo[at]) };
+  } finally {
+    await ben.close();
+  }
 }
 
 export async function leaveScreenOnIos(device) {
