@@ -1,7 +1,5 @@
 //! Holding no file lock between uses of the database, for a process that may be suspended.
 
-use std::sync::Arc;
-
 use super::{Database, Sql};
 use crate::Result;
 
@@ -19,7 +17,7 @@ pub(crate) trait Dormancy: Send + Sync {
 
 impl Database {
     #[cfg(feature = "native")]
-    pub fn set_dormancy(&mut self, dormancy: Arc<dyn Dormancy>) {
+    pub fn set_dormancy(&mut self, dormancy: std::sync::Arc<dyn Dormancy>) {
         self.dormancy = Some(dormancy);
     }
 
