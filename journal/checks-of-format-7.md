@@ -315,6 +315,13 @@ Another person who wrote none of the product made these, with the release build.
 | d97beadf | 9505 | 45 `--restore` | 1,070 | **Failed:** q and r. |
 | d97beadf | 9506 | 45 `--behind` | 785 | **Failed:** q and r. |
 | d97beadf | 9507 | 30 `--embedded` | 514 | **Failed:** P47 and P67. A paused relay was ended by `SIGHUP`, and restarted within what the record calls an outage. |
+| 8588c060 | 9510 | 45 `--embedded` | 641 | Holds. |
+| 8588c060 | 9511 | 45 `--embedded --storm` | 610 | **Failed:** finding 14 (P22, and through it P64). |
+| 8588c060 | 9512 | 45 | 874 | **Failed:** finding 15 (the same two). |
+| 8588c060 | 9513 | 45 `--storm` | 572 | Holds. |
+| 8588c060 | 9514 | 45 `--mirror` | 682 | Holds. |
+| 8588c060 | 9515 | 45 `--restore` | 682 | Holds. |
+| 8588c060 | 9516 | 45 `--behind` | 912 | Holds. |
 
 In 9507 the shell that had started the check exited in that second. The likely cause is that Linux hangs up an orphaned process group which has a stopped member. Later runs were started with `setsid`.
 
@@ -329,6 +336,11 @@ Of the 12 cases of links and hosting, one **failed**: Debian's etcd 3.4 reached 
 | s | (Another.) Three threads wrote one schema file, and one read it empty. Each store has its own. |
 | t | Change m is taken back, since finding 11 is fixed. The records of 9500 to 9506 were judged again, and only r's mistake showed. |
 
-The list now has 165 promises, of which the same 73 have an exception. No fix removed a whole one.
+`--falsify` on 9507 noticed all 31 lies that had an occasion, with the three about files: a wrong one, a lost one, and one that an outsider gets. No build was broken on purpose.
 
-13. **A device's queries can go back while it replays the store after a paper key's hold.** That breaks P31. It was found by reading [the feed's journal](change-feed.md), and no run of the check looks for it.
+The list now has 168 promises, of which 74 have an exception: the same 73, and P162. No fix removed a whole one.
+
+13. **A device's queries can go back while it replays the store after a paper key's hold.** That breaks P31. It was found by reading [the feed's journal](change-feed.md), and no run of the check looks for it. Fixed by 35e495a5.
+14. **The judge does not let a spanning restore lose to the retention.** In 9511 one was saved 11 s after its delete, with a retention of 8 s, and lost as `AlreadyResolved`. The guides allow that. The judge does only for a write to one audience.
+15. **Nor does it let a restore lose with its device's earlier write.** In 9512 a device inserted the deleted parent again, and then restored a circle's rows. The insert lost, and the restore lost as `DependsOnLostWrite`, as the guide to conflicts says.
+    Both look like gaps in the judge. It was left as it is, since a wider excuse needs a second reader. So a run can fail like this again.

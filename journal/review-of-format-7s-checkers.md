@@ -99,7 +99,7 @@ The first four rows need a way to stage a store of format 5, such as a fixture.
 The narrowed checkers ran on seeds 0 to 299, and none of those failed in them. Seeds 33 and 245 failed in other checks, both through faults of the product. The mended check of cancelled adds ran on seed 119 and seeds 200 to 299.
 The review's own changes to checkers have had no second reader.
 
-## Changes up to 8588c060
+## Changes up to 35e495a5
 
 Another reader, who wrote none of them, judged these by reading.
 
@@ -107,9 +107,9 @@ Another reader, who wrote none of them, judged these by reading.
 | --- | --- | --- |
 | bd81957b: a suspended device's outbox is checked later | a | Each restart is kept, and checked at the next look. |
 | bd81957b: a suspended admin does not count against `LastAdmin` | a | The request must still take every other admin. |
-| bd81957b: a circle has gone on without a key | b | A request for a key that was only withheld for a suspension also counts, and then excuses the circle's loss. It should count only if the key may never come. |
+| bd81957b: a circle has gone on without a key | b | A request for a key that was only withheld for a suspension also counts, and then excuses the circle's loss. It should count only if the key may never come. That change has not been run on all seeds, so this **remains**. |
 | `feeding.rs`: a replacement may not go back | a | Stricter. |
-| `feeding.rs`: a copy that is ahead of its device is not compared | b | That holds for any cause, and at the last look too. So a feed with a position far in the future escapes the comparison. |
+| `feeding.rs`: a copy that is ahead of its device is not compared | c, mended | That held for any cause, and hid that queries went back after a hold. The product is fixed, and the excuse is gone. |
 | `remedies.rs`: admins turn consent off to give a circle a manager | a | It is what people would do, and no check changes. It does not ask why the first removal failed. |
 | `shutting_out.rs`: the used link | c, documented | The expected failure wanted the store's next write under a new key. The new test is exact about a weaker rule, a new key after ten minutes, which the security model states. |
 | 3683c802: the promise check's excuses | a | Each only narrows. The two points that it lists as looser remain. |
@@ -119,3 +119,6 @@ Another reader, who wrote none of them, judged these by reading.
 | The mutant `a-late-write-has-two-places` is gone | a | So is its rule. Another covers the new one. |
 | `relay/server.rs`: TLS | a | It also renews the certificate. |
 | `sharing_files.rs`, `end_to_end/files.rs`: a copy that cannot be shared | a | Stricter: its writer must be told. An eviction at any time excuses that, even an earlier one. |
+| `check/readers.rs`: a device may not go back | a | Stricter after a hold. A revoked device is excused only while it refuses queries, which the checker tries. |
+| `cluster/files.rs`: the storage must end empty | a | It leaves out only the folder's own mark. |
+| `paper_keys.rs`, `fold/late_writes.rs` | a | They gain cases, and lose no assertion. |
