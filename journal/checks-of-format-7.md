@@ -322,6 +322,13 @@ Another person who wrote none of the product made these, with the release build.
 | 8588c060 | 9514 | 45 `--mirror` | 682 | Holds. |
 | 8588c060 | 9515 | 45 `--restore` | 682 | Holds. |
 | 8588c060 | 9516 | 45 `--behind` | 912 | Holds. |
+| 35e495a5 | 9520 | 45 `--embedded` | 634 | Holds. |
+| 35e495a5 | 9521 | 45 `--embedded --storm` | 820 | Holds. |
+| 35e495a5 | 9522 | 45 | 925 | **Failed:** finding 16. |
+| 35e495a5 | 9523 | 45 `--storm` | 813 | Holds. |
+| 35e495a5 | 9524 | 45 `--mirror` | 948 | Holds. |
+| 35e495a5 | 9525 | 45 `--restore` | 860 | Holds. |
+| 35e495a5 | 9526 | 45 `--behind` | 806 | Holds. |
 
 In 9507 the shell that had started the check exited in that second. The likely cause is that Linux hangs up an orphaned process group which has a stopped member. Later runs were started with `setsid`.
 
@@ -344,3 +351,4 @@ The list now has 168 promises, of which 74 have an exception: the same 73, and P
 14. **The judge does not let a spanning restore lose to the retention.** In 9511 one was saved 11 s after its delete, with a retention of 8 s, and lost as `AlreadyResolved`. The guides allow that. The judge does only for a write to one audience.
 15. **Nor does it let a restore lose with its device's earlier write.** In 9512 a device inserted the deleted parent again, and then restored a circle's rows. The insert lost, and the restore lost as `DependsOnLostWrite`, as the guide to conflicts says.
     Both look like gaps in the judge. It was left as it is, since a wider excuse needs a second reader. So a run can fail like this again.
+16. **An undo brought back a row that the model did not. Open.** In 9522 devices showed the visit `k23` after the undo at 682, and the model had it in the conflicts as `RowDeleted`. That one row is reported under 15 promises.
