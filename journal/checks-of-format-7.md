@@ -352,3 +352,5 @@ The list now has 168 promises, of which 74 have an exception: the same 73, and P
 15. **Nor does it let a restore lose with its device's earlier write.** In 9512 a device inserted the deleted parent again, and then restored a circle's rows. The insert lost, and the restore lost as `DependsOnLostWrite`, as the guide to conflicts says.
     Both look like gaps in the judge. It was left as it is, since a wider excuse needs a second reader. So a run can fail like this again.
 16. **An undo brought back a row that the model did not. Open.** In 9522 devices showed the visit `k23` after the undo at 682, and the model had it in the conflicts as `RowDeleted`. That one row is reported under 15 promises.
+
+All 77 comparisons of stored data held at 8588c060 and 35e495a5. At 35e495a5, 16 of 16 cases of known losses held.

@@ -122,3 +122,4 @@ Another reader, who wrote none of them, judged these by reading.
 | `check/readers.rs`: a device may not go back | a | Stricter after a hold. A revoked device is excused only while it refuses queries, which the checker tries. |
 | `cluster/files.rs`: the storage must end empty | a | It leaves out only the folder's own mark. |
 | `paper_keys.rs`, `fold/late_writes.rs` | a | They gain cases, and lose no assertion. |
+| `paper_keys.rs`: a device that is revoked just after its hold (added later) | b | It now revokes with `DESTROY`, which is right. It should then no longer accept `Suspended`. |
