@@ -26,6 +26,11 @@ impl Missed<'_> {
 
         let (mut row, mut stale) = (given.clone(), BTreeSet::new());
         for step in &self.earlier_steps {
+            // An earlier conversion has not written a derived value that equals its column's default.
+            let derived =
+                (step.lasting_outputs(table)).filter(|it| it.other_inputs().next().is_some());
+            let derived = derived.map(|it| it.column);
+            self.check_written(derived.filter(|&id| self.keeps(id) && !row[id].is_null()))?;
             stale = self.stale_after(step, &row, &stale);
         }
         for step in &self.steps {
