@@ -407,7 +407,8 @@ fn a_backup_from_during_the_change_learns_the_verdicts_in_a_circle_that_its_load
 
     let backup = ward.open("backup", |_| {});
     ward.stage.sync(&[&backup, &backup]);
-    assert_eq!(backup.id(), restored.id());
+    // That write also shows it that it shares the new id, so it takes a third.
+    assert_eq!(ward.copies_enrolled(), 2);
     let outcomes = queued.map(|id| outcome(&backup, id));
     assert_eq!(outcomes, ["applied", "lost DuplicateKey"]);
 }
