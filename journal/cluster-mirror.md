@@ -41,7 +41,9 @@ would either hold up the log, or leave a manifest without its chunks for as long
 - Filing lists all of a store's chunks, in the mirror and in PostgreSQL. With very many files that is its main cost.
 - A restore takes one store at a time, and has not been timed on thousands.
 - The lag and the requests in the manual follow from the constants. Neither has been measured under load, and the mirror is not in the simulation.
-- With the machine's load near 200, the first `init` on a new cluster failed with "is silent" in three tests, two of them with no mirror. It was not traced.
+- With the machine's load near 200, the first `init` on a new cluster failed with "is silent" in three tests, two of them with no mirror. It has not been reproduced, but the code shows a likely cause.
+  A relay says `Wait` during a slow greeting, and nothing during an enrolment (`session/enrolment.rs`). The device leaves each relay after 1.5 s of silence, or 3 s in the second round, and gives up once it has tried all and 5 s have passed.
+  Each try starts the reads again. Saying `Wait` during an enrolment has not been tried.
   Founding reads PostgreSQL several times while the device waits, and PostgreSQL's log showed connections given up in their handshakes. A hedge that loses closes its connection, which may feed itself.
 
 **What only more machines can answer.** Does the mirror stay within a second of 5,000 stores, over a real network to real S3, while a machine is destroyed at the peak?
