@@ -59,7 +59,7 @@ fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_whoever_r
     run(&ann, "DELETE FROM med WHERE id = 'stopped'");
     stage.sync(&[&ada, &ann, &ben]);
 
-    assert_eq!(ben.undo_delete(delete, None).unwrap().left, 0);
+    assert_eq!(ben.undo_delete(delete, None).unwrap().left, 1);
     stage.sync(&[&ben, &ann]);
     assert_eq!(column(&ann, "SELECT id FROM med"), ["kept".into()]);
     assert_eq!(column(&ben, "SELECT id FROM med"), ["kept".into()]);

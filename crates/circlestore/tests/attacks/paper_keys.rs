@@ -352,7 +352,7 @@ fn a_device_that_is_revoked_just_after_its_hold_shows_no_earlier_state() {
     let ended = stage.sync_with(&new, |_, _| match new.query(STORE_NOTES, &[]) {
         _ if new.status().unwrap().revoked => {}
         Ok(notes) => assert!(notes.rows.len() >= 12),
-        Err(error) => assert!(["Suspended", "StoreReloading"].contains(&error.name())),
+        Err(error) => assert_eq!(error.name(), "StoreReloading"),
     });
     assert_eq!(ended.unwrap(), SyncStatus::Revoked);
 }
