@@ -29,7 +29,7 @@ Starting the count earlier would have been a third special case. Now such a writ
 
 ## Stores and circles that stay closed
 
-Each takes two or three losses in a row. The causes are read from the traces, and none is fixed.
+Each seed has two or three losses in a row. The causes are read from the traces.
 
 | seed, before the nonce | cause |
 | --- | --- |
@@ -37,10 +37,33 @@ Each takes two or three losses in a row. The causes are read from the traces, an
 | 2928 | `restart --end` resumed a circle from the log alone, at 24. The store's source had reference history only after 38, so nobody can replay the circle. `least_cut` should count that history. A circle with no source would then still need a way on. |
 | 98 of `restores` | A folder that holds one resume is copied back, after devices have left that history for another. The relay says that it has resumed since they parted, so it does not stop. They rightly refuse to go back. |
 
+- **4245 is [fixed](bugs/seeds-15-a-source-revokes-itself.md).** Its source had revoked itself.
+- **6567 still fails,** since its source never returns. The manual's remedy is untested. A scene for it, on the branch `resume-failing-scenes`, fails before the second restore: it expects the admin to have no rows in view, and she has them.
+- **2928 is [open](bugs/seeds-14-a-circle-resumes-below-the-reference-history.md),** and restoring again does not mend it.
+- **The copied-back folder has a tested remedy:** `restore` from it (`restoring/scenes/reopening.rs`).
+- **6270** is a gap in the story: the only device with a circle's key is lost.
+
 ## The model's variants
 
-Nine of the 21 are mutants that seeds catch. Scenes catch three more: a resume that keeps the old key, a lost write that is tried again, and a write that is sent without its migration.
-Seven others were tried on an overloaded machine, where the runs were cut short before any failed. The mirror's two were not tried, since the simulation has no mirror.
+Nine of the 21 are mutants that seeds catch. The mirror's two, `catches_up` and `rosters_wait`, cannot be, since the simulation has no mirror.
+
+The other ten can all be expressed in the product. They were built into one program, with a variable to choose among them, and each was run against all the scenes.
+Each also had four minutes of the story's seeds on an overloaded machine, in which none failed. A mutant needs a seed that catches it, so none of them is in the list.
+
+| variant | edit | scene that fails |
+| --- | --- | --- |
+| `new_key` | `enact_recovery` closes no epoch | `a_change_that_one_resume_has_left_out_…` |
+| `lost_stays_lost` | `settle_sent` clears the write's loss | `a_write_that_had_lost_loses_again_…` |
+| `same_schema` | `fate_of` ignores the needed schemas | `a_write_is_not_sent_again_under_a_migration_…` |
+| `hash_of_writes` | `strike_if_back` compares only counts | `a_copys_write_is_not_taken_for_its_originals` |
+| `compare_adds` | `newcomers` accepts any known name | `a_member_whom_the_removed_manager_has_promoted_…` |
+| `never_cuts_the_log` | `merge` takes a resume with any cut | none |
+| `rows_need_their_roster` | `Candidates::new` ignores a copy's rosters | none |
+| `doubt_keeps_rows` | `lists::review` ignores doubt | none |
+| `revocation_reaches_circles` | `doubts::raise` adds no circles | none |
+| `lost_resume_counts` | `raises_doubt` is false for a recovery's changes | none |
+
+The last five need scenes. No other suite was run against these edits.
 
 ## Timing
 

@@ -9,3 +9,9 @@ The store's checkpoint had reference history only after 38. So every member fetc
 A relay refuses such a resume only where `least_cut` gives a position (`relay/src/sequencer/recovery/sources.rs`).
 
 **Fix.** None has been tried. A relay could compare the circle's first write with the start of the reference history in the source's manifest.
+
+**One loss is enough.** A scene backs up a circle with one write, and makes 144 more writes on a relay that trims soon. The admin then restores, and runs `restart --end` before any member has reported.
+It is on the branch `resume-failing-scenes`, as `restoring_again_opens_a_circle_from_a_member_who_missed_its_resume_from_an_old_backup`, and fails.
+
+**Restoring again did not help** in that scene, although two managers who had missed the first resume reported whole copies. The circle again resumed at 19, with reference history only after 121.
+Probably the admin returns the circle's first resume, which has dropped the writes in those copies. No remedy is known. To avoid it, let a member report before `--end`.
