@@ -80,6 +80,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [What a roster change costs](roster-changes.md) | current |
 | [A circle's source that is ahead of the store's](sources-ahead-of-the-store.md) | current |
 | [Writes that wait for a backlog](writes-behind-a-backlog.md) | current |
+| [What a code names, and what it opens after its use](codes-and-their-keys.md) | current |
+| [Files beside the rows](files.md) | current |
+| [The last gaps in resuming](last-gaps-in-resuming.md) | current |
 
 ## Catching up and storage
 
@@ -106,6 +109,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Circles catch up from checkpoints](shortcuts.md) | current |
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
 | [Where a large load's time goes](large-loads.md) | current |
+| [Where the time goes when an app opens](opening-timelines.md) | current |
 
 ## Relays and clusters
 
@@ -130,6 +134,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Resuming from old backups, copied folders and restarted relays](resume-after-a-second-loss.md) | current |
 | [Thousands of stores on one cluster](many-stores.md) | current |
 | [Quotas and suspensions](restricting-stores.md) | current |
+| [A mirror for a cluster](cluster-mirror.md) | current |
+| [Where the fleet's slowest writes wait](tails-of-the-fleet.md) | current |
 
 ## SDKs and the command line
 
@@ -141,6 +147,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [The command line, and testing it from outside](command-line.md) | current |
 | [A browser that clears its storage, and a phone's key](cleared-storage-and-phone-keys.md) | current |
 | [Tabs that hand over, and live queries that skip](tabs-and-live-queries.md) | current |
+| [Suspending on a phone, and React Native](suspending-and-react-native.md) | current |
 
 ## Testing and measuring
 
@@ -164,6 +171,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Deleting restarts, and checking what replaced them](checking-resumes.md) | current |
 | [Every run of the checks, up to 52ec8ed2](checks-of-formats-5-and-6.md) | current |
 | [The promise check on format 7](checks-of-format-7.md) | current |
+| [Six thousand further seeds of format 7](seeds-of-format-7.md) | current |
 | [Attacks on format 7](attacks-on-format-7.md) | current |
 | [Attacks on the mirror](attacks-on-the-mirror.md) | current |
 | [Review of the checkers that format 7 changed](review-of-format-7s-checkers.md) | current |

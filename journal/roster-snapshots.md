@@ -51,7 +51,7 @@ The stored sizes met their aims at once, but memory did not: 150 MB on a relay, 
 | links between keys that an outsider cannot follow | | about 3 MB | She does not keep them. |
 | a sequencer's second copy | all of it again | | It shares each roster with the durable state, once both have had the same changes. |
 
-| resident, after a month and a year | before (4cf0cf9f) | after (44a5d111) |
+| resident, after a month and a year | before (4cf0cf9f) | after |
 | --- | --- | --- |
 | a relay | 195 and 210 MB for each of a sequencer's two copies | 157 and 171 MB for both |
 | an admin's device, on opening | 63 and 62 MB | 43 and 43 MB |

@@ -32,4 +32,4 @@ if its tab died. So each write only says whether another follows, any other comm
 ## Not done
 
 The download is 2.25 MB with Brotli, against a target of 1.2. The guide had claimed 1.16.
-No one part is to blame. Of 7.7 MB of code, SQLite has 1.0, the standard library's b-trees 0.8, syncing 0.7, its sorts 0.6 and schemas 0.6. No test watches the size.
+No one part is to blame. Of 7.7 MB of code, SQLite has 1.0, the standard library's b-trees 0.8, syncing 0.7, its sorts 0.6 and schemas 0.6.
