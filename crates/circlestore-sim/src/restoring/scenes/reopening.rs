@@ -1,9 +1,11 @@
-//! Scenes in which a store could stay closed, each with the rule or the remedy that opens it.
+//! Scenes in which a store or a circle could stay closed, each with the rule or the remedy that opens it.
 
 use circlestore::Audience;
 
-use super::{ADMIN, ANN, CY, DAN, Restore, Verdict, play};
+use super::{ADMIN, ANN, BEA, CY, DAN, Restore, Verdict, play, play_on};
+use crate::stage::Stage;
 
+/// [seeds-15]
 #[test]
 fn a_source_publishes_its_rows_before_it_revokes_itself() {
     play(|it| {
@@ -24,6 +26,31 @@ fn a_source_publishes_its_rows_before_it_revokes_itself() {
         );
         assert!(it.story.stage.players[DAN].is_gone);
         Ok(())
+    });
+}
+
+#[test]
+fn restoring_again_opens_a_store_whose_old_backup_waits_for_a_source_that_is_gone() {
+    play_on(Stage::trim_soon, |it| {
+        let (backed_up, _) = it.outlast_the_retention()?;
+        it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        it.lose(Restore::Declared)?;
+        it.sync(&[ANN, BEA, DAN])?;
+        it.story.stage.players[DAN].is_gone = true;
+        it.story.restart(ADMIN, Audience::Store, Some(DAN))?;
+        it.sync(&[ADMIN])?;
+        it.put_out(ADMIN, Audience::Store, DAN)?;
+        it.restart_with(&[])?;
+        // The admin was level with the source, so she keeps her rows. It is her writes that wait.
+        let held = it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        assert!(it.is_pending(held)?);
+
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[ANN, BEA])?;
+        assert!(!it.is_pending(held)?);
+        it.end_with_applied(backed_up)
     });
 }
 
@@ -49,5 +76,33 @@ fn restoring_from_a_snapshot_taken_between_two_recoveries_lets_devices_connect()
         it.lose(Restore::Declared)?;
         it.restart_with(&[CY])?;
         it.end_with_applied(note)
+    });
+}
+
+/// [seeds-14]
+#[test]
+#[should_panic(expected = "these devices are stranded")]
+fn restoring_again_opens_a_circle_from_a_member_who_missed_its_resume_from_an_old_backup() {
+    play_on(Stage::trim_soon, |it| {
+        let at_work = [ADMIN, ANN, BEA, CY, DAN];
+        let mut last = it.write(ANN, it.team, "")?;
+        it.sync(&at_work)?;
+        it.backup = it.story.back_up()?;
+        for round in 0..12 {
+            for (index, author) in [ANN, BEA, CY, ANN, BEA, CY].into_iter().enumerate() {
+                let parent = format!("INSERT INTO parent VALUES ('{round}-{index}')");
+                it.write(author, Audience::Store, &parent)?;
+                last = it.write(author, it.team, "")?;
+            }
+            it.sync(&at_work)?;
+        }
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        it.sync(&[ADMIN, CY])?;
+        it.sync(&[ADMIN, CY])?;
+
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[ANN, BEA])?;
+        it.end_with_applied(last)
     });
 }
