@@ -526,6 +526,55 @@ fn a_copy_that_rests_on_a_lost_write_of_the_store_is_no_source() {
 }
 
 #[test]
+fn a_circle_whose_writes_are_older_than_the_reference_history_resumes_only_from_a_member() {
+    let (mut world, bob, cy, circle, backup) = backed_up(eager());
+    let in_the_log = world.head();
+    let reference_history_after = world.write(bob, &[STORE]);
+    world.settle();
+    world.restore(&backup);
+    world.part(ADA);
+    world.resume(ADA, FROM_THE_BEST);
+    world.follow(ADA);
+    world.send_state(ADA, STORE);
+    world.open(ADA, STORE);
+    let manifest = Manifest {
+        reference_history_after,
+        ..world.prepare(ADA, STORE, None, 100)
+    };
+    world.finish(ADA, STORE, manifest);
+
+    let standing = world.choose(ADA, Some(Choice::AllCircles));
+    assert!(matches!(
+        waits_of(&standing, circle)[..],
+        [Wait::Reports(_)]
+    ));
+    assert_eq!(
+        (standing.to_sign, standing.unmet),
+        (vec![], Some(Unmet::NotASource))
+    );
+
+    world.follow(bob);
+    let proposed = world.report(bob).to_sign.remove(0);
+    let resume = *proposed.change.resume().unwrap();
+    assert_eq!(
+        (resume.cut, resume.source),
+        (in_the_log, Some(world[bob].id()))
+    );
+    let from_the_log = RosterChange {
+        change: Change::Recovery(RecoveryChange::Resume(Resume {
+            source: None,
+            ..resume
+        })),
+        ..proposed.clone()
+    };
+    assert_eq!(world.sign(ADA, &from_the_log), denied(Denial::Stale));
+    world.sign(bob, &proposed).unwrap();
+    world.publish_as_source(bob, circle);
+    world.follow(cy);
+    world.try_to_write(cy, circle).unwrap();
+}
+
+#[test]
 fn a_write_is_taken_again_only_by_an_audience_that_lacks_it() {
     let (mut world, bob, _, circle, backup) = backed_up(Limits::default());
     let behind = world[bob].writes.clone();

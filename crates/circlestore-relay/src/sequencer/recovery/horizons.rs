@@ -1,8 +1,11 @@
-//! Whether an audience's writes can still be read once a roster snapshot has been returned.
+//! Whether an audience's writes can still be read with what has come back from the lost log.
 //!
 //! No reader can check a write at or before a snapshot's horizon, so it loads a checkpoint instead. A
 //! relay admits a snapshot only when its trim points stand on such a checkpoint. A returned snapshot
 //! was admitted by the trim points of the lost log, and its checkpoint may have been lost too.
+//!
+//! The store's reference history was pruned by those trim points too, and comes back so in its source's
+//! checkpoint. No reader can fold a circle's write from before the start of that history.
 
 use circlestore_protocol::{Audience, Position, Rosters};
 
@@ -26,6 +29,31 @@ pub(super) fn least_cut(
     (!leads_past(state, trim_points, audience, horizon)).then_some(horizon)
 }
 
+/// Where the store's reference history starts, if the log alone cannot take a circle's reader that far.
+pub(super) fn history_out_of_reach(
+    state: &LogState,
+    trim_points: &TrimPoints,
+    rosters: &Rosters,
+    audience: Audience,
+) -> Option<Position> {
+    let circle = rosters.circle(audience.circle()?)?;
+    // Without a source, the history was pruned by this log's own trim points.
+    state.source_checkpoint(Audience::Store)?;
+    let checkpoints = state.catalogue().audience_checkpoints(Audience::Store)?;
+    let mut listings = checkpoints.after(state.cut(Audience::Store)).iter();
+    let full = listings.rfind(|it| it.from.is_none() && it.voided_at.is_none())?;
+    let start = full.reference_history_after;
+    let is_in_reach = circle.is_deserted(rosters.store())
+        || leads_to(
+            state,
+            trim_points,
+            audience,
+            rosters.horizon(audience),
+            start,
+        );
+    (!is_in_reach).then_some(start)
+}
+
 /// Whether the log alone can take a new reader of an audience past a horizon.
 pub(super) fn leads_past(
     state: &LogState,
@@ -33,11 +61,22 @@ pub(super) fn leads_past(
     audience: Audience,
     horizon: Position,
 ) -> bool {
+    leads_to(state, trim_points, audience, horizon, horizon)
+}
+
+/// Whether a new reader can get to `target` without folding a write, by the manifests after `horizon`.
+fn leads_to(
+    state: &LogState,
+    trim_points: &TrimPoints,
+    audience: Audience,
+    horizon: Position,
+    target: Position,
+) -> bool {
     let checkpoints = state.catalogue().audience_checkpoints(audience);
     let last = state.own_chain(audience).map(|it| it.last());
     let has_earlier_writes =
-        last > Some(Position::START) && checkpoints.is_some_and(|it| it.start < horizon);
-    if horizon <= trim_points.trimmed(audience)
+        last > Some(Position::START) && checkpoints.is_some_and(|it| it.start < target);
+    if target <= trim_points.trimmed(audience)
         || (audience != Audience::Store && !has_earlier_writes)
     {
         return true;
@@ -47,7 +86,7 @@ pub(super) fn leads_past(
         horizon < it.position && Some(it.position) <= last && it.voided_at.is_none()
     };
     let may_end = |it: &Listing| {
-        horizon <= it.through.position
+        target <= it.through.position
             && (it.is_confirmed(audience, state.rosters(), Rosters::NOW)
                 || state.source_checkpoint(audience) == Some(it.position))
     };

@@ -7,7 +7,11 @@ use circlestore_protocol::{
     Wait,
 };
 
-use super::{RecoveryDesk, horizons::least_cut, reports::AudienceClaim};
+use super::{
+    RecoveryDesk,
+    horizons::{history_out_of_reach, least_cut},
+    reports::AudienceClaim,
+};
 use crate::state::LogState;
 
 /// How long a circle waits for its members' devices. A device that has been silent for as long is no
@@ -29,7 +33,7 @@ pub(super) struct Candidates<'a> {
     state: &'a LogState,
     rosters: &'a Rosters,
     audience: Audience,
-    /// What the audience has with no source, unless no reader could check that.
+    /// What the audience has with no source, unless no reader could load that.
     own: Option<Resume>,
     usable: Vec<Candidate<'a>>,
     /// Further copies whose devices had also read something that is lost. Each finds out whether its copy rests on
@@ -64,6 +68,7 @@ impl<'a> Candidates<'a> {
         };
         let roster_last = rosters.chain(audience).map(|it| it.last());
         let least_cut = least_cut(state, &desk.trim_points, rosters, audience);
+        let least_reach = history_out_of_reach(state, &desk.trim_points, rosters, audience);
         let (mut usable, mut undecided, mut level_or_behind) = (Vec::new(), Vec::new(), Vec::new());
         for (device, claim) in desk.reports.about(audience) {
             let shared = claim.followed.shared_with(terms);
@@ -92,12 +97,17 @@ impl<'a> Candidates<'a> {
                 copy,
                 claim,
             };
-            if copy.last <= own.cut {
+            // A device that is behind the reference history drops its copy as it loads the store.
+            let reach = claim.rows_reach(terms).unwrap_or(copy.needs).max(copy.last);
+            // If nobody can replay the log's writes, a copy of just those is a source too.
+            let stands_in = least_reach.is_some() && copy.head == own.head;
+            if copy.last <= own.cut && !stands_in {
                 level_or_behind.push(device);
             } else if has_its_roster
                 && has_the_others
                 && Some(copy.last) >= least_cut
-                && copy.head.length > own.head.length
+                && Some(reach) >= least_reach
+                && (copy.head.length > own.head.length || stands_in)
                 && (audience == Audience::Store || is_kept(Audience::Store, copy.needs))
             {
                 usable.push(candidate);
@@ -110,7 +120,7 @@ impl<'a> Candidates<'a> {
             state,
             rosters,
             audience,
-            own: least_cut.is_none().then_some(own),
+            own: least_cut.or(least_reach).is_none().then_some(own),
             usable,
             undecided,
             level_or_behind,

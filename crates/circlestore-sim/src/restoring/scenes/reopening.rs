@@ -2,8 +2,43 @@
 
 use circlestore::Audience;
 
-use super::{ADMIN, ANN, BEA, CY, DAN, Restore, Verdict, play, play_on};
-use crate::stage::Stage;
+use super::{ADMIN, ANN, BEA, CY, DAN, Restore, Scene, Verdict, play, play_on};
+use crate::{stage::Stage, violation::Checked};
+
+const ROUNDS: usize = 12;
+
+impl Scene {
+    /// The backup has one write to the circle. All but Eve then work until the store has pruned the reference history
+    /// that this write needs. Cy leaves after `cys_rounds`. Returns the circle's last write.
+    fn outlast_the_reference_history(&mut self, cys_rounds: usize) -> Checked<usize> {
+        let mut last = self.write(ANN, self.team, "")?;
+        self.sync(&[ADMIN, ANN, BEA, CY, DAN])?;
+        self.backup = self.story.back_up()?;
+        for round in 0..ROUNDS {
+            let third = if round < cys_rounds { CY } else { ANN };
+            for (index, author) in [ANN, BEA, third, ANN, BEA, third].into_iter().enumerate() {
+                let parent = format!("INSERT INTO parent VALUES ('{round}-{index}')");
+                self.write(author, Audience::Store, &parent)?;
+                last = self.write(author, self.team, "")?;
+            }
+            self.sync(&[ADMIN, ANN, BEA, third, DAN])?;
+        }
+        Ok(last)
+    }
+
+    /// Why the admin's device says that the circle waits.
+    fn reasons_to_wait(&mut self) -> Checked<Vec<String>> {
+        self.story.stage.device(ADMIN).ask_restart_status()?;
+        self.sync(&[ADMIN])?;
+        let sql = format!(
+            "SELECT DISTINCT reason FROM circlestore_restart WHERE audience = '{}'",
+            self.team
+        );
+        let rows = self.story.stage.device(ADMIN).query(&sql, &[])?.rows;
+        let reasons = rows.iter().filter_map(|it| it[0].as_text());
+        Ok(reasons.map(String::from).collect())
+    }
+}
 
 /// [seeds-15]
 #[test]
@@ -81,21 +116,9 @@ fn restoring_from_a_snapshot_taken_between_two_recoveries_lets_devices_connect()
 
 /// [seeds-14]
 #[test]
-#[should_panic(expected = "these devices are stranded")]
 fn restoring_again_opens_a_circle_from_a_member_who_missed_its_resume_from_an_old_backup() {
     play_on(Stage::trim_soon, |it| {
-        let at_work = [ADMIN, ANN, BEA, CY, DAN];
-        let mut last = it.write(ANN, it.team, "")?;
-        it.sync(&at_work)?;
-        it.backup = it.story.back_up()?;
-        for round in 0..12 {
-            for (index, author) in [ANN, BEA, CY, ANN, BEA, CY].into_iter().enumerate() {
-                let parent = format!("INSERT INTO parent VALUES ('{round}-{index}')");
-                it.write(author, Audience::Store, &parent)?;
-                last = it.write(author, it.team, "")?;
-            }
-            it.sync(&at_work)?;
-        }
+        let last = it.outlast_the_reference_history(ROUNDS)?;
         it.lose(Restore::Declared)?;
         it.restart_with(&[])?;
         it.sync(&[ADMIN, CY])?;
@@ -103,6 +126,45 @@ fn restoring_again_opens_a_circle_from_a_member_who_missed_its_resume_from_an_ol
 
         it.lose(Restore::Declared)?;
         it.restart_with(&[ANN, BEA])?;
+        it.end_with_applied(last)
+    });
+}
+
+/// [seeds-14] Cy made the last write and is gone, so only a source can bring it back.
+#[test]
+fn a_circle_that_nobody_could_load_from_the_log_waits_for_a_member_with_its_rows() {
+    play_on(Stage::trim_soon, |it| {
+        let last = it.outlast_the_reference_history(ROUNDS)?;
+        it.story.stage.players[CY].is_gone = true;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        let in_store = it.write(DAN, Audience::Store, "")?;
+        it.sync(&[DAN])?;
+        assert!(!it.is_pending(in_store)?);
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+
+        it.sync(&[ANN, BEA])?;
+        for member in [ANN, BEA] {
+            let verdicts = it.story.view(member)?.verdicts;
+            assert_eq!(verdicts.get(&(last, it.team)), Some(&Verdict::Applied));
+        }
+        assert!(it.reasons_to_wait()?.is_empty());
+        it.end_with_applied(last)
+    });
+}
+
+/// [seeds-14]
+#[test]
+fn a_copy_from_before_the_stores_reference_history_is_no_source() {
+    play_on(Stage::trim_soon, |it| {
+        let last = it.outlast_the_reference_history(1)?;
+        it.lose(Restore::Declared)?;
+        it.sync(&[CY])?;
+        it.restart_with(&[])?;
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+        it.restart_with(&[CY])?;
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+        it.story.stage.players[ANN].is_gone = true;
         it.end_with_applied(last)
     });
 }
