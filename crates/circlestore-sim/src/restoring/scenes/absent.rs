@@ -2,7 +2,8 @@
 
 use circlestore::Audience;
 
-use super::{ADMIN, ANN, BEA, CY, DAN, EVE, Restore, play};
+use super::{ADMIN, ANN, BEA, CY, DAN, EVE, Restore, Scene, play};
+use crate::violation::Checked;
 
 #[test]
 fn a_member_who_comes_between_a_resume_and_its_checkpoint_is_never_told_of_a_bad_one() {
@@ -135,4 +136,59 @@ fn a_change_that_one_resume_has_left_out_does_not_come_back_with_the_next() {
         assert_eq!(it.members(), [ANN, BEA, CY]);
         Ok(())
     });
+}
+
+impl Scene {
+    /// The circle resumes from Ann, who is then gone. Cy is away, and has only the first of her two writes.
+    fn resume_the_circle_without_cy(&mut self) -> Checked<[usize; 2]> {
+        let first = self.write(ANN, self.team, "")?;
+        self.sync(&[ANN, CY])?;
+        let second = self.write(ANN, self.team, "")?;
+        self.sync(&[ANN])?;
+        self.lose(Restore::Declared)?;
+        self.restart_with(&[ANN])?;
+        self.story.stage.players[ANN].is_gone = true;
+        Ok([first, second])
+    }
+}
+
+/// [seeds-14]
+#[test]
+fn a_member_keeps_her_copy_when_she_reads_of_a_resume_whose_checkpoint_has_been_lost() {
+    play(|it| {
+        let [first, _] = it.resume_the_circle_without_cy()?;
+        it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[CY])?;
+        it.end_with_applied(first)
+    });
+}
+
+#[test]
+fn she_loads_that_checkpoint_if_the_backup_has_it_although_the_stores_source_is_replaced() {
+    for is_replaced in [false, true] {
+        play(|it| {
+            let [_, second] = it.resume_the_circle_without_cy()?;
+            it.sync(&[BEA])?;
+            let third = it.write(BEA, it.team, "")?;
+            it.sync(&[ADMIN, BEA, DAN])?;
+            it.backup = it.story.back_up()?;
+            it.write(DAN, Audience::Store, "")?;
+            it.sync(&[DAN])?;
+            it.lose(Restore::Declared)?;
+            it.sync(&[DAN])?;
+            it.story.restart(ADMIN, Audience::Store, Some(DAN))?;
+            it.sync(&[ADMIN])?;
+            it.sync(&[CY])?;
+            if is_replaced {
+                it.story.restart(ADMIN, Audience::Store, Some(ADMIN))?;
+            }
+            it.sync(&[if is_replaced { ADMIN } else { DAN }])?;
+            it.sync(&[CY])?;
+            let view = it.story.view(CY)?;
+            assert!(view.has(&(second, it.team)) && view.has(&(third, it.team)));
+            it.end_with_applied(second)
+        });
+    }
 }

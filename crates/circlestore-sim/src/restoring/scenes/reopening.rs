@@ -2,7 +2,7 @@
 
 use circlestore::Audience;
 
-use super::{ADMIN, ANN, BEA, CY, DAN, Restore, Scene, Verdict, play, play_on};
+use super::{ADMIN, ANN, BEA, CY, DAN, EVE, Restore, Scene, Verdict, play, play_on};
 use crate::{stage::Stage, violation::Checked};
 
 const ROUNDS: usize = 12;
@@ -166,5 +166,62 @@ fn a_copy_from_before_the_stores_reference_history_is_no_source() {
         assert_eq!(it.reasons_to_wait()?, ["report"]);
         it.story.stage.players[ANN].is_gone = true;
         it.end_with_applied(last)
+    });
+}
+
+impl Scene {
+    /// Each member's copy has a write to the circle and the store, which the admin has not read. Returns that write.
+    fn lose_the_log_with_every_member_ahead(&mut self) -> Checked<usize> {
+        self.outlast_the_reference_history(ROUNDS)?;
+        let note = self.story.write(ANN, &[Audience::Store, self.team], "")?;
+        self.sync(&[ANN, BEA, CY])?;
+        self.lose(Restore::Declared)?;
+        self.sync(&[ANN, BEA, CY])?;
+        Ok(note.expect("she is a member"))
+    }
+}
+
+/// [resume-2]
+#[test]
+#[should_panic(expected = "these devices are stranded")]
+fn a_circle_opens_from_an_old_backup_although_each_copy_rests_on_a_lost_write_of_the_store() {
+    play_on(Stage::trim_soon, |it| {
+        let note = it.lose_the_log_with_every_member_ahead()?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        let view = it.story.view(BEA)?;
+        let is_in_circle = |note: &usize| it.story.writes[*note].audiences.contains(&it.team);
+        assert!(
+            (0..=note)
+                .filter(is_in_circle)
+                .all(|note| view.has(&(note, it.team)))
+        );
+        it.end_with_applied(note)
+    });
+}
+
+/// [resume-2]
+#[test]
+fn such_a_circle_opens_if_the_store_resumes_from_the_furthest_device() {
+    play_on(Stage::trim_soon, |it| {
+        let note = it.lose_the_log_with_every_member_ahead()?;
+        it.story.restart(ADMIN, Audience::Store, Some(ANN))?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        it.end_with_applied(note)
+    });
+}
+
+/// [resume-2] Eve has read nothing since the backup.
+#[test]
+fn restoring_again_opens_such_a_circle_if_the_store_goes_back_to_the_backup() {
+    play_on(Stage::trim_soon, |it| {
+        let backed_up = it.story.writes.len();
+        it.lose_the_log_with_every_member_ahead()?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+        it.lose(Restore::Declared)?;
+        it.sync(&[EVE])?;
+        it.story.restart(ADMIN, Audience::Store, Some(EVE))?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        it.end_with_applied(backed_up)
     });
 }

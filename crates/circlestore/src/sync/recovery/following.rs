@@ -112,6 +112,7 @@ pub(super) fn follow_store(
     transfer::drop_transfer(batch, Audience::Store)?;
     hidden_circles::forget_tallies(batch)?;
     batch.sync_state.retry_states.clear();
+    reload_copies_behind_a_source(batch, shared, latest)?;
     if is_ahead || must_reread {
         lost_tables::note(batch)?;
         let carried = carrying::take_out(batch, parting, lost)?;
@@ -230,10 +231,15 @@ fn follow_circle(
     let followed = batch.sync_state.recovery.record.followed;
     let resumes = rosters.resumes(audience);
     let cut = lowest_cut(resumes, |it| it.position > followed);
+    let cursor = batch.database.progress().data.position;
+    let stores = rosters.latest_resume(Audience::Store);
+    let may_wait =
+        |it| !is_loading && stores.is_some_and(|stores| load_will_tell(cursor, it, stores));
     // Without a source the log has the writes that this copy lacks. But the cursor may have passed their positions
     // in an earlier recovery, whose backup did not have them.
-    let has_gap = (!is_loading && batch.database.progress().data.position >= cut)
-        || (resumes.iter()).any(|it| it.position > followed && it.resume.source.is_some());
+    let has_gap = (!is_loading && cursor >= cut)
+        || (resumes.iter())
+            .any(|it| it.position > followed && it.resume.source.is_some() && !may_wait(it));
     if is_ahead {
         batch.take_writes_off()?;
         lists::note_authors(batch, audience, (cut, Position::HIGHEST))?;
@@ -264,6 +270,40 @@ fn follow_circle(
         .sync_state
         .recovery
         .set_waiting(batch.database, waiting)
+}
+
+/// Whether a copy that is behind a circle's source can stay for now. The store has resumed since, so that source's
+/// checkpoint may be lost, and this copy the best that is left. A device that must load the store asks for the circle's
+/// writes after its `cursor`, and the relay then sends it to the checkpoint if there is one.
+fn load_will_tell(cursor: Position, circles: &Resumption, stores: &Resumption) -> bool {
+    circles.position < stores.position
+        && stores.resume.source.is_some()
+        && cursor < circles.resume.cut.min(stores.resume.cut)
+}
+
+/// Judges such copies again at the store's `latest` resume, which may have replaced the source that they waited for.
+fn reload_copies_behind_a_source(
+    batch: &mut ReceiveBatch<'_>,
+    shared: Position,
+    latest: &Resumption,
+) -> Result<()> {
+    let cursor = batch.database.progress().data.position.min(shared);
+    for circle in Vec::from_iter(batch.sync_state.held.keys().copied()) {
+        let (audience, rosters) = (circle.into(), &batch.sync_state.rosters);
+        let Some(chain) = chain_in_view(batch.database, batch.sync_state, audience) else {
+            continue;
+        };
+        let leaves_a_gap = |it: &Resumption| {
+            it.resume.source.is_some()
+                && chain.last() < it.resume.cut
+                && !rosters.has_dropped(audience, it.resume.cut)
+                && !load_will_tell(cursor, it, latest)
+        };
+        if rosters.resumes(audience).iter().any(leaves_a_gap) {
+            circles::reload(batch, circle, None)?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether a copy is the one that a resume names, or had followed that resume already.
