@@ -34,12 +34,13 @@ Each seed has two or three losses in a row. The causes are read from the traces.
 | seed, before the nonce | cause |
 | --- | --- |
 | 4245, 6567 | A returned snapshot's horizon is past the backup, and the only source never publishes. That is limit D. The simulation's operator does not restore the backup again, as the manual says. |
-| 2928 | `restart --end` resumed a circle from the log alone, at 24. The store's source had reference history only after 38, so nobody can replay the circle. `least_cut` should count that history. A circle with no source would then still need a way on. |
+| 2928 | `restart --end` resumed a circle from the log alone, at 24. The store's source had reference history only after 38, so nobody can replay the circle. |
 | 98 of `restores` | A folder that holds one resume is copied back, after devices have left that history for another. The relay says that it has resumed since they parted, so it does not stop. They rightly refuse to go back. |
 
 - **4245 is [fixed](bugs/seeds-15-a-source-revokes-itself.md).** Its source had revoked itself.
-- **6567 still fails,** since its source never returns. The manual's remedy is untested. A scene for it, on the branch `resume-failing-scenes`, fails before the second restore: it expects the admin to have no rows in view, and she has them.
-- **2928 is [open](bugs/seeds-14-a-circle-resumes-below-the-reference-history.md),** and restoring again does not mend it.
+- **6567 is limit D, and the manual's remedy is tested:** restoring again opens the store. The first scene for it was wrong. It expected the admin to have no rows in view, but she was level with the source, and so keeps them.
+  It now checks that her write waits until the second restore. The seed itself had stopped failing by be17713d, with no fix aimed at it.
+- **2928 is [fixed](bugs/seeds-14-a-circle-resumes-below-the-reference-history.md).** Such a circle now waits for a member. If no member's copy is a source, it [stays closed](bugs/resume-2-a-circle-with-no-source-stays-closed.md).
 - **The copied-back folder has a tested remedy:** `restore` from it (`restoring/scenes/reopening.rs`).
 - **6270** is a gap in the story: the only device with a circle's key is lost.
 

@@ -40,7 +40,7 @@ impl Device {
     }
 
     /// Stops waiting for devices: each circle that has yet to resume does so from the best device that has connected.
-    /// Only an admin may.
+    /// One that nobody could load from an old backup still waits for a member with its rows. Only an admin may.
     pub fn end_restart(&self) -> Result<WriteId> {
         let request = Request::Resume(Choice::AllCircles);
         self.queue_request(request, membership::require_admin)
