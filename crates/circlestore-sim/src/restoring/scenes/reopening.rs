@@ -1,9 +1,46 @@
-//! Scenes in which a store could stay closed, each with the rule or the remedy that opens it.
+//! Scenes in which a store or a circle could stay closed, each with the rule or the remedy that opens it.
 
 use circlestore::Audience;
 
-use super::{ADMIN, ANN, CY, DAN, Restore, Verdict, play};
+use super::{ADMIN, ANN, BEA, CY, DAN, EVE, Restore, Scene, Verdict, play, play_on};
+use crate::{stage::Stage, violation::Checked};
 
+const ROUNDS: usize = 12;
+
+impl Scene {
+    /// The backup has one write to the circle. All but Eve then work until the store has pruned the reference history
+    /// that this write needs. Cy leaves after `cys_rounds`. Returns the circle's last write.
+    fn outlast_the_reference_history(&mut self, cys_rounds: usize) -> Checked<usize> {
+        let mut last = self.write(ANN, self.team, "")?;
+        self.sync(&[ADMIN, ANN, BEA, CY, DAN])?;
+        self.backup = self.story.back_up()?;
+        for round in 0..ROUNDS {
+            let third = if round < cys_rounds { CY } else { ANN };
+            for (index, author) in [ANN, BEA, third, ANN, BEA, third].into_iter().enumerate() {
+                let parent = format!("INSERT INTO parent VALUES ('{round}-{index}')");
+                self.write(author, Audience::Store, &parent)?;
+                last = self.write(author, self.team, "")?;
+            }
+            self.sync(&[ADMIN, ANN, BEA, third, DAN])?;
+        }
+        Ok(last)
+    }
+
+    /// Why the admin's device says that the circle waits.
+    fn reasons_to_wait(&mut self) -> Checked<Vec<String>> {
+        self.story.stage.device(ADMIN).ask_restart_status()?;
+        self.sync(&[ADMIN])?;
+        let sql = format!(
+            "SELECT DISTINCT reason FROM circlestore_restart WHERE audience = '{}'",
+            self.team
+        );
+        let rows = self.story.stage.device(ADMIN).query(&sql, &[])?.rows;
+        let reasons = rows.iter().filter_map(|it| it[0].as_text());
+        Ok(reasons.map(String::from).collect())
+    }
+}
+
+/// [seeds-15]
 #[test]
 fn a_source_publishes_its_rows_before_it_revokes_itself() {
     play(|it| {
@@ -24,6 +61,31 @@ fn a_source_publishes_its_rows_before_it_revokes_itself() {
         );
         assert!(it.story.stage.players[DAN].is_gone);
         Ok(())
+    });
+}
+
+#[test]
+fn restoring_again_opens_a_store_whose_old_backup_waits_for_a_source_that_is_gone() {
+    play_on(Stage::trim_soon, |it| {
+        let (backed_up, _) = it.outlast_the_retention()?;
+        it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        it.lose(Restore::Declared)?;
+        it.sync(&[ANN, BEA, DAN])?;
+        it.story.stage.players[DAN].is_gone = true;
+        it.story.restart(ADMIN, Audience::Store, Some(DAN))?;
+        it.sync(&[ADMIN])?;
+        it.put_out(ADMIN, Audience::Store, DAN)?;
+        it.restart_with(&[])?;
+        // The admin was level with the source, so she keeps her rows. It is her writes that wait.
+        let held = it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        assert!(it.is_pending(held)?);
+
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[ANN, BEA])?;
+        assert!(!it.is_pending(held)?);
+        it.end_with_applied(backed_up)
     });
 }
 
@@ -49,5 +111,117 @@ fn restoring_from_a_snapshot_taken_between_two_recoveries_lets_devices_connect()
         it.lose(Restore::Declared)?;
         it.restart_with(&[CY])?;
         it.end_with_applied(note)
+    });
+}
+
+/// [seeds-14]
+#[test]
+fn restoring_again_opens_a_circle_from_a_member_who_missed_its_resume_from_an_old_backup() {
+    play_on(Stage::trim_soon, |it| {
+        let last = it.outlast_the_reference_history(ROUNDS)?;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        it.sync(&[ADMIN, CY])?;
+        it.sync(&[ADMIN, CY])?;
+
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[ANN, BEA])?;
+        it.end_with_applied(last)
+    });
+}
+
+/// [seeds-14] Cy made the last write and is gone, so only a source can bring it back.
+#[test]
+fn a_circle_that_nobody_could_load_from_the_log_waits_for_a_member_with_its_rows() {
+    play_on(Stage::trim_soon, |it| {
+        let last = it.outlast_the_reference_history(ROUNDS)?;
+        it.story.stage.players[CY].is_gone = true;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        let in_store = it.write(DAN, Audience::Store, "")?;
+        it.sync(&[DAN])?;
+        assert!(!it.is_pending(in_store)?);
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+
+        it.sync(&[ANN, BEA])?;
+        for member in [ANN, BEA] {
+            let verdicts = it.story.view(member)?.verdicts;
+            assert_eq!(verdicts.get(&(last, it.team)), Some(&Verdict::Applied));
+        }
+        assert!(it.reasons_to_wait()?.is_empty());
+        it.end_with_applied(last)
+    });
+}
+
+/// [seeds-14]
+#[test]
+fn a_copy_from_before_the_stores_reference_history_is_no_source() {
+    play_on(Stage::trim_soon, |it| {
+        let last = it.outlast_the_reference_history(1)?;
+        it.lose(Restore::Declared)?;
+        it.sync(&[CY])?;
+        it.restart_with(&[])?;
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+        it.restart_with(&[CY])?;
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+        it.story.stage.players[ANN].is_gone = true;
+        it.end_with_applied(last)
+    });
+}
+
+impl Scene {
+    /// Each member's copy has a write to the circle and the store, which the admin has not read. Returns that write.
+    fn lose_the_log_with_every_member_ahead(&mut self) -> Checked<usize> {
+        self.outlast_the_reference_history(ROUNDS)?;
+        let note = self.story.write(ANN, &[Audience::Store, self.team], "")?;
+        self.sync(&[ANN, BEA, CY])?;
+        self.lose(Restore::Declared)?;
+        self.sync(&[ANN, BEA, CY])?;
+        Ok(note.expect("she is a member"))
+    }
+}
+
+/// [resume-2]
+#[test]
+#[should_panic(expected = "these devices are stranded")]
+fn a_circle_opens_from_an_old_backup_although_each_copy_rests_on_a_lost_write_of_the_store() {
+    play_on(Stage::trim_soon, |it| {
+        let note = it.lose_the_log_with_every_member_ahead()?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        let view = it.story.view(BEA)?;
+        let is_in_circle = |note: &usize| it.story.writes[*note].audiences.contains(&it.team);
+        assert!(
+            (0..=note)
+                .filter(is_in_circle)
+                .all(|note| view.has(&(note, it.team)))
+        );
+        it.end_with_applied(note)
+    });
+}
+
+/// [resume-2]
+#[test]
+fn such_a_circle_opens_if_the_store_resumes_from_the_furthest_device() {
+    play_on(Stage::trim_soon, |it| {
+        let note = it.lose_the_log_with_every_member_ahead()?;
+        it.story.restart(ADMIN, Audience::Store, Some(ANN))?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        it.end_with_applied(note)
+    });
+}
+
+/// [resume-2] Eve has read nothing since the backup.
+#[test]
+fn restoring_again_opens_such_a_circle_if_the_store_goes_back_to_the_backup() {
+    play_on(Stage::trim_soon, |it| {
+        let backed_up = it.story.writes.len();
+        it.lose_the_log_with_every_member_ahead()?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        assert_eq!(it.reasons_to_wait()?, ["report"]);
+        it.lose(Restore::Declared)?;
+        it.sync(&[EVE])?;
+        it.story.restart(ADMIN, Audience::Store, Some(EVE))?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        it.end_with_applied(backed_up)
     });
 }
