@@ -177,6 +177,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Review of the checkers that format 7 changed](review-of-format-7s-checkers.md) | current |
 | [Realistic workloads](realistic-workloads.md) | current |
 | [Figures after format 7's speed work](figures-after-format-7s-speed-work.md) | current |
+| [One write, against the baseline and the previous version](one-write-against-earlier-commits.md) | current |
 | [Earlier measurements, and the causes of their misses](earlier-measurements.md) | current |
 | [Attacks on checkpoints, feeds and the directory](attacks-on-checkpoints-feeds-and-the-directory.md) | current |
 | [Attacks tried](attacks-tried.md) | current |

@@ -68,4 +68,13 @@ The last five need scenes. No other suite was run against these edits.
 
 ## Timing
 
-`circlestore-lab resume` loses a day of 3,000 whole devices in 800 circles, and times the recovery. It has been run only with 20 devices or fewer, so the 60 s are not timed.
+`circlestore-lab resume` loses a day of 3,000 whole devices in 800 circles, and times the recovery. **The target of 60 s is missed.**
+It ran three times at da9a3df4, with all devices and the relay on 32 cores, and a limit of 330 s for each run. That limit was too short, so no run reached its check of the rows.
+
+| run | result |
+| --- | --- |
+| 1 | The store took no write in the 70 s that were left after `restart`. |
+| 2 | The disk filled up during the setup, probably with the first run's folders. |
+| 3 | 360,000 writes were lost, and the store took writes after 73.5 s. Not every device had saved a new one by 97 s. |
+
+The runs kept about 19 cores busy on average, so the devices may have waited for each other. That was not traced.
