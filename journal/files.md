@@ -34,6 +34,20 @@ reference that was copied just before a removal claimed nothing. Now **whoever h
 With `--files`, a cluster keeps each chunk's row in PostgreSQL and only its bytes in S3. Listing, holding and conditional deletes stay transactions, so backups, mirrors and quotas did not change.
 Naming an object by its hash alone was rejected: a collector's slow delete could take the object of a later upload. The name has the upload's time, and the price is a second object for a chunk that is sent twice.
 
+## A damaged chunk counted as stored
+
+A check listed rows, and never looked at bytes. So a chunk that had rotted or lost its object stayed unreadable while its author was told that all was well.
+A cluster's backup failed whole on a missing object. An embedded relay's did not say which file it lacked. Now **a chunk that a relay has found bad is left out of the answer to a check**, and the usual upload mends it.
+
+| question | considered | chosen, and why |
+| --- | --- | --- |
+| How relays remember it | Drop the row. But mirrors copy a drop, so their sound copy would go, one bad read would destroy a good chunk, and later backups would not know what they lack. Memory. But the holder may come to another relay, or after a restart. | A note on the file, with the chunk's hash and upload time. A new upload has a new time, so nothing has to remove the note. |
+| Missing, or the wrong storage | Any "not found". But a relay that starts on an unmounted folder would have devices upload into that. A fixed marker object. But that relay would write one too. | Each row has the random identity of the storage that took its object. It costs one small read beside each upload. |
+| Who asks | Only authors within the retention, as before. Then nobody would mend an old file. | Every device checks its cached files once a day, 64 in a request. |
+| The file's other chunks | Leave them to readers. But a reader stops at the first, so each round would take a day, and a reader's upload is refused while the index is bad. | A check of a file with a lost chunk reads all the others. |
+
+Still open: damage that nobody reads is not found, so the last good copy can be evicted before then. Reading the bytes at each check would cost up to 6 GiB for a session's three samples. A slow scrub by one relay would close that.
+
 ## Not done
 
 - Deleting files that were once claimed. Lists of each audience's files are not enough. A migration can copy a reference from the store into every circle with no claim, a reference can stand inside

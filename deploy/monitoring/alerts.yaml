@@ -41,7 +41,7 @@ groups:
         expr: increase(circlestore_bad_chunks_total[15m]) > 0
         labels: { severity: page }
         annotations:
-          summary: "A checkpoint's chunk is lost or damaged. Check the disk, and have a keeper publish a full checkpoint."
+          summary: "A chunk is lost or damaged. Check the disk. If the log says that it is a checkpoint's, have a keeper publish a full checkpoint."
       - alert: SavingSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(circlestore_append_seconds_bucket[5m]))) > 0.1
         for: 10m

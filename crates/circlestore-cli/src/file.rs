@@ -102,6 +102,7 @@ fn list(files: &[FileStatus], output: Output) -> Result<()> {
         let object = |it: &FileStatus| {
             json!({
                 "file": it.file.to_string(),
+                "id": it.file.id().publisher().to_string(),
                 "size": it.file.size(),
                 "state": it.state(),
                 "saved_bytes": it.saved_bytes,

@@ -14,7 +14,7 @@ use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, AudienceKey, Chunk, Hash, UserId,
+    Audience, AudienceKey, Chunk, DeviceId, Hash, UserId,
     codec::{decode, digest, encode, prefix},
     message::Refusal,
 };
@@ -48,6 +48,16 @@ pub struct FileId {
     pub uploader: UserId,
     /// The hash of its index.
     pub index: Hash,
+}
+
+impl FileId {
+    /// The made-up publisher under which relays keep the file's chunks. Their logs and backups call the file by it.
+    /// Its last bit is clear.
+    pub fn publisher(self) -> DeviceId {
+        let mut bytes: [u8; 8] = prefix(digest("file", &self));
+        bytes[7] &= !1;
+        DeviceId(bytes)
+    }
 }
 
 /// Names a file, and holds its key. Its text goes in any `TEXT` value, alone or among other text.

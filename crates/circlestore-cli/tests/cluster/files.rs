@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    path::{Path, PathBuf},
     sync::{
         Mutex,
         atomic::{AtomicBool, Ordering},
@@ -53,9 +54,15 @@ fn assert_reads(device: &Device, (file, content): &Stored) {
     assert!(fs::read(out).unwrap() == *content);
 }
 
-/// A folder also has a mark of its own, which stays.
+/// Where the place that `--files` names is on this machine.
+fn root_of(storage: &Mirror) -> PathBuf {
+    let prefix = storage.place.strip_prefix("s3://bucket/");
+    prefix.map_or(storage.files.clone(), |it| storage.files.join(it))
+}
+
+/// The storage also has a mark of its own, which stays.
 fn bytes_of_objects(storage: &Mirror) -> u64 {
-    bytes_under(&storage.files).saturating_sub(bytes_under(&storage.files.join("identity")))
+    bytes_under(&storage.files).saturating_sub(bytes_under(&root_of(storage).join("identity")))
 }
 
 /// Three devices upload without a pause while each relay is killed in turn. Returns the files that were saved.
@@ -86,6 +93,13 @@ fn upload_among_kills(cluster: &mut Cluster, ada: &Device) -> Vec<Stored> {
     saved.into_inner().unwrap()
 }
 
+fn operate(cluster: &Cluster, storage: &Mirror, words: &[&str]) -> Ran {
+    let mut command = circlestore(words);
+    command.args(cluster.nodes.flags(&cluster.nodes.each("etcd", "url")));
+    command.envs(storage.environment.iter().cloned());
+    Ran::of(command.arg("--json"))
+}
+
 fn saved_files_outlive_kills_and_leave_with_their_store(site: &Site, storage: &Mirror) {
     let place = format!("--files={}", storage.place);
     let mut cluster = Cluster::start_with(&[&place], &storage.environment);
@@ -100,15 +114,7 @@ fn saved_files_outlive_kills_and_leave_with_their_store(site: &Site, storage: &M
         .sql(&primary, "SELECT sum(octet_length(bytes)) FROM chunks");
     assert!(in_rows.parse::<u64>().unwrap() < all_bytes / 100);
 
-    let operate = |words: &[&str]| {
-        let mut command = circlestore(words);
-        command.args(cluster.nodes.flags(&cluster.nodes.each("etcd", "url")));
-        Ran::of(
-            command
-                .arg("--json")
-                .envs(storage.environment.iter().cloned()),
-        )
-    };
+    let operate = |words: &[&str]| operate(&cluster, storage, words);
     let [partial, whole] = ["partial", "whole"].map(|it| site.path(it).display().to_string());
     assert!(!operate(&["backup", &partial]).status.success());
     operate(&["backup", &whole, &place]).ok();
@@ -132,6 +138,78 @@ fn an_unclaimed_files_objects_are_deleted_and_come_back(site: &Site, storage: &M
     name_and_sync(&ada, &stored);
     assert_reads(&ben, &stored);
     assert!(bytes_of_objects(storage) > FILE_BYTES as u64);
+}
+
+fn error_of_reading(device: &Device, (file, _): &Stored) -> String {
+    let out = device.folder.with_extension("out");
+    device.error(&["file", "get", file, "--out", out.to_str().unwrap()])
+}
+
+fn inside(folder: &Path) -> Vec<PathBuf> {
+    Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()))
+}
+
+fn a_lost_object_is_named_by_a_backup_and_sent_again(site: &Site, storage: &Mirror) {
+    let place = format!("--files={}", storage.place);
+    let mut cluster = Cluster::start_with(&[&place], &storage.environment);
+    let ada = site.store(&cluster.urls().join(","), SCHEMA);
+    let (author, mut stored) = (ada.invite("eve"), Vec::new());
+    for _ in 0..3 {
+        stored.push(put(&author));
+        name_and_sync(&author, stored.last().unwrap());
+    }
+    for file in inside(&inside(&root_of(storage).join("files"))[0]) {
+        fs::remove_dir_all(&inside(&file)[0]).unwrap();
+    }
+
+    let [backup, wrong] = ["backup", "wrong"].map(|it| site.path(it).display().to_string());
+    let misled = operate(&cluster, storage, &["backup", &backup, "--files", &wrong]);
+    assert!(!misled.status.success());
+    let ran = operate(&cluster, storage, &["backup", &backup, &place]);
+    assert!(ran.status.success(), "{}", ran.stderr);
+    assert_eq!(ran.stderr.matches("lacks part of a file").count(), 3);
+    assert!(bytes_under(backup.as_ref()) > 2 * FILE_BYTES as u64);
+
+    for file in &stored {
+        assert_eq!(error_of_reading(&ada, file), "FileNotUploaded");
+    }
+    thread::scope(|scope| {
+        scope.spawn(|| (0..10).for_each(|_| name_and_sync(&author, &put(&author))));
+        stored.extend(upload_among_kills(&mut cluster, &ada));
+    });
+    stored.iter().for_each(|it| assert_reads(&ada, it));
+}
+
+#[test]
+fn a_lost_object_is_named_by_a_backup_and_sent_again_in_a_folder() {
+    in_a_folder(a_lost_object_is_named_by_a_backup_and_sent_again);
+}
+
+#[test]
+#[ignore = "needs an S3 server"]
+fn a_lost_object_is_named_by_a_backup_and_sent_again_in_s3() {
+    with_a_server(a_lost_object_is_named_by_a_backup_and_sent_again);
+}
+
+#[test]
+fn the_files_in_a_folder_that_is_unmounted_do_not_count_as_lost() {
+    in_a_folder(|site, storage| {
+        let place = format!("--files={}", storage.place);
+        let mut cluster = Cluster::start_with(&[&place], &storage.environment);
+        let ada = site.store(&cluster.urls().join(","), SCHEMA);
+        let (ben, stored) = (ada.invite("ben"), put(&ada));
+        name_and_sync(&ada, &stored);
+        fs::rename(&storage.files, site.path("unmounted")).unwrap();
+        assert_eq!(error_of_reading(&ben, &stored), "RelayUnreachable");
+        // A relay that starts now makes an empty folder in its place.
+        for member in &mut cluster.members {
+            member.relay.kill();
+            member.relay.start();
+        }
+        assert_eq!(error_of_reading(&ben, &stored), "RelayUnreachable");
+        ada.sync();
+        assert_eq!(bytes_of_objects(storage), 0);
+    });
 }
 
 #[test]

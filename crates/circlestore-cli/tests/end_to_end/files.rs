@@ -422,3 +422,127 @@ fn a_file_follows_its_row_through_an_undo_and_a_migration() {
     assert!(cleo.rows("SELECT * FROM memo")[0].contains(&file));
     assert_reads(&cleo, &file, &photo);
 }
+
+/// Each spoils every chunk of more than 100 kB.
+const DAMAGES: [&str; 3] = [
+    "UPDATE chunks SET bytes = zeroblob(length(bytes)) WHERE length(bytes) > 100000",
+    "DELETE FROM chunks WHERE length(bytes) > 100000",
+    "UPDATE chunks SET bytes = 7 WHERE length(bytes) > 100000",
+];
+
+fn damage(relay: &mut Relay, sql: &str) {
+    relay.kill();
+    let chunk_store = rusqlite::Connection::open(relay.data.join("chunk_store.sqlite")).unwrap();
+    assert!(chunk_store.execute(sql, []).unwrap() > 0);
+    drop(chunk_store);
+    relay.start();
+}
+
+#[test]
+fn an_author_sends_again_all_that_is_damaged_of_a_file_once_a_reader_has_met_some_of_it() {
+    for sql in DAMAGES {
+        let (site, photo) = (Site::new(), content(20 * CHUNK));
+        let mut relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        let ben = ada.invite("ben");
+        let team = ada.circle("team", &["ben"]);
+        let file = put(&site, &ada, &photo);
+        name_in(&ada, &team, &file);
+        ada.sync();
+        damage(&mut relay, sql);
+        let first_byte = get(&ben, &file, &["--length", "1"]);
+        assert_eq!(first_byte, Err("FileNotUploaded".into()));
+
+        relay.kill();
+        relay.start();
+        ada.sync();
+        assert_reads(&ben, &file, &photo);
+        ada.sync();
+        assert_eq!(metric(relay.address, "kept_chunks_total"), 20);
+    }
+}
+
+#[test]
+fn a_reader_mends_a_damaged_file_that_its_author_has_evicted() {
+    let (site, photo) = (Site::new(), content(3 * CHUNK));
+    let flags = ["--retention", "1s"];
+    let mut relay = Relay::new(site.path("relay")).with(&flags).started();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    let team = ada.circle("team", &["ben"]);
+    let file = put(&site, &ada, &photo);
+    name_in(&ada, &team, &file);
+    eventually("its author need keep it no longer", || {
+        ada.sync();
+        ada.ok(&["file", "evict", &file])["evicted"] == true
+    });
+    assert_reads(&ben, &file, &photo);
+    damage(&mut relay, DAMAGES[0]);
+    assert_fails(&ada, &file, "FileNotUploaded");
+    // This is the index, without which a relay takes no chunk from a reader.
+    damage(&mut relay, "DELETE FROM chunks WHERE length(bytes) = 96");
+    eventually("the reader sends it again", || {
+        ben.sync();
+        get(&ada, &file, &[]).is_ok_and(|it| it == photo)
+    });
+}
+
+#[test]
+fn a_backup_names_a_damaged_file_saves_the_rest_and_gets_the_file_once_it_is_mended() {
+    for sql in DAMAGES {
+        let (site, photo) = (Site::new(), content(2 * CHUNK));
+        let mut relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+        let team = ada.circle("team", &["ben", "cleo"]);
+        let [damaged, sound] = [&photo[..], b"small"].map(|it| put(&site, &ada, it));
+        name_in(&ada, &team, &format!("{damaged} {sound}"));
+        ada.sync();
+        damage(&mut relay, sql);
+        let copy = |words: &[&str], relay: &Relay| {
+            let mut command = circlestore(words);
+            command.arg(site.path("backup")).arg("--data");
+            let ran = Ran::of(command.arg(&relay.data));
+            assert!(ran.status.success(), "{}", ran.stderr);
+            ran.stderr
+        };
+        let restore = |relay: &mut Relay| {
+            relay.kill();
+            fs::remove_dir_all(&relay.data).unwrap();
+            copy(&["restore", "--nothing-lost"], relay);
+            relay.start();
+        };
+        let said = copy(&["backup"], &relay);
+        assert_eq!(said.matches("lacks part of a file").count(), 1, "{said}");
+        assert!(said.contains(listed(&ada, &damaged)["id"].as_str().unwrap()));
+
+        assert_fails(&ben, &damaged, "FileNotUploaded");
+        assert!(copy(&["backup"], &relay).contains("lacks part of a file"));
+        ada.sync();
+        assert_eq!(copy(&["backup"], &relay), "");
+        restore(&mut relay);
+        assert_reads(&cleo, &sound, b"small");
+        assert_reads(&cleo, &damaged, &photo);
+    }
+}
+
+#[test]
+fn a_mirror_keeps_its_sound_copy_of_a_chunk_that_the_relay_has_found_damaged() {
+    let (site, photo) = (Site::new(), content(CHUNK));
+    let mirror = site.path("mirror");
+    let flags = ["--mirror", mirror.to_str().unwrap()];
+    let mut relay = Relay::new(site.path("relay")).with(&flags).started();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    let team = ada.circle("team", &["ben"]);
+    let file = put(&site, &ada, &photo);
+    name_in(&ada, &team, &file);
+    ada.sync();
+    damage(&mut relay, DAMAGES[0]);
+    assert_fails(&ben, &file, "FileNotUploaded");
+    relay.kill();
+    fs::remove_dir_all(&relay.data).unwrap();
+    relay.start();
+    let read = get(&ben, &file, &["--timeout", "100"]);
+    assert_eq!(read.map(|it| it == photo), Ok(true));
+}

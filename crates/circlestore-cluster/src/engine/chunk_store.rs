@@ -75,17 +75,16 @@ impl Chunks for Clustered {
         upload: Upload,
         bytes: Bytes,
     ) -> Result<(), EngineError> {
-        let in_its_row: &[u8] = match &self.logs.files {
+        let in_its_row = match &self.logs.files {
             Some(files) if FileObjects::is_for(&upload) => {
-                files.put(store, &upload, bytes.clone()).await?;
-                &[]
+                files.put(store, &upload, bytes.clone()).await?
             }
-            _ => &bytes,
+            _ => bytes.clone(),
         };
         let put = self
             .logs
             .archive
-            .put_chunk(store, upload, in_its_row)
+            .put_chunk(store, upload, &in_its_row)
             .await?;
         self.logs.announce(store, put).await?;
         let mirroring = self.logs.mirroring.lock().upgrade();
@@ -104,8 +103,10 @@ impl Chunks for Clustered {
         let mut missed_at_ms = None;
         loop {
             let latest = self.logs.latest(store).await?;
-            let upload = match self.logs.archive.chunk(latest, publisher, hash).await? {
-                Some((upload, bytes)) if bytes.is_empty() && FileObjects::is_for(&upload) => upload,
+            let (upload, identity) = match self.logs.archive.chunk(latest, publisher, hash).await? {
+                Some((upload, bytes)) if FileObjects::is_named_by(&upload, &bytes) => {
+                    (upload, bytes)
+                }
                 found => return Ok(found.map(|it| it.1)),
             };
             if let Some(files) = &self.logs.files
@@ -115,6 +116,11 @@ impl Chunks for Clustered {
             }
             // The chunk may have been dropped since its row was read.
             if missed_at_ms.replace(upload.at_ms) == Some(upload.at_ms) {
+                if let Some(files) = &self.logs.files
+                    && files.identity().await? == Some(identity)
+                {
+                    return Ok(None);
+                }
                 tracing::error!(%store, "{}", Fault::NoObject);
                 return Err(Fault::NoObject.into());
             }

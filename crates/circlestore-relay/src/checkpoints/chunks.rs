@@ -1,9 +1,9 @@
 //! Reading the chunks of checkpoints, through the cache.
 
 use bytes::Bytes;
-use circlestore_protocol::{Chunk, DeviceId, Hash, codec::encode, message::ToDevice};
+use circlestore_protocol::{DeviceId, Hash, codec::encode, message::ToDevice};
 
-use crate::{Unserved, engine::EngineError, limits::ReadLane, log::StoreLog};
+use crate::{Unserved, limits::ReadLane, log::StoreLog};
 
 /// The encoded [`ToDevice::Chunk`] of a chunk that is here and sound.
 pub(crate) async fn chunk_message(
@@ -42,18 +42,8 @@ pub(crate) async fn read_chunk(
     hash: Hash,
 ) -> Result<Option<Bytes>, Unserved> {
     log.context().metrics().chunk_reads.inc();
-    let found = match log
-        .context()
-        .in_turn(
-            ReadLane::Chunks,
-            log.context().engine().chunk(log.id(), publisher, hash),
-        )
-        .await
-    {
-        Err(EngineError::Corrupt(_)) => None,
-        found => found?,
-    };
-    let sound = found.filter(|bytes| Chunk::of(bytes).hash == hash);
+    let read = (log.context().engine()).sound_chunk(log.id(), publisher, hash);
+    let sound = log.context().in_turn(ReadLane::Chunks, read).await?;
     if sound.is_none() {
         log.context().metrics().bad_chunks.inc();
         tracing::error!(store = %log.id(), %publisher, "a chunk of a checkpoint is lost or damaged");

@@ -38,13 +38,26 @@ pub trait Chunks: Send + Sync + 'static {
         bytes: Bytes,
     ) -> Result<(), EngineError>;
 
-    /// A chunk's bytes, unchecked.
+    /// A chunk's bytes, unchecked. `None` means that they are certainly not there, even if the chunk is listed.
     async fn chunk(
         &self,
         store: StoreId,
         publisher: DeviceId,
         hash: Hash,
     ) -> Result<Option<Bytes>, EngineError>;
+
+    /// A chunk's bytes, unless they are missing or damaged.
+    async fn sound_chunk(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        hash: Hash,
+    ) -> Result<Option<Bytes>, EngineError> {
+        match self.chunk(store, publisher, hash).await {
+            Err(EngineError::Corrupt(_)) => Ok(None),
+            found => Ok(found?.filter(|bytes| Chunk::of(bytes).hash == hash)),
+        }
+    }
 
     /// Raises the `held_for` of these distinct chunks to `number`, and returns whether each is here
     /// with that length. If not, it may have held some.

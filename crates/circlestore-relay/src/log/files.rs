@@ -2,8 +2,8 @@
 //!
 //! Both are stored as chunks, so they are in every engine, backup and mirror, and count against the store's quota. Each
 //! file has two made-up publishers, which differ in their last bit. One has the file's chunks. The other has its
-//! **notes**: a claim for each audience, and a mark if the relay has ever deleted the file. A note is known by its hash,
-//! so listing them is enough, and none is ever read.
+//! **notes**: a claim for each audience, a mark if the relay has ever deleted the file, and one for each chunk that it has
+//! found damaged or missing. A note is known by its hash and length, so listing them is enough, and none is ever read.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,11 +11,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use circlestore_protocol::{
-    Audience, Chunk, DeviceId, Hash,
-    codec::{digest, encode},
-    file::FileId,
-};
+use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, codec::encode, file::FileId};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::StoreLog;
 use crate::{
@@ -28,14 +25,22 @@ const OF_A_FILE: u64 = 1 << 62;
 /// A chunk's is raised to this when its file is claimed. A collector that has looked before then cannot delete it.
 const OF_A_CLAIMED_FILE: u64 = OF_A_FILE + 1;
 const DROPS_AT_ONCE: usize = 64;
+const READS_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy, serde::Serialize)]
 enum Note {
     Claim(Audience),
     Deleted,
+    /// The chunk with this hash that was uploaded at this time is damaged or missing. The note does not apply to a later
+    /// upload. The chunk is not dropped, since that would delete a mirror's sound copy too.
+    Lost(Hash, u64),
 }
 
 impl Note {
+    fn lost(upload: &Upload) -> Self {
+        Self::Lost(upload.chunk.hash, upload.at_ms)
+    }
+
     fn hash(self) -> Hash {
         Chunk::of(&encode(&self)).hash
     }
@@ -43,19 +48,34 @@ impl Note {
 
 /// The notes on one file.
 #[derive(Default)]
-pub(crate) struct FileNotes(BTreeSet<Hash>);
+pub(crate) struct FileNotes {
+    losses: BTreeSet<Hash>,
+    others: BTreeSet<Hash>,
+}
 
 impl FileNotes {
     pub fn is_claimed_for(&self, audience: Audience) -> bool {
-        self.0.contains(&Note::Claim(audience).hash())
+        self.others.contains(&Note::Claim(audience).hash())
     }
 
     pub fn is_claimed(&self) -> bool {
-        self.0.len() > usize::from(self.was_deleted())
+        self.others.len() > usize::from(self.was_deleted())
     }
 
     pub fn was_deleted(&self) -> bool {
-        self.0.contains(&Note::Deleted.hash())
+        self.others.contains(&Note::Deleted.hash())
+    }
+
+    fn is_lost(&self, upload: &Upload) -> bool {
+        !self.losses.is_empty() && self.losses.contains(&Note::lost(upload).hash())
+    }
+
+    fn add(&mut self, note: Chunk) {
+        // No other note is long enough to hold a hash.
+        match note.bytes as usize > size_of::<Hash>() {
+            true => self.losses.insert(note.hash),
+            false => self.others.insert(note.hash),
+        };
     }
 }
 
@@ -74,8 +94,11 @@ fn with_last_bit(DeviceId(mut bytes): DeviceId, is_set: bool) -> DeviceId {
 
 impl KeptFile<'_> {
     pub async fn notes(self) -> Result<FileNotes, EngineError> {
-        let notes = self.list(with_last_bit(self.publisher, true)).await?;
-        Ok(FileNotes(notes.iter().map(|it| it.chunk.hash).collect()))
+        let mut notes = FileNotes::default();
+        for upload in self.list(with_last_bit(self.publisher, true)).await? {
+            notes.add(upload.chunk);
+        }
+        Ok(notes)
     }
 
     /// [`Self::hold_chunks`] must follow, before anyone is told which chunks there are.
@@ -107,17 +130,57 @@ impl KeptFile<'_> {
         kept
     }
 
-    /// A chunk that is here and sound.
+    /// A chunk that is here and sound. One that is listed and is not sound is noted as lost.
     pub async fn chunk(self, hash: Hash) -> Result<Option<Bytes>, EngineError> {
-        let (context, store) = (self.log.context(), self.log.id());
-        let read = context.engine().chunk(store, self.publisher, hash);
-        let found = context.in_turn(ReadLane::Chunks, read).await?;
-        if found.as_ref().is_some_and(|it| Chunk::of(it).hash != hash) {
-            context.metrics().bad_chunks.inc();
-            tracing::error!(%store, "a chunk of a file is damaged");
-            return Ok(None);
+        if let Some(bytes) = self.read(hash).await? {
+            return Ok(Some(bytes));
         }
-        Ok(found)
+        // It is read again once it has been listed, since it may have come only just now.
+        match (self.chunks().await?.into_iter()).find(|it| it.chunk.hash == hash) {
+            Some(upload) => self.read_or_note(upload, &self.notes().await?).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Leaves out the chunks that are lost, so that a device which has them sends them again. If one is, this reads all
+    /// the others, because a reader stops at the first and the device may not check again.
+    pub async fn without_lost(
+        self,
+        mut chunks: Vec<Upload>,
+        notes: &FileNotes,
+    ) -> Result<Vec<Upload>, EngineError> {
+        let listed = chunks.len();
+        chunks.retain(|it| !notes.is_lost(it));
+        if chunks.len() == listed {
+            return Ok(chunks);
+        }
+        let if_sound = |upload| async move {
+            let bytes = self.read_or_note(upload, notes).await?;
+            Ok::<_, EngineError>(bytes.map(|_| upload))
+        };
+        let reads = stream::iter(chunks).map(if_sound).buffered(READS_AT_ONCE);
+        let sound: Vec<_> = reads.try_collect().await?;
+        Ok(sound.into_iter().flatten().collect())
+    }
+
+    async fn read_or_note(
+        self,
+        upload: Upload,
+        notes: &FileNotes,
+    ) -> Result<Option<Bytes>, EngineError> {
+        let sound = self.read(upload.chunk.hash).await?;
+        if sound.is_none() && !notes.is_lost(&upload) {
+            self.log.context().metrics().bad_chunks.inc();
+            tracing::error!(store = %self.log.id(), file = %self.publisher, "a chunk of a file is damaged or missing");
+            self.note(Note::lost(&upload)).await?;
+        }
+        Ok(sound)
+    }
+
+    async fn read(self, hash: Hash) -> Result<Option<Bytes>, EngineError> {
+        let (context, store) = (self.log.context(), self.log.id());
+        let read = context.engine().sound_chunk(store, self.publisher, hash);
+        context.in_turn(ReadLane::Chunks, read).await
     }
 
     async fn note(self, note: Note) -> Result<(), EngineError> {
@@ -149,17 +212,20 @@ impl Upload {
         matches!(self.held_for, OF_A_FILE | OF_A_CLAIMED_FILE)
     }
 
+    /// The [`FileId::publisher`] of the file that it belongs to, if any.
+    pub(crate) fn file(&self) -> Option<DeviceId> {
+        (self.is_of_a_file()).then(|| with_last_bit(self.publisher, false))
+    }
+
     /// The most that a checkpoint's chunk is held for.
     pub(crate) const HIGHEST_ENTRY: u64 = OF_A_FILE - 1;
 }
 
 impl StoreLog {
     pub fn file(&self, file: FileId) -> KeptFile<'_> {
-        let hash = digest("file", &file);
-        let publisher = DeviceId(std::array::from_fn(|index| hash.0[index]));
         KeptFile {
             log: self,
-            publisher: with_last_bit(publisher, false),
+            publisher: file.publisher(),
         }
     }
 
@@ -182,7 +248,7 @@ impl StoreLog {
             if publisher == upload.publisher {
                 chunks.push(upload);
             } else {
-                notes.0.insert(upload.chunk.hash);
+                notes.add(upload.chunk);
             }
         }
         files.retain(|_, (chunks, notes)| !chunks.is_empty() && !notes.is_claimed());

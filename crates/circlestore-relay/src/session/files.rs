@@ -159,6 +159,7 @@ impl Caller {
             true => file.hold_chunks().await.map_err(failed)?,
             false => file.chunks().await.map_err(failed)?,
         };
+        let chunks = file.without_lost(chunks, &notes).await.map_err(failed)?;
         let chunks = chunks.iter().take(file::CHUNKS);
         let chunks = chunks.map(|it| short_hash(it.chunk.hash)).collect();
         Ok(CheckedFile { claims, chunks })

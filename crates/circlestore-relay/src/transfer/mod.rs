@@ -237,7 +237,7 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    /// A damaged chunk is left out, as its readers would be told, and does not keep the rest from
+    /// A damaged or missing chunk is left out, as its readers would be told, and does not keep the rest from
     /// being copied.
     async fn chunks(&self) -> Result<(), TransferError> {
         let copied = self
@@ -254,11 +254,36 @@ impl Transfer<'_> {
             .uploads(self.store, None)
             .await
             .map_err(Source)?;
+        let mut left_out = BTreeSet::new();
         for upload in uploads
             .into_iter()
             .filter(|it| !copied.contains(&(it.publisher, it.chunk.hash)))
         {
-            self.copy_chunk(upload).await?;
+            if !self.copy_chunk(upload).await? {
+                left_out.insert((upload.publisher, upload.chunk.hash));
+            }
+        }
+        self.report(&left_out).await
+    }
+
+    /// Logs what the copy lacks, but for the chunks that the source has dropped since they were listed.
+    async fn report(&self, left_out: &BTreeSet<(DeviceId, Hash)>) -> Result<(), TransferError> {
+        if left_out.is_empty() {
+            return Ok(());
+        }
+        let store = self.store;
+        let mut lost = self.source.uploads(store, None).await.map_err(Source)?;
+        lost.retain(|it| left_out.contains(&(it.publisher, it.chunk.hash)));
+        lost.dedup_by_key(|it| it.file().unwrap_or(it.publisher));
+        for upload in lost {
+            match upload.file() {
+                Some(file) => {
+                    tracing::error!(%store, %file, "the copy lacks part of a file, which is damaged or missing in the source")
+                }
+                None => {
+                    tracing::error!(%store, publisher = %upload.publisher, "a damaged chunk was not copied")
+                }
+            }
         }
         Ok(())
     }
@@ -270,21 +295,14 @@ impl Transfer<'_> {
             source,
             destination,
         } = *self;
-        match source
-            .chunk(store, upload.publisher, upload.chunk.hash)
-            .await
-            .map_err(Source)?
-        {
-            Some(bytes) if Chunk::of(&bytes) == upload.chunk => {
+        let read = source.sound_chunk(store, upload.publisher, upload.chunk.hash);
+        match read.await.map_err(Source)? {
+            Some(bytes) if bytes.len() == upload.chunk.bytes as usize => {
                 let put = destination.put_chunk(store, upload, bytes).await;
-                return put.map(|()| true).map_err(Destination);
+                put.map(|()| true).map_err(Destination)
             }
-            Some(_) => {
-                tracing::error!(%store, publisher = %upload.publisher, "a damaged chunk was not copied")
-            }
-            None => {}
+            Some(_) | None => Ok(false),
         }
-        Ok(false)
     }
 
     /// The state that a relay will find in the copy, from the first of these snapshots that serves.

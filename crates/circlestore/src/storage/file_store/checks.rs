@@ -2,8 +2,8 @@
 //!
 //! A **check** sends a file's claims, and learns which of its chunks the relay has. That one step claims a file, resumes
 //! its upload, finds it saved, and finds that a relay has lost it. A device goes on checking each file that it has stored
-//! or claimed until a relay has had all of it for the store's retention. After a restore it checks those that it has
-//! only read too, since it may have the last copy. Times here are by the relay's clock.
+//! or claimed until a relay has had all of it for the store's retention. Once a day, and after a restore, it checks the
+//! others that it has too, since it may have the last copy. Times here are by the relay's clock.
 
 use circlestore_protocol::{
     Audience, Hash,
@@ -23,6 +23,8 @@ pub(crate) const BEFORE_WRITES: i64 = 0;
 /// That of a file which a relay lacks, or may lack.
 pub(crate) const SOON: i64 = 1;
 const CHECK_EVERY_MS: i64 = 24 * 3_600_000;
+/// The name of the time at which [`make_cache_due`] last ran.
+const CACHE_CHECKED_AT: &str = "cached files checked at";
 
 /// Conditions on `file`, a row of `circlestore__files`.
 const HAS_OWN_CLAIMS: &str = "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim IS NOT NULL)";
@@ -117,6 +119,23 @@ pub(crate) fn make_all_due(database: &Database) -> Result<()> {
         cache::HAS_AUDIENCES
     );
     database.run(&sql, [SOON]).map(drop)
+}
+
+/// Whether a day has passed since [`make_cache_due`], or the retention if that is shorter.
+pub(crate) fn is_cache_due(database: &Database, now: i64) -> Result<bool> {
+    let every_ms = database.rows().retention_ms()?.min(CHECK_EVERY_MS);
+    let last: Option<i64> = database.get(CACHE_CHECKED_AT)?;
+    Ok(last.is_none_or(|last| (now - last).abs() >= every_ms))
+}
+
+/// Asks for one check of each cached file. A relay may have found it damaged since the last.
+pub(crate) fn make_cache_due(database: &Database, now: i64) -> Result<()> {
+    let sql = format!(
+        "UPDATE circlestore__files AS file SET check_at = ? WHERE check_at IS NULL AND state = 'cached' AND {}",
+        cache::HAS_AUDIENCES
+    );
+    database.run(&sql, [now.max(SOON)])?;
+    database.put(CACHE_CHECKED_AT, &now)
 }
 
 pub(crate) fn prepare(database: &Database, slot: Slot) -> Result<Check> {

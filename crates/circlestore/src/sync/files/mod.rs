@@ -72,6 +72,19 @@ pub(in crate::sync) fn note_restore(device: &Device) -> Result<()> {
     })
 }
 
+/// On a full disk this is left for a later review.
+fn review_cache(device: &Device, now: i64) -> Result<()> {
+    let mut locked = device.lock();
+    if !locked.read(|database| file_store::checks::is_cache_due(database, now))? {
+        return Ok(());
+    }
+    let make_due = |database: &mut Database| file_store::checks::make_cache_due(database, now);
+    match locked.write(Durability::Recomputable, make_due) {
+        Err(error) if error.name() == "DiskFull" => Ok(()),
+        outcome => outcome,
+    }
+}
+
 impl FileTransfers {
     pub fn is_busy(&self) -> bool {
         self.may_owe_checks
@@ -119,6 +132,7 @@ impl FileTransfers {
             self.review_at_ms = context.now_ms + REVIEW_EVERY_MS;
             self.reviewed_unix_ms = context.unix_ms();
             self.fetching.try_pins_again();
+            review_cache(context.device, self.reviewed_unix_ms as i64)?;
         }
         if std::mem::replace(&mut self.news, news) != news || is_review {
             self.may_owe_checks = true;
