@@ -15,6 +15,7 @@ A write holds at most 2 MiB, so an agency's 3 MB wound photo was refused. [The g
 ## What failed
 
 - The simulation found that a pinned empty file outlived a purge. Nothing of it was ever fetched, so the device never learned its audience.
+- It also found a member who was not told that her copy of a reference was unshared. Her claim was made, she was removed, and a restore lost the claim. Her device had already forgotten the reference. It now keeps that while it checks the claim.
 - An unclaimed file in a quiet store was never collected: an upload does not move the head, so the store counted as idle.
 
 ## Two losses, and the rule that ends both

@@ -546,3 +546,26 @@ fn a_mirror_keeps_its_sound_copy_of_a_chunk_that_the_relay_has_found_damaged() {
     let read = get(&ben, &file, &["--timeout", "100"]);
     assert_eq!(read.map(|it| it == photo), Ok(true));
 }
+
+#[test]
+fn a_removed_member_is_told_if_a_restore_has_lost_her_claim_on_a_file_that_she_never_fetched() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    let [team, other] = ["team", "other"].map(|it| ada.circle(it, &["ben"]));
+    let file = put(&site, &ada, b"photo");
+    name_in(&ada, &team, &file);
+    ada.sync();
+    ben.sync();
+    transfer("backup", &site, &relay);
+    name_in(&ben, &other, &file);
+    ben.sync();
+    assert_eq!(listed(&ben, &file), Value::Null);
+    ada.change(&["circle", "remove", "team", "ben"]);
+
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["restart", "--end"]);
+    ben.sync();
+    assert_eq!(listed(&ben, &file)["state"], "unshared");
+}

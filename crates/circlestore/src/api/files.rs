@@ -168,7 +168,7 @@ impl Device {
     pub fn files(&self) -> Result<Vec<FileStatus>> {
         let sql = format!("SELECT reference, state = 'pending' OR {OWES_CLAIMS}, {IS_UNSHARED}, iif(state = 'pending', unsent, 0), is_pinned,
                      (SELECT count(*) FROM circlestore__file_chunks WHERE slot = file.slot AND number > 0)
-                   FROM circlestore__files AS file WHERE reference IS NOT NULL ORDER BY used_at, slot");
+                   FROM circlestore__files AS file WHERE reference IS NOT NULL AND {} ORDER BY used_at, slot", cache::is_in_use());
         type Row = (String, bool, bool, Option<u32>, bool, u32);
         let rows: Vec<Row> = self.lock().read(|database| {
             suspension::require_none(database)?;

@@ -4,7 +4,7 @@ use circlestore_protocol::{Audience, file::NoChunk};
 
 use super::{
     Slot,
-    checks::{IS_UNSHARED, OWES_CLAIMS, SOON},
+    checks::{HAS_OWN_CLAIMS, IS_UNSHARED, OWES_CLAIMS, SOON},
     delete_from, news, slots,
     wants::{self, FetchFailure},
 };
@@ -33,13 +33,23 @@ pub(crate) fn erase(database: &Database, slot: Slot) -> Result<()> {
     forget_if_unused(database, slot)
 }
 
-/// Forgets the key of a file of which the device has, wants and has yet to share nothing. The rest goes too, unless it has
-/// claims to check.
+/// The condition that the device has, wants or has yet to share something of `file`.
+pub(crate) fn is_in_use() -> String {
+    format!(
+        "(state <> 'cached' OR is_pinned OR {OWES_CLAIMS} OR {IS_UNSHARED}
+          OR EXISTS (SELECT 1 FROM circlestore__file_chunks WHERE slot = file.slot)
+          OR EXISTS (SELECT 1 FROM circlestore__file_wants WHERE slot = file.slot))"
+    )
+}
+
+/// Forgets a file that is not in use, unless it has claims to check. Its reference stays as long as those, because a
+/// restore may lose a claim, and the file may then have to be listed as unshared.
 pub(super) fn forget_if_unused(database: &Database, slot: Slot) -> Result<()> {
-    let sql = format!("UPDATE circlestore__files AS file SET reference = NULL WHERE slot = ?1 AND state = 'cached'
-               AND NOT is_pinned AND NOT {OWES_CLAIMS} AND NOT {IS_UNSHARED}
-               AND NOT EXISTS (SELECT 1 FROM circlestore__file_chunks WHERE slot = ?1)
-               AND NOT EXISTS (SELECT 1 FROM circlestore__file_wants WHERE slot = ?1) RETURNING check_at IS NULL");
+    let sql = format!(
+        "UPDATE circlestore__files AS file SET reference = NULL WHERE slot = ?1 AND NOT {}
+         AND (reference IS NULL OR NOT {HAS_OWN_CLAIMS}) RETURNING check_at IS NULL",
+        is_in_use()
+    );
     if database.select(&sql, [slot], |row| row.get::<_, bool>(0))? == [true] {
         delete_from(database, &["files", "file_audiences"], slot)?;
     }

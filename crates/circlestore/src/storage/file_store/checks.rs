@@ -27,7 +27,7 @@ const CHECK_EVERY_MS: i64 = 24 * 3_600_000;
 const CACHE_CHECKED_AT: &str = "cached files checked at";
 
 /// Conditions on `file`, a row of `circlestore__files`.
-const HAS_OWN_CLAIMS: &str = "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim IS NOT NULL)";
+pub(super) const HAS_OWN_CLAIMS: &str = "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim IS NOT NULL)";
 pub(crate) const OWES_CLAIMS: &str =
     "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'owed')";
 pub(crate) const IS_UNSHARED: &str = "(reference IS NOT NULL
