@@ -105,6 +105,8 @@ rules! {
     invites_go_together: SEVEN,
     /// A join can close the epochs of its user's circles.
     joins_close_circles: SEVEN,
+    /// A circle's roster records where someone who had a place was given another pass.
+    later_passes_are_recorded: SEVEN,
 
     // Admins.
     /// A store that has never chosen otherwise requires consent as soon as it has two admins.

@@ -45,7 +45,18 @@ impl Rosters {
             require(!is_stale, Denial::Stale)?;
         }
         require(!self.appoints_behind_a_code(author, roster), Denial::Stale)?;
+        require(!self.has_a_pass_with_an_old_key(roster), Denial::Stale)?;
         require(!self.takes_last_keys_unawares(roster), Denial::Stale)
+    }
+
+    /// Whether an add has crossed an opening. Whoever enters with its pass would count as having the key of
+    /// the add's position, and the last member who really has that could leave.
+    fn has_a_pass_with_an_old_key(&self, roster: &RosterChange) -> bool {
+        let Change::Circle(CircleChange::Add { passes, .. }) = &roster.change else {
+            return false;
+        };
+        let newest = self.epochs(roster.audience).and_then(|it| it.newest());
+        passes.iter().any(|it| Some(it.wrap.epoch) != newest)
     }
 
     /// Whether a removal takes the last members whom a circle relies on, and its author had not read all

@@ -34,9 +34,8 @@ impl CircleRoster {
         let has_yet_to_ask = |before: &Period| {
             let newest = epochs.iter().next_back();
             before.until == Some(since)
-                && self.is_barred(user, before.from)
-                && newest.is_some_and(|it| {
-                    before.from < it.span.from && it.span.from < since && it.asked.is_none()
+                && (newest.zip(self.pass_made_at(user, *before))).is_some_and(|(it, made)| {
+                    made < it.span.from && it.span.from < since && it.asked.is_none()
                 })
         };
         asks.any(|(epoch, asker)| asker == user || came_after_a_break(epoch))

@@ -3,7 +3,7 @@
 //! Someone who is added before she joins gets in by her invite alone only while its maker is a member,
 //! who has the key anyway. Otherwise her place is barred until she enters with the pass.
 
-use super::{CircleRoster, Rosters, StoreRoster};
+use super::{CircleRoster, Period, Rosters, StoreRoster};
 use crate::{
     CircleId, Denial, DeviceId, Pass, PassRecord, Position, Rejection, Signature, UserId, Wrap,
     denial::require,
@@ -21,6 +21,13 @@ impl CircleRoster {
         let barred = self.members.get(&user).map_or(&[][..], |it| &it.barred);
         !barred.is_empty()
             && (self.period_at(user, position)).is_some_and(|it| barred.contains(&it.from))
+    }
+
+    /// Where a user's latest pass in a period was made, if she had to show it.
+    pub(super) fn pass_made_at(&self, user: UserId, period: Period) -> Option<Position> {
+        let positions = self.members.get(&user)?.barred.iter().copied();
+        let latest = positions.filter(|at| period.holds(*at)).max();
+        latest.filter(|_| self.is_barred(user, period.from))
     }
 
     fn has_maker_of_invite(&self, store: &StoreRoster, user: UserId, position: Position) -> bool {
@@ -46,12 +53,19 @@ impl CircleRoster {
     /// Follows an add, with its passes and what [`Self::barred_by_add`] gave.
     pub(super) fn note_passes(
         &mut self,
+        store: &StoreRoster,
         passes: &[PassRecord],
         barred: &[UserId],
         position: Position,
     ) {
         for pass in passes {
-            self.members.get_or_default(pass.user).pass = Some(pass.clone().into());
+            let is_a_later_one = store.rules_at(position).later_passes_are_recorded
+                && (self.period_at(pass.user, position)).is_some_and(|it| it.from < position);
+            let membership = self.members.get_or_default(pass.user);
+            membership.pass = Some(pass.clone().into());
+            if is_a_later_one {
+                membership.note_later_pass(position);
+            }
         }
         for user in barred {
             self.members.get_or_default(*user).barred.push(position);

@@ -370,6 +370,82 @@ fn a_member_who_is_waiting_for_a_circles_key_does_not_keep_it_alive() {
 }
 
 #[test]
+fn a_member_who_had_a_second_pass_keeps_a_circle_alive_if_that_had_the_newest_key() {
+    for has_the_newest_key in [true, false] {
+        let mut stage = Stage::new();
+        let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+        let circle = stage.circle(&ann, &[]);
+        note(&ann, circle, "warfarin");
+        let code = ada.invite("Eve", false, Invitation::WEEK).unwrap().code;
+        stage.sync(&[&ada, &ann]);
+        let user = ann.find_user("Eve").unwrap();
+        for as_manager in [false, true] {
+            ann.add_members(circle, &[user], as_manager).unwrap();
+            stage.sync(&[&ann]);
+            if !(as_manager && has_the_newest_key) {
+                ann.reset(circle.into()).unwrap();
+                stage.sync(&[&ann]);
+            }
+        }
+        let eve = join(&code);
+        stage.sync(&[&eve]);
+        enter_without_asking_for_a_key(&mut stage, &eve, &ann);
+
+        stage.sync(&[&ann]);
+        let leaving = ann.leave_circle(circle).unwrap();
+        stage.sync(&[&ann]);
+        let _ = stage.sync_with(&eve, |_, _| {});
+        stage.sync(&[&ann, &eve]);
+        let refusal = (!has_the_newest_key).then_some("WouldDestroy");
+        assert_eq!(error_of(&ann, leaving).as_deref(), refusal);
+        assert_eq!(column(&eve, NOTES), ["warfarin".into()]);
+    }
+}
+
+#[test]
+fn an_add_that_crosses_a_change_of_key_leaves_no_circle_to_a_member_without_the_key() {
+    let mut stage = Stage::new();
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let circle = stage.circle(&ann, &[]);
+    let tablet = stage.link(&ann);
+    let code = ada.invite("Eve", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada, &tablet, &ann]);
+    let (user, mut rival) = (ann.find_user("Eve").unwrap(), Some(&tablet));
+    ann.add_members(circle, &[user], true).unwrap();
+    let race = |stage: &mut Stage, sent: &mut Vec<ToRelay>| {
+        let is_adding = sent.iter().any(|it| matches!(it, ToRelay::Submit { .. }));
+        if let Some(tablet) = rival.take_if(|_| is_adding) {
+            tablet.reset(circle.into()).unwrap();
+            stage.sync(&[tablet]);
+            note(tablet, circle, "insulin");
+            stage.sync(&[tablet]);
+        }
+    };
+    stage.sync_with(&ann, race).unwrap();
+    let eve = join(&code);
+    stage.sync(&[&eve]);
+    enter_without_asking_for_a_key(&mut stage, &eve, &ann);
+
+    stage.sync(&[&ann]);
+    ann.leave_circle(circle).unwrap();
+    stage.sync(&[&ann]);
+    let _ = stage.sync_with(&eve, |_, _| {});
+    assert_eq!(column(&eve, NOTES), ["insulin".into()]);
+}
+
+/// The relay gets the newcomer's entering, and none of her later entries.
+fn enter_without_asking_for_a_key(stage: &mut Stage, newcomer: &Device, manager: &Device) {
+    let pass = manager.pass_for(newcomer.user().unwrap());
+    newcomer.enter_with(&pass).unwrap();
+    let mut has_entered = false;
+    let _ = stage.sync_with(newcomer, |_, messages| {
+        messages.retain(|it| {
+            !matches!(it, ToRelay::Submit { .. }) || !std::mem::replace(&mut has_entered, true)
+        })
+    });
+}
+
+#[test]
 fn a_paper_key_that_was_printed_while_its_user_waited_for_a_key_opens_the_circle() {
     let (mut stage, [ann, eve], circle) = with_a_keyless_successor();
     let (ada, paper) = (stage.ada.clone(), eve.paper_key().unwrap().code);

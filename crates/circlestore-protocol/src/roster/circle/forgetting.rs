@@ -155,7 +155,7 @@ impl Membership {
         self.removals.shrink_to_fit();
         let periods = &self.periods;
         self.barred
-            .retain(|from| periods.iter().any(|period| period.from == *from));
+            .retain(|at| periods.iter().any(|it| it.from == *at || it.holds(*at)));
         latest.unwrap_or_default()
     }
 }

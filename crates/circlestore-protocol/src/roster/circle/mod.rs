@@ -29,6 +29,7 @@ pub(super) struct Membership {
     /// had not seen it. Taking away the right to write counts as one.
     removals: ThinVec<(DeviceId, Position)>,
     /// The starts of the periods in which she had yet to show a pass, and so was no member.
+    /// Any other position here is that of an add which gave her another pass within a period.
     pub(super) barred: ThinVec<Position>,
     /// The latest pass that was made for her, until she has entered or been removed.
     pub(super) pass: Option<Box<crate::PassRecord>>,
@@ -76,6 +77,14 @@ impl Membership {
         self.removals.retain(|(earlier, _)| *earlier != remover);
         self.removals.reserve_exact(1);
         self.removals.push((remover, position));
+    }
+
+    /// It replaces the period's previous such record, so that adds cannot make the list grow without end.
+    pub(super) fn note_later_pass(&mut self, position: Position) {
+        let since = self.periods.last().map(|it| it.from);
+        self.barred.retain(|at| Some(*at) <= since);
+        self.barred.reserve_exact(1);
+        self.barred.push(position);
     }
 
     fn end_read_only(&mut self, position: Position) {
@@ -663,7 +672,7 @@ impl CircleRoster {
                 for user in users {
                     self.admit(*user, *role, author, position);
                 }
-                self.note_passes(passes, &barred, position);
+                self.note_passes(store, passes, &barred, position);
                 return users.clone();
             }
             CircleChange::Remove { users, .. } => {
