@@ -96,7 +96,7 @@ fn erase_device(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         }
     }
     transfer::take_transfer(batch, Audience::Store)?;
-    rereading::forget(batch)?;
+    rereading::end_for_erasure(batch)?;
     batch.database.rows_mut().purge_all()?;
     held_over::forget(batch.database, Audience::Store)?;
     batch.database.directory().clear()?;

@@ -6,6 +6,7 @@ use circlestore::{
     Audience, CircleId, Code, Device, FeedKind, Invitation, SyncStatus, SystemEntropy, Value,
     WriteId,
 };
+use circlestore_protocol::message::ToRelay;
 use rusqlite::Connection;
 
 use crate::stage::{Stage, column, eager, run};
@@ -355,6 +356,33 @@ fn a_device_that_is_revoked_just_after_its_hold_shows_no_earlier_state() {
         Err(error) => assert_eq!(error.name(), "StoreReloading"),
     });
     assert_eq!(ended.unwrap(), SyncStatus::Revoked);
+}
+
+#[test]
+fn a_device_on_hold_erases_its_rows_in_the_session_that_tells_it_of_its_users_revocation() {
+    let (mut stage, ada, new) = on_hold_after_a_long_log();
+    let users = [new.user().unwrap()];
+    stage.sync(&[&ada]);
+    (ada.revoke_with(&users, &[], &[], circlestore::Allow::DESTROY)).unwrap();
+    stage.sync(&[&ada]);
+    let mut sessions = 0;
+    let ended = stage.sync_with(&new, |_, sent| {
+        let greetings = sent.iter().filter(|it| matches!(it, ToRelay::Hello { .. }));
+        sessions += greetings.count();
+    });
+    assert_eq!((ended.unwrap(), sessions), (SyncStatus::Revoked, 1));
+    assert_eq!(column(&new, STORE_NOTES), []);
+}
+
+#[test]
+fn a_device_that_is_erased_while_it_reads_the_store_again_keeps_its_position() {
+    let (mut stage, ada, new) = on_hold_after_a_long_log();
+    let reached = new.status().unwrap().position;
+    end_hold(&mut stage, &ada, &new);
+    (ada.revoke_with(&[], &[new.id()], &[], circlestore::Allow::DESTROY)).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(try_sync(&mut stage, &new), SyncStatus::Revoked);
+    assert_eq!(new.status().unwrap().position, reached);
 }
 
 #[test]

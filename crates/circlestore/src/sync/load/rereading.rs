@@ -41,7 +41,8 @@ pub(in crate::sync) struct Rereading {
 
 impl Rereading {
     pub fn load(database: &Database) -> Result<Option<Self>> {
-        let Some(shown) = database.get(FORMER_ROWS_AT)? else {
+        let shown = database.get(FORMER_ROWS_AT)?;
+        let Some(shown) = shown.filter(|_| !database.progress().revoked) else {
             return Ok(None);
         };
         let downloaded = database.get(DOWNLOADED)?.unwrap_or_default();
@@ -110,6 +111,13 @@ pub(in crate::sync) fn forget(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     drop_blocks(batch)?;
     batch.sync_state.rereading = None;
     batch.database.forget(FORMER_ROWS_AT)
+}
+
+/// Ends it on a device that is being erased. Its status keeps the position that the app has seen.
+pub(in crate::sync) fn end_for_erasure(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    drop_blocks(batch)?;
+    batch.sync_state.rereading = None;
+    Ok(())
 }
 
 /// Drops the blocks on disk, since what they were to follow is gone.

@@ -11,7 +11,7 @@ use super::batch::ReceiveBatch;
 use crate::{
     Result,
     storage::{Sql, WITHHELD},
-    sync::load::rereading,
+    sync::{copies, load::rereading},
 };
 
 /// Whether it goes on without the store's keys that it lacks.
@@ -37,10 +37,22 @@ pub(super) fn passes_over(
 
 /// Follows any news of the store's roster, in the same transaction. So no later write is ever folded into the old rows.
 pub(super) fn read_again_if_over(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    if batch.sync_state.withheld.is_none() || is_on_hold(batch) {
+    if batch.sync_state.withheld.is_none() || is_on_hold(batch) || has_ended_on_hold(batch) {
         return Ok(());
     }
     rereading::begin(batch)
+}
+
+/// Whether the device was revoked while on hold. The hold is gone if its user is, but no key comes, and
+/// reading the store again would only put off the device's erasure until its next connection.
+fn has_ended_on_hold(batch: &ReceiveBatch<'_>) -> bool {
+    let (rosters, device) = (&batch.sync_state.rosters, batch.identity.id());
+    let revoked_at = (rosters.store().principal(device)).and_then(|it| it.span.until);
+    let was_on_hold = |at: Position| {
+        rosters.is_on_hold(device, Audience::Store, Position(at.0.saturating_sub(1)))
+    };
+    revoked_at.is_some_and(was_on_hold)
+        && !copies::has_enrolled_successor(batch.database, batch.sync_state)
 }
 
 /// The store's cursors have gone back to the log's start.
