@@ -8,7 +8,7 @@ The aim was that 20,000 seeds hold on one commit. **They do not.** Seeds 1000 to
 | 5091, 5399, 6723, 5236, 6764 | The checker lacked three cases that the rules have. | It has them now. |
 | 5341 | The story's admin removed a circle's last managers without the consent that this needs. | Its admins now agree first. |
 | 6270 | The only device with a circle's key was gone with the log. | No design avoids that. The story does not know the case, and still fails. |
-| 2807 | [A needless `WouldDestroy`](bugs/seeds-12-a-second-pass-is-not-counted.md) | Open. |
+| 2807 | [A needless `WouldDestroy`](bugs/seeds-12-a-second-pass-is-not-counted.md) | Fixed. |
 | 4669 | [An applied write is shown as `unknown`](bugs/seeds-13-a-load-passes-the-next-ids-write.md) | Fixed, unless the load is interrupted. |
 | 2928, 4245, 6567 | [A store or a circle stays closed after a loss](last-gaps-in-resuming.md#stores-and-circles-that-stay-closed) | That page has each outcome. |
 | 2932 | A value missed a conversion. | Fixed: [a write meets each statement alone](late-writes.md#a-write-meets-each-statement-alone). |
