@@ -20,6 +20,7 @@ parser.add_argument("--trimmed", action="store_true", help="as --behind, but the
 parser.add_argument("--mirror", action="store_true", help="an embedded relay has a mirror, and often loses its disk or gets an old one back; nothing may be lost")
 parser.add_argument("--reset", action="store_true", help="in the end, a manager gives up a key that the other members have, and they write its rows back")
 parser.add_argument("--keys", action="store_true", help="make only the migrations that change keys and referenced values")
+parser.add_argument("--scenes", action="store_true", help="play rare orders of undos and restores on an embedded relay, in the place of the load and the faults")
 parser.add_argument("--sdk", action="store_true", help="five of the users have an app that uses the Python SDK; needs sdk/python/build")
 parser.add_argument("--strict", action="store_true", help="count the exceptions that the documents allow, and the requirements do not, as broken")
 parser.add_argument("--keep", type=Path, metavar="DIR", help="record into this new folder, and keep it")
@@ -38,7 +39,7 @@ root = options.judge
 if not root:
     binary = Path(os.environ.get("CIRCLESTORE", "target/release/circlestore")).resolve()
     node = Path(os.environ.get("CIRCLESTORE_NODE", ".tools/bin/circlestore-node")).resolve()
-    embedded = options.embedded or options.control or options.restore or options.mirror
+    embedded = options.embedded or options.control or options.restore or options.mirror or options.scenes
     if not binary.exists():
         sys.exit("no release binary: run `cargo build --release`, or set CIRCLESTORE")
     if not embedded and (os.geteuid() or not node.exists()):

@@ -1,5 +1,6 @@
 """Shows that the checker can fail: each function falsifies a true record in one way, and the promise that it names must then be broken."""
 from collections import Counter
+from datetime import datetime, timedelta
 
 from judge import Judge, Record
 
@@ -80,6 +81,7 @@ def a_row_misses_a_conversion(record, judge):
 
 @breaks(16)
 def a_local_row_is_lost(record, _):
+    assert any(it["phone"].startswith("boss~") and it["id"] and it["shape"] != "first rows" for it in record.of["write"])
     in_last_view(record, lambda view: view.journal.clear(), "boss")
 
 
@@ -211,6 +213,97 @@ def an_undo_loses_to_no_rival(record, judge):
     position = [position for position, it in judge.log.items() if it["verdicts"] == {"store": "applied"} and it["named"]][-1]
     for entry in entries(record, lambda it: it["position"] == position):
         entry["verdict"] = "AlreadyResolved"
+
+
+def last_restore(judge: Judge, wanted) -> dict:
+    return [it for it in judge.log.values() if judge.items[it["id"]]["kind"] in ("restore", "undo") and wanted(it)][-1]
+
+
+def set_verdicts(record: Record, position: int, cause: str, error: str) -> None:
+    for it in record.of["audit"]:
+        for entry in [entry for entry in it["entries"] if entry["position"] == position]:
+            entry["verdict"] = error if it["aud"] == cause else "AnotherPartLost"
+
+
+def is_spanning_and_expired(entry: dict) -> bool:
+    return len(entry["parts"]) > 1 and entry.get("expired") == ["store"] and not entry["reasons"]
+
+
+@breaks(22)
+def a_spanning_restore_expires_within_the_retention(record: Record, judge: Judge) -> None:
+    restore = last_restore(judge, is_spanning_and_expired)
+    deleted = datetime.fromisoformat(judge.log[restore["named"]["store"]["position"]]["saved_at"])
+    for entry in entries(record, lambda it: it["position"] == restore["position"]):
+        entry["saved_at"] = (deleted + timedelta(seconds=7)).isoformat()
+
+
+@breaks(22)
+def a_circles_conflicts_expire(record: Record, judge: Judge) -> None:
+    restore = last_restore(judge, is_spanning_and_expired)
+    set_verdicts(record, restore["position"], min(set(restore["parts"]) - {"store"}), "AlreadyResolved")
+
+
+@breaks(122)
+def a_restore_expires_while_its_rows_stay_listed(record: Record, judge: Judge) -> None:
+    restore = last_restore(judge, lambda it: is_spanning_and_expired(it) and judge.undos.as_recorded(judge.items[it["id"]], "store"))
+    delete = restore["named"]["store"]["position"]
+    listed = next(it for look in record.of["look"] if delete <= look["position"] < restore["position"] for it in record.view(look).deletions if it[:2] == ("store", delete))
+    true_view = record.view
+
+    # On all devices, or their disagreeing would give the lie away.
+    def view(look: dict):
+        view = true_view(look)
+        view.deletions += [listed] * (view.position >= restore["position"])
+        return view
+    record.view = view
+
+
+@breaks(22)
+def a_circles_nulled_reference_expires(record: Record, judge: Judge) -> None:
+    def is_late(entry: dict) -> bool:
+        saved = datetime.fromisoformat(entry["saved_at"]).timestamp()
+        return any(aud != "store" and not judge.is_retained(it["position"], saved) for aud, it in entry["named"].items())
+    sets_references = lambda entry: {it[2] for it in judge.items[entry["id"]]["taken"]} == {"update"}
+    undo = last_restore(judge, lambda it: "applied" in it["verdicts"].values() and is_late(it) and sets_references(it))
+    set_verdicts(record, undo["position"], min(undo["parts"]), "AlreadyResolved")
+
+
+def lost_insert_beneath_a_restore(record: Record, judge: Judge) -> tuple[dict, dict]:
+    """A restore that lost only with one earlier insert, and that insert as the record has it."""
+    is_one_insert = lambda ids: len(ids) == 1 and [it[0] for it in judge.items[ids[0]].get("changes", []) if it[1] != "tick"] == ["insert"]
+    restore = last_restore(judge, lambda it: judge.items[it["id"]]["kind"] == "restore" and is_one_insert(it.get("builds on", [])))
+    return judge.items[restore["id"]], next(it for it in record.of["write"] if it["id"] == restore["builds on"][0])
+
+
+@breaks(22)
+def a_restore_loses_with_the_insert_of_another_row(record: Record, judge: Judge) -> None:
+    _, insert = lost_insert_beneath_a_restore(record, judge)
+    insert["changes"][0][3]["id"] = "another"
+
+
+@breaks(22)
+def a_restore_loses_with_another_devices_insert(record: Record, judge: Judge) -> None:
+    _, insert = lost_insert_beneath_a_restore(record, judge)
+    insert["phone"] = judge.admin
+
+
+@breaks(22)
+def a_restore_loses_with_a_later_insert(record: Record, judge: Judge) -> None:
+    restore, insert = lost_insert_beneath_a_restore(record, judge)
+    insert["t"] = restore["t"] + 0.001
+
+
+@breaks(22)
+def a_restore_loses_with_an_insert_whose_loss_it_had_read(record: Record, judge: Judge) -> None:
+    restore, insert = lost_insert_beneath_a_restore(record, judge)
+    record.of["sync"].append(dict(record.of["sync"][0], phone=restore["phone"], t=restore["began"] - 0.001, position=judge.positions[insert["id"]][-1]))
+
+
+@breaks(10)
+def an_undo_names_more_rows_than_were_deleted(record: Record, judge: Judge) -> None:
+    undo = last_restore(judge, lambda it: it["verdicts"] == {"store": "applied"} and it["named"])
+    for entry in entries(record, lambda it: it["position"] == undo["position"]):
+        next(it for it in entry["changes"] if it["table"] == "circlestore_deletions")["content"]["rows"] += 100
 
 
 @breaks(123)

@@ -16,6 +16,7 @@ import files
 import hosting
 from loss import Loss
 from model import CODES, STORE_PARENTS, Model, filled, footprint, plain, reference, tidy
+from undos import Undos, UnknownRows
 
 ANSWERS = defaults.ANSWERS | hosting.ANSWERS
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
@@ -306,13 +307,18 @@ class Judge:
         for _, table, aud, row in [row for it in self.of["imported"] for row in it["rows"]]:
             self.model.rows[aud][table][row["id"]] = row
         self.find_rejections()
+        self.undos = Undos(self)
         self.copies = feeds.replay_feeds(self)
         looks = sorted(self.of["look"], key=lambda it: -it["position"])
         for position, entry in [*self.log.items(), (inf, None)]:
             while looks and looks[-1]["position"] < position:
                 self.check_view(looks.pop())
             if entry and position <= self.complete:
-                self.fold(position, entry)
+                try:
+                    self.fold(position, entry)
+                except UnknownRows as doubt:
+                    self.complete = position - 1
+                    self.remarks.append(f"The record does not say which deleted rows {entry['id']} at {position} names, so the model stops there: {short(doubt)}")
 
     def find_rejections(self):
         """The rows that each user's writes touched and that never entered the log."""
@@ -400,23 +406,6 @@ class Judge:
                     must.add("DependsOnLostWrite")
         return must
 
-    def counts_named(self, item: dict, id: str) -> dict[str, dict]:
-        """By audience, the `position` and the number of `rows` that one write of an undo or a restore names. The log says that, or else its outbox."""
-        logged = {aud: it for position in self.positions.get(id, []) for aud, it in self.log[position]["named"].items()}
-        return logged or {it["audience"]: it["content"] for it in item.get("contents", {}).get(id, []) if it["table"] == "circlestore_deletions"}
-
-    def named_by(self, item: dict) -> dict[str, list[tuple]]:
-        """Shares the rows that a call took off its device's list among the call's writes. Rows come back before the references to them."""
-        named = {}
-        for aud, it in self.counts_named(item, item.get("id")).items():
-            taken = [(at, kind, plain(table), key) for place, at, kind, table, key in item["taken"] if place == aud and table]
-            left = [name for name in self.model.deletions[aud] if name[0] == it["position"]]
-            is_second = item["id"] != next(id for id in item["ids"] if aud in self.counts_named(item, id))
-            # The device may have read the delete, or another's undo of it, while the call ran.
-            groups = [[name for name in names if (name[1] == "update") == is_update] for names in (taken, [name for name in taken if name in left], left) for is_update in (is_second, True)]
-            named[aud] = next((names for names in groups if len(names) == it["rows"]), taken)
-        return named
-
     def fold(self, position, entry):
         model, item, parts, verdicts = self.model, self.items.get(entry["id"]), entry["parts"], entry["verdicts"]
         where = lambda: f"{entry['id']} at {position} ({item and item.get('token', item['phone'])}, {item and item['shape']}) is {verdicts}"
@@ -451,7 +440,7 @@ class Judge:
             model.touched, model.cascaded = set(), []
             self.check_changes(item, parts, where)
         read = self.read_rules(item)
-        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.named_by(item), renamed_by(item))
+        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.undos.named_by(item, applied), renamed_by(item))
         if item.get("strict") and any(it[0] in parts for it in model.cascaded if it[0] == next(iter(parts))) and len(parts) == 1:
             read.add("ChangedSinceRead")
         reasons, errors = read.union(*must.values()), set(verdicts.values()) - {"applied", "AnotherPartLost"}
@@ -483,13 +472,14 @@ class Judge:
             is_justified = errors <= reasons
         elif errors == {"DependsOnLostWrite"} and kind == "write" and not self.has_short_window:
             is_justified = self.rests_on_a_loss(item, parts)
-        elif errors == {"DependsOnLostWrite"} and self.follows_a_lost_step(item, position):
-            is_justified = True
+        elif errors == {"DependsOnLostWrite"} and kind in ("restore", "undo") and not self.has_short_window:
+            entry["builds on"] = self.undos.lost_writes_beneath(item, entry)
+            is_justified = entry["builds on"]
         elif errors == {"ChangedSinceRead"} and len(parts) == 1 and kind == "write" and not item["strict"]:
             is_justified = "ChangedSinceRead" in reasons or self.is_contended(item, {aud: [it for it in changes if "carer" in it[2]] for aud, changes in parts.items()}, set())
-        elif errors == {"AlreadyResolved"} and entry["named"] and len(parts) == 1:
-            saved = datetime.fromisoformat(entry["saved_at"]).timestamp()
-            is_justified = "AlreadyResolved" in reasons or not all(self.is_retained(it["position"], saved) for it in entry["named"].values())
+        elif errors == {"AlreadyResolved"}:
+            entry["expired"] = [aud for aud in parts if verdicts[aud] == "AlreadyResolved" and "AlreadyResolved" not in must[aud]]
+            is_justified = all(self.undos.expire(item, entry, aud) for aud in entry["expired"])
         else:
             is_justified = is_justified or self.has_short_window and errors == {"DependsOnLostWrite"} or reasons or errors & may or not all(parts[aud] or aud in entry["named"] for aud in parts) or self.is_contended(item, parts) or set(self.intended(item) if "saw" in item else ()) - self.audited
         self.check(22, bool(is_justified), lambda: f"{where()}, but by the model it {f'loses as {reasons}' if reasons else 'holds'}: {short(parts)}")
@@ -503,15 +493,6 @@ class Judge:
                 model.keep(aud, position, error, change, table, row)
         model.touched = set()
         model.commit(position)
-
-    def follows_a_lost_step(self, item: dict, position: int) -> bool:
-        """Whether it belongs to an undo whose earlier write would have brought rows of the store back, and has lost."""
-        earlier = item["ids"][:item["ids"].index(item["id"])] if item["kind"] == "undo" else []
-        # Copies of a device can each log the same write.
-        steps = [entries for id in earlier if (entries := [self.log[at] for at in self.positions.get(id, []) if at < position and "store" in self.log[at]["verdicts"]])]
-        # The first step has the deleted rows. Nothing builds on a later one that only sets references.
-        with_rows = steps[:1] + [entries for entries in steps[1:] if any(it[0] == "insert" for it in entries[0]["parts"]["store"])]
-        return any(all(it["verdicts"]["store"] != "applied" for it in entries) for entries in with_rows)
 
     def meant(self, item: dict, changes: list[tuple]) -> list[tuple]:
         """The conflicts of a strict write have its author's own deletes and updates of keys, and not the rows that follow from them."""
@@ -574,7 +555,7 @@ class Judge:
     def check_effect(self, item, parts, where):
         model, kind = self.model, item["kind"]
         changes = [(aud, *it) for aud in parts for it in parts[aud] if it[1] != "circlestore_conflicts"]
-        for aud, it in self.counts_named(item, item.get("id")).items():
+        for aud, it in self.undos.counts_named(item, item.get("id")).items():
             self.check(10, it["rows"] == len(model.named[aud]), lambda: f"{where()}: it names {it} in {aud}, and its device took {item['taken']} off its list")
         if kind == "move" and len(parts) > 1:
             source = item["words"][-3]
@@ -684,7 +665,7 @@ class Judge:
             length = len(model.journal)
             self.intended(item) if "saw" in item and "reads" not in item else None
             read = self.read_rules(item) - {"DependsOnLostWrite"}
-            must, may = model.attempt(inf, parts, item["kind"], True, self.named_by(item), renamed_by(item))
+            must, may = model.attempt(inf, parts, item["kind"], True, self.undos.named_by(item), renamed_by(item))
             reasons = read.union(*must.values())
             may |= {"NotPermitted"} if any(it[1] == "price" for it in parts.get("store", [])) else set()
             is_shown = all(ticks) if item["kind"] == "write" else not reasons and not may
@@ -739,9 +720,7 @@ class Judge:
         kept = lambda row: {name: it for name, it in filled(row).items() if name not in model.dropped}
         theirs = {(position, kind, plain(table), row.get("id")): kept(row) for position, kind, table, content in rows for row in [tidy(json.loads(content or "{}"))] if table and plain(table) not in model.dropped}
         ours = {name: kept(row) for name, row in model.deletions[aud].items() if name[2] not in model.dropped}
-        # A circle has the only copy of a nulled reference to the store, and keeps it for as long as it stays NULL.
-        is_still_null = lambda position, kind, table, key: aud != "store" and kind == "update" and key in model.rows[aud][table] and model.stirred[aud, table, key] == position
-        lacking = [name for name in ours if name not in theirs and (self.is_retained(name[0], settings["wall"] + look["t"]) or is_still_null(*name))]
+        lacking = [name for name in ours if name not in theirs and (self.is_retained(name[0], settings["wall"] + look["t"]) or model.outlasts_the_retention(aud, name))]
         wrong = [(name, row, ours.get(name)) for name, row in theirs.items() if ours.get(name) != row]
         self.check((10, 122), not lacking and not wrong, lambda: f"{where()}: the deleted rows of {aud} lack {short(lacking)} and have {short(wrong)}")
 

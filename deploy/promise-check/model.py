@@ -58,6 +58,8 @@ class Model:
         self.stirred, self.ever, self.recodings, self.rekeyings = {}, defaultdict(list), 0, 0
         # What can be undone, by audience and then by (position, kind, table, key). An undo takes its rows off.
         self.deletions, self.files_deletions = defaultdict(dict), False
+        # Those, and the conflicts by (audience, position), with the ones that have been resolved since.
+        self.filed, self.kept = defaultdict(dict), defaultdict(list)
         # Where each row of the store that others may reference was last deleted, by (table, key).
         self.deleted_at: dict[tuple[str, str], int] = {}
 
@@ -70,8 +72,8 @@ class Model:
             self.touched.update(footprint({aud: [(None, table, it)]}))
         self.put(self.rows[aud][table], key, row)
 
-    def keep(self, aud, position, error, change, table, content, aside=False):
-        conflict = {"error": error, "change": change, "table": table, "content": content, "aside": aside}
+    def keep(self, aud, position, error, change, table, content, aside=False, parents=()):
+        conflict = {"error": error, "change": change, "table": table, "content": content, "aside": aside, "parents": parents}
         self.put(self.conflicts[aud], position, self.conflicts[aud].get(position, []) + [conflict])
 
     def file(self, aud: str, kind: str, table: str, row: dict) -> None:
@@ -100,6 +102,9 @@ class Model:
             if isinstance(before, dict) and isinstance(key, str) and key not in place:
                 self.ever[key].append(before)
                 self.deleted_at.update({(table, key): position for table in STORE_PARENTS if place is self.rows["store"][table]})
+        for aud, deletions in self.deletions.items():
+            self.filed[aud].update(deletions)
+        self.kept.update({(aud, position): conflicts[position] for aud, conflicts in self.conflicts.items() if position in conflicts})
         self.journal.clear()
 
     def children(self, aud, table, key):
@@ -108,8 +113,10 @@ class Model:
                 if reference(child)[0] == table:
                     yield from ((place, child, row) for row in list(rows.values()) if row.get(table) == key)
 
-    def delete_actions(self, origin, aud, table, key, position, reasons, aside=False):
-        """Rows that go in another audience than the delete's own are set aside."""
+    def delete_actions(self, origin, aud, table, key, position, reasons, aside=False, parents=()):
+        """Rows that go in another audience than the delete's own are set aside. Their conflicts keep their `parents` in the store."""
+        if aud == "store":
+            parents = (*parents, (aud, table, key))
         for place, child, row in list(self.children(aud, table, key)):
             action = reference(child)[1]
             if action == "restrict":
@@ -120,10 +127,10 @@ class Model:
                 self.set_row(place, child, row["id"], None)
                 self.cascaded.append((place, child, row))
                 if aside or place != origin:
-                    self.keep(place, position, "ParentDeleted", None, child, row, True)
+                    self.keep(place, position, "ParentDeleted", None, child, row, True, parents)
                 else:
                     self.file(place, "delete", child, row)
-                self.delete_actions(origin, place, child, row["id"], position, reasons, aside)
+                self.delete_actions(origin, place, child, row["id"], position, reasons, aside, parents)
 
     def leave_out(self, aud: str, at: int, conflicts: list[dict]) -> list[dict]:
         """The set-aside rows that a later delete came too late to find, and their descendants. They now count as deleted by that write."""
@@ -137,6 +144,23 @@ class Model:
                 due += [it for it in conflicts if needs(it, gone) and it not in left_out]
             left_out += due
         return left_out
+
+    def outlasts_the_retention(self, aud: str, name: tuple) -> bool:
+        """A circle has the only copy of a nulled reference to the store, and keeps it for as long as it stays NULL."""
+        position, kind, table, key = name
+        return aud != "store" and kind == "update" and key in self.rows[aud][table] and self.stirred[aud, table, key] == position
+
+    def insertable(self, aud: str, names: list[tuple]) -> list[tuple]:
+        """Those of these deleted rows that a write could bring back now without losing: the key is free, and the parent is there or among them."""
+        free = [name for name in names if name[3] not in self.rows[aud][name[2]]]
+
+        def has_parent(name: tuple) -> bool:
+            parent, action = reference(name[2])
+            key = self.deletions[aud][name].get(parent)
+            if key is None or action == "null" or key in self.rows["store" if parent in STORE_PARENTS else aud][parent]:
+                return True
+            return any(it[2:] == (parent, key) and has_parent(it) for it in free)
+        return list(filter(has_parent, free))
 
     def bring_back(self, aud: str, names: list[tuple], must: set[str]) -> list[tuple]:
         """The changes that an undo's deleted rows stand for. A reference is set again only if it is still as the delete left it."""

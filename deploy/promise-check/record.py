@@ -17,6 +17,7 @@ import time
 import traceback
 from pathlib import Path
 
+import scenes
 from defaults import DefaultStore
 from disks import Disks
 from files import FileStore
@@ -336,9 +337,12 @@ class Phone:
                     keys.append(row["id"])
                 elif change == "delete" and row["id"] in keys:
                     keys.remove(row["id"])
+        return reply
 
-    def order(self, shape, *words):
-        """A command that queues items: a restore, a dismissal, an undo, a move, a migration or a change of members."""
+    def order(self, shape, *words, meanwhile=lambda: None):
+        """A command that queues items: a restore, a dismissal, an undo, a move, a migration or a change of members.
+
+        A scene passes `meanwhile` to do what a follower can do between the call and the recorder's next read."""
         began, named = self.run.now(), {}
         # The log does not show which deleted rows a write names. They are those that the call takes off its device's list.
         listed = lambda: self.rows(f"SELECT audience, position, change, table_name, content ->> 'id' FROM circlestore_deletions WHERE write = '{words[2 if shape == 'restore' else 1]}'")
@@ -346,6 +350,7 @@ class Phone:
         reply = self.call(*words)
         ids = reply.get("writes") or [it["id"] for it in reply.get("circles", [])] or [reply.get("id")] if "error" not in reply else []
         if ids and shape in ("restore", "undo"):
+            meanwhile()
             after = listed()
             contents = self.rows(f"SELECT id, content FROM circlestore_outbox WHERE id IN ({', '.join(map(quote, ids))}) ORDER BY seq")
             named = {"taken": [it for it in before if it not in after], "still_listed": after, "contents": {id: json.loads(it) for id, it in contents}}
@@ -516,6 +521,7 @@ class Run:
         self.first_circles, self.invited, self.witnessed, self.choices = [], [], 0, self.dice.choice([3, 10, 30])
         self.has_custodian, self.is_imported, self.has_indexes, self.dismisses = (self.dice.random() < 0.5 for _ in range(4))
         self.file_store: FileStore | None = None
+        self.plays_scenes = options.scenes
 
     @functools.cache
     def liking(self, what):
@@ -575,9 +581,9 @@ class Run:
 
     def go(self):
         retention = self.dice.choice(["10s", "10s", "10s", "20s", "7d"])
-        retention = "8s" if self.is_trimmed else "7d" if self.control or self.restores else "8s" if self.storm else retention
+        retention = "8s" if self.is_trimmed or self.plays_scenes else "7d" if self.control or self.restores else "8s" if self.storm else retention
         flags = ["--retention", retention, "--least-saving-bytes", self.dice.choice([1, 1, 30000]), "--write-cost-bytes", self.dice.choice([300, 3000])]
-        self.loss_window = self.dice.choice([30_000_000] * 3 + [300])
+        self.loss_window = 30_000_000 if self.plays_scenes else self.dice.choice([30_000_000] * 3 + [300])
         self.note("settings", mirror=self.has_mirror, dismisses=self.dismisses, custodian=self.has_custodian, loss_window=self.loss_window, seed=self.seed, seconds=self.seconds, embedded=self.is_embedded, flags=flags, wall=time.time() - self.now())
         self.servers = (Embedded if self.is_embedded else Cluster)(self, flags)
         try:
@@ -585,14 +591,10 @@ class Run:
             self.found()
             self.until = self.now() + self.seconds
             self.note("load")
-            threads = [self.thread(f"server {n}", it) for n, it in enumerate(self.servers.tormentors())]
-            threads += [self.thread(it.name, self.live, it, mode) for it, mode in self.crowd]
-            threads += [self.thread(it.name, self.keep, it) for it in self.keepers]
-            threads += [self.thread("admin", self.administer), self.thread("boss", self.manage)]
-            threads += [self.thread("defaults", self.use_defaults), self.thread("hosting", self.host_stores), self.thread("files", self.share_files)] if not self.control else []
-            threads += [self.thread("old backup", self.back_up_early)] if self.restores and not self.is_trimmed else []
-            for thread in threads:
-                thread.join()
+            if self.plays_scenes:
+                scenes.play(self)
+            else:
+                self.load()
             self.finish()
             if self.restores:
                 self.restore()
@@ -603,6 +605,16 @@ class Run:
                 phone.stop()
             self.servers.down()
             self.disks.close()
+
+    def load(self) -> None:
+        threads = [self.thread(f"server {n}", it) for n, it in enumerate(self.servers.tormentors())]
+        threads += [self.thread(it.name, self.live, it, mode) for it, mode in self.crowd]
+        threads += [self.thread(it.name, self.keep, it) for it in self.keepers]
+        threads += [self.thread("admin", self.administer), self.thread("boss", self.manage)]
+        threads += [self.thread("defaults", self.use_defaults), self.thread("hosting", self.host_stores), self.thread("files", self.share_files)] if not self.control else []
+        threads += [self.thread("old backup", self.back_up_early)] if self.restores and not self.is_trimmed else []
+        for thread in threads:
+            thread.join()
 
     def found(self):
         self.admin = admin = self.phone("admin", False)
