@@ -347,7 +347,7 @@ fn a_device_that_is_revoked_just_after_its_hold_shows_no_earlier_state() {
     let (mut stage, ada, new) = on_hold_after_a_long_log();
     end_hold(&mut stage, &ada, &new);
     // It has the last keys of its user's own circle, so a plain revocation would only suspend it.
-    (ada.revoke_with(&[], &[new.id()], circlestore::Allow::DESTROY)).unwrap();
+    (ada.revoke_with(&[], &[new.id()], &[], circlestore::Allow::DESTROY)).unwrap();
     stage.sync(&[&ada]);
     let ended = stage.sync_with(&new, |_, _| match new.query(STORE_NOTES, &[]) {
         _ if new.status().unwrap().revoked => {}
