@@ -759,6 +759,8 @@ class Judge:
                 if id in self.items and look["device"] not in self.revoked:
                     self.check_cause(phone, self.items[id], state, error, content, look["t"])
             item = self.items.get(id)
+            if state == "rejected":
+                self.undos.rejected_by.setdefault((phone, id), look["t"])
             if state == "rejected" and item and item["kind"] == "write" and look["final"]:
                 self.check(6, f"-{item['token']};" in content, lambda: f"{where()}: the rejected {item['token']} has the content {content}")
             if item and state != "pending" and state != "rejected" and kind == "write" and error != "DeviceCopied":

@@ -1,4 +1,4 @@
-"""Undos and restores in orders that the random load meets about once in a hundred runs. They are recorded and judged like any other run."""
+"""Undos and restores in orders that the random load seldom meets. They are recorded and judged like any other run."""
 import random
 import time
 from collections.abc import Callable

@@ -1,6 +1,7 @@
 """Which deleted rows an undo or a restore names, and when one may lose although the model could apply it."""
 from datetime import datetime
 from itertools import takewhile
+from math import inf
 from typing import TYPE_CHECKING
 
 from model import footprint, plain, reference
@@ -18,6 +19,8 @@ class Undos:
 
     def __init__(self, judge: "Judge") -> None:
         self.judge, self.model = judge, judge.model
+        # When a view first showed an item as rejected, by device and id. The log cannot tell that.
+        self.rejected_by: dict[tuple[str, str], float] = {}
 
     def counts_named(self, item: dict, id: str) -> dict[str, dict]:
         """By audience, the `position` and the number of `rows` that one write of the call names. The log says that, or else its outbox."""
@@ -84,8 +87,8 @@ class Undos:
     def undecided_before(self, item: dict) -> list[dict]:
         """The device's earlier writes, but for those whose verdicts it is known to have read."""
         floor, earlier = self.judge.floor(item), takewhile(lambda it: it["id"] != item["id"], self.judge.made[item["phone"]])
-        was_read = lambda places: places and places[-1] <= floor
-        return [it for it in earlier if it["kind"] in ("write", "restore", "undo", "move") and not was_read(self.judge.positions.get(it["id"]))]
+        was_read = lambda id: (self.judge.positions.get(id) or [inf])[-1] <= floor or self.rejected_by.get((item["phone"], id), inf) < item["began"]
+        return [it for it in earlier if it["kind"] in ("write", "restore", "undo", "move") and not was_read(it["id"])]
 
     def lost_writes_beneath(self, item: dict, entry: dict) -> list[str]:
         """The ids of the writes with which this one may lose as DependsOnLostWrite. Call it once the model has tried the write, and rolled it back."""
