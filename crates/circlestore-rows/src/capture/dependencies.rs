@@ -8,16 +8,17 @@
 //! another parent, whose delete would take them too.
 //!
 //! A restore or an undo also builds on any write that has changed what it passes over. It is worked out
-//! from the rows in view, and would be incomplete if that write lost.
+//! from the rows in view, and would be incomplete if that write lost. Where it asks only whether a row is
+//! there, it builds on that row's insert, and on no update of it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use circlestore_protocol::{Audience, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
 use crate::{
-    Access, LossesSeen, Result,
+    Access, LossesSeen, OpenedPart, Result,
     key::Key,
     schema::Table,
     state::{lost::Losses, tables::Tables},
@@ -53,17 +54,26 @@ pub struct InsertedRows(pub(super) Vec<Fingerprint>);
 /// What a restore or an undo has taken from the rows in view, and its own changes do not check. Each item
 /// is what a write that changed this has in its footprint, with the audience whose part relies on it.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub(super) struct Assumptions(BTreeSet<(Audience, Access)>);
+pub(super) struct Assumptions {
+    as_shown: BTreeSet<(Audience, Access)>,
+    present: BTreeSet<(Audience, Access)>,
+}
 
 impl Assumptions {
+    /// Some row has this key, whatever its other values.
+    pub(super) fn add_present_row(&mut self, audience: Audience, key: &Key) {
+        self.present.insert((audience, Access::changing_row(key)));
+    }
+
     /// The row with this key is as it is shown, or is absent if none is.
     pub(super) fn add_row(&mut self, audience: Audience, key: &Key) {
-        self.0.insert((audience, Access::changing_row(key)));
+        self.as_shown.insert((audience, Access::changing_row(key)));
     }
 
     /// No row has this referenced value.
     pub(super) fn add_missing_parent(&mut self, audience: Audience, value: &Key) {
-        self.0.insert((audience, Access::changing_parent(value)));
+        self.as_shown
+            .insert((audience, Access::changing_parent(value)));
     }
 }
 
@@ -103,20 +113,58 @@ impl Draft {
 
     /// Whether it is a restore or an undo that may depend on writes beyond those that [`Dependencies`] finds.
     pub fn has_assumptions(&self) -> bool {
-        !self.assumptions.0.is_empty()
+        self.assumptions != Assumptions::default()
     }
 
-    /// Names the undecided write `id` in each part that relies on something in its footprint. A part never
-    /// names a write to other circles alone, which cannot have changed its rows.
+    /// Names the undecided write `id` in each part that relies on something in its footprint.
     pub fn name_if_relied_on(&mut self, id: WriteId, written: &[Audience], footprint: &[Access]) {
-        for (audience, part) in &mut self.parts {
-            let is_assumed = |&access| self.assumptions.0.contains(&(*audience, access));
-            if (written.contains(audience) || written.contains(&Audience::Store))
-                && footprint.iter().any(is_assumed)
-                && let Err(place) = part.after.binary_search(&id)
-            {
-                part.after.insert(place, id);
-            }
+        name_where_assumed(
+            &mut self.parts,
+            &self.assumptions.as_shown,
+            id,
+            written,
+            footprint,
+        );
+    }
+
+    /// Whether a write with this footprint may have inserted a row that this one passes over.
+    pub fn passes_over_a_row_in(&self, footprint: &[Access]) -> bool {
+        let present = &self.assumptions.present;
+        (self.parts.keys()).any(|&audience| {
+            footprint
+                .iter()
+                .any(|&it| present.contains(&(audience, it)))
+        })
+    }
+
+    /// Names the undecided write `id` in each part that passes over a row
+    /// [that it inserted](crate::UndoPlanner::rows_inserted_by).
+    pub fn name_if_passed_over(&mut self, id: WriteId, written: &[Audience], inserted: &[Access]) {
+        name_where_assumed(
+            &mut self.parts,
+            &self.assumptions.present,
+            id,
+            written,
+            inserted,
+        );
+    }
+}
+
+/// A part never names a write to other circles alone, which cannot have changed its rows.
+fn name_where_assumed(
+    parts: &mut BTreeMap<Audience, OpenedPart>,
+    assumed: &BTreeSet<(Audience, Access)>,
+    id: WriteId,
+    written: &[Audience],
+    accesses: &[Access],
+) {
+    for (audience, part) in parts {
+        let is_assumed = |&access| assumed.contains(&(*audience, access));
+        if (written.contains(audience) || written.contains(&Audience::Store))
+            && accesses.iter().any(is_assumed)
+            && let Err(place) = part.after.binary_search(&id)
+        {
+            part.after.insert(place, id);
         }
     }
 }

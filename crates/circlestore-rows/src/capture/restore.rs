@@ -607,7 +607,7 @@ impl<'a> Restoration<'a> {
         }
         edit.new.get_or_insert(row);
         if edit.old.is_some() {
-            self.assumptions.add_row(kept_in, &key);
+            self.assumptions.add_present_row(kept_in, &key);
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ use super::{
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Error, Restored, Result, RowChange, Undone, Value, WritePurpose,
+    Access, Error, Restored, Result, RowChange, Undo, Undone, Value, WritePurpose,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
@@ -399,6 +399,20 @@ impl<'a> UndoPlanner<'a> {
         Ok(draft)
     }
 
+    /// The rows that an undecided write has inserted, by what would take it off again. Its draft may name others,
+    /// since a migration can have changed their keys.
+    pub fn rows_inserted_by(&self, shown: &Undo) -> Vec<Access> {
+        let schema = self.tables.catalog().schema();
+        let inserted = |edit: &RowEdit| {
+            let row = edit.new.as_ref().filter(|_| edit.old.is_none())?;
+            Some(Access::changing_row(&Key::primary(
+                schema.table(edit.table)?,
+                row,
+            )))
+        };
+        shown.edits().filter_map(inserted).collect()
+    }
+
     /// How many of the audience's rows are still gone, or still have a nulled reference.
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience, WHOLE)?;
@@ -459,8 +473,10 @@ impl<'a> UndoPlanner<'a> {
             if !seen.insert((key.clone(), record.kind == Kind::Delete)) {
                 continue;
             }
-            if shown.is_some() || record.kind == Kind::Update {
+            if record.kind == Kind::Update {
                 missing.assumptions.add_row(audience, &key);
+            } else if shown.is_some() {
+                missing.assumptions.add_present_row(audience, &key);
             }
             if record.kind == Kind::Update && slice.stage == Some(UndoStage::Rows) {
                 continue;

@@ -342,6 +342,11 @@ pub(crate) fn name_dependencies(database: &mut Database, draft: &mut Draft) -> R
         for item in (database.outbox.items.iter()).filter(|it| it.showing.is_shown()) {
             let footprint: Vec<Access> = stored(database.rows.connection(), "footprint", item.seq)?;
             draft.name_if_relied_on(item.id, &item.task.written(), &footprint);
+            if draft.passes_over_a_row_in(&footprint) {
+                let shown = stored_undo::load(database.rows.connection(), item.seq)?;
+                let inserted = database.rows.undo_planner().rows_inserted_by(&shown);
+                draft.name_if_passed_over(item.id, &item.task.written(), &inserted);
+            }
         }
     }
     for part in draft.parts.values_mut() {

@@ -173,6 +173,40 @@ fn a_restore_outlives_a_lost_write_to_another_column_of_its_row() {
 }
 
 #[test]
+fn a_restore_outlives_a_lost_update_of_a_parent_that_it_passes_over() {
+    let mut ward = Ward::new();
+    let delete = ward.by_ada("DELETE FROM bed WHERE id = 'a'");
+    ward.by_ada("INSERT INTO bed VALUES ('a', 'free', 'east')");
+    ward.doomed("UPDATE bed SET state = 'taken'");
+    restore(delete)(&ward.ben);
+    ward.sync();
+    assert_eq!(column(&ward.ben, "SELECT id FROM chart"), ["c".into()]);
+}
+
+#[test]
+fn an_undo_outlives_a_lost_update_of_a_row_that_it_passes_over() {
+    let mut ward = Ward::new();
+    let delete = ward.by_ada("DELETE FROM bed");
+    ward.by_ada("INSERT INTO bed VALUES ('b', 'free', NULL)");
+    ward.doomed("UPDATE bed SET state = 'taken'");
+    undo(delete)(&ward.ben);
+    ward.sync();
+    assert_eq!(column(&ward.ada, "SELECT count(*) FROM bed"), [2.into()]);
+}
+
+#[test]
+fn an_undo_loses_with_the_write_that_gave_another_row_one_of_its_keys() {
+    let mut ward = Ward::new();
+    ward.by_ada("INSERT INTO claim VALUES ('x'), ('y'), ('z')");
+    let delete = ward.by_ada("DELETE FROM claim WHERE id <> 'z'");
+    ward.repair_over(
+        "UPDATE claim SET id = 'y' WHERE id = 'z'",
+        undo(delete),
+        "SELECT count(*) = 3 FROM claim WHERE id IN ('x', 'y', 'z')",
+    );
+}
+
+#[test]
 fn an_undo_that_has_nothing_to_write_in_a_circle_loses_with_the_write_that_hid_its_row() {
     let mut ward = Ward::new();
     let delete = ward.by_ada("DELETE FROM ward WHERE id = 'west'");
