@@ -351,6 +351,65 @@ The list now has 168 promises, of which 74 have an exception: the same 73, and P
 14. **The judge does not let a spanning restore lose to the retention.** In 9511 one was saved 11 s after its delete, with a retention of 8 s, and lost as `AlreadyResolved`. The guides allow that. The judge does only for a write to one audience.
 15. **Nor does it let a restore lose with its device's earlier write.** In 9512 a device inserted the deleted parent again, and then restored a circle's rows. The insert lost, and the restore lost as `DependsOnLostWrite`, as the guide to conflicts says.
     Both look like gaps in the judge. It was left as it is, since a wider excuse needs a second reader. So a run can fail like this again.
-16. **An undo brought back a row that the model did not. Open.** In 9522 devices showed the visit `k23` after the undo at 682, and the model had it in the conflicts as `RowDeleted`. That one row is reported under 15 promises.
+16. **An undo brought back a row that the model did not.** In 9522 devices showed the visit `k23` after the undo at 682, and the model had it in the conflicts as `RowDeleted`. That one row is reported under 15 promises.
+    [The next section](#findings-14-to-16) follows up all three.
 
 All 77 comparisons of stored data held at 8588c060 and 35e495a5. At 35e495a5, 16 of 16 cases of known losses held.
+
+## Findings 14 to 16
+
+Someone who had written neither the product nor the check compared their rules for undos and restores. The three records were gone, so each case was rebuilt as a scene of `--scenes`, with real devices.
+
+**16 is very likely a fault of the judge. Without 9522's record that cannot be proved.** The log says how many deleted rows an undo names, and not which. The recorder lists the device's deleted rows before and after the call.
+If a follower reads in between that the delete is forgotten, all of them leave the list, with those that the undo passed over. The judge then took the first group of the right size, or else all.
+
+In the scene a patient is deleted with a visit and a trolley's reference. The patient is inserted again, and the trolley is deleted. So the undo names one row, the visit.
+The judge saw two rows and one reference leave the list, and chose the reference. The model then had a `RowDeleted` conflict and no visit, and any later update of the visit becomes `RowDeleted` too. The devices were right.
+That is 9522's symptom, and that seed has a retention of 10 s. It did not recur in three runs of the seed. With pauses around the call, the same race arose under the random load in three runs of three.
+
+The first suspect was 99f693cb, which had just changed undo. It changes what `left` counts, and no row that an undo names or brings back.
+Product and model agreed in the scenes of a row that is set aside and then deleted, rows that arrive after the delete, a row that is deleted twice, and a reference that outlasts the retention. Migrations and moves were only read, and met in the random runs.
+
+**14 and 15 were gaps in the judge,** which was also too loose. It let these writes lose whenever anything that they touched had changed. In 9600 it accepted the scene of 14 only because another restore had lost in the same circle.
+The exact rule then found a fault in the product:
+
+17. **A restore or an undo lost with an update that had no bearing on it. Fixed.** Update a row offline, in a write that will lose. Then restore rows whose kept parent that is, or undo a delete that had once taken its key.
+    That lost as `DependsOnLostWrite`, although the row's being there was not the lost write's doing, which breaks P22. No data was lost, since the call could be repeated.
+    Both depended on every undecided write that had changed a row which they passed over. Where only the row's presence matters, they now depend only on a write that inserted it.
+    A first fix asked the earlier write's draft what it inserts. By reading, that would miss a pending undo's rows once a migration has changed their keys. The second asks what the write did when it was last shown. No test has that migration.
+
+### The runs
+
+All used the release build, at a load of between 10 and 155. "More undos" is a copy of the recorder that makes about ten times as many. "Pauses" also waits up to 0.7 s before each call and 1.5 s after it. Neither is committed.
+Every record that the old judge saw was judged again by the new one, and holds unless the table says otherwise.
+
+| product | judge | seed | seconds, flags | writes in the log | result |
+| --- | --- | --- | --- | --- | --- |
+| be17713d | old | 9522, three times | 45 | 982, 1,003, 920 | Holds. |
+| be17713d | old | 9522, three times | 60 `--embedded`, more undos | 1,241, 1,298, 1,102 | Holds. |
+| be17713d | old | 9600 | `--scenes` | 71 | **Failed:** 16's symptom, and 15 for a restore and for an undo. |
+| be17713d | new | 9601 | `--scenes` | 78 | **Failed:** finding 17, in a scene added for it. One lie went unnoticed (change x). |
+| be17713d | old | 9610, 9611 | 60 `--embedded --storm`, more undos | 932, 983 | Holds. |
+| be17713d | old | 9612 | the same | 790 | Held. **Fails** with the new judge: finding 17, under the random load. |
+| be17713d | old | 9522, three times | 90 `--embedded`, pauses | 1,208, 1,014, 1,165 | **Failed,** all three: the judge misnamed an undo's rows (P10, P21, P22, P122). |
+| the first fix | new | 9602 | `--scenes` | 79 | Holds. |
+| f0ad72b6 | new | 9603 | `--scenes` | 79 | Holds. |
+| f0ad72b6 | new | 9511 | 45 `--embedded --storm` | 695 | Holds. |
+| f0ad72b6 | new | 9512 | 45 | 1,035 | Holds. |
+| f0ad72b6 | new | 9522 | 45 | 840 | Holds. |
+| f0ad72b6 | new | 9613 | 45 `--embedded`, pauses | 555 | Holds. |
+
+The new judge at first stopped in the third record with pauses. It took a move that had been rejected long before for undecided, and so could not rule out one reference. It now reads rejections from the views.
+
+### What changed in the check for these
+
+**Nobody else has read these changes yet.**
+
+| | the rule now |
+| --- | --- |
+| u | The rows that left the list count only if the call's writes account for all of them. Otherwise a write that applied names the only rows that it can have named. If several sets fit, the model stops and the run fails. For a write that lost or is undecided the judge still guesses. |
+| v | Each part that loses as `AlreadyResolved` needs its own reason. Either the model has what it names as resolved, or it names deleted rows that were older than the retention when it was saved. Where the record has those rows, they must not be a circle's lasting references, and no device may list them afterwards. |
+| w | A restore or an undo loses as `DependsOnLostWrite` only with an earlier write of its device, whose verdict it is not known to have read and which did not apply. A plain one must have inserted a row that the losing part uses or passes over, or changed one that it would update, delete or reference by `SET NULL`. **Still loose:** any such restore, undo or move will do, as will a short loss window. This replaces change p, and unlike that it does not ask what the earlier write of the same undo had. |
+| x | The lie about a lost local row needs a boss who has written one, and `--scenes` has none. |
+
+Nine new lies cover u to w. All were noticed in 9603, with the 17 others that had an occasion there. So were all 35 that had one in 9511.
