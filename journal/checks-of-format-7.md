@@ -403,7 +403,7 @@ The new judge at first stopped in the third record with pauses. It took a move t
 
 ### What changed in the check for these
 
-**Nobody else has read these changes yet.**
+[A second reader](review-of-format-7s-checkers.md#changes-from-b9d91473-to-a7d4493c) has judged these changes.
 
 | | the rule now |
 | --- | --- |

@@ -123,3 +123,36 @@ Another reader, who wrote none of them, judged these by reading.
 | `cluster/files.rs`: the storage must end empty | a | It leaves out only the folder's own mark. |
 | `paper_keys.rs`, `fold/late_writes.rs` | a | They gain cases, and lose no assertion. |
 | `paper_keys.rs`: a device that is revoked just after its hold (added later) | b | It now revokes with `DESTROY`, which is right. It should then no longer accept `Suspended`. |
+
+## Changes from b9d91473 to a7d4493c
+
+A reader who wrote none of them judged these by reading, and ran none of the Rust tests.
+
+| change | verdict | why |
+| --- | --- | --- |
+| `moves.rs`: an undo's `left` is 1, and was 0 | a | The old test contradicted the guide, which since 99f693cb counts a set-aside row that a later write has deleted. The rows are still compared. |
+| `paper_keys.rs`: it revokes with `DESTROY`, and no longer accepts `Suspended` | a | The old test only suspended its device (P13). This mends the last row above. |
+| `backups.rs`: a backup takes a third id | a | The old test was wrong: the original had written since the backup, so the copy must become a new device. It now wants exactly two enrolments, and the same verdicts. It does not compare the ids. |
+| `reopening.rs`: the source that is gone | a | No document takes the store out of the view of an admin who is level with the source. Her write must now be pending, and then not. It does not ask that the write *applied*. |
+| `reopening.rs`: restoring again opens a circle | a | Its assertion is unchanged. But the circle no longer resumes the first time, so the scene does not reach what its name says. |
+| `reopening.rs`: a new expected failure | c, documented | It is the open bug [resume-2](bugs/resume-2-a-circle-with-no-source-stays-closed.md), and names the violation that it expects. |
+| The promise check's [change u](checks-of-format-7.md#what-changed-in-the-check-for-these): which rows an undo names | a | It stops and fails where it used to guess. Devices' rows and lists are still compared with the model. |
+| Change v: `AlreadyResolved` | a | It now allows a spanning restore to expire, as the guide does. Each part needs its own reason, and a mere rival no longer excuses it. |
+| Change w: `DependsOnLostWrite` | a | Stricter for plain writes. Any lost restore, undo or move still excuses, as it did through `is_contended`. It newly allows a passed-over row (P105), and an earlier write that a copy has logged twice, which the commands' page documents. |
+| Change x, `--scenes`, and nine lies | a | They only add, but for one lie that is skipped where no local row was written. |
+| `cluster/files.rs`: the storage must end empty | a | It now leaves out the mark in S3 too, and nothing else. |
+| `absent.rs`, `relay/resuming.rs`, `undecided_restores.rs`, `last_copies.rs`, `end_to_end/files.rs` | a | They only gain tests. |
+
+### The rule for a circle that nobody could load
+
+The same reader looked for holes in e25939c5 and a5ce4ca6, by reading. None was found that gives wrong rows. Three ways round the rule are closed:
+
+- A circle cannot resume before the store's source has published, so the history's start is known by then.
+- A later resume with no source keeps `source_checkpoint`, so the rule still applies.
+- A restarted relay recalls the kept reports, and with them how far each copy had read.
+
+These remain. None has been reproduced.
+
+1. **resume-2 has a second cause.** The circle also waits for ever if every member who had read as far as the history's start is gone. A member who is further behind is no source, even if her copy has all the log's writes, and she drops that copy as she loads the store.
+2. **A circle that waits takes no change of members** (`gate.rs`). So while it stays closed, nobody can be removed from it or leave it.
+3. **The history's start is read from the store's latest full checkpoint, even one with no vouch.** One keeper's false manifest can therefore hold the waiting circles until another is published.
