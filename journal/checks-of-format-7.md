@@ -413,3 +413,17 @@ The new judge at first stopped in the third record with pauses. It took a move t
 | x | The lie about a lost local row needs a boss who has written one, and `--scenes` has none. |
 
 Nine new lies cover u to w. All were noticed in 9603, with the 17 others that had an occasion there. So were all 35 that had one in 9511.
+
+## The runs at a7d4493c
+
+Someone who wrote neither the product nor the check made these, with the release build, at a load of between 35 and 80. Each seed ran once.
+
+| seed | seconds, flags | writes in the log | parts trimmed | result |
+| --- | --- | --- | --- | --- |
+| 9700 | 45 `--embedded` | 1,138 | 3 | Holds. |
+| 9701 | 45 `--embedded --storm` | 668 | 422 | Holds. |
+| 9702 | 45 | 780 | 337 | Holds. |
+| 9703 | 45 `--storm` | 655 | 329 | Holds. |
+| 9704 | 45 `--mirror` | 783 | 0 | Holds. |
+| 9705 | 45 `--restore` | 798 | 0 | Holds. |
+| 9706 | 45 `--trimmed` | 827 | 0 | Holds, but its record shows no trim. |
