@@ -427,3 +427,9 @@ Someone who wrote neither the product nor the check made these, with the release
 | 9704 | 45 `--mirror` | 783 | 0 | Holds. |
 | 9705 | 45 `--restore` | 798 | 0 | Holds. |
 | 9706 | 45 `--trimmed` | 827 | 0 | Holds, but its record shows no trim. |
+| 9707 | 45 `--trimmed` | 1,093 | 738 | Holds. It was added because 9706 had trimmed nothing. |
+
+All 77 comparisons of stored data held. Of the 16 cases of known losses, 15 held at once. `browser-storage-cleared` **failed** to start, and again when it was run to see why: the copy of the SDKs that it ran in lacked `sdk/conformance`.
+With that folder it held. The cases' Python and TypeScript SDKs came from a checkout of da9a3df4, so only their relays and command line were of this commit.
+
+No run used `--sdk`, `--scenes`, `--reset` or `--falsify`. The list now has 172 promises, of which 76 have an exception: the same 74, P169 and P170. That of P81 is wider. The check exercises none of the four new ones.
