@@ -63,6 +63,8 @@ struct RunWriter {
     rows: u64,
     slice_records: usize,
     tells_spanning: bool,
+    /// Rows are written with the columns that their table had here.
+    columns_at: Position,
     /// Set once a migration has rewritten a circle table, if the audience is a circle.
     padded: Option<PaddedRun>,
     /// Set once the store's reference history is being written.
@@ -111,6 +113,13 @@ impl Export {
     /// format 7 refuse that.
     pub fn telling_spanning(mut self, tells: bool) -> Self {
         self.run.tells_spanning = tells && self.run.audience != Audience::Store;
+        self
+    }
+
+    /// Leaves the columns that were added after `position` out of the first run. They must hold only their defaults,
+    /// and no later migration may have dropped or rewritten anything.
+    pub fn with_columns_at(mut self, position: Position) -> Self {
+        self.run.columns_at = position;
         self
     }
 
@@ -193,6 +202,7 @@ impl RunWriter {
             rows: 0,
             slice_records: SLICE_RECORDS,
             tells_spanning: false,
+            columns_at: LATEST,
             padded: None,
             births: None,
             known: KnownValues::default(),
@@ -359,6 +369,7 @@ impl RunWriter {
                     tables: rows.tables(),
                     table,
                     audience: self.audience,
+                    columns_at: self.columns_at,
                     births: self.births.as_mut(),
                     room,
                 };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position};
 
 use super::{
     births::Births,
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Error, Result, Value,
     order::SortKey,
-    schema::{LATEST, Table},
+    schema::Table,
     state::{changes::ChangedColumns, tables::Tables},
     value::Row,
 };
@@ -23,6 +23,7 @@ pub(super) struct TableRecords<'a> {
     pub tables: Tables<'a>,
     pub table: &'a Table,
     pub audience: Audience,
+    pub columns_at: Position,
     pub births: Option<&'a mut Births>,
     pub room: &'a mut Room,
 }
@@ -103,7 +104,7 @@ impl TableRecords<'_> {
 
     fn shape_with_only(&self, columns: ChangedColumns) -> Shape {
         let mut unchanged = vec![0; self.table.columns.len().div_ceil(8)];
-        for (place, id) in self.table.sent_columns(LATEST).enumerate() {
+        for (place, id) in self.table.sent_columns(self.columns_at).enumerate() {
             unchanged[place / 8] |=
                 u8::from(!self.table.is_key(id) && !columns.has(id)) << (place % 8);
         }
@@ -132,7 +133,7 @@ impl TableRecords<'_> {
             key_start: key_start.into(),
             ..shape
         };
-        let values = self.table.sent_columns(LATEST).map(|id| &row[id]);
+        let values = self.table.sent_columns(self.columns_at).map(|id| &row[id]);
         self.room.block.push_shaped(shape, &positions, values);
     }
 }

@@ -2,6 +2,7 @@
 //! The names in brackets are those of `journal/bugs/`. Every scene also ends with all the story's checks.
 
 mod absent;
+mod lost_migrations;
 mod reopening;
 mod sources;
 

@@ -113,7 +113,11 @@ fn rests_on_writes_after(
     }
     let rows = database.rows();
     let has_half_a_write = chain.last() > cut && rows.sequences().spans_store_after(circle, cut)?;
-    Ok(has_half_a_write || rows.is_tied_to_store_after(circle, cut)?)
+    // A copy names tables and columns by number, and the next migration gives a lost one's numbers to others.
+    let may_use_lost_columns = rows.schema().is_some_and(|it| {
+        it.migrations_behind_circles(chain.last()) > it.migrations_behind_circles(cut)
+    });
+    Ok(has_half_a_write || may_use_lost_columns || rows.is_tied_to_store_after(circle, cut)?)
 }
 
 /// `None` if a row is too large for any checkpoint.
@@ -128,7 +132,9 @@ fn export(
     // An export checks that changes are noted from its position on, although this one will see none.
     rows.stop_tracking(audience)?;
     rows.track(audience, through)?;
-    let mut export = Export::new(audience, None, through, Position::START).telling_spanning(true);
+    let mut export = Export::new(audience, None, through, Position::START)
+        .telling_spanning(true)
+        .with_columns_at(cut);
     let slices = std::iter::from_fn(|| export.next_slice(rows).transpose());
     let mut chunks = match slices.collect::<Result<Vec<_>, _>>() {
         Err(circlestore_rows::Error::BadCheckpoint(_)) => return Ok(None),
