@@ -483,7 +483,7 @@ impl<'a> UndoPlanner<'a> {
             }
             let new = match (&change, &shown) {
                 (RowChange::Update { values, .. }, Some(old)) => {
-                    Some(record.relinked(tables, (table, old), values)?)
+                    Some(record.relinked_as_shown(tables, (table, old), values)?)
                 }
                 // The row has been deleted or moved since, and may yet come back without its reference.
                 (RowChange::Update { .. }, None) => {

@@ -91,13 +91,14 @@ impl Fold<'_> {
                 Some(&earlier) => Err(depends_on(earlier)),
                 None => self
                     .admit(write, audience, part, false)
-                    .and_then(|part| self.show(write.id, audience, part, &deaths)),
+                    .and_then(|part| Ok((part, self.show(write.id, audience, part, &deaths)?))),
             };
             match verdict(applied)? {
-                Ok(effect) => {
+                Ok((part, effect)) => {
                     deaths.extend(effect.merged.deaths.iter().cloned());
+                    undo.mark_undone(self.tables, audience, part)?;
+                    undo.mark_cleared(self.tables, part, &effect)?;
                     undo.push(effect);
-                    part.map_or(Ok(()), |it| undo.mark_undone(self.tables, audience, it))?;
                 }
                 Err(failure) => {
                     undo.take_off(self.tables)?;
@@ -109,7 +110,9 @@ impl Fold<'_> {
             }
         }
         for circle in self.circles_reached_by(&deaths)? {
-            let effect = self.show(write.id, circle, &OpenedPart::default(), &deaths)?;
+            let part = OpenedPart::default();
+            let effect = self.show(write.id, circle, &part, &deaths)?;
+            undo.mark_cleared(self.tables, &part, &effect)?;
             undo.push(effect);
         }
         Ok((Verdicts::all_applied(parts.into_keys()), undo))

@@ -12,6 +12,7 @@ use crate::{
     key::Key,
     state::{
         conflicts::{self, Conflict},
+        deletions::superseding::Cleared,
         edit::RowEdit,
         removed::Removed,
         tables::Tables,
@@ -38,6 +39,8 @@ pub struct Undo {
     undone: Vec<(Audience, Position, Range<u32>)>,
     /// The rows that it has deleted, if they are too many to be in the effects.
     removed: Vec<Removed>,
+    /// The former marks of the records whose references it has cleared.
+    cleared: Vec<Cleared>,
 }
 
 /// What a write has done in one audience.
@@ -73,6 +76,19 @@ impl Undo {
                 (self.undone).push((audience, undone.position, ordinals.clone()));
             }
         }
+        Ok(())
+    }
+
+    /// Marks the references that an applied part has cleared, so that no later undo of this device sets them.
+    pub(super) fn mark_cleared(
+        &mut self,
+        tables: Tables<'_>,
+        part: &OpenedPart,
+        effect: &Effect,
+    ) -> Result<()> {
+        let is_an_edit = part.terms.purpose == WritePurpose::Edit;
+        let replaced = tables.mark_cleared(effect.audience, &effect.merged.edits, is_an_edit)?;
+        self.cleared.extend(replaced);
         Ok(())
     }
 
@@ -119,6 +135,9 @@ impl Undo {
     }
 
     pub(super) fn take_off(&self, tables: Tables<'_>) -> Result<()> {
+        for cleared in self.cleared.iter().rev() {
+            cleared.store(tables)?;
+        }
         for (audience, position, ordinals) in &self.undone {
             tables.set_undoing(*audience, (*position, ordinals), false)?;
         }

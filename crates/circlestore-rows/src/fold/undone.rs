@@ -7,6 +7,7 @@ use super::{Fold, permission::Source};
 use crate::{
     Error, Loss, OpenedPart, Read, Result, RowChange, Undone, WritePurpose,
     key::Key,
+    schema::LATEST,
     state::deletions::{Kind, Record},
 };
 
@@ -100,7 +101,10 @@ impl Fold<'_> {
             if let (Some(row), RowChange::Update { values, .. }) =
                 (self.tables.row(table, &like)?, &mut change)
             {
-                let relinked = record.relinked(self.tables, (table, &row), values)?;
+                let relinked = match self.position {
+                    LATEST => record.relinked_as_shown(self.tables, (table, &row), values)?,
+                    _ => record.relinked(self.tables, (table, &row), values)?,
+                };
                 if relinked == row {
                     return Ok(None);
                 }

@@ -24,7 +24,8 @@ CREATE TABLE IF NOT EXISTS circlestore_conflicts (
 ) WITHOUT ROWID;
 
 -- What writes have deleted or nulled. See deletions/. `changed` is the position that last changed a record, for
--- delta checkpoints, and `is_undoing` says that an undecided write of this device has used it.
+-- delta checkpoints, and `is_undoing` says that an undecided write of this device has used it. `cleared` lists the
+-- columns that such writes will take out of it.
 CREATE TABLE IF NOT EXISTS circlestore__store_deletions (
   audience   TEXT NOT NULL,
   position   INTEGER NOT NULL,
@@ -36,6 +37,7 @@ CREATE TABLE IF NOT EXISTS circlestore__store_deletions (
   changed    INTEGER NOT NULL,
   is_state   INTEGER NOT NULL,
   is_undoing INTEGER NOT NULL DEFAULT 0,
+  cleared    BLOB,
   table_name TEXT NOT NULL,
   change     TEXT NOT NULL,
   content
@@ -55,6 +57,7 @@ CREATE TABLE IF NOT EXISTS circlestore__circle_deletions (
   changed    INTEGER NOT NULL,
   is_state   INTEGER NOT NULL,
   is_undoing INTEGER NOT NULL DEFAULT 0,
+  cleared    BLOB,
   table_name TEXT NOT NULL,
   change     TEXT NOT NULL,
   content

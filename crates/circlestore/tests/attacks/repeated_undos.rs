@@ -506,3 +506,70 @@ fn an_undo_counts_a_row_that_was_set_aside_and_then_deleted_as_left() {
     stage.sync(&[&ann, &ben]);
     assert_eq!(column(&ben, ids), ["c".into(), "d".into()]);
 }
+
+const SET_THE_WARD: &str = "INSERT INTO ward VALUES ('x'); UPDATE chart SET ward = 'x'";
+const CLEAR_THE_WARD: &str = "UPDATE chart SET ward = NULL";
+
+#[test]
+fn an_undo_leaves_a_reference_that_an_undecided_write_has_cleared_or_inserted() {
+    for (is_in_the_store, replaces) in [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let it = Mistake::new(Stage::with_schema(SCHEMA), is_in_the_store, DELETE_THE_WARD);
+        let insert = format!("INSERT INTO chart VALUES ('{}', 'c', NULL)", it.home);
+        let writes = match replaces {
+            true => [DELETE_THE_CHART, &insert],
+            false => [SET_THE_WARD, CLEAR_THE_WARD],
+        };
+        writes.iter().for_each(|sql| run(&it.ben, sql));
+        let refusal = it.ben.undo_delete(it.delete, None).unwrap_err();
+        assert_eq!(refusal.name(), "NothingToUndo");
+    }
+}
+
+#[test]
+fn a_queued_undo_shows_what_the_log_will_give_once_a_write_beneath_it_clears_the_reference() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
+    it.undo_on(&it.ann);
+    it.stage.sync(&[&it.ann, &it.ben]);
+    // Ben's update changes nothing after the next delete, until Ann sets the reference again.
+    run(&it.ben, CLEAR_THE_WARD);
+    it.delete = it.ann.execute(DELETE_THE_WARD, &[]).unwrap().write.unwrap();
+    let ben_only_reads = |it: &mut Mistake| {
+        it.stage.sync(&[&it.ann]);
+        let _unfinished = it.stage.sync_with(&it.ben, |_, messages| {
+            messages.retain(|it| !matches!(it, ToRelay::Submit { .. }))
+        });
+    };
+    let ward = |device| column(device, "SELECT ward FROM chart");
+    let ben = it.ben.clone();
+    ben_only_reads(&mut it);
+    it.undo_on(&ben);
+    assert_eq!(ward(&ben), ["w".into()]);
+    run(&it.ann, SET_THE_WARD);
+    ben_only_reads(&mut it);
+    assert_eq!(ward(&ben), [Value::Null]);
+    it.stage.sync(&[&ben]);
+    assert_eq!(ward(&ben), [Value::Null]);
+}
+
+#[test]
+fn an_undo_loses_with_the_write_that_had_cleared_its_reference_and_can_be_repeated() {
+    let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
+    run(&it.ann, DELETE_THE_WARD);
+    it.stage.sync(&[&it.ann, &it.ben]);
+    run(&it.ann, "INSERT INTO claim VALUES ('a'), ('b')");
+    it.stage.sync(&[&it.ann]);
+    for (claim, sql) in [("a", SET_THE_WARD), ("b", CLEAR_THE_WARD)] {
+        run(
+            &it.ben,
+            &format!("INSERT INTO claim VALUES ('{claim}'); {sql}"),
+        );
+    }
+    let first = it.undo_on(&it.ben);
+    assert_eq!(column(&it.ben, "SELECT ward FROM chart"), [Value::Null]);
+    it.stage.sync(&[&it.ben]);
+    assert_eq!(outcome(&it.ben, first), ["DependsOnLostWrite".into()]);
+    it.undo_on(&it.ben);
+    it.stage.sync(&[&it.ben, &it.ann]);
+    assert_eq!(column(&it.ann, "SELECT ward FROM chart"), ["w".into()]);
+}

@@ -24,7 +24,7 @@ pub(crate) mod forgetting;
 pub(crate) mod legacy;
 pub(crate) mod missed;
 pub(crate) mod spelled_out;
-mod superseding;
+pub(crate) mod superseding;
 
 use std::{collections::BTreeSet, ops::Range};
 

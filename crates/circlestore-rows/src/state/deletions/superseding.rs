@@ -3,35 +3,99 @@
 //! An undo sets a reference only if it has the value that the delete left. But a later write can bring that value about
 //! too: by clearing a reference that had been set again, or by inserting another row under the key. Such a write takes
 //! the reference out of the delete's record. So an undo need only compare values.
+//!
+//! Records are state, so an undecided write leaves their content alone. It marks the columns as cleared, and this
+//! device plans and shows its later undos as if those were gone already. No verdict of the log reads a mark.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use circlestore_protocol::{Audience, Position};
+use serde::{Deserialize, Serialize};
 
-use super::{COLUMNS, Deleted, Filing, Kind, Record, table_for};
+use super::{COLUMNS, DAMAGED, Deleted, Filing, Kind, Record, table_for};
 use crate::{
-    Result,
-    schema::{ColumnId, OnDelete, Table},
+    Result, RowChange, Value,
+    schema::{ColumnId, LATEST, OnDelete, Table},
     state::{edit::RowEdit, sql, tables::Tables},
-    value::pack,
+    value::{Row, pack},
 };
+
+/// The columns that this device's undecided writes will take out of one record.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cleared {
+    audience: Audience,
+    position: Position,
+    ordinal: u32,
+    columns: BTreeSet<ColumnId>,
+}
+
+impl Cleared {
+    fn of(tables: Tables<'_>, record: &Record) -> Result<Self> {
+        let mut select = tables.connection().prepare_cached(&format!(
+            "SELECT cleared FROM {} WHERE audience = ? AND position = ? AND ordinal = ?",
+            table_for(record.audience)
+        ))?;
+        let bytes: Option<Vec<u8>> = select.query_one(record.place(), |row| row.get(0))?;
+        let columns = bytes.map(|it| postcard::from_bytes(&it)).transpose();
+        Ok(Self {
+            audience: record.audience,
+            position: record.origin.position,
+            ordinal: record.ordinal,
+            columns: columns.or(Err(DAMAGED))?.unwrap_or_default(),
+        })
+    }
+
+    /// Marks the record, unless an undecided undo has used it up. Returns whether it did.
+    pub(crate) fn store(&self, tables: Tables<'_>) -> Result<bool> {
+        let mut update = tables.connection().prepare_cached(&format!(
+            "UPDATE {} SET cleared = ? WHERE audience = ? AND position = ? AND ordinal = ? AND NOT is_undoing",
+            table_for(self.audience)
+        ))?;
+        let bytes = (!self.columns.is_empty()).then(|| pack(Vec::new(), &self.columns));
+        let (audience, position) = (self.audience.to_string(), sql(self.position));
+        Ok(update.execute((bytes, audience, position, self.ordinal))? > 0)
+    }
+}
 
 impl Filing<'_> {
     /// Follows the edits of the write at this position. Its inserts `are_new_rows`, unless it brings rows back or moves them.
     pub(crate) fn supersede(&mut self, edits: &[RowEdit], are_new_rows: bool) -> Result<()> {
         let changed = (self.tables).superseded((self.audience, self.at), edits, are_new_rows)?;
-        (changed.iter()).try_for_each(|(old, new)| self.replace(old, new))
+        for (record, columns) in changed {
+            if let Some(rest) = record.without_columns(self.tables, &columns) {
+                self.replace(&record, &rest)?;
+            }
+        }
+        Ok(())
     }
 }
 
 impl Tables<'_> {
-    /// The records that [`Filing::supersede`] changes, each with what is left of it.
+    /// As [`Filing::supersede`], for an undecided write. Returns the marks that it has replaced.
+    pub(crate) fn mark_cleared(
+        &self,
+        audience: Audience,
+        edits: &[RowEdit],
+        are_new_rows: bool,
+    ) -> Result<Vec<Cleared>> {
+        let mut replaced = Vec::new();
+        for (record, columns) in self.superseded((audience, LATEST), edits, are_new_rows)? {
+            let old = Cleared::of(*self, &record)?;
+            let columns = &old.columns | &columns;
+            if (Cleared { columns, ..old }).store(*self)? {
+                replaced.push(old);
+            }
+        }
+        Ok(replaced)
+    }
+
+    /// The records that [`Filing::supersede`] changes, each with the columns that its row's edit has cleared.
     pub(crate) fn superseded(
         &self,
         place: (Audience, Position),
         edits: &[RowEdit],
         are_new_rows: bool,
-    ) -> Result<Vec<(Record, Record)>> {
+    ) -> Result<Vec<(Record, BTreeSet<ColumnId>)>> {
         let (schema, mut has_records, mut changed) =
             (self.catalog().schema(), BTreeMap::new(), Vec::new());
         for edit in edits.iter().filter(|it| are_new_rows || it.old.is_some()) {
@@ -52,7 +116,7 @@ impl Tables<'_> {
             for start in Deleted::starts_of_updates(table, row).take_while(|_| has_any) {
                 for record in self.updates_starting(place, start, usize::MAX)? {
                     let rest = record.without_columns(*self, &cleared);
-                    changed.extend(rest.map(|rest| (record, rest)));
+                    changed.extend(rest.map(|_| (record, cleared.clone())));
                 }
             }
         }
@@ -80,6 +144,25 @@ impl Tables<'_> {
 }
 
 impl Record {
+    /// As [`Self::relinked`], from what will be left of the record once the undecided writes are in the log.
+    pub(crate) fn relinked_as_shown(
+        &self,
+        tables: Tables<'_>,
+        (table, row): (&Table, &Row),
+        values: &[(ColumnId, Value)],
+    ) -> Result<Row> {
+        let cleared = Cleared::of(tables, self)?;
+        let Some(rest) = self.without_columns(tables, &cleared.columns) else {
+            return self.relinked(tables, (table, row), values);
+        };
+        match rest.reversal(tables, LATEST)? {
+            Ok(Some(RowChange::Update { values, .. })) => {
+                rest.relinked(tables, (table, row), &values)
+            }
+            _ => Ok(row.clone()),
+        }
+    }
+
     /// `None` if it has none of these columns.
     fn without_columns(&self, tables: Tables<'_>, columns: &BTreeSet<ColumnId>) -> Option<Self> {
         let schema = tables.catalog().schema();

@@ -79,6 +79,7 @@ CREATE TABLE circlestore__store_deletions (
   changed    INTEGER NOT NULL,
   is_state   INTEGER NOT NULL,
   is_undoing INTEGER NOT NULL DEFAULT 0,
+  cleared    BLOB,
   table_name TEXT NOT NULL,
   change     TEXT NOT NULL,
   content
@@ -98,6 +99,7 @@ CREATE TABLE circlestore__circle_deletions (
   changed    INTEGER NOT NULL,
   is_state   INTEGER NOT NULL,
   is_undoing INTEGER NOT NULL DEFAULT 0,
+  cleared    BLOB,
   table_name TEXT NOT NULL,
   change     TEXT NOT NULL,
   content
@@ -120,7 +122,7 @@ CREATE VIEW circlestore_deletions AS
   WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long') AND NOT is_undoing;
 INSERT INTO circlestore__circle_deletions
   SELECT audience, position, row_number() OVER (PARTITION BY audience, position ORDER BY ordinal) - 1, write, author,
-    noted_at, position, position, 0, 0, table_name,
+    noted_at, position, position, 0, 0, NULL, table_name,
     CASE WHEN is_missed THEN 'missed' WHEN change = 'relinked' THEN 'returned' ELSE change END,
     iif(is_missed AND ordinal < 0, json_set(content, '$."#judged"', 1), content)
   FROM circlestore__noted WHERE length(author) = 16 AND unhex(author) NOT NULL;
@@ -128,9 +130,9 @@ INSERT INTO circlestore__store_deletions SELECT * FROM circlestore__circle_delet
 DELETE FROM circlestore__circle_deletions WHERE audience = 'store';
 DROP TABLE circlestore__noted;
 CREATE TABLE circlestore__removed (id INTEGER PRIMARY KEY, audience TEXT NOT NULL, body BLOB NOT NULL);
--- What an undecided write has done ends with two more lists, both empty.
-UPDATE circlestore__queue SET undo = unhex(hex(undo) || '0000') WHERE length(undo) > 0;
-INSERT INTO circlestore__undo_pieces SELECT seq, max(piece) + 1, x'0000' FROM circlestore__undo_pieces GROUP BY seq;
+-- What an undecided write has done ends with three more lists, all empty.
+UPDATE circlestore__queue SET undo = unhex(hex(undo) || '000000') WHERE length(undo) > 0;
+INSERT INTO circlestore__undo_pieces SELECT seq, max(piece) + 1, x'000000' FROM circlestore__undo_pieces GROUP BY seq;
 
 -- Recovery.
 CREATE TABLE circlestore__sent_writes (
