@@ -13,6 +13,9 @@ In the log the restore erased the record first, and the undo set nothing, as [th
 **Fix.** An undecided write finds the same records by the same function, and marks those columns as `cleared`. An undo is planned and shown as if they were gone. Taking the write off puts the former mark back.
 No verdict or digest changes. A folder of format 7 gains a column in both tables of records, and a list in each stored `Undo`.
 
+The marks alone were not enough. A device's own delete files its records only when it is confirmed, after the later writes have been shown. Five of seeds 0 to 499 then differed from a full rebase, and so did a test of rebasing.
+So confirming a delete in place now applies the later writes to those rows again.
+
 Two other fixes were weighed, and not built:
 
 - To change the record itself. An erased record no longer names its row, so the undo would not depend on the clearing write. If that write lost, the undo would apply and be incomplete.

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position};
 
-use super::{Folding, confirmed::Confirmed, merge::Merged, verdict};
+use super::{Access, Folding, ShownRows, Undo, confirmed::Confirmed, merge::Merged, verdict};
 use crate::{
     OpenedPart, Result, RowChange, WritePurpose,
     key::Key,
-    schema::{Roles, Table, TableId},
+    schema::{LATEST, Roles, Schema, Table, TableId},
     state::{
         conflicts::Origin,
         deletions::{Deleted, Kind},
@@ -43,6 +43,42 @@ impl Merged {
             || self.has_rekeyed(table, row)
             || !self.set_aside.is_empty() && self.set_aside.contains(&Key::primary(table, row))
     }
+
+    /// The rows whose references it has cut, each with what is filed of it.
+    fn cut_references(
+        &self,
+        schema: &Schema,
+        at: Position,
+    ) -> impl Iterator<Item = (&Row, Deleted)> {
+        let is_a_delete = |it: &RowEdit| {
+            it.deleted()
+                .is_some_and(|row| !self.has_rekeyed(&schema[it.table], row))
+        };
+        // A write carries the actions for a parent that it has deleted and inserted again, and ORMs
+        // null references themselves before a delete. Those are undone with the rest.
+        let has_cut =
+            self.has_nulled || self.removed.is_some() || self.edits.iter().any(is_a_delete);
+        self.edits
+            .iter()
+            .filter(move |_| has_cut)
+            .filter_map(move |edit| {
+                let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
+                Some((old, Deleted::references(&schema[edit.table], at, old, new)?))
+            })
+    }
+}
+
+impl ShownRows<'_> {
+    /// What overlaps the writes to each row whose references this undecided write has cut.
+    pub fn rows_cut_by(&self, shown: &Undo) -> Vec<Access> {
+        let schema = self.0.catalog().schema();
+        let cut = shown
+            .effects
+            .iter()
+            .flat_map(|it| it.merged.cut_references(schema, LATEST));
+        cut.map(|(row, it)| Access::changing_row(&Key::primary(&schema[it.table], row)))
+            .collect()
+    }
 }
 
 impl Confirmed<'_> {
@@ -74,21 +110,9 @@ impl Confirmed<'_> {
             let (table, old) = (&schema[edit.table], edit.deleted()?);
             (!merged.lives_on(table, old)).then(|| (Kind::Delete, Deleted::row(table, at, old)))
         });
-        let is_a_delete = |it: &RowEdit| {
-            it.deleted()
-                .is_some_and(|row| !merged.has_rekeyed(&schema[it.table], row))
-        };
-        // A write carries the actions for a parent that it has deleted and inserted again, and ORMs
-        // null references themselves before a delete. Those are undone with the rest.
-        let has_cut =
-            merged.has_nulled || merged.removed.is_some() || merged.edits.iter().any(is_a_delete);
-        let cut = merged.edits.iter().filter(|_| has_cut).filter_map(|edit| {
-            let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
-            Some((
-                Kind::Update,
-                Deleted::references(&schema[edit.table], at, old, new)?,
-            ))
-        });
+        let cut = merged
+            .cut_references(schema, at)
+            .map(|(_, it)| (Kind::Update, it));
         self.file(audience, deleted.chain(cut))
     }
 

@@ -284,7 +284,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(PERMISSION, "circle.into(), at)", "circle.into(), Rosters::NOW)"),
     ]},
     Mutant { name: "an-undo-forgets-nulled-references", breaks: Outcome, edits: &[
-        edit("circlestore-rows/src/fold/filing.rs", "filter(|_| has_cut)", "filter(|_| has_cut && false)"),
+        edit("circlestore-rows/src/fold/filing.rs", "|_| has_cut)", "|_| has_cut && false)"),
     ]},
     Mutant { name: "an-undo-sets-cleared-references", breaks: Outcome, edits: &[
         edit("circlestore-rows/src/fold/filing.rs", "supersede(&merged.edits,", "supersede(&[],"),

@@ -74,9 +74,15 @@ fn confirm_in_place(
         return Ok(None);
     }
     let undo = stored_undo::load(database.rows.connection(), item.seq)?;
+    let cut = database.rows.shown().rows_cut_by(&undo);
     let verdicts = database.rows.confirm_in_place(position, write, undo)?;
     if verdicts.is_some() {
         database.overlay.note_confirmed(item.seq);
+        // Those references have records only now, which a later write that clears one must mark.
+        if !cut.is_empty() {
+            let rows = database.rows.shown();
+            (database.overlay).take_off_overlapping(rows, &database.outbox, item.seq, &cut)?;
+        }
     }
     Ok(verdicts)
 }
