@@ -433,3 +433,28 @@ All 77 comparisons of stored data held. Of the 16 cases of known losses, 15 held
 With that folder it held. The cases' Python and TypeScript SDKs came from a checkout of da9a3df4, so only their relays and command line were of this commit.
 
 No run used `--sdk`, `--scenes`, `--reset` or `--falsify`. The list now has 172 promises, of which 76 have an exception: the same 74, P169 and P170. That of P81 is wider. The check exercises none of the four new ones.
+
+## The runs at 4fe17fbe
+
+These followed the fixes of seeds-17 and seeds-18. Someone who wrote neither the product nor the check made them, with the release build, at a load of between 25 and 90.
+
+| seed | seconds, flags | writes in the log | parts trimmed | result |
+| --- | --- | --- | --- | --- |
+| 9800 | 45 `--embedded` | 837 | 555 | Holds. |
+| 9801 | 45 `--embedded --storm --falsify` | 682 | 189 | Holds, with P45's exception. All 33 lies that had an occasion were noticed. |
+| 9802 | 45 | none | | **Failed** to start. |
+| 9803 | 45 `--storm` | none | | **Failed** to start. |
+| 9804 | 45 `--mirror` | 984 | 0 | Holds. |
+| 9805 | 45 `--restore` | 1,031 | 0 | Holds. |
+| 9806 | 45 `--behind` | 1,034 | 0 | Holds, with P45's exception. |
+| 9807 | `--scenes` | 78 | 0 | Holds. |
+| 9802, again | 45 | 884 | 0 | Holds, with the exceptions of P26 (the orphan rule) and P45. |
+| 9803, again | 45 `--storm` | 680 | 9 | Holds. |
+
+The two failures were a mistake in the set-up, and came before any load or fault. The check was given a copy of `circlestore-node` outside `.tools`, and each PostgreSQL node logged `No module named patroni`.
+The same seeds then ran once with the installed program.
+
+All 77 comparisons of stored data held, and all 16 cases of known losses. The cases' Python and TypeScript SDKs were built at a7d4493c, so only their relays and command line had the two fixes.
+
+No run used `--sdk`, `--trimmed` or `--reset`. The list now has 173 promises, of which the same 76 have an exception. That of P102 is wider. The check does not judge the new P173.
+Staging that by hand found [two faults](bugs/seeds-17-a-value-lands-in-another-migrations-column.md).

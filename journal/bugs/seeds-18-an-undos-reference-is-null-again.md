@@ -28,3 +28,7 @@ Two other fixes were weighed, and not built:
 - `an_undo_loses_with_the_write_that_had_cleared_its_reference_and_can_be_repeated`
 
 **Found on the way.** [`left` can be too low after a migration has changed keys](cleared-1-left-is-too-low-after-keys-have-changed.md).
+
+**Attacked.** By someone else, who found nothing. They read how the marks meet another device's write, a confirmation in place and a used record. They also ran all 125 sequences of three offline writes before an undo, with real devices.
+Each write set a circle's reference, cleared it, deleted its new parent, deleted the row or inserted it. What the device showed differed from the logged result in 28 sequences at a7d4493c, and in none at 4fe17fbe.
+The mutant `an-undo-forgets-nulled-references` still matches in one place, and still files no cut reference. It was only read, and not built.
