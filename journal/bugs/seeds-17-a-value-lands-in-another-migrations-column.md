@@ -22,4 +22,4 @@ A scene then showed a second fault. A copy from before the lost migration was wr
 `restoring/scenes/lost_migrations.rs` has the scenes. Three of the four failed before the fix. The fourth checks that a column of the store's own tables costs no copy.
 
 **Attacked.** By someone else, who read the fix and staged five lost migrations with real devices. A lost unique index is a rebuild, so it already cost the copy. No value landed in another column.
-But the fix [gives up a copy whenever the lost text contains `drop`](lost-migration-1-the-word-drop-costs-a-circles-copy.md), and [a conflict keeps the names of a lost rename](lost-migration-2-a-conflict-keeps-a-lost-name.md).
+But the fix [at first gave up a copy whenever the lost text contained `drop`](lost-migration-1-the-word-drop-costs-a-circles-copy.md), and [a conflict keeps the names of a lost rename](lost-migration-2-a-conflict-keeps-a-lost-name.md).

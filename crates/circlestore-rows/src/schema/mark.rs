@@ -28,6 +28,12 @@ impl Schema {
         self.migrations_shaping(tables, position)
     }
 
+    /// Whether a table that can hold circles' rows, or a column of one, was added in this range of the log.
+    pub fn adds_to_circles_between(&self, after: Position, through: Position) -> bool {
+        let tables = self.tables.iter().filter(|it| it.audience.is_some());
+        (tables.flat_map(|it| &it.columns)).any(|it| after < it.since && it.since <= through)
+    }
+
     /// The mark of its first so many migrations, unless that is none.
     pub fn mark(&self, migrations: usize) -> Option<SchemaMark> {
         Some(self.marks().nth(migrations.checked_sub(1)?)?.1)

@@ -96,9 +96,11 @@ fn a_copy_is_a_source_if_its_last_write_came_before_the_lost_migration() {
 
 #[test]
 fn a_copy_is_a_source_if_the_lost_migration_added_only_to_the_stores_own_tables() {
-    play(|it| {
-        let lost = "ALTER TABLE parent ADD COLUMN lost INTEGER";
-        let note = it.replace_migration(lost, Written::AfterItWith(""))?;
-        it.end_with_applied(note)
-    });
+    for column in ["lost", "lost_dropoff"] {
+        play(|it| {
+            let lost = format!("ALTER TABLE parent ADD COLUMN {column} INTEGER");
+            let note = it.replace_migration(&lost, Written::AfterItWith(""))?;
+            it.end_with_applied(note)
+        });
+    }
 }

@@ -114,9 +114,9 @@ fn rests_on_writes_after(
     let rows = database.rows();
     let has_half_a_write = chain.last() > cut && rows.sequences().spans_store_after(circle, cut)?;
     // A copy names tables and columns by number, and the next migration gives a lost one's numbers to others.
-    let may_use_lost_columns = rows.schema().is_some_and(|it| {
-        it.migrations_behind_circles(chain.last()) > it.migrations_behind_circles(cut)
-    });
+    let may_use_lost_columns = rows
+        .schema()
+        .is_some_and(|it| it.adds_to_circles_between(cut, chain.last()));
     Ok(has_half_a_write || may_use_lost_columns || rows.is_tied_to_store_after(circle, cut)?)
 }
 
