@@ -458,3 +458,27 @@ All 77 comparisons of stored data held, and all 16 cases of known losses. The ca
 
 No run used `--sdk`, `--trimmed` or `--reset`. The list now has 173 promises, of which the same 76 have an exception. That of P102 is wider. The check does not judge the new P173.
 Staging that by hand found [two faults](bugs/seeds-17-a-value-lands-in-another-migrations-column.md).
+
+## The runs at 3a2d42f9
+
+These followed the fix of [lost-migration-1](bugs/lost-migration-1-the-word-drop-costs-a-circles-copy.md). Someone who wrote neither the product nor the check made them, four at a time. Each seed ran once.
+
+| seed | seconds, flags | writes in the log | parts trimmed | result |
+| --- | --- | --- | --- | --- |
+| 9900 | 45 `--embedded` | 1,007 | 1 | Holds, with P45's exception. |
+| 9901 | 45 `--embedded --storm` | 749 | 1 | Holds, with P45's exception. |
+| 9902 | 45 | 1,080 | 0 | Holds. |
+| 9903 | 45 `--storm` | 720 | 117 | Holds, with P45's exception. |
+| 9904 | 45 `--mirror` | 877 | 537 | Holds, with P45's exception. |
+| 9905 | 45 `--restore` | 838 | 0 | Holds. |
+| 9906 | 45 `--behind` | 1,019 | 0 | Holds, with P45's exception. |
+| 9907 | 45 `--behind --storm` | 639 | 0 | Holds. |
+
+Each run's example of that exception is a write that ended `unknown`, as `DeviceCopied`. All 77 comparisons of stored data held.
+
+No run used `--sdk`, `--scenes`, `--trimmed`, `--reset` or `--falsify`, and the cases of known losses were not repeated. `circlestore-node` was built before the fix.
+
+The fix itself was only read, since no run aims at it. It keeps the test for a lost column or table of a circle, and gives up only the search for `drop`. A lost drop of a table or a column, or a rewrite, still costs the copy by `is_tied_after`.
+A lost drop of a trigger or a view no longer does. That is safe, since neither gives a number to a table or a column, and no trigger runs in the fold.
+
+No exception had named that bug, so the list is unchanged: 173 promises, of which 76 have one.
