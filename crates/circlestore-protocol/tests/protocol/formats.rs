@@ -21,7 +21,7 @@ struct Format {
 const VERSIONS: &str = "circlestore-protocol/src/versions.rs";
 
 /// The version whose definitions may still change. It has no list until this is raised, at its release.
-const UNRELEASED: u32 = 7;
+const UNRELEASED: u32 = 8;
 
 /// A definition belongs to the format that names its place most exactly.
 #[rustfmt::skip]
