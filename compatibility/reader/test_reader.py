@@ -111,17 +111,19 @@ class GoldenVectors(unittest.TestCase):
 class RecordedSessions(unittest.TestCase):
     """A device joins by a link and replays the log. Then others load a checkpoint."""
 
-    def setUp(self) -> None:
-        """Two messages have gained fields since these sessions were recorded."""
+    def use_messages_before_version_7(self) -> None:
+        """Two messages have gained fields since those sessions were recorded."""
         rosters = ("Rosters", "(entries: [PositionedEntry], wraps: [Wrap])")
         submit = ("Submit", "(attempt: uint32, queued: bool, submission: Submission)")
         self.enterContext(mock.patch.dict(TYPES["ToDevice"], {1: rosters}))
         self.enterContext(mock.patch.dict(TYPES["ToRelay"], {2: submit}))
 
     def test_each_versions_sessions_add_up_to_the_rows_and_the_digest_that_its_devices_had(self):
-        archives = sorted(ROOT.glob("compatibility/version-*/folders.tar.gz"))
+        archives = sorted(ROOT.glob("compatibility/version-*/folders.tar.gz"), reverse=True)
         self.assertTrue(archives)
         for archive in archives:
+            if archive.parent.name == "version-6":
+                self.use_messages_before_version_7()
             with self.subTest(archive.parent.name), tarfile.open(archive) as files:
                 facts = json.load(files.extractfile("./facts.json"))
                 self.check(facts, files.extractfile("./sessions.txt").read().decode())

@@ -29,7 +29,7 @@ fn unpack_folders_of(version: &str) -> Site {
     site
 }
 
-const EARLIER_VERSIONS: [u32; 2] = [5, 6];
+const EARLIER_VERSIONS: [u32; 3] = [5, 6, 7];
 
 fn unpack(version: u32) -> (Site, Value) {
     let site = unpack_folders_of(&format!("version-{version}"));
@@ -88,7 +88,10 @@ fn carry_on(site: &Site, facts: &Value, relay: &Relay) {
 fn old_devices_carry_on_with_an_old_relays_folder() {
     for version in EARLIER_VERSIONS {
         let (site, facts) = unpack(version);
-        carry_on(&site, &facts, &site.relay());
+        // From version 7, a relay notices that its folder is a copy.
+        let flags = Vec::from_iter((version >= 7).then_some("--nothing-lost"));
+        let relay = Relay::new(site.path("relay")).with(&flags);
+        carry_on(&site, &facts, &relay.started());
     }
 }
 
@@ -109,21 +112,32 @@ fn old_devices_carry_on_with_an_old_backup() {
 /// `compatibility/README.md` says what it compares.
 #[test]
 fn the_stores_of_version_6_open_whole_and_replay_to_the_same_rows() {
-    run_check("check.py");
+    run_check("check.py", 6);
+}
+
+#[test]
+fn the_stores_of_version_7_open_whole_and_replay_to_the_same_rows() {
+    run_check("check.py", 7);
 }
 
 #[test]
 fn a_store_of_version_6_recovers_from_any_stage_of_a_restart() {
-    run_check("check_restarts.py");
+    run_check("check_restarts.py", 6);
 }
 
-fn run_check(name: &str) {
-    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/version-6");
+#[test]
+fn a_store_of_version_7_recovers_from_any_stage_of_a_restart() {
+    run_check("check_restarts.py", 7);
+}
+
+fn run_check(name: &str, version: u32) {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/stores");
     let check = fixtures.join(name);
     let mut python = Command::new("python3");
     python
         .arg("-B")
         .arg(check)
+        .arg(version.to_string())
         .env("CIRCLESTORE", env!("CARGO_BIN_EXE_circlestore"));
     let output = python.output().unwrap();
     let said = [output.stdout, output.stderr].concat();

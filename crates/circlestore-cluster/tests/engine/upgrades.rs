@@ -158,15 +158,24 @@ async fn a_cluster_keeps_the_old_format_while_an_old_relay_holds_a_lease_and_the
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_of_version_6_is_converted_and_still_holds_its_logs() {
+    convert_a_cluster_of(6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_7_is_converted_and_still_holds_its_logs() {
+    convert_a_cluster_of(7).await;
+}
+
+async fn convert_a_cluster_of(version: i64) {
     let nodes = Nodes::start();
-    let (mut client, mut log) = (load(&nodes, 6).await, Log::default());
+    let (mut client, mut log) = (load(&nodes, version).await, Log::default());
     (0..2 * WRITES).for_each(|_| drop(log.write(10)));
     let _relay = relay(&nodes, Duration::ZERO).await;
     await_conversion(&nodes, &mut client).await;
     assert!(append(&nodes, &mut client, &mut log).await);
 
     let engine = Clustered::connect_checked(&nodes.storage()).await.unwrap();
-    let source = backup(6, nodes.folder());
+    let source = backup(version, nodes.folder());
     let copy = Embedded::open(&nodes.folder().join("copy")).unwrap();
     let store = source.stores().await.unwrap()[0];
     let end = transfer(store, &engine, &copy).await.unwrap();
@@ -194,6 +203,7 @@ async fn a_cluster_takes_a_store_only_once_it_has_this_versions_mark() {
         (5, refused),
         (6, refused),
         (603, refused),
+        (700, refused),
         (engine::MARK, None),
     ] {
         client.put(MARK, packed(&mark), None).await.unwrap();

@@ -47,6 +47,11 @@ fn so_is_a_folder_of_version_6() {
     cut_short_the_conversions_of(6);
 }
 
+#[test]
+fn so_is_a_folder_of_version_7() {
+    cut_short_the_conversions_of(7);
+}
+
 fn cut_short_the_conversions_of(version: u32) {
     let scratch = tempfile::tempdir().unwrap();
     let archive = format!("../../compatibility/version-{version}/folders.tar.gz");
@@ -70,7 +75,7 @@ fn cut_short_the_conversions_of(version: u32) {
         let (expected, mut synced) = (view(&device), disk.halt());
         synced.lose_all_unsynced();
         let layouts = [layout(old(0)), layout(synced)];
-        assert_eq!((layouts[0].0, layouts[1].0), (version, 7));
+        assert_eq!((layouts[0].0, layouts[1].0), (version, 8));
 
         for failure in [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full] {
             for step in 0.. {

@@ -17,9 +17,10 @@ const MARK_OF_STABLE: &str = "circlestore__kept_changes";
 
 /// The first leads from the oldest format to the next, and so on. SQLite keeps the text of a `CREATE`, so
 /// each is laid out as in `tables.sql`.
-const STEPS: [&str; 2] = [
+const STEPS: [&str; 3] = [
     include_str!("conversions/to_6.sql"),
     include_str!("conversions/to_7.sql"),
+    include_str!("conversions/to_8.sql"),
 ];
 
 /// Changes nothing in a database that is too old, or not older than `newest`.

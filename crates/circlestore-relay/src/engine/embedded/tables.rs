@@ -34,6 +34,8 @@ const CONVERSIONS: [&str; (FORMAT - OLDEST_FORMAT) as usize] = ["
         LEFT JOIN records ON key > number << 40 AND key < number + 1 << 40 GROUP BY number;",
     // To format 7.
     "",
+    // To format 8.
+    "",
 ];
 
 /// A key is a store's number and then this many bits of position, so each store's records are side

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Writes restarts.tar.zst. It needs the program of the commit in `commit`, and refuses to replace the archive.
+"""`make_restarts.py VERSION` writes restarts.tar.zst with that version's program, and refuses to replace it.
 
 Each store's relay was restored from a backup, and each was left at another stage of a restart:
 
 - `gate`: nobody has restarted it.
 - `open`: Ada has, and has given back what she had. No other device has heard of that.
-- `owing`: the same, but Ben's device has left its history, and was cut off before it gave anything back.
+- `owing`: the same, but Ben's device has connected once. In version 6 it was cut off before it gave anything back.
 - `ended`: all but Cleo have returned, and Ada has ended the restart.
 """
 
@@ -20,9 +20,10 @@ from contextlib import suppress
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from rig import Device, Failed, Relay, call, settle  # noqa: E402
+from rig import Device, Failed, Relay, archive, call, settle, try_to_sync  # noqa: E402
 
-ARCHIVE = Path(__file__).resolve().parent / "restarts.tar.zst"
+VERSION = int(sys.argv[1])
+ARCHIVE = archive(VERSION, "restarts")
 SCHEMA = """
 CREATE TABLE supply (id TEXT PRIMARY KEY, qty INTEGER NOT NULL /* merge: sum */);
 CREATE TABLE task (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL,
@@ -62,6 +63,37 @@ def expect_failure(device: Device, name: str) -> None:
         raise AssertionError(f"{device.name} has synced")
 
 
+def restart(stage: str, relay: Relay, ada: Device, ben: Device, dan: Device, gus: Device) -> None:
+    expect_failure(gus, "RelayRestored")
+    expect_failure(ben, "RelayRolledBack")
+    if stage != "gate":
+        ada.run("restart")
+        ada.sync()
+    if stage == "owing":
+        ben.run("relays", url_that_ends(relay, 2))
+        expect_failure(ben, "RelayUnreachable")
+        assert ben.run("status")["audiences"]["store"]["state"] == "reloading"
+    if stage == "ended":
+        settle(ben, dan, gus, ada)
+        ada.run("restart", "--end")
+        settle(ada, ben, dan, gus)
+
+
+def resume(stage: str, _: Relay, ada: Device, ben: Device, dan: Device, gus: Device) -> None:
+    expect_failure(gus, "RelayRestored")
+    try_to_sync([ada])
+    if stage != "gate":
+        ada.run("restart")
+        try_to_sync([ada, ada])
+    if stage == "owing":
+        try_to_sync([ben])
+    if stage == "ended":
+        try_to_sync([ben, dan, gus, ada] * 2)
+        ada.run("restart", "--end")
+        try_to_sync([ada, ben])
+        settle(ada, ben, dan, gus)
+
+
 def make(root: Path) -> None:
     """Each task of the store takes one from the supply, so a write that applies twice shows."""
     ada, ben, cleo, dan, fay, gus = (Device(root / it) for it in ["ada", "ben", "cleo", "dan", "fay", "gus"])
@@ -78,6 +110,8 @@ def make(root: Path) -> None:
         ada.write("INSERT INTO supply VALUES ('gauze', 100)")
         for device in (ben, cleo, fay, gus):
             device.run("join", ada.run("invite", device.name)["code"])
+        if VERSION >= 7:
+            ada.run("creators", "everyone")
         settle(ada, ben)
         team = ben.run("circle", "create", "team")["id"]
         ben.run("circle", "add", team, "cleo", "fay", "gus")
@@ -102,19 +136,7 @@ def make(root: Path) -> None:
         for device in (ada, ben, cleo, dan, fay, gus):
             device.run("relays", relay.url)
         write(gus, "pending", "store", team)
-        expect_failure(gus, "RelayRestored")
-        expect_failure(ben, "RelayRolledBack")
-        if root.name != "gate":
-            ada.run("restart")
-            ada.sync()
-        if root.name == "owing":
-            ben.run("relays", url_that_ends(relay, 2))
-            expect_failure(ben, "RelayUnreachable")
-            assert ben.run("status")["audiences"]["store"]["state"] == "reloading"
-        if root.name == "ended":
-            settle(ben, dan, gus, ada)
-            ada.run("restart", "--end")
-            settle(ada, ben, dan, gus)
+        {6: restart, 7: resume}[VERSION](root.name, relay, ada, ben, dan, gus)
     (root / "expected.json").write_text(json.dumps({"team": team, "tasks": tasks}))
 
 

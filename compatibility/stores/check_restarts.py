@@ -1,21 +1,18 @@
 #!/usr/bin/env python3
 """Takes the stores of restarts.tar.zst through a recovery with the present program. See make_restarts.py.
 
-    check_restarts.py [STAGE...]
+    check_restarts.py VERSION [STAGE...]
 """
 
 import json
-import subprocess
 import sys
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from rig import Device, Failed, Relay, settle  # noqa: E402
+from rig import Device, Failed, Relay, settle, try_to_sync, unpacked  # noqa: E402
 
-ARCHIVE = Path(__file__).resolve().parent / "restarts.tar.zst"
+VERSION = int(sys.argv[1])
 TASKS = "SELECT audience, id FROM task"
 VOIDED = "SELECT audience, content ->> 'id' FROM circlestore_voided_rows WHERE table_name = 'task'"
 
@@ -24,18 +21,13 @@ def pairs(device: Device, sql: str) -> set[tuple[str, str]]:
     return {(audience, task) for audience, task in device.rows(sql)}
 
 
-def try_to_sync(devices: list[Device]) -> None:
-    for device in devices:
-        with suppress(Failed):
-            device.run("sync", "--timeout", 3)
-
-
 def check(root: Path) -> None:
     facts = json.loads((root / "expected.json").read_text())
     team, written = facts["team"], {(audience, task) for audience, task in facts["tasks"]}
     everyone = [Device(root / it) for it in ["ada", "ben", "cleo", "dan", "fay", "gus"]]
     ada, ben, cleo, dan, fay, gus = everyone
-    with Relay(root / "relay") as relay:
+    # From version 7, a relay notices that its folder is a copy. This one lacks nothing that its original had.
+    with Relay(root / "relay", *(["--nothing-lost"] if VERSION >= 7 else [])) as relay:
         for device in everyone:
             device.run("relays", relay.url)
         if root.name != "ended":
@@ -73,7 +65,6 @@ def holds(store: Path) -> bool:
     return True
 
 
-with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor() as pool:
-    subprocess.run(["tar", "-I", "zstd --long", "-xf", str(ARCHIVE), "-C", scratch, *sys.argv[1:]], check=True)
-    outcomes = list(pool.map(holds, sorted(Path(scratch).iterdir())))
+with unpacked(VERSION, "restarts") as stores, ThreadPoolExecutor() as pool:
+    outcomes = list(pool.map(holds, [it for it in stores if it.name in (sys.argv[2:] or [it.name])]))
 sys.exit(not all(outcomes))

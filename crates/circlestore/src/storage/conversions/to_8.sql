@@ -1,0 +1,1 @@
+-- From format 7 to format 8.
