@@ -54,6 +54,7 @@ class Log:
         self.principals, self.commitments, self.back, self.keys = {}, {}, {}, {}
         self.rosters, self.writes = defaultdict(Chain), defaultdict(Chain)
         self.texts = []
+        self.users: dict[bytes, bytes] = {}
 
     def verify(self, entry):
         """Checks an entry's signature, and returns its signed hash."""
@@ -83,6 +84,7 @@ class Log:
         match kind:
             case "Found":
                 assert self.store == digest("store id", "PublicKeys", change["keys"])[:16]
+                self.users[entry["author"]] = entry["author"]
                 self.texts += [(audience, 0, "Name", change["name"]), (audience, 0, "Schema", change["schema"])]
             case "Create":
                 created = digest("circle id", "DeviceId, WriteId", entry["author"], entry["stamp"]["id"])
@@ -90,10 +92,13 @@ class Log:
                 self.texts.append((audience, 0, "Name", change["name"]))
             case "Invite":
                 self.principals[device_id(change["keys"])] = change["keys"]
-                if change["invitee"][0] == "NewUser":
+                code, (whom, user) = device_id(change["keys"]), change["invitee"]
+                self.users[code] = code if whom == "NewUser" else user or self.users[entry["author"]]
+                if whom == "NewUser":
                     self.texts.append((audience, change["invitee"][1]["epoch"], "Name", change["invitee"][1]["name"]))
             case "Join" | "Copy":
-                sponsor = self.principals[change["invite" if kind == "Join" else "original"]]
+                source = change["invite" if kind == "Join" else "original"]
+                sponsor, self.users[entry["author"]] = self.principals[source], self.users[source]
                 verify(sponsor, digest(kind.lower(), "StoreId, PublicKeys", self.store, change["keys"]), change["proof"])
         if kind in ("Found", "Create", "Open"):
             epoch = (audience, change.get("epoch", 0))

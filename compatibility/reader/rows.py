@@ -28,13 +28,19 @@ def read_body(body, is_of_store, format):
     return kind, content
 
 
+# Those of the recorded sessions, by their ids.
+TABLES = "item", "note"
+
+
 class Audience:
     """The fold of one audience whose tables have their key first, and no other rule."""
 
     def __init__(self, name):
         self.name, self.rows, self.losses = name, {}, []
+        self.records: list[bytes] = []
 
-    def fold(self, position, changes):
+    def fold(self, position, changes, origin: tuple[bytes, bytes] | None = None):
+        """From format 7, `origin` has the write and its user, under which its deleted rows are filed."""
         rows = dict(self.rows)
         for kind, change in changes:
             key = (change["table"], (change.get("key") or change["values"])[0])
@@ -50,14 +56,20 @@ class Audience:
                 updated = dict(change["values"])
                 first = int(self.name != "store")
                 rows[key] = [updated.get(column, value) for column, value in enumerate(rows[key], first)]
+        for ordinal, key in enumerate(sorted(self.rows.keys() - rows.keys()) if origin else ()):
+            deleted = (key[0], list(enumerate(self.rows[key], int(self.name != "store"))), [], None, position)
+            content = encode("(TableId, [(ColumnId, Value)], [(ColumnId, Value)], (bool, bool)?, Position)", deleted)
+            record = (position, ordinal, *origin, position, TABLES[key[0]], "delete", ("Blob", content))
+            self.records.append(b"d" + encode("(Position, uint, WriteId, UserId, Position, text, text, Value)", record))
         self.rows = rows
 
     def digest_of_circle(self):
         assert not self.losses
-        lanes = [0] * 1024
+        lanes, elements = [0] * 1024, list(self.records)
         for (table, _), values in self.rows.items():
             columns = [it for it in enumerate([("Text", self.name), *values]) if it[1][0] != "Null"]
-            element = b"r" + encode("TableId", table) + b"".join(encode("(ColumnId, Value)", it) for it in columns)
+            elements.append(b"r" + encode("TableId", table) + b"".join(encode("(ColumnId, Value)", it) for it in columns))
+        for element in elements:
             terms = struct.unpack("<1024H", blake3(key=blake3(element).digest()).digest(2048))
             lanes = [(lane + term) % 65536 for lane, term in zip(lanes, terms)]
         no_loss = encode("LossLink", {"last": {"position": 0, "length": 0}, "hash": bytes(32)})

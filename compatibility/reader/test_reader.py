@@ -156,7 +156,8 @@ class RecordedSessions(unittest.TestCase):
                 continue
             holds, body = read_body(log.open_part(entry, part), audience == STORE, write_of(entry)["format"])
             if holds == "Changes":
-                audiences[audience].fold(position, body["changes"])
+                origin = entry["stamp"]["id"], log.users[entry["author"]]
+                audiences[audience].fold(position, body["changes"], origin if write_of(entry)["format"] >= 7 else None)
             elif holds == "Migration":
                 form, terms = body["terms"]
                 if form == "Chained":
