@@ -149,12 +149,8 @@ pub fn revoke(
     destroy: bool,
     output: Output,
 ) -> Result<()> {
-    let id = device.revoke_with(
-        &find_users(device, users)?,
-        devices,
-        keep,
-        Allow { destroy },
-    )?;
+    let users = find_users(device, users)?;
+    let id = device.revoke_with(&users, devices, keep, Allow { destroy })?;
     let whom = [(users.len(), "user"), (devices.len(), "device")]
         .into_iter()
         .filter(|(count, _)| *count > 0);
@@ -176,8 +172,11 @@ pub fn revoke(
             true => {
                 "\nWhere consent is required, it only suspends the devices until another admin gives hers."
             }
-            false => {
+            false if device.can_suspend(&users, devices)? => {
                 "\nSo it only suspends the devices: they are shut out, erase nothing, and can be reinstated."
+            }
+            false => {
+                "\nSo it will be rejected, unless another device has the keys by then. Add a member first, or ask again with --destroy."
             }
         };
     }

@@ -130,7 +130,8 @@ pub enum Intent {
     },
     Anchor(Anchor),
     /// A revocation that also names what [descends](crate::StoreRoster::lineage) from its devices and codes
-    /// when it is sent. It only suspends them if it needs consent, or would take a circle.
+    /// when it is sent. An admin's only suspends them if it needs consent, or would take a circle.
+    /// Any other that would erase a circle is denied.
     RevokeLineage {
         users: Vec<UserId>,
         devices: Vec<DeviceId>,
@@ -411,6 +412,7 @@ impl Composer<'_> {
         roster.close_circles_if_due(self.rosters);
         self.rosters.decide(author, &roster, Rosters::NOW)?;
         self.rosters.store().check_room(&roster.change)?;
+        self.check_erases_nothing(&roster)?;
         // Its changes that have come back after a restart can be ahead of its entries.
         let has_restarted = self.rosters.restarts().latest().is_some();
         let passed = self.rosters.last_number(audience, author);
@@ -454,6 +456,29 @@ impl Composer<'_> {
         }
         let wraps = Self::wraps(required, key_of, rng);
         Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
+    }
+
+    /// Refuses a change that would cost a circle a key against its author's wish.
+    fn check_erases_nothing(&self, roster: &RosterChange) -> Result<(), Unready> {
+        // The roster forgets whose asks were answered, and this device may have a key that no later one leads back to.
+        // An opening sends all that it has to every member, and so may show that the change is harmless.
+        let may_be_harmless = |audience: &Audience| {
+            let Some(epochs) = self.rosters.epochs(*audience) else {
+                return false;
+            };
+            let ends = self.keyring.loose_ends(*audience, self.rosters).len();
+            let was_asked_for = (epochs.iter().next_back()).is_some_and(|it| it.asked.is_some());
+            self.rosters.may_fetch(self.identity.id(), *audience)
+                && self.require_confirmed(*audience).is_ok()
+                && epochs.asks().is_empty()
+                && (ends > 1 || ends == 1 && was_asked_for)
+        };
+        let at_stake = self.rosters.circles_at_stake(roster);
+        match at_stake.first().map(|it| Audience::from(*it)) {
+            None => Ok(()),
+            Some(audience) if may_be_harmless(&audience) => Err(Unready::NeedsEpoch(audience)),
+            Some(_) => Err(Denial::from(Rejection::WouldDestroy).into()),
+        }
     }
 
     pub(crate) fn on_current_rosters(
@@ -700,12 +725,8 @@ impl Composer<'_> {
                     users: distinct(users),
                     devices: distinct(devices),
                 };
-                let is_final = matches!(intent, Intent::RevokeForGood { .. })
-                    && !roster.binds_to_consent(self.user()?);
-                let suspension = match is_final {
-                    true => None,
-                    false => self.rosters.suspension_for(author, &revocation),
-                };
+                let may_destroy = matches!(intent, Intent::RevokeForGood { .. });
+                let suspension = (self.rosters).suspension_for(author, &revocation, may_destroy);
                 (
                     store,
                     Change::Store(suspension.map_or(revocation, StoreChange::Propose)),

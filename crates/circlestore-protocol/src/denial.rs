@@ -67,6 +67,9 @@ pub enum Rejection {
          a manager of each shared circle, who each run `circlestore circle confirm` (in an SDK, `confirm_user`)"
     )]
     Unconfirmed,
+    /// Its entry would exceed [`crate::limits::ENTRY_BYTES`]. Only its own device says this.
+    #[error("this is too large to be sent as one change; split it into several")]
+    WriteTooLarge,
 }
 
 impl Rejection {
@@ -96,6 +99,7 @@ impl Rejection {
             Self::CircleClosed => "CircleClosed",
             Self::AmbiguousName => "AmbiguousName",
             Self::Unconfirmed => "Unconfirmed",
+            Self::WriteTooLarge => "WriteTooLarge",
         }
     }
 }

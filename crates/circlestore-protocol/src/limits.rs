@@ -3,8 +3,12 @@
 /// The most bytes of changes in one write, over all its parts.
 pub const WRITE_BYTES: usize = 2 << 20;
 
-/// The most bytes in one encoded entry: a full write, with room for its parts' headers and tags.
-pub const ENTRY_BYTES: usize = WRITE_BYTES + (64 << 10);
+/// The most bytes that a part takes beside its changes. It has three lists of tags, and a tag takes up to five bytes.
+/// The rest is for its header, its schema's mark, its padding and its seal.
+const PART_OVERHEAD_BYTES: usize = 3 * TAGS * 5 + 320;
+
+/// The most bytes in one encoded entry: a full write with as many parts as it may have, and the entry's own header.
+pub const ENTRY_BYTES: usize = WRITE_BYTES + PARTS * PART_OVERHEAD_BYTES + (4 << 10);
 
 /// The most bytes in one message. Opening an epoch for 30,000 devices takes 2.7 MB of wraps.
 pub const MESSAGE_BYTES: usize = 8 << 20;

@@ -32,6 +32,10 @@ impl Rosters {
         require(
             !self.takes_a_circle_alone(roster.actor(author), roster),
             Rejection::NeedsConsent,
+        )?;
+        require(
+            roster.returned.is_some() || !self.would_destroy(author, roster),
+            Rejection::WouldDestroy,
         )
     }
 
@@ -134,10 +138,8 @@ impl Rosters {
 
     /// Whether a code was made not to erase a circle, and using it now would.
     fn would_erase_by_use(&self, code: DeviceId) -> bool {
-        self.safely_replaced(code).is_some_and(|user| {
-            let mut circles = self.circles_of(user, Self::NOW);
-            circles.any(|it| self.circles[&it].has_keys_only_with(&self.store, &[user]))
-        })
+        self.safely_replaced(code)
+            .is_some_and(|user| self.relies_on(user))
     }
 
     /// Whose devices a code replaces, if it was made not to erase a circle.

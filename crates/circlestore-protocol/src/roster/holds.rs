@@ -215,12 +215,14 @@ impl CircleRoster {
                 && self.members(store, position).any(is_company)
     }
 
-    /// Whether an epoch has begun during a member's hold, so that she lacks its key.
-    pub(super) fn has_withheld_a_key(&self, store: &StoreRoster, user: UserId) -> bool {
-        let newest = self.record.epochs.iter().next_back();
-        let hold = store.latest_hold(user, Rosters::NOW);
-        (hold.zip(newest)).is_some_and(|(hold, epoch)| hold.span.from < epoch.span.from)
-            && self.is_on_hold(store, user, Rosters::NOW)
+    /// Where another member has ended a hold of hers, and so sent her the newest key.
+    pub(super) fn confirmations_of(
+        &self,
+        store: &StoreRoster,
+        user: UserId,
+    ) -> impl Iterator<Item = Position> {
+        let ends = (self.record.holds.of(user).iter()).filter_map(|it| it.span.until);
+        ends.filter(move |at| self.is_on_hold(store, user, Position(at.0.saturating_sub(1))))
     }
 
     /// Whether a member may end another's hold. That takes a manager. While every manager is on hold too, another

@@ -1,97 +1,72 @@
-//! A circle with no member is gone for good: nobody holds its keys, and nobody can be added to it.
+//! Whether a change would cost a circle the last copy of one of its keys. Its rows are then gone for good.
 //!
-//! A user whose last device was revoked is no longer a member, so she does not keep a circle alive.
-//! Nor does a member who is still waiting for a key, or has a replacement code out. No verdict depends on that, since an admin outside
-//! the circle may see less of it than a relay does: her device checks it before it sends a removal.
+//! Whoever is removed or revoked erases her keys. So a change that ends anyone who **may** have a key must leave
+//! someone who **surely** has it: the roster shows that it [was sent](CircleRoster::keys_sent_to) to her.
+//!
+//! No reader's verdict depends on that, since an admin outside the circle sees less of it than a relay does. The
+//! author's device checks it before it sends a change, and a relay before it logs one.
 
 use std::collections::BTreeSet;
 
-use super::{CircleRoster, Period, Rosters, StoreRoster};
+use super::{CircleRoster, EpochRecord, Period, Rosters, StoreRoster};
 use crate::{
     CircleChange, CircleId, Denial, DeviceId, Head, Position, Rejection, Role, UserId,
     denial::require,
 };
 
+impl StoreRoster {
+    /// Tells whether a device or a paper key can be expected to keep its keys. One that is suspended, or whose user
+    /// has a replacement code out, has probably been lost.
+    fn is_dependable(&self) -> impl Fn(UserId, DeviceId) -> bool {
+        let replaced = self.being_replaced();
+        move |user, id| !replaced.contains(&user) && !self.is_suspended(id, Rosters::NOW)
+    }
+}
+
 impl CircleRoster {
-    /// Whether a member has yet to be sent some of the circle's keys, as far as the roster shows.
-    pub fn awaits_keys(&self, store: &StoreRoster, user: UserId) -> bool {
-        self.is_known_to_lack_keys(store, user) || self.may_have_come_without_keys(store, user)
+    /// Whether these users may have a key that no other member can be expected to keep.
+    pub fn relies_on(&self, store: &StoreRoster, users: &[UserId]) -> bool {
+        let users = BTreeSet::from_iter(users);
+        self.loses_a_key(
+            store,
+            |user, _| users.contains(&user),
+            store.is_dependable(),
+        )
     }
 
-    fn is_known_to_lack_keys(&self, store: &StoreRoster, user: UserId) -> bool {
-        let (epochs, periods) = (&self.record.epochs, self.periods(user));
-        let Some(since) = periods.last().map(|it| it.from) else {
-            return false;
-        };
-        let mut asks = epochs.asks().iter().filter_map(|(epoch, device)| {
-            Some((*epoch, store.acting_user(*device, Rosters::NOW).ok()?))
-        });
-        // Whoever let her in lacked that key too, and so opened an epoch that does not lead back.
-        let came_after_a_break = |asked| {
-            (epochs.iter()).any(|it| it.epoch > asked && it.back.is_empty() && it.span.from < since)
-        };
-        // A pass carries the key of its time. Her device asks for a later one once she has entered.
-        let has_yet_to_ask = |before: &Period| {
-            let newest = epochs.iter().next_back();
-            before.until == Some(since)
-                && (newest.zip(self.pass_made_at(user, *before))).is_some_and(|(it, made)| {
-                    made < it.span.from && it.span.from < since && it.asked.is_none()
-                })
-        };
-        asks.any(|(epoch, asker)| asker == user || came_after_a_break(epoch))
-            || periods.iter().any(has_yet_to_ask)
-            || self.has_missed_a_key_while_suspended(store, user, since)
-            || self.has_withheld_a_key(store, user)
-    }
-
-    /// Whether a member was shut out by a suspension when the newest key was due to her, and has yet to ask for it.
-    fn has_missed_a_key_while_suspended(
+    /// Whether a holder that `ends` may have a key which no other that `counts` surely has.
+    fn loses_a_key(
         &self,
         store: &StoreRoster,
-        user: UserId,
-        since: Position,
+        ends: impl Fn(UserId, DeviceId) -> bool,
+        counts: impl Fn(UserId, DeviceId) -> bool,
     ) -> bool {
-        let Some(newest) = self.record.epochs.iter().next_back() else {
-            return false;
-        };
-        let due = newest.span.from.max(since);
-        let hers = store.user(user).map_or(&[][..], |it| &it.principals);
-        let was_there = |id: &&DeviceId| {
-            (store.principal(**id)).is_some_and(|it| it.is_lasting() && it.span.holds(due))
-        };
-        hers.iter().any(|id| store.is_suspended(*id, due))
-            && (store.is_on_hold(user, due)
-                || (hers.iter().filter(was_there)).all(|id| store.is_suspended(*id, due)))
-            && !newest.asked.is_some_and(|(_, asker)| hers.contains(&asker))
+        let (ending, staying): (Vec<_>, Vec<_>) =
+            (self.holders(store)).partition(|&(user, id)| ends(user, id));
+        let mut at_risk = Vec::from_iter(self.epochs_from_newest());
+        at_risk.retain(|(it, _)| it.voided_at.is_none());
+        for (_, keeper) in staying.into_iter().filter(|&(user, id)| counts(user, id)) {
+            let kept = self.keys_sent_to(store, keeper);
+            at_risk.retain(|(it, _)| !kept.contains(&it.epoch));
+            if at_risk.is_empty() {
+                return false;
+            }
+        }
+        (ending.iter()).any(|holder| at_risk.iter().any(|key| self.may_have(*holder, *key)))
     }
 
-    /// Whether a member was let in during a restart, after the latest epoch had begun.
-    /// The entry may have been given back by an admin, who has no key to pass on.
-    pub fn may_have_come_without_keys(&self, store: &StoreRoster, user: UserId) -> bool {
-        let newest = self.record.epochs.iter().next_back();
-        self.periods(user).last().is_some_and(|period| {
-            store.restarts.open_at(period.from).is_some()
-                && newest.is_some_and(|it| it.span.from < period.from)
-        })
-    }
-
-    /// The members at a position who are not waiting for a key.
-    fn key_holders(&self, store: &StoreRoster, position: Position) -> Vec<UserId> {
-        let members = self.members(store, position);
-        members.filter(|it| !self.awaits_keys(store, *it)).collect()
-    }
-
-    /// Whether these users are the last members who have all the circle's keys.
-    pub(super) fn has_keys_only_with(&self, store: &StoreRoster, users: &[UserId]) -> bool {
-        let holders = self.key_holders(store, Rosters::NOW);
-        !holders.is_empty() && holders.iter().all(|it| users.contains(it))
-    }
-
-    /// Whether these users are the last members who have all the circle's keys and can be expected to keep
-    /// them. Someone who is suspended, or for whom a replacement code is out, has probably lost her devices.
-    /// So she counts only where all do.
-    pub fn relies_on(&self, store: &StoreRoster, users: &[UserId]) -> bool {
-        are_all_among(store, self.key_holders(store, Rosters::NOW), users)
+    /// False only if a holder is asking for the key, or came in after its time and nobody has asked since.
+    fn may_have(
+        &self,
+        (user, id): (UserId, DeviceId),
+        (record, as_newest): (&EpochRecord, Period),
+    ) -> bool {
+        let epochs = &self.record.epochs;
+        let came_later =
+            (self.periods(user).last()).is_some_and(|it| as_newest.had_ended_by(it.from));
+        let mut links = epochs.iter().flat_map(|it| &it.back);
+        !epochs.asks().contains(&(record.epoch, id))
+            && (!came_later || record.asked.is_some() || links.any(|(it, _)| *it == record.epoch))
     }
 
     /// Where consent is required, refuses to let an admin empty a circle that she does not manage.
@@ -158,15 +133,6 @@ impl CircleRoster {
     }
 }
 
-/// Whether there are holders of keys, and all that count are among `users`.
-fn are_all_among(store: &StoreRoster, mut holders: Vec<UserId>, users: &[UserId]) -> bool {
-    let replaced = &store.being_replaced() | &store.suspended_users();
-    if holders.iter().any(|it| !replaced.contains(it)) {
-        holders.retain(|it| !replaced.contains(it));
-    }
-    !holders.is_empty() && holders.iter().all(|it| users.contains(it))
-}
-
 impl Rosters {
     /// Whether some known circle [relies on](CircleRoster::relies_on) this user alone.
     pub fn relies_on(&self, user: UserId) -> bool {
@@ -174,24 +140,30 @@ impl Rosters {
             .any(|it| self.circles[&it].relies_on(&self.store, &[user]))
     }
 
-    /// The known circles that lost their last member with the keys at `position`, where these users or their
-    /// devices were revoked.
-    pub fn circles_emptied_at(
+    /// The known circles that rely on these devices and paper keys for a key.
+    pub fn circles_endangered_by(&self, ending: &BTreeSet<DeviceId>) -> BTreeSet<CircleId> {
+        self.circles_losing_a_key(ending, self.store.is_dependable())
+    }
+
+    /// Those of them in which not even a device that has probably been lost is known to have that key.
+    pub fn circles_erased_by(&self, ending: &BTreeSet<DeviceId>) -> BTreeSet<CircleId> {
+        self.circles_losing_a_key(ending, |_, _| true)
+    }
+
+    fn circles_losing_a_key(
         &self,
-        users: impl IntoIterator<Item = UserId>,
-        position: Position,
+        ending: &BTreeSet<DeviceId>,
+        counts: impl Fn(UserId, DeviceId) -> bool,
     ) -> BTreeSet<CircleId> {
-        let before = Position(position.0.saturating_sub(1));
-        let mut circles: BTreeSet<_> = users
+        let holders = ending.iter().filter_map(|it| self.store.principal(*it));
+        let owners = BTreeSet::from_iter(holders.filter(|it| it.is_lasting()).map(|it| it.user));
+        let circles = owners
             .into_iter()
-            .flat_map(|user| self.circles_of(user, before))
-            .collect();
-        let is_emptied = |roster: &CircleRoster| {
-            let has_holder = |at| !roster.key_holders(self.store(), at).is_empty();
-            roster.members(self.store(), position).next().is_none()
-                || has_holder(before) && !has_holder(position)
-        };
-        circles.retain(|circle| self.circle(*circle).is_some_and(is_emptied));
+            .flat_map(|it| self.circles_of(it, Self::NOW));
+        let mut circles = BTreeSet::from_iter(circles);
+        circles.retain(|it| {
+            self.circles[it].loses_a_key(&self.store, |_, id| ending.contains(&id), &counts)
+        });
         circles
     }
 }

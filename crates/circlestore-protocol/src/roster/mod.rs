@@ -22,6 +22,7 @@ mod principal;
 mod restarts;
 mod resumes;
 mod rows;
+mod sent_keys;
 mod snapshot;
 mod sorted;
 mod store;

@@ -7,20 +7,26 @@
 use std::collections::BTreeSet;
 
 use super::{CircleRoster, Rosters, snapshot};
-use crate::{Change, CircleChange, DeviceId, Motion, Role, RosterChange, StoreChange, UserId};
+use crate::{
+    Change, CircleChange, CircleId, DeviceId, Motion, Role, RosterChange, StoreChange, UserId,
+};
 
 impl Rosters {
     /// What a device proposes in place of a revocation that its user may not make final, or should not unawares.
+    /// `may_destroy` says that she has agreed to erase circles.
     pub(crate) fn suspension_for(
         &self,
         author: DeviceId,
         revocation: &StoreChange,
+        may_destroy: bool,
     ) -> Option<Motion> {
-        let (store, motion) = (&self.store, Motion::of(revocation)?);
+        let store = &self.store;
+        let motion = Motion::of(revocation).filter(|it| self.can_suspend(author, it))?;
         let admin = store.acting_user(author, Self::NOW).ok()?;
-        let is_due = self.can_suspend(author, &motion)
+        let lacks_consent = store.binds_to_consent(admin)
             && !self.has_consent(admin, revocation)
             && (store.needs_consent(admin, revocation) || self.takes_a_circle(admin, revocation));
+        let is_due = lacks_consent || !may_destroy && self.does_unasked_harm(admin, revocation);
         is_due.then_some(motion)
     }
 
@@ -30,8 +36,46 @@ impl Rosters {
             .is_ok_and(|it| !self.store.would_suspend(it, motion).is_empty())
     }
 
-    /// Whether a change takes a circle without the consent that the store requires. Where it requires none, only a
-    /// revocation that says that it must not take one counts.
+    /// Whether a removal or a revocation would take a circle, although it says that it must not.
+    pub fn would_destroy(&self, author: DeviceId, roster: &RosterChange) -> bool {
+        match (&roster.change, self.store.acting_user(author, Self::NOW)) {
+            (Change::Store(change), Ok(user)) => {
+                snapshot::spares_circles(roster) && self.does_unasked_harm(user, change)
+            }
+            _ => !self.circles_at_stake(roster).is_empty(),
+        }
+    }
+
+    /// The circles that such a change would cost a key.
+    pub(crate) fn circles_at_stake(&self, roster: &RosterChange) -> Vec<CircleId> {
+        match &roster.change {
+            Change::Store(change) if snapshot::spares_circles(roster) => {
+                Vec::from_iter(self.circles_endangered_by(&self.store.revoked_by(change)))
+            }
+            Change::Circle(CircleChange::Remove {
+                users,
+                destroy: false,
+                ..
+            }) => Vec::from_iter(roster.audience.circle().filter(|it| {
+                (self.circle(*it)).is_some_and(|it| it.relies_on(&self.store, users))
+            })),
+            Change::Store(_)
+            | Change::Circle(_)
+            | Change::Key(_)
+            | Change::Snapshot(_)
+            | Change::Recovery(_) => Vec::new(),
+        }
+    }
+
+    /// Whether a revocation does what its author must ask for. That another admin has proposed the same lets it make
+    /// a suspension final, but not erase a circle: each of them may have been told that hers erases nothing.
+    fn does_unasked_harm(&self, author: UserId, revocation: &StoreChange) -> bool {
+        let ending = self.store.revoked_by(revocation);
+        !self.circles_endangered_by(&ending).is_empty()
+            || !self.has_consent(author, revocation) && self.takes_a_circle(author, revocation)
+    }
+
+    /// Whether a change takes a circle without the consent that the store requires.
     pub(super) fn takes_a_circle_alone(&self, author: DeviceId, roster: &RosterChange) -> bool {
         let store = &self.store;
         let Some(admin) =
@@ -51,7 +95,7 @@ impl Rosters {
                         && self.is_taken(it, admin, users)
                 })
             }
-            Change::Store(change) if is_bound || snapshot::spares_circles(roster) => {
+            Change::Store(change) if is_bound => {
                 !self.has_consent(admin, change) && self.takes_a_circle(admin, change)
             }
             Change::Store(_)
@@ -71,36 +115,45 @@ impl Rosters {
     fn takes_a_circle(&self, admin: UserId, change: &StoreChange) -> bool {
         let store = &self.store;
         let mut users = store.others_ended_by(admin, change);
-        if let StoreChange::Revoke { .. } = change {
-            let ending = store.revoked_by(change);
-            // Nobody knows which of a circle's suspended devices still exist, so any may be the last.
-            let may_be_the_last = |id: &DeviceId| {
-                store.is_suspended(*id, Self::NOW)
-                    && (store.principal(*id)).is_some_and(|it| it.is_lasting() && it.user != admin)
-            };
-            if ending.iter().any(may_be_the_last) {
-                return true;
-            }
-            // What she does to herself alone is her own affair.
-            if !users.is_empty() && !store.keeps_a_way_in(admin, &ending) {
-                users.push(admin);
-            }
+        let StoreChange::Revoke { .. } = change else {
+            return self.takes_a_circle_from(admin, &users);
+        };
+        let ending = store.revoked_by(change);
+        let is_anothers = |id: &&DeviceId| {
+            (store.principal(**id)).is_some_and(|it| it.is_lasting() && it.user != admin)
+        };
+        let others = Vec::from_iter(ending.iter().filter(is_anothers));
+        // What she does to herself alone is her own affair.
+        if others.is_empty() {
+            return false;
         }
-        self.takes_a_circle_from(admin, &users)
+        if !store.keeps_a_way_in(admin, &ending) {
+            users.push(admin);
+        }
+        // A suspension is never made final in passing.
+        others.iter().any(|it| store.is_suspended(**it, Self::NOW))
+            || !self.circles_endangered_by(&ending).is_empty()
+            || (self.circles_of_any(&users)).any(|it| self.passes_to(admin, it, &users))
     }
 
     /// Whether an admin would take any circle by putting these users out of the store.
     pub(crate) fn takes_a_circle_from(&self, admin: UserId, users: &[UserId]) -> bool {
+        (self.circles_of_any(users)).any(|it| self.is_taken(it, admin, users))
+    }
+
+    fn circles_of_any(&self, users: &[UserId]) -> impl Iterator<Item = &CircleRoster> {
         let circles = users.iter().flat_map(|it| self.circles_of(*it, Self::NOW));
-        (BTreeSet::from_iter(circles).iter())
-            .any(|it| self.is_taken(&self.circles[it], admin, users))
+        (BTreeSet::from_iter(circles).into_iter()).filter_map(|it| self.circle(it))
     }
 
     fn is_taken(&self, circle: &CircleRoster, admin: UserId, users: &[UserId]) -> bool {
-        let store = &self.store;
-        let gone = || [users, &Vec::from_iter(store.being_replaced())].concat();
-        circle.relies_on(store, users)
-            || circle.is_read_only(admin, Self::NOW)
-                && circle.would_pass_to_reader(store, admin, &gone(), Self::NOW)
+        circle.relies_on(&self.store, users) || self.passes_to(admin, circle, users)
+    }
+
+    /// Whether an admin who may only read a circle would manage it once these users had gone.
+    fn passes_to(&self, admin: UserId, circle: &CircleRoster, users: &[UserId]) -> bool {
+        let gone = || [users, &Vec::from_iter(self.store.being_replaced())].concat();
+        circle.is_read_only(admin, Self::NOW)
+            && circle.would_pass_to_reader(&self.store, admin, &gone(), Self::NOW)
     }
 }

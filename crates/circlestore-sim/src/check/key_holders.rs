@@ -1,5 +1,5 @@
 //! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key, or
-//! are suspended or have a replacement code out while someone who would go is neither.
+//! are suspended or have a replacement code out.
 //!
 //! A device judges by its rosters, which may be anywhere from where it made the removal to the head
 //! of the log. So each state of a circle is kept with the position at which it ended.
@@ -116,7 +116,8 @@ impl CircleKeys {
                 breaks.any(|(epoch, began)| epoch > asked && *began < self.entered[user])
             };
             self.yet_to_ask.contains(user)
-                || (members.holds.since(circle.into(), *user)).is_some_and(|it| it < self.opened)
+                || (members.holds.since(circle.into(), *user))
+                    .is_some_and(|it| it < self.opened.max(self.entered[user]))
                 || self.asks.iter().any(|(epoch, device)| {
                     let asker = members.devices.get(device);
                     asker.is_some_and(|asker| asker == user || came_after_a_break(epoch))
@@ -127,9 +128,7 @@ impl CircleKeys {
         let mut replaced =
             BTreeSet::from_iter(members.unused(CodeKind::Replacement).map(|it| it.2));
         replaced.extend(holders.iter().filter(|it| members.is_suspended(**it)));
-        if !holders.is_subset(&replaced) {
-            waiting.extend(holders.extract_if(.., |it| replaced.contains(it)));
-        }
+        waiting.extend(holders.extract_if(.., |it| replaced.contains(it)));
         let state = [waiting, holders];
         match self.states.last_mut() {
             Some((last, _)) if *last == state => return,

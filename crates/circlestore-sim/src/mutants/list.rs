@@ -335,7 +335,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/holds.rs", "suspended.count()", "0 * suspended.count()"),
     ]},
     Mutant { name: "a-read-only-admin-inherits-by-revoking", breaks: Outcome, edits: &[
-        edit("circlestore-protocol/src/roster/taking_circles.rs", "|| circle.is_read_only(", "|| false && circle.is_read_only("),
+        edit("circlestore-protocol/src/roster/taking_circles.rs", "circle.is_read_only(", "false && circle.is_read_only("),
     ]},
     Mutant { name: "one-admin-suspends-all-the-others", breaks: Liveness, edits: &[
         edit("circlestore-protocol/src/roster/store/suspension.rs", "others.len() > 1", "others.len() > 9"),

@@ -8,7 +8,9 @@ use std::{
     str::FromStr,
 };
 
-use circlestore_protocol::{CircleId, DeviceId, Intent, Rosters, UserId, WriteId};
+use circlestore_protocol::{
+    CircleId, DeviceId, Intent, Motion, Rosters, StoreChange, UserId, WriteId,
+};
 use rusqlite::Connection;
 use serde_json::json;
 
@@ -46,6 +48,14 @@ impl Device {
     /// The devices and codes that an applied revocation has only suspended: `suspended` in its outbox item's content.
     pub fn devices_suspended_by(&self, revocation: WriteId) -> Result<Vec<DeviceId>> {
         self.listed_in(revocation, "suspended")
+    }
+
+    /// Whether this device could suspend these users and devices, as far as it has synced. If not, a revocation of them
+    /// that would erase a circle is rejected.
+    pub fn can_suspend(&self, users: &[UserId], devices: &[DeviceId]) -> Result<bool> {
+        let rosters = (self.lock()).read(|database| database.keys().load_rosters(self.store()))?;
+        let (users, devices) = (users.to_vec(), devices.to_vec());
+        Ok(rosters.can_suspend(self.id(), &Motion::Revoke { users, devices }))
     }
 
     fn listed_in<Id: FromStr>(&self, revocation: WriteId, field: &str) -> Result<Vec<Id>> {
@@ -91,7 +101,7 @@ impl Forecast {
 }
 
 /// The circles that a removal or a revocation would leave with no member, were it queued now. With the
-/// `rosters`, a member who is waiting for a key counts only where all are.
+/// `rosters`, also those that a revocation would cost a key.
 pub(crate) fn would_empty(
     database: &Database,
     device: DeviceId,
@@ -104,20 +114,18 @@ pub(crate) fn would_empty(
         None
     };
     let mut forecast = forecast(database, device, only, intent)?;
-    for (circle, members) in &mut forecast.members {
-        let roster = rosters.and_then(|it| Some((it.circle(*circle)?, it.store())));
-        let has_keys =
-            |user: &UserId| roster.is_none_or(|(it, store)| !it.awaits_keys(store, *user));
-        if members.iter().any(has_keys) {
-            members.retain(has_keys);
-        }
-    }
     forecast.members.retain(|_, members| !members.is_empty());
     let had_members: Vec<_> = forecast.members.keys().copied().collect();
     forecast.follow(intent);
+    let mut endangered = BTreeSet::new();
+    if let Some((rosters, (users, devices))) = rosters.zip(intent.revocation()) {
+        let (users, devices) = (users.to_vec(), devices.to_vec());
+        let ending = (rosters.store()).revoked_by(&StoreChange::Revoke { users, devices });
+        endangered = rosters.circles_endangered_by(&ending);
+    }
     Ok(had_members
         .into_iter()
-        .filter(|circle| forecast.members[circle].is_empty())
+        .filter(|circle| forecast.members[circle].is_empty() || endangered.contains(circle))
         .collect())
 }
 

@@ -248,7 +248,8 @@ impl Device {
     /// An admin's revocation only **suspends** the devices if it would take a circle's last keys, make her the manager
     /// of a circle that she may only read, or end a device of another admin. They are shut out at once, but erase
     /// nothing. The item then lists them as `suspended`, and `circlestore_proposals` has a proposal, which an admin
-    /// [consents to](Self::consent_to) or [retracts](Self::retract_proposal).
+    /// [consents to](Self::consent_to) or [retracts](Self::retract_proposal). Any other revocation that would take a
+    /// circle's last keys is rejected as `WouldDestroy`.
     pub fn revoke(&self, users: &[UserId], devices: &[DeviceId]) -> Result<WriteId> {
         self.revoke_keeping(users, devices, &[])
     }
@@ -268,8 +269,8 @@ impl Device {
         self.revoke_with(users, devices, keep, Allow::default())
     }
 
-    /// As [`Self::revoke_keeping`]. With [`Allow::DESTROY`], an admin who needs no consent does not stop at
-    /// suspending: see [`Self::circles_emptied_by`].
+    /// As [`Self::revoke_keeping`]. With [`Allow::DESTROY`], it may erase circles, unless that needs
+    /// another admin's consent: see [`Self::circles_emptied_by`].
     pub fn revoke_with(
         &self,
         users: &[UserId],

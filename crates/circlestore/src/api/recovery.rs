@@ -1,8 +1,8 @@
 //! Getting back in after losing every device: replacement codes, paper keys and the custodian.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use circlestore_protocol::{CircleId, Intent, Rejection, Rosters, UserId};
+use circlestore_protocol::{Intent, Rejection, UserId};
 
 use super::{
     destruction,
@@ -42,19 +42,12 @@ impl Device {
         let emptied = self.lock().read(|database| {
             self.leave_former_id(database)?;
             let rosters = database.keys().load_rosters(self.store())?;
-            let mut emptied =
-                destruction::would_empty(database, self.id(), &effect, Some(&rosters))?;
-            let relies_on_her = |circle: &CircleId| {
-                (rosters.circle(*circle)).is_some_and(|it| it.relies_on(rosters.store(), &[user]))
-            };
-            // A queued change may be about to give the circle another member.
-            if database.outbox().items().is_empty() {
-                emptied.extend(rosters.circles_of(user, Rosters::NOW).filter(relies_on_her));
-            }
-            Ok(BTreeSet::from_iter(emptied))
+            // A queued change may be about to give a circle another member.
+            let rosters = Some(&rosters).filter(|_| database.outbox().items().is_empty());
+            destruction::would_empty(database, self.id(), &effect, rosters)
         })?;
         if !emptied.is_empty() {
-            return Err(Error::ReplacementWouldDestroy(Vec::from_iter(emptied)));
+            return Err(Error::ReplacementWouldDestroy(emptied));
         }
         self.make_code(valid_for, CodeHolder::SafeReplacement(user))
     }

@@ -13,12 +13,12 @@ use crate::recovery::with_code;
 use crate::stage::{SCHEMA, Stage, column, founder, run};
 
 /// Ben and Cleo have a circle with one note. Ada is an admin, and Dan may be.
-struct Office {
-    stage: Stage,
-    team: CircleId,
+pub struct Office {
+    pub stage: Stage,
+    pub team: CircleId,
 }
 
-fn office(admins: usize) -> (Office, [Device; 4]) {
+pub fn office(admins: usize) -> (Office, [Device; 4]) {
     let mut stage = Stage::with_default_settings(founder(SCHEMA));
     stage.ada.limit_circle_creators(false).unwrap();
     let [ben, cleo, dan] = ["Ben", "Cleo", "Dan"].map(|name| stage.hire(name));
@@ -31,7 +31,7 @@ fn office(admins: usize) -> (Office, [Device; 4]) {
 }
 
 impl Office {
-    fn write(&self, device: &Device, id: &str) {
+    pub fn write(&self, device: &Device, id: &str) {
         run(
             device,
             &format!("INSERT INTO note VALUES ('{}', '{id}', NULL)", self.team),
@@ -39,7 +39,7 @@ impl Office {
     }
 
     /// Where a device stands once it has tried to sync.
-    fn standing(&mut self, device: &Device) -> &'static str {
+    pub fn standing(&mut self, device: &Device) -> &'static str {
         match self.stage.sync_with(device, |_, _| {}) {
             Err(error) => error.name(),
             Ok(_) if device.status().unwrap().revoked => "revoked",
@@ -48,14 +48,14 @@ impl Office {
         }
     }
 
-    fn revoke(&mut self, admin: &Device, users: &[&Device], allow: Allow) -> WriteId {
+    pub fn revoke(&mut self, admin: &Device, users: &[&Device], allow: Allow) -> WriteId {
         let users = Vec::from_iter(users.iter().map(|it| user(it)));
         let item = admin.revoke_with(&users, &[], &[], allow).unwrap();
         self.stage.sync(&[admin]);
         item
     }
 
-    fn answer(
+    pub fn answer(
         &mut self,
         admin: &Device,
         how: fn(&Device, Position) -> circlestore::Result<WriteId>,
@@ -68,15 +68,15 @@ impl Office {
     }
 }
 
-fn user(device: &Device) -> UserId {
+pub fn user(device: &Device) -> UserId {
     device.user().unwrap()
 }
 
-fn error_of(device: &Device, item: WriteId) -> Option<String> {
+pub fn error_of(device: &Device, item: WriteId) -> Option<String> {
     device.outbox_item(item).unwrap().unwrap().error
 }
 
-fn notes(device: &Device) -> Vec<Value> {
+pub fn notes(device: &Device) -> Vec<Value> {
     column(device, "SELECT id FROM note ORDER BY id")
 }
 

@@ -2,7 +2,7 @@
 
 use circlestore::{Device, Value, WriteId};
 use circlestore_protocol::{
-    UploadId,
+    UploadId, limits,
     message::{Refusal, ToDevice, ToRelay},
 };
 
@@ -124,4 +124,23 @@ fn a_relay_hangs_up_on_a_bad_upload_and_takes_the_good_one_afterwards() {
         stage.sync(&[&ada]);
         assert_eq!(outcome(&ada, write), "applied");
     }
+}
+
+#[test]
+fn a_full_write_with_many_keys_in_every_circle_that_it_may_touch_is_saved() {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE line (circle TEXT NOT NULL REFERENCES circlestore_circles, id INTEGER NOT NULL, code TEXT,
+           body TEXT, PRIMARY KEY (circle, id), UNIQUE (circle, code))",
+    );
+    let ada = stage.ada.clone();
+    (0..limits::PARTS).for_each(|_| _ = ada.create_circle("Team").unwrap());
+    stage.sync(&[&ada]);
+    let write = |length: i64| {
+        let sql = "WITH RECURSIVE n (i) AS (SELECT 200 UNION ALL SELECT i + 1 FROM n LIMIT 32) INSERT INTO line
+                   SELECT circle.id, i, 'k' || i, printf('%.*c', ?, 'x') FROM n, circlestore_circles AS circle";
+        ada.execute(sql, &[length.into()]).ok()?.write
+    };
+    let largest = (230..245).rev().find_map(write).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(outcome(&ada, largest), "applied");
 }

@@ -176,6 +176,10 @@ fn read_change(
         _ => Vec::new(),
     };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
+    let emptied = match entry.author == batch.identity.id() {
+        true => batch.sync_state.rosters.circles_erased_by(&revoked),
+        false => BTreeSet::new(),
+    };
 
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
@@ -224,12 +228,8 @@ fn read_change(
             stamp: entry.stamp,
             position,
         })?;
-        if let Some((users, devices)) = change.shuts_out() {
+        if let Some((_, devices)) = change.shuts_out() {
             let rosters = &batch.sync_state.rosters;
-            let owners = devices
-                .iter()
-                .filter_map(|device| batch.sync_state.user_of(*device));
-            let emptied = rosters.circles_emptied_at(users.iter().copied().chain(owners), position);
             match suspended.is_empty() {
                 true => {
                     destruction::note_emptied(batch.database.connection(), entry.stamp.id, emptied)?

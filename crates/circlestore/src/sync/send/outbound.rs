@@ -11,7 +11,7 @@ use super::{
     cutting_in::CuttingIn,
     plan::{Batch, Planned, Planner, SendPlan},
     raising, reading_ahead, rejections,
-    sealing::{Basis, sender_of},
+    sealing::{Basis, check_size, sender_of},
     unasked,
 };
 use crate::{
@@ -250,6 +250,7 @@ fn seal(syncer: &mut Syncer, basis: Basis, item: &Planned) -> Result<(), Unready
         } => {
             let stamp = sender.pipeline.next_stamp(basis.last, item.id);
             let submission = (context.composer()).write(stamp, write_sequence, withdrawn, parts)?;
+            check_size(&submission)?;
             let queued = sender.backlog.has(item.seq, basis.now_ms);
             sender.submit(&mut context, Basis { queued, ..basis }, submission);
             sender.pipeline.note_write_sent(item.seq, withdrawn);
@@ -284,6 +285,10 @@ fn follow_denial(
     if syncer.sync_state.is_changing_identity || (is_change && !is_current_for(syncer, item)) {
         return Ok(Outcome::Waits);
     }
+    // An earlier change could undo the state that makes this one needless.
+    if denial == Denial::Unchanged && has_passed_a_change(syncer, item)? {
+        return Ok(Outcome::Waits);
+    }
     // The item is rejected once its proposal is in the log.
     if let (SendPlan::Change(intent), true) = (&item.plan, denial == Rejection::NeedsConsent.into())
         && propose(syncer, basis, intent)
@@ -294,6 +299,14 @@ fn follow_denial(
         return Ok(Outcome::HoldsUpTheRest);
     }
     rejections::reject(syncer, item.id, denial).map(|()| Outcome::Ended)
+}
+
+fn has_passed_a_change(syncer: &Syncer, item: &Planned) -> Result<bool> {
+    syncer.device.lock().read(|database| {
+        let first = |lane| database.outbox().pending(lane, 0).next();
+        let mut firsts = [Lane::Urgent, Lane::Changes].into_iter().filter_map(first);
+        Ok(firsts.any(|it| it.seq < item.seq))
+    })
 }
 
 /// Whether the device has read all that was saved before this item was first in doubt. If not, it will.

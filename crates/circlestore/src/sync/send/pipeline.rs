@@ -1,7 +1,7 @@
 //! The entries that are on their way to the log. Each names the one before, so one refusal stops
 //! all behind it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use circlestore_protocol::{
     Denial, Position, Rejection, SchemaStanding, Stamp, WriteId, limits,
@@ -71,8 +71,8 @@ pub(super) struct Pipeline {
     reservation: Reservation,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     refused_reset: Option<(WriteId, Position)>,
-    /// The changes that the relay has refused for want of a second admin's consent.
-    refused_alone: BTreeSet<WriteId>,
+    /// The changes that the relay has refused for a circle's sake, and why.
+    objections: BTreeMap<WriteId, Rejection>,
     /// The migration for which a write was last refused.
     unread_migration: Position,
     /// How many fewer entries may be in flight since then. Each one that is saved gives one back.
@@ -242,9 +242,9 @@ impl Pipeline {
         )
     }
 
-    /// Whether the relay has said that a change needs a second admin's consent.
-    pub fn lacks_consent(&self, change: WriteId) -> bool {
-        self.refused_alone.contains(&change)
+    /// Whether the relay has said that a change needs a second admin's consent, or would erase a circle.
+    pub fn objection_to(&self, change: WriteId) -> Option<Rejection> {
+        self.objections.get(&change).copied()
     }
 
     pub fn next_stamp(&self, last: Stamp, id: WriteId) -> Stamp {
@@ -315,8 +315,10 @@ impl Pipeline {
                 self.ahead.note_failure(id, at);
                 self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
             }
-            Refusal::Denied(Denial::Rejected(Rejection::NeedsConsent)) => {
-                self.refused_alone.insert(id);
+            Refusal::Denied(Denial::Rejected(
+                why @ (Rejection::NeedsConsent | Rejection::WouldDestroy),
+            )) => {
+                self.objections.insert(id, why);
             }
             Refusal::UnreadMigration(position) => self.unread_migration = position.min(at),
             // The wait may be long, and each try would send the whole pipeline again.

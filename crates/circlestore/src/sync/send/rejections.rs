@@ -30,7 +30,7 @@ pub(in crate::sync) fn may_be_forgotten(item: &Item, rejection: Rejection) -> bo
     match item.task {
         Task::Write(_) => matches!(
             rejection,
-            Rejection::NotPermitted | Rejection::AmbiguousName
+            Rejection::NotPermitted | Rejection::AmbiguousName | Rejection::WriteTooLarge
         ),
         Task::Migrate(_) | Task::Change(_) | Task::Code(_) => true,
     }
@@ -149,7 +149,10 @@ fn items_named_by(
     let has_same_cause = |item: &&Item| {
         let written = item.task.written();
         !circles.is_empty()
-            && rejection != Rejection::AmbiguousName
+            && !matches!(
+                rejection,
+                Rejection::AmbiguousName | Rejection::WriteTooLarge
+            )
             && item.saved.is_none()
             && item.rights_needed_after() == first.rights_needed_after()
             && circles.iter().all(|it| written.contains(it))

@@ -3,6 +3,7 @@
 use circlestore_protocol::{
     Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Motion, Position,
     Rejection, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
+    codec::encode, limits,
 };
 
 use super::{
@@ -142,17 +143,24 @@ impl Sender {
             .composer()
             .change(stamp, intent, &mut context.random())?;
         submission.wraps.extend(list);
+        check_size(&submission)?;
         // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
         let motion = submission.entry.roster().and_then(|it| it.change.motion());
         let is_proposal = (submission.entry.roster())
             .is_some_and(|it| matches!(it.change, Change::Store(StoreChange::Propose(_))));
-        if self.pipeline.lacks_consent(id) && !is_proposal && !is_seconded(context, motion.as_ref())
-        {
+        let stands = |why: &Rejection| match why {
+            Rejection::NeedsConsent => !is_seconded(context, motion.as_ref()),
+            _ => matches!(
+                intent,
+                Intent::RevokeLineage { .. } | Intent::Remove { destroy: false, .. }
+            ),
+        };
+        if !is_proposal && let Some(why) = self.pipeline.objection_to(id).filter(stands) {
             let (state, me) = (context.sync_state, context.identity.id());
             if let Some(motion) = motion.filter(|it| state.rosters.can_suspend(me, it)) {
                 return self.send_change(context, basis, id, &Intent::Propose(motion));
-            } else if state.is_bound_to_consent(me) {
-                return Err(Denial::from(Rejection::NeedsConsent).into());
+            } else if why == Rejection::WouldDestroy || state.is_bound_to_consent(me) {
+                return Err(Denial::from(why).into());
             }
         }
         if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
@@ -277,4 +285,12 @@ fn is_seconded(context: &SendContext<'_>, motion: Option<&Motion>) -> bool {
     let mut proposals = state.rosters.store().consent().proposals().iter();
     state.is_bound_to_consent(me)
         && proposals.any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion)
+}
+
+/// No relay takes a larger entry, so its item would hold up its lane for ever.
+pub(super) fn check_size(submission: &Submission) -> Result<(), Denial> {
+    match encode(&submission.entry).len() <= limits::ENTRY_BYTES {
+        true => Ok(()),
+        false => Err(Rejection::WriteTooLarge.into()),
+    }
 }

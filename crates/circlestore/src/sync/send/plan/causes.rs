@@ -27,7 +27,6 @@ impl Planner<'_> {
             Task::Change(Intent::Create { .. }) if self.was_kept_from_creating(item) => {
                 Some(Rejection::NotPermitted)
             }
-            Task::Change(intent) if self.takes_last_keys(intent) => Some(Rejection::WouldDestroy),
             Task::Change(_) | Task::Code(_) => {
                 overtaken::has(self.database, item)?.then_some(Rejection::Superseded)
             }
@@ -170,25 +169,6 @@ impl Planner<'_> {
                 .and_then(|it| it.waiting_for(rosters.store(), user, Rosters::NOW));
             waiting == Some(Waiting::KeysChanged)
                 && rosters.role(me, circle.into(), Rosters::NOW) == Some(Role::Manager)
-        })
-    }
-
-    /// Whether a removal, without its author's leave, would leave only members who are waiting for a key or have a
-    /// replacement code out. The roster itself refuses one that leaves nobody.
-    fn takes_last_keys(&self, intent: &Intent) -> bool {
-        let Intent::Remove {
-            circle,
-            users,
-            destroy: false,
-            ..
-        } = intent
-        else {
-            return false;
-        };
-        let (rosters, store) = (&self.sync_state.rosters, self.sync_state.rosters.store());
-        rosters.circle(*circle).is_some_and(|roster| {
-            roster.relies_on(store, users)
-                && (roster.members(store, Rosters::NOW)).any(|it| !users.contains(&it))
         })
     }
 

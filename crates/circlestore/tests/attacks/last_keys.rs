@@ -1,0 +1,102 @@
+//! No circle loses its last key unless someone has asked for that.
+
+use circlestore::{Allow, Device};
+
+use crate::suspension::{error_of, notes, office, user};
+
+#[test]
+fn a_member_who_was_added_while_on_hold_does_not_keep_a_circle_alive() {
+    let (mut office, [ada, ben, cleo, dan]) = office(1);
+    dan.paper_key().unwrap();
+    cleo.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&dan, &cleo, &ada]);
+    office.write(&ben, "second");
+    ada.revoke(&[], &[dan.id()]).unwrap();
+    office.stage.sync(&[&ben, &ada, &ben]);
+    ben.add_members(office.team, &[user(&dan)], true).unwrap();
+    let leave = ben.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&ben]);
+    assert_eq!(error_of(&ben, leave).as_deref(), Some("WouldDestroy"));
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "Suspended");
+}
+
+#[test]
+fn a_sign_out_that_crosses_the_other_members_leave_needs_destroy() {
+    let (mut office, [_, ben, cleo, _]) = office(2);
+    let sign_out = ben.revoke(&[], &[ben.id()]).unwrap();
+    cleo.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&cleo, &ben]);
+    assert_eq!(error_of(&ben, sign_out).as_deref(), Some("WouldDestroy"));
+    assert_eq!(notes(&ben), ["first".into()]);
+    (ben.revoke_with(&[], &[ben.id()], &[], Allow::DESTROY)).unwrap();
+    assert_eq!(office.standing(&ben), "revoked");
+}
+
+#[test]
+fn an_admin_who_signs_out_with_a_circles_last_keys_is_only_suspended() {
+    for (allow, expected) in [(Allow::default(), "Suspended"), (Allow::DESTROY, "revoked")] {
+        let (mut office, [_, _, _, dan]) = office(2);
+        office.stage.circle(&dan, &[]);
+        dan.revoke_with(&[], &[dan.id()], &[], allow).unwrap();
+        office.standing(&dan);
+        assert_eq!(office.standing(&dan), expected);
+    }
+}
+
+#[test]
+fn two_admins_who_each_suspend_a_circles_last_members_erase_nothing() {
+    let (mut office, [ada, ben, cleo, dan]) = office(2);
+    for admin in [&ada, &dan] {
+        let item = office.revoke(admin, &[&ben, &cleo], Allow::default());
+        assert_eq!(admin.devices_suspended_by(item).unwrap().len(), 2);
+    }
+    assert_eq!(office.standing(&ben), "Suspended");
+    office.answer(&ada, Device::retract_proposal);
+    office.stage.sync(&[&ben]);
+    assert_eq!(notes(&ben), ["first".into()]);
+}
+
+#[test]
+fn another_members_ask_does_not_hide_who_was_given_the_key_before() {
+    for cleo_answers in [false, true] {
+        let (mut office, [ada, ben, cleo, dan]) = office(1);
+        (ben.add_members(office.team, &[user(&cleo), user(&dan)], true)).unwrap();
+        office.stage.sync(&[&ben]);
+        office.stage.circle(&dan, &[]);
+        office.revoke(&ada, &[&cleo, &dan], Allow::default());
+        office.write(&ben, "second");
+        office.stage.sync(&[&ben]);
+        office.answer(&ada, Device::retract_proposal);
+        let _ = [&cleo, &ben, &cleo].map(|it| office.standing(it));
+        ben.leave_circle(office.team).unwrap();
+        let _ = [&ben, &dan].map(|it| office.standing(it));
+        assert_eq!(notes(&ben), []);
+
+        if cleo_answers {
+            office.stage.sync(&[&cleo, &dan]);
+            let removal = cleo.remove_members(office.team, &[user(&dan)]).unwrap();
+            office.stage.sync(&[&cleo]);
+            assert_eq!(error_of(&cleo, removal), None);
+        } else {
+            office.revoke(&ada, &[&cleo], Allow::default());
+            assert_eq!(office.standing(&cleo), "Suspended");
+        }
+    }
+}
+
+#[test]
+fn a_tablet_that_missed_a_key_does_not_stand_in_for_its_users_phone() {
+    let (mut office, [ada, ben, cleo, _]) = office(1);
+    let tablet = office.stage.link(&ben);
+    office.stage.circle(&cleo, &[]);
+    cleo.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&tablet, &cleo, &ada]);
+    ada.revoke(&[user(&cleo)], &[tablet.id()]).unwrap();
+    office.write(&ben, "second");
+    office.stage.sync(&[&ada, &ben]);
+    office.answer(&ada, Device::retract_proposal);
+    (ada.revoke_keeping(&[], &[ben.id()], &[tablet.id()])).unwrap();
+    office.stage.sync(&[&ada]);
+    assert_eq!(office.standing(&ben), "Suspended");
+}
