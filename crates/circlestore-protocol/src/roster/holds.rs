@@ -86,9 +86,19 @@ impl StoreRoster {
     }
 
     /// Where the device joined that an admin confirmed to end her latest hold, and its keys.
-    fn confirmed_device(&self, user: UserId, position: Position) -> Option<(Position, PublicKeys)> {
+    pub(super) fn confirmed_device(
+        &self,
+        user: UserId,
+        position: Position,
+    ) -> Option<(Position, PublicKeys)> {
         let hold = self.latest_hold(user, position)?;
         hold.confirmed.filter(|_| hold.span.had_ended_by(position))
+    }
+
+    /// Where an admin had ended her latest hold at a position, by confirming a device.
+    pub(super) fn confirmed_at(&self, user: UserId, position: Position) -> Option<Position> {
+        self.confirmed_device(user, position)?;
+        self.latest_hold(user, position)?.span.until
     }
 
     /// How many wraps opening the store's next epoch takes: one for each device and unused code that is neither on hold

@@ -27,6 +27,7 @@ mod snapshot;
 mod sorted;
 mod store;
 mod taking_circles;
+mod unchecked_keys;
 mod used_codes;
 mod user;
 mod visibility;

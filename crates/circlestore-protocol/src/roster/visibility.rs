@@ -199,7 +199,7 @@ impl Rosters {
         }
     }
 
-    fn ever_in(&self, user: UserId) -> impl Iterator<Item = CircleId> {
+    pub(super) fn ever_in(&self, user: UserId) -> impl Iterator<Item = CircleId> {
         (self.circles_of.get(&user).into_iter()).flat_map(|circles| circles.iter())
     }
 }

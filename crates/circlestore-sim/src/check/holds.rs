@@ -15,6 +15,8 @@ pub struct ModelHolds {
     /// Where each audience's wait for each user's confirmation began.
     waiting: BTreeMap<(Audience, UserId), u64>,
     ever_held: BTreeSet<UserId>,
+    /// Where an admin last confirmed each user.
+    pub confirmed_at: BTreeMap<UserId, u64>,
     /// Who has been kept from a key, and not been confirmed since. If she is left alone, she may never get it.
     withheld: BTreeSet<(Audience, UserId)>,
 }
@@ -74,6 +76,7 @@ impl ModelHolds {
                     .with_first_id(*device)
                     .next()
                     .and_then(|it| members.owner(it));
+                self.confirmed_at.extend(user.map(|it| (it, position)));
                 self.waiting
                     .retain(|(of, held), _| *of != Audience::Store || Some(*held) != user);
             }

@@ -19,7 +19,7 @@ use super::{
 enum Waiter {
     /// It has kept the user's place, or an admin from outside has removed her.
     Circle(CircleId),
-    /// It can confirm her in some circle that has kept her place.
+    /// It manages such a circle.
     Manager(DeviceId),
 }
 
@@ -27,13 +27,26 @@ enum Waiter {
 #[derive(Default)]
 pub(super) struct UnconfirmedKeys(BTreeMap<(Waiter, UserId), u64>);
 
+impl Members {
+    /// Where a user last came back by a replacement code, or was confirmed after a hold.
+    pub(super) fn changed_hands(&self, user: UserId) -> Option<u64> {
+        (self.keys_changed.get(&user))
+            .max(self.holds.confirmed_at.get(&user))
+            .copied()
+    }
+}
+
 impl UnconfirmedKeys {
     /// Call it after each roster change.
     pub fn follow(&mut self, position: u64, members: &Members) {
-        let has_new_keys =
-            |(_, user): &&(CircleId, UserId)| members.keys_changed.contains_key(user);
+        let has_new_keys = |(_, user): &&(CircleId, UserId)| members.changed_hands(*user).is_some();
         let mut waiting = BTreeSet::new();
-        for &(circle, user) in members.absent.keys().filter(has_new_keys) {
+        let held = members.holds.all().into_iter();
+        let held = Vec::from_iter(held.filter_map(|(of, user)| Some((of.circle()?, user))));
+        let places = (members.absent.keys())
+            .chain(&held)
+            .chain(&members.removed_from_outside);
+        for &(circle, user) in places.filter(has_new_keys) {
             waiting.insert((Waiter::Circle(circle), user));
             let managers = members
                 .devices
@@ -41,8 +54,6 @@ impl UnconfirmedKeys {
                 .filter(|it| members.manages(**it, circle));
             waiting.extend(managers.map(|it| (Waiter::Manager(*it), user)));
         }
-        let removed = members.removed_from_outside.iter().filter(has_new_keys);
-        waiting.extend(removed.map(|(circle, user)| (Waiter::Circle(*circle), *user)));
         for until in self.0.values_mut().filter(|until| **until == STILL) {
             *until = position;
         }
@@ -52,7 +63,7 @@ impl UnconfirmedKeys {
     /// Whether there is a reason to reject a change that `author` made at `made_at`.
     pub fn explain(&self, members: &Members, author: DeviceId, goal: &Goal, made_at: u64) -> bool {
         goal.trusted_users().iter().any(|&user| {
-            let Some(&changed) = members.keys_changed.get(&user) else {
+            let Some(changed) = members.changed_hands(user) else {
                 return false;
             };
             let &Goal::Added { circle, .. } = goal else {
@@ -81,7 +92,7 @@ impl Checker {
         let (_, horizon) = self.latest_snapshot(circle.into());
         goal.trusted_users().iter().any(|user| {
             let removed = self.members.removed_by_an_admin.get(&(circle, *user));
-            self.members.keys_changed.contains_key(user) && removed.is_some_and(|at| *at <= horizon)
+            self.members.changed_hands(*user).is_some() && removed.is_some_and(|at| *at <= horizon)
         })
     }
 

@@ -322,7 +322,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/user.rs", ".find(|span| span.until.is_none_or(|until| period.from < until))", ".last()"),
     ]},
     Mutant { name: "a-queued-add-trusts-new-keys", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/send/plan/causes.rs", "> Some(item.made_at)", "> Some(Rosters::NOW)"),
+        edit("circlestore/src/sync/send/plan/causes.rs", "me, item.made_at)", "me, item.made_at.max(Rosters::NOW))"),
     ]},
     Mutant { name: "confirming-reopens-the-old-epoch", breaks: Secrecy, edits: &[
         edit(CIRCLE, "if opened.is_some_and(", "if false && opened.is_some_and("),

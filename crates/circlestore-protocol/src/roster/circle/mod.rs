@@ -228,30 +228,6 @@ impl CircleRoster {
         }
     }
 
-    /// Whether it would be waiting for a manager to confirm a user's new keys, had not an admin who
-    /// does not manage it removed her. That ends once a manager or the custodian has removed her too.
-    pub fn misses_confirmation(&self, store: &StoreRoster, user: UserId) -> bool {
-        let changed = store.user(user).and_then(|it| it.keys_changed());
-        let (Some(changed), Some(membership)) = (changed, self.members.get(&user)) else {
-            return false;
-        };
-        let last = membership.periods.last().filter(|it| it.from < changed);
-        let Some(until) = last.and_then(|it| it.until) else {
-            return false;
-        };
-        let (mut by_admin, mut by_manager) = (false, false);
-        for &(device, at) in membership.removals.iter().filter(|(_, at)| *at >= until) {
-            let Some(remover) = store.principal(device).map(|it| it.user) else {
-                continue;
-            };
-            let role = self.role(store, remover, Position(at.0 - 1));
-            let is_manager = matches!(role, Some(Role::Manager | Role::Custodian));
-            by_manager |= is_manager;
-            by_admin |= !is_manager && store.is_admin_at(remover, at);
-        }
-        by_admin && !by_manager
-    }
-
     /// A user's membership periods, in order. Being revoked from the store, or using a replacement
     /// code, ends one without showing here.
     pub fn periods(&self, user: UserId) -> &[Period] {

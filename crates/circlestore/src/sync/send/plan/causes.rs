@@ -1,6 +1,6 @@
 //! Why an item can never be sent.
 
-use circlestore_protocol::{Audience, Intent, Rejection, Right, Role, Rosters, UserId, Waiting};
+use circlestore_protocol::{Audience, Intent, Rejection, Right, Rosters, UserId};
 
 use super::Planner;
 use crate::{
@@ -129,25 +129,16 @@ impl Planner<'_> {
             || audience.circle().and_then(left) == Some(true)
     }
 
-    /// Whether a change would give something to a user who has used a replacement code since it was
-    /// asked for, or whom its author has yet to confirm. The author meant the holder
-    /// of the old keys, and the new ones may be an admin's.
+    /// Whether a change would give something to a user whose keys have changed hands since it was asked for, or whom
+    /// its author has yet to confirm. The author meant the holder of the old keys, and the new ones may be an admin's.
     fn trusts_old_keys(&self, item: &Item, intent: &Intent) -> bool {
-        let has_new_keys = |user: &UserId| {
-            let user = self.sync_state.rosters.store().user(*user);
-            user.and_then(|user| user.keys_changed()) > Some(item.made_at)
-        };
+        let rosters = &self.sync_state.rosters;
+        let me = self.database.progress().user.unwrap_or_default();
+        let has_new_keys =
+            |user: &UserId| rosters.store().has_new_keys_since(*user, me, item.made_at);
         if let Intent::Add { circle, users, .. } = intent {
-            let rosters = &self.sync_state.rosters;
-            // The admin who made the code could also have removed her, so that no circle waits.
-            let is_unconfirmed = |user: UserId| {
-                let circle = rosters.circle(*circle);
-                self.has_yet_to_confirm(user)
-                    || circle.is_some_and(|it| it.misses_confirmation(rosters.store(), user))
-            };
-            users
-                .iter()
-                .any(|user| has_new_keys(user) || is_unconfirmed(*user))
+            (users.iter())
+                .any(|it| has_new_keys(it) || rosters.must_confirm_before_adding(me, *circle, *it))
         } else {
             matches!(
                 intent,
@@ -155,21 +146,6 @@ impl Planner<'_> {
                     if has_new_keys(user)
             )
         }
-    }
-
-    /// Whether a circle that this device's user manages is waiting for her word on a user's keys.
-    fn has_yet_to_confirm(&self, user: UserId) -> bool {
-        let (rosters, me) = (
-            &self.sync_state.rosters,
-            self.database.progress().user.unwrap_or_default(),
-        );
-        rosters.circles_listing(user).any(|circle| {
-            let waiting = rosters
-                .circle(circle)
-                .and_then(|it| it.waiting_for(rosters.store(), user, Rosters::NOW));
-            waiting == Some(Waiting::KeysChanged)
-                && rosters.role(me, circle.into(), Rosters::NOW) == Some(Role::Manager)
-        })
     }
 
     fn was_kept_from_creating(&self, item: &Item) -> bool {
