@@ -410,7 +410,13 @@ impl Composer<'_> {
             roster.spare_circles();
         }
         roster.close_circles_if_due(self.rosters);
-        self.rosters.decide(author, &roster, Rosters::NOW)?;
+        match self.rosters.decide(author, &roster, Rosters::NOW) {
+            // Shown as applied, it would promise a pass that opens nothing.
+            Err(Denial::Unchanged) if self.rosters.awaits_another_pass(&roster) => {
+                Err(Denial::from(Rejection::Superseded))
+            }
+            verdict => verdict,
+        }?;
         self.rosters.store().check_room(&roster.change)?;
         self.check_erases_nothing(&roster)?;
         // Its changes that have come back after a restart can be ahead of its entries.

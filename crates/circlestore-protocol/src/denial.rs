@@ -21,7 +21,7 @@ pub enum Rejection {
     /// The user was removed after the add was decided on. Or a restored backup cannot tell if the
     /// item was ever logged.
     #[error(
-        "someone removed the user before this add arrived; add them again if you still mean to"
+        "someone removed the user before this add arrived, or has added her with another pass; use that pass, or remove her and add her again"
     )]
     Superseded,
     /// The store would have no admin.

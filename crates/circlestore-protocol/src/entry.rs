@@ -125,7 +125,7 @@ pub enum WriteKind {
     /// Changes that bring one audience's rows to what its author's device had before a restart. The
     /// last such write lists what they cover, which can then not come back in any other way.
     Restated(Vec<CoveredWrites>),
-    /// Its author has rejected an item of its outbox, which no copy of the device may then send. Its id
+    /// Its author has ended an item of its outbox unsent, which no copy of the device may then send. Its id
     /// says [which, and why](crate::Identity::notice_id). It has one part, in the store, and changes no row.
     RejectionNotice,
     /// Lost writes to a circle that its author is out of, sealed again for those who have their key. It has one

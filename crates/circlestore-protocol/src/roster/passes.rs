@@ -5,8 +5,8 @@
 
 use super::{CircleRoster, Period, Rosters, StoreRoster};
 use crate::{
-    CircleId, Denial, DeviceId, Pass, PassRecord, Position, Rejection, Signature, UserId, Wrap,
-    denial::require,
+    Change, CircleChange, CircleId, Denial, DeviceId, Pass, PassRecord, Position, Rejection,
+    RosterChange, Signature, UserId, Wrap, denial::require,
 };
 
 impl CircleRoster {
@@ -107,6 +107,21 @@ impl Rosters {
     /// Whether a user holds an unused invite, and so cannot be added without a pass.
     pub fn is_invited(&self, user: UserId) -> bool {
         self.store.is_invited(user, Self::NOW)
+    }
+
+    /// Whether it is an add, and its circle awaits another pass than the one that it has for some user.
+    pub(crate) fn awaits_another_pass(&self, roster: &RosterChange) -> bool {
+        let circle = roster.audience.circle().and_then(|it| self.circle(it));
+        let (Some(circle), Change::Circle(CircleChange::Add { passes, .. })) =
+            (circle, &roster.change)
+        else {
+            return false;
+        };
+        (passes.iter()).any(|pass| {
+            circle
+                .awaited_pass(pass.user)
+                .is_some_and(|it| it.keys != pass.keys)
+        })
     }
 
     /// Those of an add's users who get the circle's key with it.

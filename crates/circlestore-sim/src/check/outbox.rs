@@ -884,10 +884,18 @@ impl Checker {
         let secrets = self.watched.iter().flat_map(|it| it.dice.secrets());
         let author = (secrets.map(Identity::from_seed)).find(|it| it.id() == entry.author);
         let author = author.ok_or_else(|| violation!(Secrecy, "{} has no seed", entry.author))?;
+        // That such an item's goal has been met is checked when it shows as applied.
+        let needless = author.item_of_notice(entry.stamp.id, None);
         let mut is_known = false;
+        for phone in Vec::from_iter(self.holders_of(entry.author, needless)) {
+            is_known = !self.positions.contains_key(&(entry.author, needless));
+            if let Some(item) = self.watched[phone].items.get_mut(&needless) {
+                item.noticed_by = Some(entry.author);
+            }
+        }
         for rejection in Rejection::all() {
             let (id, error) = (
-                author.item_of_notice(entry.stamp.id, rejection),
+                author.item_of_notice(entry.stamp.id, Some(rejection)),
                 rejection.name(),
             );
             let holders = Vec::from_iter(self.holders_of(entry.author, id));
@@ -987,7 +995,7 @@ impl Checker {
                 if error == "Superseded" && matches!(&*item.kind, "add" | "replacement") && {
                     let cancelled = self.cancelled_in(phone, item);
                     item.users().iter().any(|it| cancelled.contains(it))
-                        && (item.kind == "replacement"
+                        && (item.users().iter().all(|it| cancelled.contains(it))
                             || self.was_restored(phone)
                             || self.watched[phone].has_copy_in_use)
                 } =>

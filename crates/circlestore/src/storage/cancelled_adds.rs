@@ -1,7 +1,7 @@
 //! A removal goes ahead of the adds that were queued before it, which must not then let its targets back in.
 //!
 //! So they are taken out of those adds once the removal has applied, or may have. One that is rejected cancels
-//! nothing. An add with nobody left changes nothing, and so ends as applied.
+//! nothing. An add with nobody left is rejected as `Superseded`.
 
 use circlestore_protocol::{
     Audience, CircleId, DeviceId, Intent, Position, Rosters, UserId, WriteId,
@@ -72,6 +72,11 @@ pub(crate) fn cancel(
             shut_out.audience != Audience::Store && !shut_out.added_by(task).is_empty()
         });
     }
+    overtaken::note(
+        database,
+        place,
+        |task| matches!(task, Task::Change(Intent::Add { users, .. }) if !users.is_empty() && shut_out.added_by(task) == *users),
+    )?;
     let cancelled = |item: &Item| (item.seq, shut_out.added_by(&item.task));
     let adds = overtaken::unaware(database, place).map(cancelled);
     let adds = Vec::from_iter(adds.filter(|(_, users)| !users.is_empty()));

@@ -134,7 +134,8 @@ fn a_removal_takes_only_its_own_users_out_of_the_adds_that_it_passes() {
     ];
     stage.sync(&[&ada, &ben]);
     let items = items.map(Result::unwrap);
-    assert_eq!(items.map(|it| outcome(&ada, it)), ["applied"; 4]);
+    let expected = ["rejected Superseded", "applied", "applied", "applied"];
+    assert_eq!(items.map(|it| outcome(&ada, it)), expected);
     let members = [days, nights].map(|circle| [&ben, &cy].map(|it| is_in(&ada, circle, it)));
     assert_eq!(members, [[false, true], [true, true]]);
     let cancelled = "SELECT value FROM circlestore_outbox, json_each(content, '$.cancelled')";

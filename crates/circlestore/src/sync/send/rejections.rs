@@ -4,9 +4,12 @@
 //! show for good that they have held. For the others the device first logs a
 //! [notice](WriteKind::RejectionNotice). It rejects the item when it hears that the notice is in the log,
 //! and so does each copy, since a copy must hear of every entry under its id before it can add one.
+//!
+//! An item that would change nothing ends as applied, by a notice too.
 
 use circlestore_protocol::{
-    Audience, Denial, Identity, Rejection, SchemaStanding, StoreFormat, Unready, WriteId, WriteKind,
+    Audience, Denial, Identity, Intent, Rejection, Role, SchemaStanding, StoreFormat, Unready,
+    WriteId, WriteKind,
 };
 
 use super::{
@@ -36,8 +39,12 @@ pub(in crate::sync) fn may_be_forgotten(item: &Item, rejection: Rejection) -> bo
     }
 }
 
-fn needs_notice(sync_state: &SyncState, item: &Item, rejection: Rejection) -> bool {
-    sync_state.rosters.store().format() >= StoreFormat::SIX && may_be_forgotten(item, rejection)
+fn needs_notice(sync_state: &SyncState, item: &Item, rejection: Option<Rejection>) -> bool {
+    // Whatever could make such an add change something again also supersedes it.
+    let is_harmless =
+        matches!(item.task, Task::Change(Intent::Add { role, .. }) if role != Role::ReadOnly);
+    sync_state.rosters.store().format() >= StoreFormat::SIX
+        && rejection.map_or(!is_harmless, |it| may_be_forgotten(item, it))
 }
 
 /// Sends the notice that must come before an item's rejection, or what that needs. Returns false if the
@@ -50,14 +57,15 @@ pub(super) fn send_notice(
 ) -> Result<bool> {
     let (identity, sync_state) = (&*syncer.identity, &syncer.sync_state);
     // The rest of the item's lane must not wait for a notice that cannot be logged.
-    let can_be_logged = !syncer.session.sender.pipeline.is_stalled();
-    let Some(rejection) = rejection_for(denial).filter(|_| can_be_logged) else {
+    if syncer.session.sender.pipeline.is_stalled() {
         return Ok(false);
-    };
+    }
+    let rejection = rejection_for(denial);
     let part = syncer.device.lock().read(|database| {
         let is_needed = database.outbox().item(id).is_some_and(|item| {
             needs_notice(sync_state, item, rejection)
-                && !copies::is_in_doubt(database, sync_state, identity, item, rejection)
+                && !rejection
+                    .is_some_and(|it| copies::is_in_doubt(database, sync_state, identity, item, it))
         });
         Ok(is_needed.then(|| plain_part((database, sync_state), Audience::Store, Vec::new())))
     })?;
@@ -79,11 +87,7 @@ pub(super) fn send_notice(
 pub(super) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result<()> {
     syncer.session.sender.note_rejected(id);
     let Some(rejection) = rejection_for(denial) else {
-        // What the user asked for is so, and no relay would log the change.
-        return syncer.transact_with(Durability::Durable, |batch| {
-            destruction::note_suspended(batch.database.connection(), id, &[])?;
-            batch.finish_item(id, ItemState::Applied, None)
-        });
+        return syncer.transact_with(Durability::Durable, |batch| finish_unchanged(batch, id));
     };
     // No log can give a rejection again: undone by a power cut, the item would be tried anew,
     // and might apply.
@@ -99,6 +103,12 @@ pub(super) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result
     })
 }
 
+/// Ends an item that asks for what is so already. No relay would log its change.
+fn finish_unchanged(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<()> {
+    destruction::note_suspended(batch.database.connection(), id, &[])?;
+    batch.finish_item(id, ItemState::Applied, None)
+}
+
 /// The next write, if it is to be rejected and that needs no notice. One that cannot be read is left for its own turn.
 fn next_rejection(batch: &ReceiveBatch<'_>) -> Option<(WriteId, Rejection)> {
     let planner = Planner {
@@ -108,7 +118,7 @@ fn next_rejection(batch: &ReceiveBatch<'_>) -> Option<(WriteId, Rejection)> {
         situation: (batch.session.sender.pipeline).situation(SchemaStanding::Anchored),
     };
     let (item, rejection) = planner.next_rejected_write().ok()??;
-    (!needs_notice(batch.sync_state, item, rejection)).then_some((item.id, rejection))
+    (!needs_notice(batch.sync_state, item, Some(rejection))).then_some((item.id, rejection))
 }
 
 /// What the app is told of a denial. It is nothing if what the item asks for is so already.
@@ -120,12 +130,15 @@ fn rejection_for(denial: Denial) -> Option<Rejection> {
     }
 }
 
-/// Rejects the items that the entry with this id is the notice for, if it is one.
+/// Ends the items that the entry with this id is the notice for, if it is one.
 pub(in crate::sync) fn heed_notice(batch: &mut ReceiveBatch<'_>, notice: WriteId) -> Result<()> {
     let Some((ids, rejection)) = items_named_by(batch.database, &batch.identity, notice) else {
         return Ok(());
     };
     batch.session.sender.note_rejected(ids[0]);
+    let Some(rejection) = rejection else {
+        return finish_unchanged(batch, ids[0]);
+    };
     let mut ids = ids.into_iter();
     batch.reject_each(|_| ids.next().map(|id| (id, rejection)))
 }
@@ -136,13 +149,13 @@ fn items_named_by(
     database: &Database,
     identity: &Identity,
     notice: WriteId,
-) -> Option<(Vec<WriteId>, Rejection)> {
+) -> Option<(Vec<WriteId>, Option<Rejection>)> {
     let outbox = database.outbox();
     if outbox.items().is_empty() || outbox.item(notice).is_some() {
         return None;
     }
     let named = |it| Some((outbox.index_of(identity.item_of_notice(notice, it))?, it));
-    let (index, rejection) = Rejection::all().find_map(named)?;
+    let (index, rejection) = Rejection::all().map(Some).chain([None]).find_map(named)?;
     let first = Some(&outbox.items()[index]).filter(|it| it.saved.is_none())?;
     let mut circles = first.task.written();
     circles.retain(|it| *it != Audience::Store);
@@ -151,7 +164,7 @@ fn items_named_by(
         !circles.is_empty()
             && !matches!(
                 rejection,
-                Rejection::AmbiguousName | Rejection::WriteTooLarge
+                Some(Rejection::AmbiguousName | Rejection::WriteTooLarge)
             )
             && item.saved.is_none()
             && item.rights_needed_after() == first.rights_needed_after()
