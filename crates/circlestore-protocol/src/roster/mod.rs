@@ -11,6 +11,7 @@
 mod before_logging;
 mod circle;
 mod consent;
+mod contradictions;
 mod cost;
 mod epochs;
 mod holds;

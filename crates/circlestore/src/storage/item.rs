@@ -188,6 +188,12 @@ impl Item {
         (self.turn).follows(self.seq, (earlier.turn.lane, earlier.seq))
     }
 
+    /// Whether it is a removal or a revocation that the rosters show not to be in the log from `first` to `last`.
+    pub fn is_contradicted(&self, rosters: &Rosters, first: Position, last: Position) -> bool {
+        let first = first.max(self.rights_needed_after());
+        matches!(&self.task, Task::Change(intent) if rosters.contradict(intent, first..=last.max(first)))
+    }
+
     /// The position after which the loss of a right rejects it.
     pub fn rights_needed_after(&self) -> Position {
         self.rosters_seen.max(self.made_at)

@@ -231,12 +231,19 @@ pub(in crate::sync) fn notice_other_copy(batch: &mut ReceiveBatch<'_>) {
 ///
 /// A roster change has no sequence number to keep it from applying twice. A snapshot may have taken its
 /// entry's place, or the forgotten entries may hold the notice of its rejection. So it is given up too,
-/// if the other copy may have had it.
+/// if the other copy may have had it. A removal that erases no circle is kept, if the rosters show that it was never logged.
 pub(in crate::sync) fn reject_passed_writes(
     batch: &mut ReceiveBatch<'_>,
     gap: &ReceiptGap,
 ) -> Result<()> {
     let items = batch.database.outbox().items().iter();
+    let rosters = &batch.sync_state.rosters;
+    let is_still_due = |item: &Item| {
+        matches!(
+            item.task,
+            Task::Change(Intent::Remove { destroy: false, .. } | Intent::RevokeLineage { .. })
+        ) && item.is_contradicted(rosters, Position::START, Rosters::NOW)
+    };
     let changes = items.filter(|it| it.task.is_roster_change() && gap.may_hold(batch.database, it));
     let changes = changes.map(|item| item.seq).collect();
     let seen = &batch.session.own_signatures;
@@ -274,7 +281,7 @@ pub(in crate::sync) fn reject_passed_writes(
             // To create a circle again changes nothing.
             Task::Change(Intent::Create { .. }) => {}
             Task::Change(_) | Task::Code(_) => {
-                changes.extend(may_be_shared(item).then_some(item.id))
+                changes.extend((may_be_shared(item) && !is_still_due(item)).then_some(item.id))
             }
             Task::Write(_) | Task::Migrate(_) => {
                 let may_be_rejected = foreign.is_none()

@@ -183,14 +183,19 @@ impl StoreRoster {
     /// Whether it is a paper key that an admin had before she came to need another's consent. No thief can have printed
     /// it since, and the other admins took her on with it.
     fn is_senior_paper_key(&self, id: DeviceId) -> bool {
+        self.is_live_and_lasting(id) && self.was_senior_paper_key(id, Rosters::NOW)
+    }
+
+    pub(in crate::roster) fn was_senior_paper_key(&self, id: DeviceId, position: Position) -> bool {
         let bound_since = |user| {
-            let appointment = self.user(user)?.periods_of(Right::Admin).last()?;
-            let consent = self.consent.covering_migrations_at(Rosters::NOW)?;
-            (self.is_admin(user)).then_some(appointment.from.max(consent.from))
+            let appointment =
+                (self.user(user)?.periods_of(Right::Admin)).find(|it| it.holds(position))?;
+            let consent = self.consent.covering_migrations_at(position)?;
+            Some(appointment.from.max(consent.from))
         };
-        self.is_live_and_lasting(id)
-            && (self.principal(id))
-                .is_some_and(|it| !it.is_device() && Some(it.span.from) < bound_since(it.user))
+        (self.principal(id)).is_some_and(|it| {
+            it.is_lasting() && !it.is_device() && Some(it.span.from) < bound_since(it.user)
+        })
     }
 
     fn has_senior_paper_key(&self, user: UserId) -> bool {

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Adopted, Audience, Change, CircleId, Denial, DeviceId, Epoch, Intent, Period, Position,
-    Rejection, Rosters, SnapshotCopy, StoreChange, UserId,
+    Adopted, Audience, Change, CircleId, Denial, DeviceId, Epoch, Position, Rejection, Rosters,
+    SnapshotCopy, StoreChange,
 };
 
 use super::{batch::ReceiveBatch, circles, rosters};
 use crate::{
     Error, Event, ItemState, OutboxItem, Result, Tampering, UserDevice,
-    storage::{FirstSchema, Item, Task, cancelled_adds},
+    storage::{FirstSchema, Item, cancelled_adds},
     sync::{connection::phase::EndReason, copies, load::tails, scope::Scope},
 };
 
@@ -261,7 +261,7 @@ fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
             Some(circle) if rosters.has_let_go_of(circle) => progress.roster.position,
             Some(_) => rosters.horizon(Audience::Store),
         };
-        let is_false = is_contradicted(rosters, item, saved);
+        let is_false = item.is_contradicted(rosters, saved, saved);
         (saved <= through && !is_false).then_some((item.id, lost))
     };
     let skipped: Vec<_> = batch
@@ -282,26 +282,4 @@ fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         batch.finish_item(id, ItemState::Saved, Some(OutboxItem::NO_VERDICT))?;
     }
     Ok(())
-}
-
-/// Whether the rosters show that a removal or a revocation is not in the log at `saved`: someone whom
-/// it names has been in since before that.
-fn is_contradicted(rosters: &Rosters, item: &Item, saved: Position) -> bool {
-    let since = saved.max(item.rights_needed_after());
-    let lasts = |span: &Period| span.from <= since && span.until.is_none();
-    let (Task::Change(intent), store) = (&item.task, rosters.store()) else {
-        return false;
-    };
-    if let Intent::Remove { circle, users, .. } = intent {
-        let periods = |user: &UserId| rosters.circle(*circle).map(|it| it.periods(*user));
-        return users.iter().filter_map(periods).flatten().any(lasts);
-    }
-    intent.revocation().is_some_and(|(users, devices)| {
-        let was_acting = |id: &&DeviceId| !store.is_suspended(**id, saved);
-        let users = users.iter().filter_map(|it| store.user(*it));
-        let users = users.filter(|it| it.principals.iter().all(|id| was_acting(&id)));
-        let devices =
-            (devices.iter().filter(was_acting)).filter_map(|it| Some(&store.principal(*it)?.span));
-        users.map(|it| &it.span).chain(devices).any(lasts)
-    })
 }
