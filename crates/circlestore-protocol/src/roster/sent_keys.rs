@@ -29,6 +29,21 @@ impl CircleRoster {
         held
     }
 
+    /// Whether a member's device has never been sent a key that another, which may sync, surely has.
+    pub fn owes_key(&self, store: &StoreRoster, device: DeviceId, epoch: Epoch) -> bool {
+        let Ok(user) = store.acting_user(device, Rosters::NOW) else {
+            return false;
+        };
+        let mut epochs = self.epochs_from_newest();
+        let can_answer = |(_, id)| {
+            store.acting_user(id, Rosters::NOW).is_ok()
+                && self.keys_sent_to(store, id).contains(&epoch)
+        };
+        epochs.any(|(it, as_newest)| {
+            it.epoch == epoch && !self.was_wrapped(store, (user, device), as_newest)
+        }) && self.holders(store).any(can_answer)
+    }
+
     /// Each epoch, with the period in which it was the newest.
     pub(super) fn epochs_from_newest(&self) -> impl Iterator<Item = (&EpochRecord, Period)> {
         self.record.epochs.iter().rev().scan(None, |next, record| {

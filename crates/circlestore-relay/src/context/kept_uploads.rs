@@ -1,13 +1,15 @@
-//! Each device's latest upload, kept in memory so that it outlasts a connection, or a refusal of its write.
+//! Each device's latest uploads, kept in memory so that they outlast a connection, or a refusal of their writes.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, StoreId, UploadId};
+use circlestore_protocol::{DeviceId, StoreId, UploadId, limits};
 use parking_lot::Mutex;
 
 /// The oldest are forgotten beyond this. A session holds on to the one that it is receiving.
 const KEPT_BYTES: usize = 128 << 20;
+/// All that one device can have in flight. It may upload further writes before it hears that the first was refused.
+const DEVICE_BYTES: usize = limits::IN_FLIGHT_BYTES + limits::ENTRY_BYTES;
 /// What an upload counts for at least, which bounds their number.
 const LEAST_BYTES: usize = 16 << 10;
 
@@ -50,40 +52,51 @@ pub(crate) struct KeptUploads(Mutex<Kept>);
 
 #[derive(Default)]
 struct Kept {
-    /// Each with its place in `order`.
-    uploads: BTreeMap<Uploader, (u64, Arc<Upload>)>,
+    /// By their places in `order`.
+    uploads: BTreeMap<(Uploader, u64), Arc<Upload>>,
     order: BTreeMap<u64, Uploader>,
     bytes: usize,
 }
 
 impl KeptUploads {
-    /// The device's upload with this id. If its latest is another, a new one takes that one's place.
+    /// The device's upload with this id, which is new if it has none.
     pub fn open(&self, uploader: Uploader, id: UploadId) -> Arc<Upload> {
         let mut kept = self.0.lock();
         let place = kept.order.last_key_value().map_or(0, |(last, _)| last + 1);
-        let earlier = kept.remove(uploader).filter(|it| it.id == id);
+        let own = kept.uploads.range((uploader, 0)..(uploader, place));
+        let own = Vec::from_iter(own.map(|(key, it)| (*key, it.clone())));
+        let (mut earlier, mut bytes) = (None, id.length as usize);
+        for (key, upload) in own.into_iter().rev() {
+            if upload.id == id {
+                kept.remove(key);
+                earlier = Some(upload);
+            } else {
+                bytes += upload.cost();
+                if bytes > DEVICE_BYTES {
+                    kept.remove(key);
+                }
+            }
+        }
         let upload = earlier.unwrap_or_else(|| {
             let bytes = Mutex::new(Vec::with_capacity(id.length as usize));
             Arc::new(Upload { id, bytes })
         });
         kept.bytes += upload.cost();
         kept.order.insert(place, uploader);
-        kept.uploads.insert(uploader, (place, upload.clone()));
+        kept.uploads.insert((uploader, place), upload.clone());
         while kept.bytes > KEPT_BYTES
-            && let Some((_, &oldest)) = kept.order.first_key_value()
+            && let Some((&place, &oldest)) = kept.order.first_key_value()
         {
-            kept.remove(oldest);
+            kept.remove((oldest, place));
         }
         upload
     }
 }
 
 impl Kept {
-    fn remove(&mut self, uploader: Uploader) -> Option<Arc<Upload>> {
-        let (place, upload) = self.uploads.remove(&uploader)?;
+    fn remove(&mut self, key @ (_, place): (Uploader, u64)) {
         self.order.remove(&place);
-        self.bytes -= upload.cost();
-        Some(upload)
+        self.bytes -= self.uploads.remove(&key).map_or(0, |it| it.cost());
     }
 }
 
@@ -110,11 +123,12 @@ mod tests {
     }
 
     #[test]
-    fn only_the_latest_uploads_are_kept_and_one_for_each_device() {
+    fn only_the_latest_uploads_are_kept_and_of_one_device_what_it_can_have_in_flight() {
         let (kept, large) = (KeptUploads::default(), id(2 << 20));
         (0..100).for_each(|number| _ = kept.open(uploader(number), large).add(0, b"a"));
         assert_eq!(kept.0.lock().bytes, KEPT_BYTES);
-        kept.open(uploader(98), id(1));
+        kept.open(uploader(99), id(50_000));
+        kept.open(uploader(98), id(3 << 19));
         let had = [99, 98, 0].map(|number| kept.open(uploader(number), large).bytes().len());
         assert_eq!(had, [1, 0, 0]);
     }

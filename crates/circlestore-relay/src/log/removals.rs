@@ -31,6 +31,8 @@ impl Removals {
         let (users, devices) = match &roster.change {
             // A join with a replacement code revokes the user's other devices.
             Change::Store(StoreChange::Join { .. }) if is_replacement() => (&[][..], &own[..]),
+            // So does a confirmation.
+            Change::Store(StoreChange::Confirm(device)) => (&[][..], std::slice::from_ref(device)),
             Change::Circle(CircleChange::Remove { users, .. }) => (&users[..], &[][..]),
             Change::Store(
                 StoreChange::Revoke { users, devices }
@@ -45,7 +47,6 @@ impl Removals {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
-                | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),

@@ -419,3 +419,26 @@ fn a_paper_key_from_before_the_second_admin_outlasts_her_thief() {
     office.stage.sync(&[&back]);
     assert_eq!(office.standing(&dan), "Suspended");
 }
+
+#[test]
+fn a_reinstated_devices_spanning_write_waits_for_the_key_that_it_has_missed() {
+    let (mut office, [ada, ben, cleo, _]) = office(1);
+    office.stage.circle(&cleo, &[]);
+    let sql = format!(
+        "INSERT INTO note VALUES ('store', 'gauze', NULL), ('{}', 'visit', NULL)",
+        office.team
+    );
+    let write = cleo.execute(&sql, &[]).unwrap().write.unwrap();
+    office.revoke(&ada, &[&cleo], Allow::default());
+    office.write(&ben, "meanwhile");
+    office.stage.sync(&[&ben]);
+    office.answer(&ada, Device::retract_proposal);
+    assert_eq!(
+        [&cleo, &ben, &cleo].map(|it| office.standing(it)),
+        ["waiting", "in", "in"]
+    );
+    assert_eq!(
+        cleo.outbox_item(write).unwrap().unwrap().state,
+        ItemState::Applied
+    );
+}

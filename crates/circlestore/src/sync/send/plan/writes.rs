@@ -1,6 +1,6 @@
 //! Whether a write may go out now, and with which guards. This is where spanning writes are made all or nothing.
 
-use circlestore_protocol::{Audience, Guard, Subject};
+use circlestore_protocol::{Audience, CircleId, Epoch, Guard, Intent, Subject};
 use circlestore_rows::{Draft, Loss, schema::Schema};
 
 use super::{Planner, SendPlan, SentWrites};
@@ -119,7 +119,11 @@ impl Planner<'_> {
     pub(super) fn is_level_with(&self, audiences: &[Audience]) -> bool {
         let will_appear = |circle| {
             self.sync_state.loads().any(|(it, _, load)| {
-                it == circle && load.missing.is_none() && !self.sync_state.is_stuck(it.into())
+                it == circle
+                    && load
+                        .missing
+                        .is_none_or(|epoch| self.expects_key(circle, epoch))
+                    && !self.sync_state.is_stuck(it.into())
             })
         };
         self.is_current()
@@ -128,6 +132,19 @@ impl Planner<'_> {
                 .iter()
                 .filter_map(|audience| audience.circle())
                 .any(will_appear)
+    }
+
+    /// Whether a key that the device lacks will come as soon as another member syncs. One that was sent to it and
+    /// did not open may never come. Nor may a write hold up the reset that gives the key up.
+    fn expects_key(&self, circle: CircleId, epoch: Epoch) -> bool {
+        let (rosters, me) = (&self.sync_state.rosters, self.identity.id());
+        let gives_it_up = |item: &Item| matches!(item.task, Task::Change(Intent::Open { .. }));
+        (rosters.circle(circle)).is_some_and(|it| it.owes_key(rosters.store(), me, epoch))
+            && !self
+                .database
+                .outbox()
+                .lane(Lane::Changes, 0)
+                .any(gives_it_up)
     }
 
     /// Outsiders cannot learn that a circle's part lost, so the writer makes sure that it cannot.
