@@ -77,6 +77,9 @@ pub enum CommandFailure {
         doing: &'static str,
         source: io::Error,
     },
+    /// It came after the command had printed its result, so stdout has no room for it.
+    #[error(transparent)]
+    AfterReply(Box<Self>),
     /// Whoever was reading stdout has had enough. The command stops, and has not failed.
     #[error("stdout is closed")]
     ClosedPipe,
@@ -109,6 +112,7 @@ impl CommandFailure {
             Self::DoubtfulDirectory(_) => "DoubtfulDirectory",
             Self::DirectoryUnfinished(_, name) => name,
             Self::UnknownItem(_) => "UnknownItem",
+            Self::AfterReply(failure) => failure.name(),
             Self::NotAKeeper => "NotPermitted",
             Self::Rejected(name) | Self::Unapplied { name, .. } => name,
             Self::System { .. } | Self::ClosedPipe => "SystemFailed",

@@ -59,10 +59,11 @@ pub fn paper_key(device: &Device, custodian: Option<String>, output: Output) -> 
     sync_what_it_can(device)?;
     let draft = match custodian {
         Some(name) => device.draft_custodian(&name)?,
-        None => device.draft_paper_key()?,
+        None => (device.check_paper_key()).and_then(|()| device.draft_paper_key())?,
     };
     print_code(draft.code(), output)?;
-    save_code(device, device.queue_code(draft)?.id)?;
+    let save = || save_code(device, device.queue_code(draft)?.id);
+    save().map_err(|it| CommandFailure::AfterReply(it.into()))?;
     let sql = "SELECT coalesce(name, id) FROM circlestore_circles WHERE error = 'BadKey'";
     for row in device.query(sql, &[])?.rows {
         output.hint(format_args!(
@@ -200,11 +201,28 @@ pub fn revoke(
             );
         }
     }
+    let invited = device.users_invited_by_revoked(id)?;
+    text.extend(invited_users(device, &invited)?.map(|it| format!("\n{it}")));
     let emptied: Vec<_> = emptied.iter().map(ToString::to_string).collect();
-    output.reply(
-        json!({ "id": id.to_string(), "empties": emptied, "descendants": descendants }),
-        text,
-    )
+    let mut reply = json!({ "id": id.to_string(), "empties": emptied, "descendants": descendants });
+    if !invited.is_empty() {
+        reply["invited"] = invited.iter().map(ToString::to_string).collect();
+    }
+    output.reply(reply, text)
+}
+
+/// What to tell an admin about the users whom revoked devices have let in, if there are any.
+pub fn invited_users(device: &Device, users: &[UserId]) -> Result<Option<String>> {
+    const LISTED: usize = 20;
+    let names = users.iter().take(LISTED).map(|it| user_name(device, *it));
+    let names = names.collect::<Result<Vec<_>>>()?.join(", ");
+    let rest = match users.len().saturating_sub(LISTED) {
+        0 => String::new(),
+        more => format!(", and {more} more that `circlestore outbox --all` lists"),
+    };
+    Ok((!users.is_empty()).then(|| format!(
+        "These users came in by codes from the revoked devices, and stay, the latest first: {names}{rest}. After a theft, revoke any whom you do not know."
+    )))
 }
 
 pub fn users(device: &Device, output: Output) -> Result<()> {

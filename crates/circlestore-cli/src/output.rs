@@ -60,6 +60,7 @@ impl Output {
 
     pub fn failure(self, failure: &CommandFailure) {
         match failure {
+            CommandFailure::AfterReply(it) if self.json => to_stderr(it.to_json()),
             _ if self.json && self.json(&failure.to_json()).is_ok() => {}
             CommandFailure::Device(Error::Schema(errors)) => broken_rules(errors),
             _ => to_stderr(format_args!(

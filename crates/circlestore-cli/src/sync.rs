@@ -31,6 +31,8 @@ struct Account {
     suspended: Vec<String>,
     /// The paper keys that outlast the devices which those revocations ended.
     spared: ResultSet,
+    /// What to say of the users whom those devices have let in.
+    invited: Option<String>,
     new_conflicts: usize,
     new_devices: Vec<String>,
     /// The device's ids before and after, if it turned out to be a copy.
@@ -77,7 +79,12 @@ impl Account {
         let suspended = "SELECT value FROM circlestore_outbox, json_each(content, '$.suspended')
                          WHERE seq >= ? AND kind = 'revoke'";
         let suspended = device.query(suspended, std::slice::from_ref(&first))?.rows;
+        let invited = "SELECT value FROM circlestore_outbox, json_each(content, '$.invited')
+                       WHERE seq >= ? AND kind = 'revoke' AND state = 'applied'";
+        let invited = device.query(invited, std::slice::from_ref(&first))?.rows;
+        let invited = (invited.iter()).filter_map(|row| row[0].as_text()?.parse().ok());
         Ok(Self {
+            invited: crate::membership::invited_users(device, &Vec::from_iter(invited))?,
             suspended: (suspended
                 .iter()
                 .filter_map(|row| Some(row[0].as_text()?.to_owned())))
@@ -179,6 +186,7 @@ impl Account {
                 style("Kept:").yellow().bold()
             ));
         }
+        lines.extend(self.invited.clone());
         for audience in only_in(&self.after, &self.before) {
             lines.push(format!(
                 "{} {}.",

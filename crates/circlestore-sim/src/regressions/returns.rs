@@ -519,9 +519,9 @@ fn nor_the_removal_of_someone_who_is_still_out() {
     );
 }
 
-/// The gap may hold the notice of its rejection, since a removal has its turn before the writes.
+/// The gap in its receipts cannot hold that removal, whatever else it holds.
 #[test]
-fn a_backup_shows_as_unknown_an_old_removal_of_someone_who_has_been_in_all_along() {
+fn a_backup_sends_an_old_removal_of_someone_who_has_been_in_all_along() {
     stage_with_checkpoints(4, SOON, |world, circle| {
         world.keep_two_receipts();
         let [nurse, colleague, leaver] = [NURSE, COLLEAGUE, LEAVER].map(|it| world.user(it));
@@ -548,9 +548,7 @@ fn a_backup_shows_as_unknown_an_old_removal_of_someone_who_has_been_in_all_along
         world.settle()?;
         let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'remove'";
         let states = select(world.phones[NURSE].device(), sql, &[])?;
-        assert_eq!(states, [["unknown"]]);
-        world.change(NURSE, |it| it.remove_members(circle, &[leaver]))?;
-        world.settle()?;
+        assert_eq!(states, [["applied"]]);
         assert!(!world.checker.members.is_member(circle, leaver));
         Ok(())
     });

@@ -50,6 +50,12 @@ impl Device {
         self.listed_in(revocation, "suspended")
     }
 
+    /// The users who came in by a code from one of a revocation's devices, and whom it leaves in, the latest first:
+    /// `invited` in its outbox item's content. A thief may have let them in.
+    pub fn users_invited_by_revoked(&self, revocation: WriteId) -> Result<Vec<UserId>> {
+        self.listed_in(revocation, "invited")
+    }
+
     /// Whether this device could suspend these users and devices, as far as it has synced. If not, a revocation of them
     /// that would erase a circle is rejected.
     pub fn can_suspend(&self, users: &[UserId], devices: &[DeviceId]) -> Result<bool> {
@@ -176,19 +182,19 @@ pub(crate) fn note_suspended(
         .map(drop)
 }
 
-/// Records in an applied revocation's content which paper keys outlast the devices that made them, if any do.
-pub(crate) fn note_spared(
+/// Records in a revocation's content what its devices have let in and it leaves in, if anything: paper keys as `spared`,
+/// or users as `invited`.
+pub(crate) fn note_left_in(
     connection: &Connection,
     revocation: WriteId,
-    keys: &[DeviceId],
+    field: &str,
+    ids: &[impl ToString],
 ) -> Result<()> {
-    if keys.is_empty() {
-        return Ok(());
-    }
-    let keys = Vec::from_iter(keys.iter().map(ToString::to_string));
-    let sql = "UPDATE circlestore__queue SET content = json_set(content, '$.spared', json(?)) WHERE id = ?";
+    let ids = Vec::from_iter(ids.iter().map(ToString::to_string));
+    let patch = json!({ field: Some(ids).filter(|it| !it.is_empty()) });
+    let sql = "UPDATE circlestore__queue SET content = json_patch(content, ?) WHERE id = ?";
     connection
-        .run(sql, (json!(keys).to_string(), revocation.to_string()))
+        .run(sql, (patch.to_string(), revocation.to_string()))
         .map(drop)
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use circlestore_protocol::{Intent, Rejection, UserId};
+use circlestore_protocol::{Intent, Rejection, Rosters, UserId, limits};
 
 use super::{
     destruction,
@@ -67,6 +67,22 @@ impl Device {
     /// As [`Self::paper_key`], but nothing changes until [`Self::queue_code`]. Show the code in between.
     pub fn draft_paper_key(&self) -> Result<DraftCode> {
         self.draft_code(Duration::MAX, CodeHolder::PaperKey)
+    }
+
+    /// Fails if a new paper key would be rejected, as far as this device has synced.
+    pub fn check_paper_key(&self) -> Result<()> {
+        let user = self.user()?;
+        let rosters = (self.lock()).read(|database| database.keys().load_rosters(self.store()))?;
+        let store = rosters.store();
+        if store.is_on_hold(user, Rosters::NOW) {
+            Err(Rejection::Unconfirmed.into())
+        } else if store.live_principals(user) >= limits::USER_PRINCIPALS
+            || store.recipient_count() >= limits::STORE_PRINCIPALS
+        {
+            Err(Rejection::TooManyDevices.into())
+        } else {
+            Ok(())
+        }
     }
 
     /// Names the store's custodian, and makes her paper key. She is a read-only member of every

@@ -442,3 +442,15 @@ fn a_reinstated_devices_spanning_write_waits_for_the_key_that_it_has_missed() {
         ItemState::Applied
     );
 }
+
+#[test]
+fn a_revocation_names_the_users_whom_its_device_has_let_in() {
+    let (mut office, [ada, ..]) = office(1);
+    let phone = office.stage.link(&ada);
+    office.stage.sync(&[&phone, &ada]);
+    let item = ada.revoke(&[], &[phone.id()]).unwrap();
+    let code = phone.invite("Guest", false, Invitation::WEEK).unwrap().code;
+    let guest = with_code(&code);
+    office.stage.sync(&[&phone, &guest, &ada]);
+    assert_eq!(ada.users_invited_by_revoked(item).unwrap(), [user(&guest)]);
+}

@@ -483,7 +483,8 @@ impl StoreRoster {
         losers
     }
 
-    pub(in crate::roster) fn live_principals(&self, user: UserId) -> usize {
+    /// How many devices and unused codes of her own a user has.
+    pub fn live_principals(&self, user: UserId) -> usize {
         let principals = self
             .user(user)
             .into_iter()

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::StoreRoster;
-use crate::{CodeKind, DeviceId, Position, Principal, Rosters, StoreChange};
+use crate::{CodeKind, DeviceId, Position, Principal, Rosters, StoreChange, UserId};
 
 impl StoreRoster {
     /// The devices of its own user through which a device or a code came in, the nearest first.
@@ -125,6 +125,25 @@ impl StoreRoster {
         self.guests(author, named, &BTreeSet::new())
             .iter()
             .any(is_new)
+    }
+
+    /// The users whose present keys came by an invite or a replacement code from one of these devices, the latest first.
+    /// A snapshot may have forgotten codes that were used before its horizon.
+    pub fn users_let_in_by(&self, makers: &[DeviceId]) -> Vec<UserId> {
+        let mut owners = makers.iter().filter_map(|it| self.principal(*it));
+        if !owners.any(|it| self.was_ever_admin(it.user)) {
+            return Vec::new();
+        }
+        let makers = BTreeSet::from_iter(makers);
+        let came_by = |(_, code): (_, &Principal)| {
+            code.maker()
+                .filter(|it| code.is_for_another() && makers.contains(it))?;
+            let span = self.user(code.user)?.span;
+            (span.until.is_none() && code.span.until == Some(span.from))
+                .then_some((span.from, code.user))
+        };
+        let users = BTreeSet::from_iter(self.principals().filter_map(came_by));
+        users.into_iter().rev().map(|(_, user)| user).collect()
     }
 
     /// The live paper keys that these devices have made.

@@ -242,7 +242,10 @@ fn read_change(
             }
             destruction::note_descendants(batch.database.connection(), entry.stamp.id, devices)?;
             let spared = rosters.store().paper_keys_made_by(devices);
-            destruction::note_spared(batch.database.connection(), entry.stamp.id, &spared)?;
+            let (connection, id) = (batch.database.connection(), entry.stamp.id);
+            destruction::note_left_in(connection, id, "spared", &spared)?;
+            let invited = rosters.store().users_let_in_by(devices);
+            destruction::note_left_in(connection, id, "invited", &invited)?;
         }
         batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
     }
