@@ -204,6 +204,14 @@ impl SyncState {
             .chain(circles)
     }
 
+    /// Whether a circle waits for a key that will come as soon as another member syncs. One that was sent to this
+    /// device and did not open may never come.
+    pub fn is_owed_a_key(&self, me: DeviceId, circle: CircleId) -> bool {
+        let missing = self.load_of(circle).and_then(|it| it.missing);
+        (self.rosters.circle(circle).zip(missing))
+            .is_some_and(|(it, epoch)| it.owes_key(self.rosters.store(), me, epoch))
+    }
+
     /// Notes a change after which the circles that the device holds may have to follow the rosters.
     pub fn unsettle(&mut self, position: Position, scope: Scope) {
         self.unsettled = self.unsettled.max(Some(position));

@@ -52,9 +52,12 @@ fn revoking_someone_twice_succeeds_twice_and_is_logged_once() {
     for _ in 0..2 {
         ada.revoke(&[ben.user().unwrap()], &[]).unwrap();
         stage.sync(&[&ada]);
-        lengths.push(stage.engine.full_records(ada.store()).len());
+        let log = stage.engine.full_records(ada.store());
+        let changes = log.iter().filter_map(|it| it.record.entry.roster());
+        lengths.push((changes.count(), log.len()));
     }
-    assert_eq!(lengths[0], lengths[1]);
+    // The second logs only its notice.
+    assert_eq!(lengths[1], (lengths[0].0, lengths[0].1 + 1));
     assert_eq!(
         column(&ada, "SELECT DISTINCT state FROM circlestore_outbox"),
         [Value::from("applied")]

@@ -286,7 +286,7 @@ fn a_second_admin_can_consent_to_a_revocation_that_empties_a_circle() {
     stage.sync(&[&ada, &bea]);
     let suspended = items.map(|it| ada.devices_suspended_by(it).unwrap());
     assert_eq!(suspended, [[loner.id()], [eve.id()]]);
-    bea.revoke(&[], &[loner.id()]).unwrap();
+    (bea.revoke_with(&[], &[loner.id()], &[], Allow::DESTROY)).unwrap();
     stage.sync(&[&bea]);
     bea.consent_to(only_proposal(&bea)).unwrap();
     stage.sync(&[&bea]);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, CircleId, Denial, Offer, Position,
+    Audience, CircleId, Denial, DeviceId, Offer, Position,
     message::{Block, CircleHistory, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Result, Tampering,
-    storage::Database,
+    storage::{Database, Lane},
     sync::{
         copies::{OwnSignatures, hidden_circles},
         files::FileTransfers,
@@ -200,9 +200,14 @@ impl Session {
     }
 
     /// Notes what the device has yet to send, until the next poll.
-    pub fn note_work(&mut self, database: &Database, sync_state: &SyncState) {
+    pub fn note_work(&mut self, database: &Database, sync_state: &SyncState, me: DeviceId) {
+        let next_write = database.outbox().pending(Lane::Writes, 0).next();
+        let written = next_write.map(|it| it.task.written()).unwrap_or_default();
         self.owes_first_rows = database.progress().unpublished_rows.is_some();
-        self.outbox_waits = hidden_circles::outbox_waits(database, sync_state);
+        self.outbox_waits = hidden_circles::outbox_waits(database, sync_state)
+            || written.len() > 1
+                && (written.iter().filter_map(|it| it.circle()))
+                    .any(|it| sync_state.is_owed_a_key(me, it));
         self.has_work = !database.outbox().items().is_empty()
             || sync_state.is_changing_identity
             || self.owes_first_rows;

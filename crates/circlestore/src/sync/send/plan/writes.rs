@@ -1,6 +1,6 @@
 //! Whether a write may go out now, and with which guards. This is where spanning writes are made all or nothing.
 
-use circlestore_protocol::{Audience, CircleId, Epoch, Guard, Intent, Subject};
+use circlestore_protocol::{Audience, CircleId, Guard, Intent, Subject};
 use circlestore_rows::{Draft, Loss, schema::Schema};
 
 use super::{Planner, SendPlan, SentWrites};
@@ -120,9 +120,7 @@ impl Planner<'_> {
         let will_appear = |circle| {
             self.sync_state.loads().any(|(it, _, load)| {
                 it == circle
-                    && load
-                        .missing
-                        .is_none_or(|epoch| self.expects_key(circle, epoch))
+                    && (load.missing.is_none() || self.expects_key(circle))
                     && !self.sync_state.is_stuck(it.into())
             })
         };
@@ -134,17 +132,11 @@ impl Planner<'_> {
                 .any(will_appear)
     }
 
-    /// Whether a key that the device lacks will come as soon as another member syncs. One that was sent to it and
-    /// did not open may never come. Nor may a write hold up the reset that gives the key up.
-    fn expects_key(&self, circle: CircleId, epoch: Epoch) -> bool {
-        let (rosters, me) = (&self.sync_state.rosters, self.identity.id());
-        let gives_it_up = |item: &Item| matches!(item.task, Task::Change(Intent::Open { .. }));
-        (rosters.circle(circle)).is_some_and(|it| it.owes_key(rosters.store(), me, epoch))
-            && !self
-                .database
-                .outbox()
-                .lane(Lane::Changes, 0)
-                .any(gives_it_up)
+    /// Whether to wait for a circle's missing key. No write may hold up the reset that gives it up.
+    fn expects_key(&self, circle: CircleId) -> bool {
+        let is_reset = |item: &Item| matches!(item.task, Task::Change(Intent::Open { .. }));
+        self.sync_state.is_owed_a_key(self.identity.id(), circle)
+            && !self.database.outbox().lane(Lane::Changes, 0).any(is_reset)
     }
 
     /// Outsiders cannot learn that a circle's part lost, so the writer makes sure that it cannot.
