@@ -1,6 +1,6 @@
 //! A device that is off screen, and has ended its session but kept its connection.
 
-use circlestore_protocol::message::*;
+use circlestore_protocol::{Intent, message::*};
 use circlestore_relay::Limits;
 
 use crate::world::*;
@@ -132,6 +132,20 @@ fn a_revoked_one_is_told_and_then_sent_away() {
     assert_eq!(world.answer(bob), Some(ToDevice::AccessEnded));
     world.pass(120_000);
     assert_eq!(world.answer(bob), bye(CloseReason::Unavailable));
+}
+
+#[test]
+fn one_that_a_confirmation_of_its_rival_revokes_is_told() {
+    let mut world = World::new();
+    let bob = world.user();
+    let papers = [(); 2].map(|()| world.code(bob, |keys| Intent::PaperKey { keys }));
+    let (user, users, devices) = (world[bob].user(), Vec::new(), vec![world[bob].id()]);
+    world.change(0, Intent::Revoke { users, devices });
+    let [rival, own] = papers.each_ref().map(|it| world.join(it));
+    rest(&mut world, rival);
+    let device = world[own].id();
+    world.change(0, Intent::ConfirmDevice { user, device });
+    assert_eq!(world.answer(rival), Some(ToDevice::AccessEnded));
 }
 
 #[test]

@@ -220,7 +220,24 @@ impl Checker {
             let [before, after] = [0, 1].map(|it| &pair[it].1.consent.proposals);
             (before.iter()).any(|it| after.iter().all(|other| other.position != it.position))
         });
-        is_undone || circle.is_none() && !is_entitled && has_a_proposal_ended
+        is_undone
+            || circle.is_none() && !is_entitled && has_a_proposal_ended
+            || self.meets_another_pass(request)
+    }
+
+    /// Whether it is an add of people who all have places, and one of whom has yet to show an earlier add's pass.
+    fn meets_another_pass(&self, request: &Request) -> bool {
+        let (Some(circle), "add") = (request.circle(), request.kind) else {
+            return false;
+        };
+        let users = request.users();
+        self.states_since(request.made_at).iter().any(|(_, state)| {
+            let has_a_place = |it: &UserId| {
+                state.is_member(circle, *it) || state.absent.contains_key(&(circle, *it))
+            };
+            users.iter().all(has_a_place)
+                && users.iter().any(|it| state.barred.contains(&(circle, *it)))
+        })
     }
 
     /// The members as they were at a position, and after each later change.

@@ -108,7 +108,7 @@ fn begin(syncer: &mut Syncer, now_ms: u64) -> Result<Option<Basis>> {
     );
     syncer.device.lock().read(|database| {
         let basis = Basis::of(database, now_ms);
-        session.note_work(database, sync_state);
+        session.note_work(database, sync_state, me);
         // Until it is welcomed, the device may yet turn out to be a copy, and could not take along a
         // write that counts as signed.
         if session.is_welcome() && !sync_state.is_changing_identity {
