@@ -13,6 +13,9 @@ pub const ENTRY_BYTES: usize = WRITE_BYTES + PARTS * PART_OVERHEAD_BYTES + (4 <<
 /// The most bytes in one message. Opening an epoch for 30,000 devices takes 2.7 MB of wraps.
 pub const MESSAGE_BYTES: usize = 8 << 20;
 
+/// The most bytes in the encoded wraps of one roster change. Relays pass them to each other in one message.
+pub const WRAPS_BYTES: usize = MESSAGE_BYTES - (64 << 10);
+
 /// The most audiences that one write may touch.
 pub const PARTS: usize = 256;
 

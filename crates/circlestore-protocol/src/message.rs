@@ -241,6 +241,13 @@ pub enum ToRelay {
     AskCircleReservation(CircleId),
     /// A request about files. Answered by `File`.
     File(crate::file::FileRequest),
+    /// As `Enrol`, for a `Join` or a `Copy` with many wraps. If the relay answers `Received`, they follow in `Piece`s.
+    EnrolUploaded {
+        /// Which store.
+        store: StoreId,
+        /// The change, and the name of its wraps.
+        change: crate::UploadedWrite,
+    },
 }
 
 /// Some of an audience's history.

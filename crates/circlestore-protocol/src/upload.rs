@@ -2,11 +2,21 @@
 //!
 //! What is uploaded is the write's sealed parts, one after another. Sealing is deterministic, so those bytes are the
 //! same when the write is built again, on another connection or by another process. The rest of its entry is not.
+//!
+//! Of a roster change it is the wraps. A new device or code has one for each of its user's circles.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Hash, PartSlot, Submission, codec::digest};
+use crate::{
+    Body, Denial, Hash, PartSlot, Rejection, Submission, Wrap,
+    codec::{decode, digest, encode},
+    denial::require,
+    limits,
+};
+
+/// A submission with more bytes than this to upload goes in pieces.
+const WHOLE_BYTES: usize = 16 << 10;
 
 /// Names the bytes of an upload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,22 +37,35 @@ impl UploadId {
     }
 }
 
-/// A write whose sealed parts travel as an upload.
+/// A write whose sealed parts travel as an upload, or a roster change whose wraps do.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadedWrite {
     /// The upload.
     pub upload: UploadId,
     /// How many of its bytes belong to each part.
     pub lengths: Vec<u32>,
-    /// The write, with each part's `sealed` empty.
+    /// The write, with each part's `sealed` empty, or the change with no wraps.
     pub submission: Submission,
 }
 
 impl UploadedWrite {
+    /// Whether a submission is a large write, or brings in a device or a code with many wraps.
+    pub fn is_due_for(Submission { entry, wraps }: &Submission) -> bool {
+        let bytes = match &entry.body {
+            Body::Write(write) => write.parts().map(|it| it.sealed.len()).sum(),
+            Body::Roster(it) if it.change.new_keys().is_some() => wraps.len() * Wrap::BYTES,
+            Body::Roster(_) => 0,
+        };
+        bytes > WHOLE_BYTES
+    }
+
     /// Returns it with the bytes to upload.
     pub fn split(mut submission: Submission) -> (Self, Bytes) {
         let sealed = Vec::from_iter(sealed_parts(&mut submission).map(std::mem::take));
-        let bytes = Bytes::from(sealed.concat());
+        let bytes = Bytes::from(match submission.entry.body {
+            Body::Write(_) => sealed.concat(),
+            Body::Roster(_) => encode(&std::mem::take(&mut submission.wraps)),
+        });
         let write = Self {
             upload: UploadId::of(&bytes),
             lengths: sealed.iter().map(|it| it.len() as u32).collect(),
@@ -55,6 +78,9 @@ impl UploadedWrite {
     pub fn join(mut self, mut bytes: Bytes) -> Option<Submission> {
         if UploadId::of(&bytes) != self.upload {
             return None;
+        }
+        if let Body::Roster(_) = self.submission.entry.body {
+            self.submission.wraps = decode(&std::mem::take(&mut bytes)).ok()?;
         }
         let mut lengths = self.lengths.iter().map(|it| *it as usize);
         for sealed in sealed_parts(&mut self.submission) {
@@ -73,4 +99,13 @@ fn sealed_parts(submission: &mut Submission) -> impl Iterator<Item = &mut Bytes>
         PartSlot::Shown(part) => Some(&mut part.sealed),
         PartSlot::Hidden(_) => None,
     })
+}
+
+impl Submission {
+    /// Fails if no relay would take it. Sent again and again, it would hold up its device for ever.
+    pub fn check_size(&self) -> Result<(), Denial> {
+        let fits = encode(&self.entry).len() <= limits::ENTRY_BYTES
+            && encode(&self.wraps).len() <= limits::WRAPS_BYTES;
+        require(fits, Rejection::WriteTooLarge)
+    }
 }

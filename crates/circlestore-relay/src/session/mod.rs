@@ -144,16 +144,11 @@ async fn converse(
     // The steps before a session is live are boxed, so that a live one does not keep room for them.
     let mut hello = match decode(first).or(Err(CloseReason::BadMessage))? {
         ToRelay::Hello(hello) => hello,
-        ToRelay::Enrol {
-            store,
-            token,
-            submission,
-        } => {
-            let enrolling = enrolment::enrol(stores, store, token, submission, incoming);
+        request => {
+            let enrolling = enrolment::enrol(stores, caller, request, incoming, outlet);
             let answer = Box::pin(enrolling).await?;
             return outlet.send(&answer).await;
         }
-        _ => return Err(CloseReason::BadMessage.into()),
     };
     if hello.versions.wire > VERSION {
         return Err(CloseReason::BadMessage.into());

@@ -1,4 +1,4 @@
-//! Taking in the pieces of a large write.
+//! Taking in the pieces of a large write, or of the wraps for a new device or code.
 
 use std::sync::Arc;
 
@@ -23,11 +23,11 @@ impl IncomingUpload {
         offset: u32,
         piece: &[u8],
     ) -> Result<ToDevice, CloseReason> {
-        if upload.length as usize > limits::ENTRY_BYTES {
-            return Err(CloseReason::BadMessage);
-        }
         let mut current = self.0.lock();
         current.take_if(|it| it.id != upload);
+        if current.is_none() && !has_room(log, device, upload.length as usize) {
+            return Err(CloseReason::BadMessage);
+        }
         let open = || log.context().uploads().open((log.id(), device), upload);
         let bytes = current.get_or_insert_with(open).add(offset, piece);
         let bytes = bytes.ok_or(CloseReason::BadMessage)?;
@@ -41,5 +41,18 @@ impl IncomingUpload {
             upload.discard();
             CloseReason::BadMessage
         })
+    }
+}
+
+/// Only a user with very many circles has cause to make a session hold more than an entry.
+fn has_room(log: &StoreLog, device: DeviceId, bytes: usize) -> bool {
+    /// More than a wrap takes, with its line in a code's list.
+    const BYTES_A_CIRCLE: usize = 256;
+    bytes <= limits::ENTRY_BYTES || {
+        let view = log.view();
+        let rosters = view.state.rosters();
+        let circles =
+            (rosters.store().principal(device)).map_or(0, |it| rosters.circles_in_sight(it.user));
+        bytes <= limits::WRAPS_BYTES.min(circles * BYTES_A_CIRCLE)
     }
 }

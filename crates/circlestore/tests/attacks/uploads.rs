@@ -1,13 +1,16 @@
 //! A large write gets through any link that carries something.
 
-use circlestore::{Device, Value, WriteId};
+use circlestore::{Device, Invitation, Value, WriteId};
 use circlestore_protocol::{
-    UploadId, limits,
+    UploadId,
+    codec::encode,
+    limits,
     message::{Refusal, ToDevice, ToRelay},
 };
 
 use crate::{
     backups::outcome,
+    recovery::with_code,
     stage::{Stage, column},
 };
 
@@ -143,4 +146,24 @@ fn a_full_write_with_many_keys_in_every_circle_that_it_may_touch_is_saved() {
     let largest = (230..245).rev().find_map(write).unwrap();
     stage.sync(&[&ada]);
     assert_eq!(outcome(&ada, largest), "applied");
+}
+
+#[test]
+fn no_message_of_a_link_or_its_join_grows_with_the_users_circles() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    (0..400).for_each(|_| _ = ada.create_circle("Team").unwrap());
+    stage.sync(&[&ada]);
+    let phone = with_code(&ada.link(Invitation::WEEK).unwrap().code);
+    for device in [&ada, &phone] {
+        let are_small = |_: &mut Stage, sent: &mut Vec<ToRelay>| {
+            assert!(sent.iter().all(|it| encode(it).len() < 20_000));
+        };
+        stage.sync_with(device, are_small).unwrap();
+    }
+    let ready = column(
+        &phone,
+        "SELECT count(*) FROM circlestore_circles WHERE name = 'Team'",
+    );
+    assert_eq!(ready, [Value::from(400)]);
 }

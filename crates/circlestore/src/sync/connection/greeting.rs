@@ -4,9 +4,10 @@
 //! unknown does it found the store, or read the rosters and keys as its code and then join. Each of
 //! these takes a connection.
 
+use bytes::Bytes;
 use circlestore_protocol::{
     Audience, Change, CircleClaim, Identity, Keyring, LogTerms, OfferTerms, Position, Rejection,
-    Rosters, SnapshotCopy, StoreChange, StoreId, Versions,
+    Rosters, SnapshotCopy, StoreChange, StoreId, UploadId, UploadedWrite, Versions,
     message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
@@ -25,6 +26,9 @@ use crate::{
     },
 };
 
+/// The relay answers each piece of an enrolment's wraps. So on any usable link, neither side is silent for long.
+const PIECE_BYTES: usize = 8 << 10;
+
 #[derive(Default)]
 pub(in crate::sync) struct Greeting {
     role: ConnectionPurpose,
@@ -40,6 +44,8 @@ pub(in crate::sync) struct Greeting {
     code_has_ended: bool,
     /// A relay has asked for the device's circles, when its roster cursor was here.
     circles_asked_at: Option<Position>,
+    /// The wraps of this connection's enrolment, until the relay asks for them.
+    upload: Option<(UploadId, Bytes)>,
     pub unchecked: Unchecked,
 }
 
@@ -94,6 +100,7 @@ pub(super) enum GreetingStep {
     /// The challenge is to be answered under the device's own keys.
     SayHello,
     Send(ToRelay),
+    Upload(Vec<ToRelay>),
     /// The code has been shown the rosters up to this mark, so the join can be built.
     Join(Box<Invited>, Mark),
     /// The device's first entry is in the log.
@@ -287,6 +294,9 @@ impl Greeting {
                 ConnectionPurpose::RestoredLog(shown) => GreetingStep::Restored(shown, head),
                 ConnectionPurpose::Device | ConnectionPurpose::Enrol(..) => GreetingStep::Nothing,
             },
+            (ToDevice::Received { .. }, ConnectionPurpose::Enrol(..), true) => {
+                GreetingStep::Upload(self.upload.take().map(pieces_of).unwrap_or_default())
+            }
             (ToDevice::Saved(_), ConnectionPurpose::Enrol(_, invited), true) => {
                 GreetingStep::Enrolled(invited.take())
             }
@@ -304,7 +314,7 @@ impl Greeting {
         session.end(EndReason::NextStepOfEnrolment);
     }
 
-    fn answer(&self, store: StoreId) -> GreetingStep {
+    fn answer(&mut self, store: StoreId) -> GreetingStep {
         match &self.role {
             ConnectionPurpose::Device => GreetingStep::SayHello,
             ConnectionPurpose::Code(invited) => GreetingStep::Send(ToRelay::Hello(self.hello(
@@ -321,9 +331,25 @@ impl Greeting {
                 hello.rosters_only = true;
                 GreetingStep::Send(ToRelay::Hello(hello))
             }
-            ConnectionPurpose::Enrol(message, _) => GreetingStep::Send((**message).clone()),
+            ConnectionPurpose::Enrol(message, _) => GreetingStep::Send(match (**message).clone() {
+                ToRelay::Enrol { submission, .. } if UploadedWrite::is_due_for(&submission) => {
+                    let (change, wraps) = UploadedWrite::split(submission);
+                    self.upload = Some((change.upload, wraps));
+                    ToRelay::EnrolUploaded { store, change }
+                }
+                whole => whole,
+            }),
         }
     }
+}
+
+fn pieces_of((upload, bytes): (UploadId, Bytes)) -> Vec<ToRelay> {
+    let piece = |offset: usize| ToRelay::Piece {
+        upload,
+        offset: offset as u32,
+        bytes: bytes.slice(offset..bytes.len().min(offset + PIECE_BYTES)),
+    };
+    (0..bytes.len()).step_by(PIECE_BYTES).map(piece).collect()
 }
 
 /// The error for a relay that does not answer to the URL which the device dialled.

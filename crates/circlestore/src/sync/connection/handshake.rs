@@ -89,6 +89,9 @@ pub(in crate::sync) fn greet(
             syncer.say_hello(cursors);
         }
         GreetingStep::Send(message) => syncer.session.outgoing.push(message),
+        GreetingStep::Upload(pieces) => {
+            (pieces.into_iter()).for_each(|it| syncer.session.outgoing.push(it))
+        }
         GreetingStep::Join(invited, head) => prepare_join(syncer, invited, head)?,
         GreetingStep::Enrolled(invited) => {
             syncer
@@ -362,6 +365,7 @@ fn first_entry(
     let stamp = Stamp::first(WriteId(syncer.device.random().bytes()));
     composer
         .change(stamp, intent, &mut syncer.device.random())
+        .and_then(|it| Ok(it.check_size().map(|()| it)?))
         .map_err(|unready| match unready {
             Unready::Denied(Denial::Rejected(rejection)) => rejection.into(),
             _ => Error::RelayUnreachable("the enrolment raced an earlier try".into()),

@@ -11,7 +11,7 @@ use super::{
     cutting_in::CuttingIn,
     plan::{Batch, Planned, Planner, SendPlan},
     raising, reading_ahead, rejections,
-    sealing::{Basis, check_size, sender_of},
+    sealing::{Basis, sender_of},
     unasked,
 };
 use crate::{
@@ -250,7 +250,7 @@ fn seal(syncer: &mut Syncer, basis: Basis, item: &Planned) -> Result<(), Unready
         } => {
             let stamp = sender.pipeline.next_stamp(basis.last, item.id);
             let submission = (context.composer()).write(stamp, write_sequence, withdrawn, parts)?;
-            check_size(&submission)?;
+            submission.check_size()?;
             let queued = sender.backlog.has(item.seq, basis.now_ms);
             sender.submit(&mut context, Basis { queued, ..basis }, submission);
             sender.pipeline.note_write_sent(item.seq, withdrawn);

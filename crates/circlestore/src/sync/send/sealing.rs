@@ -3,7 +3,6 @@
 use circlestore_protocol::{
     Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Motion, Position,
     Rejection, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
-    codec::encode, limits,
 };
 
 use super::{
@@ -143,7 +142,7 @@ impl Sender {
             .composer()
             .change(stamp, intent, &mut context.random())?;
         submission.wraps.extend(list);
-        check_size(&submission)?;
+        submission.check_size()?;
         // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
         let motion = submission.entry.roster().and_then(|it| it.change.motion());
         let is_proposal = (submission.entry.roster())
@@ -285,12 +284,4 @@ fn is_seconded(context: &SendContext<'_>, motion: Option<&Motion>) -> bool {
     let mut proposals = state.rosters.store().consent().proposals().iter();
     state.is_bound_to_consent(me)
         && proposals.any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion)
-}
-
-/// No relay takes a larger entry, so its item would hold up its lane for ever.
-pub(super) fn check_size(submission: &Submission) -> Result<(), Denial> {
-    match encode(&submission.entry).len() <= limits::ENTRY_BYTES {
-        true => Ok(()),
-        false => Err(Rejection::WriteTooLarge.into()),
-    }
 }

@@ -11,8 +11,6 @@ use circlestore_protocol::{Position, Submission, UploadId, UploadedWrite, messag
 
 use crate::sync::connection::outgoing::Outgoing;
 
-/// A write with more sealed bytes than this goes in pieces.
-const WHOLE_BYTES: usize = 16 << 10;
 /// How many bytes of pieces may be unanswered: at first, at least and at most.
 const FIRST_WINDOW: usize = 64 << 10;
 const WINDOWS: (usize, usize) = (16 << 10, 1 << 20);
@@ -76,12 +74,7 @@ impl Uploads {
             folded,
             submission,
         } = submit;
-        let parts = submission
-            .entry
-            .write()
-            .into_iter()
-            .flat_map(|it| it.parts());
-        let (upload, message) = if parts.map(|it| it.sealed.len()).sum::<usize>() > WHOLE_BYTES {
+        let (upload, message) = if UploadedWrite::is_due_for(&submission) {
             let (write, bytes) = UploadedWrite::split(submission);
             let upload = (write.upload, bytes, 0);
             let message = ToRelay::SubmitUploaded {
