@@ -226,7 +226,7 @@ pub enum Outcome {
     Applied,
     Lost(String),
     Rejected(String),
-    /// An add has applied with no receipt, and its outbox lists all its users as cancelled.
+    /// An add was rejected as `Superseded`, and its outbox lists all its users as cancelled.
     Cancelled,
     /// A light device has read the log up to its entry. It has no rows to reach a verdict with.
     Read,

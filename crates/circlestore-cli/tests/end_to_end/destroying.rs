@@ -193,6 +193,9 @@ fn a_suspended_follower_hides_its_rows_and_goes_on_by_itself_once_it_is_reinstat
         admin.sync();
         assert_eq!(admin.change(&["revoke", "ben"]), "applied");
     }
+    eventually("Ben is suspended", || ben.status()["suspended"] == true);
+    assert_eq!(dan.count("circlestore_proposals"), 2);
+    assert_eq!(dan.change(&["revoke", "ben", "--destroy"]), "applied");
     eventually("Ben's rows are erased", || {
         !ben.has_on_disk("the only copy")
     });

@@ -277,7 +277,8 @@ fn a_sync_that_is_killed_again_and_again_sends_each_write_and_change_once() {
     assert_agree(&[&ada, &ben]);
     assert_eq!(
         ada.rows("SELECT kind, error FROM circlestore_outbox WHERE state != 'applied'"),
-        [""; 0]
+        // Each removal cancels the add before it.
+        ["add|Superseded"; 5]
     );
     assert_eq!(
         (

@@ -155,7 +155,8 @@ impl Full {
         let cancelled = self.cancelled_users()?;
         for sent in &mut record.sent {
             sent.ended = ended.remove(&sent.id);
-            if let Some((_, outcome @ Outcome::Applied)) = &mut sent.ended
+            if let Some((_, outcome)) = &mut sent.ended
+                && matches!(outcome, Outcome::Rejected(reason) if reason == "Superseded")
                 && cancelled.get(&sent.id) == Some(&sent.adds.len())
                 && !saved.contains_key(&sent.id)
             {

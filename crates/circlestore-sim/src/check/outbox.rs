@@ -1026,6 +1026,7 @@ impl Checker {
                         && members.admins.iter().any(|it| members.is_suspended(*it));
                 (!is_entitled || may_have_lost_a_right)
                     && self.shows_cause(&request, is_entitled, error)
+                    || error == "Superseded" && self.meets_another_pass(&request)
             }
         }
     }

@@ -220,13 +220,11 @@ impl Checker {
             let [before, after] = [0, 1].map(|it| &pair[it].1.consent.proposals);
             (before.iter()).any(|it| after.iter().all(|other| other.position != it.position))
         });
-        is_undone
-            || circle.is_none() && !is_entitled && has_a_proposal_ended
-            || self.meets_another_pass(request)
+        is_undone || circle.is_none() && !is_entitled && has_a_proposal_ended
     }
 
     /// Whether it is an add of people who all have places, and one of whom has yet to show an earlier add's pass.
-    fn meets_another_pass(&self, request: &Request) -> bool {
+    pub(super) fn meets_another_pass(&self, request: &Request) -> bool {
         let (Some(circle), "add") = (request.circle(), request.kind) else {
             return false;
         };
