@@ -374,12 +374,8 @@ impl<'a> ReceiveBatch<'a> {
     }
 
     fn welcome(&mut self, head: Mark, retention_s: u64) -> Result<()> {
-        let mut saved = self
-            .database
-            .outbox()
-            .items()
-            .iter()
-            .filter_map(|item| item.saved);
+        let items = self.database.outbox().items().iter();
+        let mut saved = items.filter_map(|item| own_writes::saved_in_sight(self, item));
         // For a revoked device the log ends at its revocation. A copy may have read beyond that,
         // under the id that it had before.
         let is_short = head.position < self.database.progress().roster.position

@@ -27,6 +27,20 @@ pub(in crate::sync) fn note_over_budget(
     Ok(())
 }
 
+/// Where an item was saved, unless that is past the device's revocation, where its log ends. A copy can have saved it
+/// under its former id, before it heard that its new one was revoked.
+pub(super) fn saved_in_sight(batch: &ReceiveBatch<'_>, item: &Item) -> Option<Position> {
+    let me = batch
+        .sync_state
+        .rosters
+        .store()
+        .principal(batch.identity.id());
+    let end = me
+        .filter(|it| it.origin.is_some())
+        .and_then(|it| it.span.until);
+    item.saved.filter(|at| end.is_none_or(|end| *at <= end))
+}
+
 /// Whether the relay's greeting has left out a saved item that an honest relay would have listed.
 ///
 /// A relay lists the device's entries after its data cursor. Of those that it has trimmed it keeps
@@ -38,7 +52,7 @@ pub(super) fn is_any_unlisted(batch: &ReceiveBatch<'_>) -> bool {
     let may_be_forgotten = batch.database.progress().data.position.next()..receipts.latest_listed();
     batch.database.outbox().items().iter().any(|item| {
         let must_be_listed = |at| !may_be_forgotten.contains(&at);
-        item.saved.is_some_and(must_be_listed) && !receipts.was_listed(item.id)
+        saved_in_sight(batch, item).is_some_and(must_be_listed) && !receipts.was_listed(item.id)
     })
 }
 
