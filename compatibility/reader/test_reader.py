@@ -111,6 +111,12 @@ class GoldenVectors(unittest.TestCase):
 class RecordedSessions(unittest.TestCase):
     """A device joins by a link and replays the log. Then others load a checkpoint."""
 
+    def use_files_messages_before_version_8(self) -> None:
+        """A check of files and its answer have gained fields."""
+        self.enterContext(mock.patch.dict(TYPES["FileRequest"], {0: ("Check", "[(FileId, [Audience])]")}))
+        answer = ("Ok", "[(claims: Claims, chunks: [bytes[8]])]")
+        self.enterContext(mock.patch.dict(TYPES["CheckAnswer"], {0: answer}))
+
     def use_messages_before_version_7(self) -> None:
         """Two messages have gained fields since those sessions were recorded."""
         rosters = ("Rosters", "(entries: [PositionedEntry], wraps: [Wrap])")
@@ -122,6 +128,8 @@ class RecordedSessions(unittest.TestCase):
         archives = sorted(ROOT.glob("compatibility/version-*/folders.tar.gz"), reverse=True)
         self.assertTrue(archives)
         for archive in archives:
+            if archive.parent.name == "version-7":
+                self.use_files_messages_before_version_8()
             if archive.parent.name == "version-6":
                 self.use_messages_before_version_7()
             with self.subTest(archive.parent.name), tarfile.open(archive) as files:

@@ -1,8 +1,14 @@
 //! `file`: storing, fetching and listing files.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::{fd::AsFd, unix::fs::MetadataExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use circlestore::{Device, Error, FileReference, FileStatus, ResultSet, write_whole};
+use circlestore::{Device, Error, FileError, FileReference, FileStatus, ResultSet, write_whole};
 use indicatif::DecimalBytes;
 use serde_json::json;
 
@@ -39,6 +45,8 @@ pub enum FileCommand {
     Unpin { reference: String },
     /// Remove a file from this device, unless this copy is still needed
     Evict { reference: String },
+    /// Give up a file that was stored here and that no write names, even if this is its only copy
+    Discard { reference: String },
 }
 
 pub fn run(device: &Device, command: FileCommand, output: Output) -> Result<()> {
@@ -46,7 +54,9 @@ pub fn run(device: &Device, command: FileCommand, output: Output) -> Result<()> 
         FileCommand::Put { source } => {
             let content = Device::open_file_to_put(&source)?;
             let size = content.metadata().map_or(0, |it| it.len());
-            let put = |bar: &indicatif::ProgressBar| device.put_file(bar.wrap_read(content));
+            let put = |bar: &indicatif::ProgressBar| {
+                device.put_file_of_size(bar.wrap_read(content), size)
+            };
             let file = progress::bytes("storing", size, put)?;
             output.reply(
                 json!({ "file": file.to_string(), "size": file.size() }),
@@ -64,11 +74,23 @@ pub fn run(device: &Device, command: FileCommand, output: Output) -> Result<()> 
         } => {
             let file = parse(&reference)?;
             let size = (file.size().saturating_sub(offset)).min(length.unwrap_or(u64::MAX));
-            write_whole(&out, |out| {
+            let copy_to = |out: &mut dyn io::Write| {
                 progress::bytes("fetching", size, |bar| {
                     device.get_file(&file, offset..offset + size, bar.wrap_write(out), timeout)
                 })
-            })?;
+            };
+            if is_stdout(&out) {
+                // A reply would become part of the file.
+                copy_to(&mut io::stdout())?;
+                return Ok(io::stdout()
+                    .flush()
+                    .map_err(|it| Error::from(FileError::Unwritable(it)))?);
+            }
+            // If the command is killed while it waits, no part of the file is then left in clear beside `out`.
+            if out.metadata().is_ok_and(|it| it.is_file()) || !out.exists() {
+                copy_to(&mut io::sink())?;
+            }
+            write_whole(&out, |mut out| copy_to(&mut out))?;
             let text = format_args!("Wrote {} to {}.", DecimalBytes(size), out.display());
             output.reply(json!({ "file": file.to_string(), "size": size }), text)
         }
@@ -86,11 +108,28 @@ pub fn run(device: &Device, command: FileCommand, output: Output) -> Result<()> 
             let evicted = device.evict_file(&parse(&reference)?)?;
             let text = match evicted {
                 true => "It is no longer on this device.",
-                false => "It stays, since relays have not yet had it for the store's retention.",
+                false => {
+                    "It stays, since this copy is still needed. If no row will ever name it, `file discard` gives it up."
+                }
             };
             output.reply(json!({ "evicted": evicted }), text)
         }
+        FileCommand::Discard { reference } => {
+            let discarded = device.discard_file(&parse(&reference)?)?;
+            let text = match discarded {
+                true => "It is no longer on this device.",
+                false => "It stays, since a write names it and this copy is still needed.",
+            };
+            output.reply(json!({ "discarded": discarded }), text)
+        }
     }
+}
+
+/// Whether a path names this process's standard output, as `/dev/stdout` does.
+fn is_stdout(path: &Path) -> bool {
+    let stdout = io::stdout().as_fd().try_clone_to_owned();
+    let both = stdout.and_then(|it| Ok([File::from(it).metadata()?, path.metadata()?]));
+    both.is_ok_and(|[stdout, named]| (stdout.dev(), stdout.ino()) == (named.dev(), named.ino()))
 }
 
 fn parse(reference: &str) -> Result<FileReference, Error> {

@@ -14,7 +14,7 @@ use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, AudienceKey, Chunk, DeviceId, Hash, UserId,
+    Audience, AudienceKey, Chunk, DeviceId, Hash, UserId, WriteId,
     codec::{decode, digest, encode, prefix},
     message::Refusal,
 };
@@ -31,6 +31,8 @@ pub const CHUNKS: usize = (FILE_BYTES / CHUNK_BYTES as u64) as usize + 1;
 pub const IN_FLIGHT_CHUNKS: usize = 16;
 /// The most files in one [`FileRequest::Check`].
 pub const CHECKED_FILES: usize = 64;
+/// The most claims in one [`FileRequest::Announce`].
+pub const ANNOUNCED_CLAIMS: usize = 384;
 /// The most audiences that one request may name for one file, and that one answer does.
 pub const NAMED_AUDIENCES: usize = 256;
 
@@ -176,8 +178,8 @@ impl FromStr for FileReference {
 /// What a device asks a relay about files. Each kind of answer comes in the order of its requests.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileRequest {
-    /// Claims each file for those audiences, and asks what the relay has of it. Answered by `Checked`.
-    Check(Vec<(FileId, Vec<Audience>)>),
+    /// Claims each file, and asks what the relay has of it. Answered by `Checked`.
+    Check(Vec<FileCheck>),
     /// The next bytes of a chunk. Answered by `Received`, and if it is the last piece, then by `Kept`.
     Piece {
         /// The bytes.
@@ -187,6 +189,30 @@ pub enum FileRequest {
     },
     /// Asks for the chunk with this hash. Answered by `Chunk`.
     Get(FileId, Hash),
+    /// The claims of the write that is submitted next. The relay makes them only if it saves that write. There is no answer.
+    Announce(WriteId, Vec<(FileId, Audience)>),
+}
+
+/// One file of a [`FileRequest::Check`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileCheck {
+    /// The file.
+    pub file: FileId,
+    /// The audiences to claim it for.
+    pub claims: Vec<Audience>,
+    /// What else the device wants.
+    pub purpose: CheckPurpose,
+}
+
+/// What a [`FileCheck`] is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckPurpose {
+    /// A list of the chunks will do.
+    List,
+    /// The device has a copy that it may give up, so the relay lists only chunks that it has lately found sound.
+    ReadBack,
+    /// The audiences have resumed from this device's rows, which name the file. The claims may have been lost with the log.
+    Reclaim,
 }
 
 /// A relay's answer to a [`FileRequest`].
@@ -209,6 +235,10 @@ pub struct CheckedFile {
     pub claims: Claims,
     /// Unless they are ignored: the [`short_hash`] of each chunk that is durable.
     pub chunks: Vec<[u8; 8]>,
+    /// Unless they are ignored: whether any audience claims it, so that relays keep it for good.
+    pub is_claimed: bool,
+    /// Those of the device's audiences that claim it.
+    pub audiences: Vec<Audience>,
 }
 
 /// Enough of a chunk's hash to tell it from the others of its file.
@@ -223,7 +253,7 @@ pub enum Claims {
     Known,
     /// Some were new, and all are now durable.
     Added,
-    /// Some are new, and the device can neither fetch the file nor has sent all of it in this session.
+    /// Some are new, and the device can neither fetch the file nor has sent all of it.
     Ignored,
 }
 

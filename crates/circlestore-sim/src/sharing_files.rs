@@ -296,3 +296,24 @@ impl Story {
         ))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `FILES_SEEDS=FIRST..END` plays this story alone on other seeds, and prints the trace of a single one.
+    #[test]
+    fn files_reach_their_readers_and_nobody_else_whatever_the_seed() {
+        let range = std::env::var("FILES_SEEDS").unwrap_or("0..24".into());
+        let ends = Vec::from_iter(range.split("..").map(|it| it.parse::<u64>().unwrap()));
+        let mut failures = String::new();
+        for seed in ends[0]..ends[1] {
+            let diary = Diary::new(ends[1] - ends[0] == 1);
+            if let Err(violation) = play(seed, &diary) {
+                println!("{}", diary.trace().join("\n"));
+                failures += &format!("{seed}: {}\n", diary.with_names(&violation.to_string()));
+            }
+        }
+        assert!(failures.is_empty(), "{failures}");
+    }
+}

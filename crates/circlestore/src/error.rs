@@ -311,6 +311,11 @@ pub enum FileError {
     )]
     NotShared,
     #[error(
+        "everyone in the store can read a migration, and this one has the reference of a file that is not theirs; nothing \
+         was queued, so pick its rows by their keys or use an ordinary write"
+    )]
+    InMigration,
+    #[error(
         "the disk has no room for this file; free some space or evict other files, and ask again"
     )]
     NoRoom,
@@ -335,7 +340,7 @@ impl FileError {
             Self::TooLarge => "FileTooLarge",
             Self::NotUploaded => "FileNotUploaded",
             Self::Gone => "FileGone",
-            Self::NotShared => "FileNotShared",
+            Self::NotShared | Self::InMigration => "FileNotShared",
             Self::NotClaimed => "NotAMember",
             Self::NoRoom => "DiskFull",
             Self::Unwritable(error) if error.kind() == std::io::ErrorKind::StorageFull => {

@@ -10,26 +10,26 @@ use crate::{
     rig::{Device, Ran, Relay, Site, circlestore, eventually, metric},
 };
 
-const CHUNK: usize = 256 << 10;
+pub const CHUNK: usize = 256 << 10;
 
 /// No two of its chunks are alike.
-fn content(size: usize) -> Vec<u8> {
+pub fn content(size: usize) -> Vec<u8> {
     let words = (0_u32..).flat_map(u32::to_le_bytes);
     words.take(size).collect()
 }
 
-fn put(site: &Site, device: &Device, content: &[u8]) -> String {
+pub fn put(site: &Site, device: &Device, content: &[u8]) -> String {
     let stored = device.ok(&["file", "put", &site.file("in", content)]);
     assert_eq!(stored["size"], content.len());
     stored["file"].as_str().unwrap().into()
 }
 
-fn name_in(device: &Device, circle: &str, file: &str) -> String {
+pub fn name_in(device: &Device, circle: &str, file: &str) -> String {
     let row = format!("'{circle}', uuid7(), json_object('photo', '{file}')");
     device.write(&format!("INSERT INTO note VALUES ({row})"))
 }
 
-fn get(device: &Device, file: &str, flags: &[&str]) -> Result<Vec<u8>, String> {
+pub fn get(device: &Device, file: &str, flags: &[&str]) -> Result<Vec<u8>, String> {
     let out = device.folder.with_extension("out");
     fs::write(&out, "as it was").unwrap();
     let ran = device.run(
@@ -48,16 +48,16 @@ fn get(device: &Device, file: &str, flags: &[&str]) -> Result<Vec<u8>, String> {
 }
 
 #[track_caller]
-fn assert_reads(device: &Device, file: &str, content: &[u8]) {
+pub fn assert_reads(device: &Device, file: &str, content: &[u8]) {
     assert_eq!(get(device, file, &[]).map(|it| it == content), Ok(true));
 }
 
 #[track_caller]
-fn assert_fails(device: &Device, file: &str, error: &str) {
+pub fn assert_fails(device: &Device, file: &str, error: &str) {
     assert_eq!(get(device, file, &[]).err().as_deref(), Some(error));
 }
 
-fn listed(device: &Device, file: &str) -> Value {
+pub fn listed(device: &Device, file: &str) -> Value {
     let all = device.ok(&["file", "list"])["files"].take();
     let found = all.as_array().unwrap().iter().find(|it| it["file"] == file);
     found.cloned().unwrap_or_default()
@@ -137,7 +137,7 @@ fn a_member_shares_a_file_by_copying_its_reference_and_an_outsider_cannot() {
     cleo.sync();
     let refused = listed(&cleo, &file);
     assert!(
-        refused["state"] == "unshared" && refused["local_bytes"] == 0 && refused["pinned"] == false
+        refused["state"] == "unshared" && refused["local_bytes"] == 0 && refused["pinned"] == true
     );
     assert_fails(&cleo, &file, "NotAMember");
 
@@ -424,13 +424,13 @@ fn a_file_follows_its_row_through_an_undo_and_a_migration() {
 }
 
 /// Each spoils every chunk of more than 100 kB.
-const DAMAGES: [&str; 3] = [
+pub const DAMAGES: [&str; 3] = [
     "UPDATE chunks SET bytes = zeroblob(length(bytes)) WHERE length(bytes) > 100000",
     "DELETE FROM chunks WHERE length(bytes) > 100000",
     "UPDATE chunks SET bytes = 7 WHERE length(bytes) > 100000",
 ];
 
-fn damage(relay: &mut Relay, sql: &str) {
+pub fn damage(relay: &mut Relay, sql: &str) {
     relay.kill();
     let chunk_store = rusqlite::Connection::open(relay.data.join("chunk_store.sqlite")).unwrap();
     assert!(chunk_store.execute(sql, []).unwrap() > 0);
@@ -553,7 +553,11 @@ fn a_removed_member_is_told_if_a_restore_has_lost_her_claim_on_a_file_that_she_n
     let mut relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
     let ben = ada.invite("ben");
-    let [team, other] = ["team", "other"].map(|it| ada.circle(it, &["ben"]));
+    let team = ada.circle("team", &["ben"]);
+    // Nobody else is in this one, so nobody who can fetch the file has its row.
+    ada.change(&["creators", "everyone"]);
+    ben.sync();
+    let other = ben.circle("other", &[]);
     let file = put(&site, &ada, b"photo");
     name_in(&ada, &team, &file);
     ada.sync();

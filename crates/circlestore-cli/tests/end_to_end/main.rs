@@ -20,6 +20,8 @@ mod error_names;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod failing_calls;
 mod feeds;
+mod file_claims;
+mod file_copies;
 mod files;
 mod fixtures;
 mod folders;

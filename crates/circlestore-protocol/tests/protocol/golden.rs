@@ -520,15 +520,25 @@ fn vectors_of_files() -> String {
     let (file, bytes) = (reference.id(), || b"sealed"[..].into());
     let (claims, chunks) = (Claims::Added, vec![short_hash(chunk)]);
     let requests = [
-        FileRequest::Check(vec![(file, vec![STORE])]),
+        FileRequest::Check(vec![FileCheck {
+            file,
+            claims: vec![STORE],
+            purpose: CheckPurpose::ReadBack,
+        }]),
         FileRequest::Piece {
             bytes: bytes(),
             ends: Some(file),
         },
         FileRequest::Get(file, chunk),
+        FileRequest::Announce(Default::default(), vec![(file, STORE)]),
     ];
     let replies = [
-        FileReply::Checked(Ok(vec![CheckedFile { claims, chunks }])),
+        FileReply::Checked(Ok(vec![CheckedFile {
+            claims,
+            chunks,
+            is_claimed: true,
+            audiences: vec![STORE],
+        }])),
         FileReply::Received,
         FileReply::Kept(Err(Refusal::StoreFull)),
         FileReply::Chunk(Ok((bytes(), vec![STORE]))),

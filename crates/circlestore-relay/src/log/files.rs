@@ -2,16 +2,20 @@
 //!
 //! Both are stored as chunks, so they are in every engine, backup and mirror, and count against the store's quota. Each
 //! file has two made-up publishers, which differ in their last bit. One has the file's chunks. The other has its
-//! **notes**: a claim for each audience, a mark if the relay has ever deleted the file, and one for each chunk that it has
-//! found damaged or missing. A note is known by its hash and length, so listing them is enough, and none is ever read.
+//! [**notes**](Note), such as a claim for each audience. A note is known by its hash and length, so listing them is
+//! enough, and none is ever read.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering,
+    time::Duration,
 };
 
 use bytes::Bytes;
-use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, codec::encode, file::FileId};
+use circlestore_protocol::{
+    Audience, Chunk, DeviceId, Hash,
+    codec::{digest, encode},
+    file::FileId,
+};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::StoreLog;
@@ -26,17 +30,32 @@ const OF_A_FILE: u64 = 1 << 62;
 const OF_A_CLAIMED_FILE: u64 = OF_A_FILE + 1;
 const DROPS_AT_ONCE: usize = 64;
 const READS_AT_ONCE: usize = 8;
+/// How long a chunk counts as sound once it has been stored or read, unless half of the retention is shorter.
+const SOUND_FOR: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy, serde::Serialize)]
-enum Note {
+pub(crate) enum Note {
     Claim(Audience),
+    /// The relay has at some time deleted the file.
     Deleted,
     /// The chunk with this hash that was uploaded at this time is damaged or missing. The note does not apply to a later
     /// upload. The chunk is not dropped, since that would delete a mirror's sound copy too.
     Lost(Hash, u64),
+    /// Any other fact, by its digest.
+    Fact(Hash),
 }
 
 impl Note {
+    /// Someone who had no right to share the file has tried to claim it for this audience.
+    pub fn refused(audience: Audience) -> Self {
+        Self::Fact(digest("refused claim", &audience))
+    }
+
+    /// This device has sent this chunk, and is not of the user who stored the file.
+    pub fn shown(device: DeviceId, chunk: Hash) -> Self {
+        Self::Fact(digest("shown chunk", &(device, chunk)))
+    }
+
     fn lost(upload: &Upload) -> Self {
         Self::Lost(upload.chunk.hash, upload.at_ms)
     }
@@ -49,32 +68,37 @@ impl Note {
 /// The notes on one file.
 #[derive(Default)]
 pub(crate) struct FileNotes {
-    losses: BTreeSet<Hash>,
-    others: BTreeSet<Hash>,
+    /// Those that are long enough to hold a hash. No claim is.
+    long: BTreeSet<Hash>,
+    short: BTreeSet<Hash>,
 }
 
 impl FileNotes {
+    pub fn has(&self, note: Note) -> bool {
+        let hash = note.hash();
+        self.short.contains(&hash) || self.long.contains(&hash)
+    }
+
     pub fn is_claimed_for(&self, audience: Audience) -> bool {
-        self.others.contains(&Note::Claim(audience).hash())
+        self.has(Note::Claim(audience))
     }
 
     pub fn is_claimed(&self) -> bool {
-        self.others.len() > usize::from(self.was_deleted())
+        self.short.len() > usize::from(self.was_deleted())
     }
 
     pub fn was_deleted(&self) -> bool {
-        self.others.contains(&Note::Deleted.hash())
+        self.has(Note::Deleted)
     }
 
     fn is_lost(&self, upload: &Upload) -> bool {
-        !self.losses.is_empty() && self.losses.contains(&Note::lost(upload).hash())
+        !self.long.is_empty() && self.has(Note::lost(upload))
     }
 
     fn add(&mut self, note: Chunk) {
-        // No other note is long enough to hold a hash.
         match note.bytes as usize > size_of::<Hash>() {
-            true => self.losses.insert(note.hash),
-            false => self.others.insert(note.hash),
+            true => self.long.insert(note.hash),
+            false => self.short.insert(note.hash),
         };
     }
 }
@@ -101,11 +125,6 @@ impl KeptFile<'_> {
         Ok(notes)
     }
 
-    /// [`Self::hold_chunks`] must follow, before anyone is told which chunks there are.
-    pub async fn claim(self, audience: Audience) -> Result<(), EngineError> {
-        self.note(Note::Claim(audience)).await
-    }
-
     pub async fn chunks(self) -> Result<Vec<Upload>, EngineError> {
         self.list(self.publisher).await
     }
@@ -126,7 +145,7 @@ impl KeptFile<'_> {
 
     pub async fn put_chunk(self, bytes: Bytes) -> Result<(), EngineError> {
         let kept = self.put(self.publisher, bytes).await;
-        self.log.has_new_files.store(true, Ordering::Relaxed);
+        self.log.file_activity.note_upload();
         kept
     }
 
@@ -142,16 +161,26 @@ impl KeptFile<'_> {
         }
     }
 
-    /// Leaves out the chunks that are lost, so that a device which has them sends them again. If one is, this reads all
-    /// the others, because a reader stops at the first and the device may not check again.
+    /// Leaves out the chunks that are lost, so that a device which has them sends them again. With `reads_back`, it first
+    /// reads those that have not lately been found sound. If one is known to be lost it reads all the others in any case,
+    /// because a reader stops at the first and the device may not check again.
     pub async fn without_lost(
         self,
         mut chunks: Vec<Upload>,
         notes: &FileNotes,
+        reads_back: bool,
     ) -> Result<Vec<Upload>, EngineError> {
-        let listed = chunks.len();
+        let (context, activity, listed) =
+            (self.log.context(), &self.log.file_activity, chunks.len());
         chunks.retain(|it| !notes.is_lost(it));
-        if chunks.len() == listed {
+        let (has_losses, now_ms) = (chunks.len() < listed, context.host().unix_ms());
+        let period_ms = SOUND_FOR.min(context.limits().retention / 2).as_millis() as u64;
+        let is_due = reads_back
+            && chunks
+                .iter()
+                .any(|it| it.at_ms.abs_diff(now_ms) >= period_ms)
+            && !activity.has_read_back(self.publisher, now_ms, period_ms);
+        if !has_losses && !is_due {
             return Ok(chunks);
         }
         let if_sound = |upload| async move {
@@ -160,6 +189,7 @@ impl KeptFile<'_> {
         };
         let reads = stream::iter(chunks).map(if_sound).buffered(READS_AT_ONCE);
         let sound: Vec<_> = reads.try_collect().await?;
+        activity.note_read_back(self.publisher);
         Ok(sound.into_iter().flatten().collect())
     }
 
@@ -183,7 +213,8 @@ impl KeptFile<'_> {
         context.in_turn(ReadLane::Chunks, read).await
     }
 
-    async fn note(self, note: Note) -> Result<(), EngineError> {
+    /// After a claim [`Self::hold_chunks`] must follow, before anyone is told which chunks there are.
+    pub async fn note(self, note: Note) -> Result<(), EngineError> {
         let publisher = with_last_bit(self.publisher, true);
         self.put(publisher, encode(&note).into()).await
     }
@@ -231,7 +262,17 @@ impl StoreLog {
 
     /// Whether a file has been uploaded here since the last call.
     pub fn take_news_of_files(&self) -> bool {
-        self.has_new_files.swap(false, Ordering::Relaxed)
+        self.file_activity.take_news()
+    }
+
+    /// If the store has resumed after a loss: the note that a file was without claims at some time since. They may have
+    /// been lost, so the devices that audiences have resumed from may make them again.
+    pub fn orphans_note(&self) -> Option<Note> {
+        let resume = *self.view().state.rosters().latest_resume(Audience::Store)?;
+        Some(Note::Fact(digest(
+            "unclaimed file",
+            &(resume.position, resume.author),
+        )))
     }
 
     /// Deletes the files that nobody has claimed, and that have had no chunk since `abandoned_before`. `uploads` is all
@@ -242,8 +283,13 @@ impl StoreLog {
         abandoned_before: u64,
     ) -> Result<bool, EngineError> {
         let mut files = BTreeMap::<DeviceId, (Vec<Upload>, FileNotes)>::new();
+        let (orphan, mut new_orphans) = (self.orphans_note(), BTreeSet::new());
+        let orphans_hash = orphan.map(Note::hash);
         for upload in uploads {
             let publisher = with_last_bit(upload.publisher, false);
+            if Some(upload.chunk.hash) == orphans_hash && upload.at_ms >= abandoned_before {
+                new_orphans.insert(publisher);
+            }
             let (chunks, notes) = files.entry(publisher).or_default();
             if publisher == upload.publisher {
                 chunks.push(upload);
@@ -255,13 +301,20 @@ impl StoreLog {
         let unclaimed = files.len();
         files.retain(|_, (chunks, _)| chunks.iter().all(|it| it.at_ms < abandoned_before));
         let (log, context) = (self, self.context());
-        for (&publisher, (chunks, _)) in &files {
+        let mut deleted = 0;
+        for (&publisher, (chunks, notes)) in files.iter().filter(|it| !new_orphans.contains(it.0)) {
+            // A restore may have lost its claims. Devices get a whole retention to make them again.
+            if let Some(orphan) = orphan.filter(|it| !notes.has(*it)) {
+                KeptFile { log, publisher }.note(orphan).await?;
+                continue;
+            }
+            deleted += 1;
             KeptFile { log, publisher }.note(Note::Deleted).await?;
             for some in chunks.chunks(DROPS_AT_ONCE) {
                 context.engine().drop_chunks(log.id(), some).await?;
                 context.metrics().dropped_chunks.inc_by(some.len() as u64);
             }
         }
-        Ok(files.len() < unclaimed)
+        Ok(deleted < unclaimed)
     }
 }

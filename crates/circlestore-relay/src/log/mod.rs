@@ -2,6 +2,7 @@
 //! the rest.
 
 mod circle_activity;
+mod file_activity;
 mod files;
 mod follower;
 mod halting;
@@ -27,7 +28,10 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::{files::FileNotes, kept_reports::KeptReport};
+pub(crate) use self::{
+    files::{FileNotes, Note},
+    kept_reports::KeptReport,
+};
 use self::{removals::Removals, shared_read::SharedRead};
 use crate::{
     Alarm, Unserved,
@@ -83,8 +87,7 @@ pub(crate) struct StoreLog {
     removals: Removals,
     subscribers: Gauge,
     grown_bytes: AtomicU64,
-    /// A file has been uploaded here since the collector last began. That does not move the head.
-    has_new_files: std::sync::atomic::AtomicBool,
+    pub file_activity: file_activity::FileActivity,
     view: RwLock<LogView>,
     head_reads: SharedRead<Tip>,
     /// The highest position at which the engine has said that the log ends.
@@ -118,7 +121,7 @@ impl StoreLog {
             view: view.into(),
             subscribers: Gauge::default(),
             grown_bytes: AtomicU64::new(0),
-            has_new_files: false.into(),
+            file_activity: Default::default(),
             head_reads: SharedRead::default(),
             highest_read: AtomicU64::new(0),
             trim_point_reads: SharedRead::default(),

@@ -13,6 +13,7 @@ mod audit;
 mod chunks;
 mod enrolment;
 mod feed;
+mod file_access;
 mod files;
 mod forgetting;
 mod greeting;
@@ -27,7 +28,6 @@ mod resting;
 mod revoked;
 mod roster_plan;
 mod rosters;
-mod shown_files;
 
 use std::sync::{Arc, OnceLock};
 

@@ -206,13 +206,15 @@ impl Requests {
                     let reply = reply_to(busy, attempt, submission.entry.stamp.id);
                     return Ok(Handled::Reply(async { Ok(reply.into()) }.boxed()));
                 }
-                self.submit(
-                    attempt,
-                    submission,
-                    folded,
+                let (id, load) = (
+                    submission.entry.stamp.id,
                     self.load(if is_paced { bytes } else { 0 }),
-                )
-                .await
+                );
+                let answer = self.submit(attempt, submission, folded, load).await;
+                match self.files.get() {
+                    Some(files) => files.claim_once_saved(id, answer),
+                    None => answer,
+                }
             }
             ask @ (ToRelay::AskReservation | ToRelay::AskCircleReservation(_)) => {
                 let request = match ask {
@@ -324,6 +326,9 @@ impl Requests {
         let (reply, handled) = match request {
             FileRequest::Check(files) => (Some(desk.check(files).await?), Handled::Done),
             FileRequest::Get(file, hash) => (Some(desk.get(file, hash)), Handled::Done),
+            FileRequest::Announce(write, claims) => {
+                return desk.announce((write, claims)).map(|()| Handled::Done);
+            }
             FileRequest::Piece { bytes, ends } => {
                 let received = async { Ok(ToDevice::File(FileReply::Received).into()) };
                 let received = Handled::Reply(received.boxed());

@@ -33,7 +33,11 @@ fn send(world: &mut World, who: usize, file: FileId, chunk: &[u8]) -> Result<(),
 }
 
 fn claim(world: &mut World, who: usize, file: FileId, audience: Audience) -> Claims {
-    let request = FileRequest::Check(vec![(file, vec![audience])]);
+    let request = FileRequest::Check(vec![FileCheck {
+        file,
+        claims: vec![audience],
+        purpose: CheckPurpose::List,
+    }]);
     match world.ask(who, &ToRelay::File(request)) {
         ToDevice::File(FileReply::Checked(Ok(files))) => files[0].claims,
         other => panic!("{other:?}"),

@@ -554,9 +554,19 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/receive/own_writes.rs", "!may_be_forgotten.contains(&at)", "!may_be_forgotten.contains(&at) || true"),
     ]},
     Mutant { name: "purge-leaves-files", breaks: Secrecy, edits: &[
-        edit("circlestore/src/storage/file_store/cache.rs", "if news(database)?.is_none() {", "if news(database)?.is_some() {"),
+        edit("circlestore/src/storage/file_store/purging.rs", "} else if audience == Audience::Store {", "} else if audience != Audience::Store {"),
+    ]},
+    Mutant { name: "a-rejected-write-claims-its-files", breaks: Secrecy, edits: &[
+        edit("circlestore/src/storage/file_store/mentions.rs", "_ => false,", "_ => true,"),
+    ]},
+    Mutant { name: "a-move-claims-no-file", breaks: Saved, edits: &[
+        edit("circlestore/src/storage/file_store/mentions.rs", "in &draft.parts {", "in draft.parts.iter().filter(|_| !task.copies_rows()) {"),
+    ]},
+    Mutant { name: "a-last-copy-is-evicted", breaks: Saved, edits: &[
+        edit("circlestore/src/storage/file_store/cache.rs", "if is(database, slot, &must_stay())? {", "if is(database, slot, \"FALSE\")? {"),
     ]},
     Mutant { name: "lost-files-stay-lost", breaks: Saved, edits: &[
         edit("circlestore/src/sync/files/checking.rs", "const SAMPLES: usize = 3;", "const SAMPLES: usize = 0;"),
+        edit("circlestore/src/storage/file_store/restores.rs", "if news(database)?.is_none() {", "if news(database)?.is_some() {"),
     ]},
 ];

@@ -51,6 +51,8 @@ pub(crate) struct Request {
 pub(crate) struct DeviceInner {
     pub database: SharedDatabase,
     pub waiting_commits: WaitingCommits,
+    /// The file of each [`crate::FileFetch`] that is alive.
+    pub files_being_read: Mutex<Vec<circlestore_protocol::file::FileId>>,
     pub store: StoreId,
     /// It is replaced when the device turns out to be a copy.
     identity: Mutex<Arc<Identity>>,
@@ -73,6 +75,7 @@ impl Device {
         let shared = DeviceInner {
             database: SharedDatabase::new(database),
             waiting_commits: WaitingCommits::default(),
+            files_being_read: Mutex::default(),
             store: settings.store,
             identity: Mutex::new(settings.seed.identity().into()),
             entropy,
@@ -208,17 +211,20 @@ impl Device {
     /// As [`traces::wipe_traces`]. A failure, as of a full disk, must not stop syncing, so the app only
     /// hears of it.
     pub(crate) fn wipe_traces(&self) -> bool {
-        let outcome = traces::wipe_traces(self.database(), || {
-            if let Some(host) = self.0.host.get() {
-                host.wait_for_log();
-            }
-        });
+        let outcome = traces::wipe_traces(self.database(), || self.wait_for_log());
         outcome.unwrap_or_else(|error| {
             if !busy::was_given_up(&error) {
                 self.announce(self.lock(), [Event::Trouble(error.into())]);
             }
             false
         })
+    }
+
+    /// Returns once no other thread is moving the write-ahead log into the database.
+    pub(super) fn wait_for_log(&self) {
+        if let Some(host) = self.0.host.get() {
+            host.wait_for_log();
+        }
     }
 
     pub(crate) fn watch_other_processes(&self) {

@@ -7,7 +7,7 @@ use std::{
 
 use circlestore_protocol::{
     AudienceKey,
-    file::{BadFileReference, CHUNK_BYTES, FILE_BYTES, FileReference, chunks_of},
+    file::{BadFileReference, CHUNK_BYTES, FILE_BYTES, FileId, FileReference, chunks_of},
 };
 
 use super::transaction::check_circles;
@@ -16,9 +16,12 @@ use crate::{
     storage::{
         Database, Durability, Sql,
         file_store::{
-            self, cache,
+            self, HELD_CHUNKS,
+            cache::{self, HAS_AUDIENCES},
             checks::{IS_UNSHARED, OWES_CLAIMS},
             drafts,
+            mentions::IS_MENTIONED,
+            room,
             wants::{self, Want},
         },
         suspension,
@@ -43,7 +46,9 @@ pub struct FileStatus {
     pub is_pending: bool,
     /// Whether a row that was written here names it, and relays do not let this device share it with that row's readers.
     pub is_unshared: bool,
-    /// About how many of its bytes relays have.
+    /// Whether a relay has said that it has all of it.
+    pub is_saved: bool,
+    /// About how many of its bytes relays are known to have.
     pub saved_bytes: u64,
     /// About how many of them this device has.
     pub local_bytes: u64,
@@ -54,15 +59,25 @@ pub struct FileStatus {
 impl FileStatus {
     /// `pending`, `saved` or `unshared`.
     pub fn state(&self) -> &'static str {
-        match (self.is_pending, self.is_unshared) {
-            (true, _) => "pending",
-            (false, true) => "unshared",
-            (false, false) => "saved",
+        match self {
+            Self {
+                is_pending: false,
+                is_unshared: true,
+                ..
+            } => "unshared",
+            Self {
+                is_pending: false,
+                is_saved: true,
+                ..
+            } => "saved",
+            _ => "pending",
         }
     }
 }
 
 /// Some bytes of a file that the app is about to read. While this lives, a sync fetches them, and the cache keeps them.
+///
+/// A syncer in another process cannot tell whether it lives, so call [`Self::missing_bytes`] while you wait.
 pub struct FileFetch {
     device: Device,
     file: FileReference,
@@ -78,8 +93,13 @@ impl Device {
 
     /// Stores all that `content` gives as a file, durably and with no network. Write its reference into a row, and that
     /// row's readers can fetch it.
-    pub fn put_file(&self, mut content: impl Read) -> Result<FileReference> {
-        let draft = self.begin_file(0)?;
+    pub fn put_file(&self, content: impl Read) -> Result<FileReference> {
+        self.put_file_of_size(content, 0)
+    }
+
+    /// The same for content that is known to have at least `size` bytes. If the disk has no room for those, none is read.
+    pub fn put_file_of_size(&self, mut content: impl Read, size: u64) -> Result<FileReference> {
+        let draft = self.begin_file(size)?;
         let (mut part, mut size) = (Vec::new(), 0);
         let mut put = || loop {
             part.clear();
@@ -91,7 +111,7 @@ impl Device {
             self.write_file_part(draft, size, &part)?;
             size += part.len() as u64;
         };
-        // If this fails too, a later draft clears it away.
+        // If this fails too, a later draft or sync clears it away.
         put().inspect_err(|_| drop(self.abandon_file(draft)))
     }
 
@@ -100,10 +120,13 @@ impl Device {
     pub fn begin_file(&self, size: u64) -> Result<FileDraft> {
         require_room(size, &[])?;
         let key = AudienceKey::generate(&mut self.random());
+        if self.change_files(Durability::Recomputable, |it| drafts::abandon_stale(it))? {
+            self.free_erased_files();
+        }
         self.change_files(Durability::Recomputable, |database| {
             check_circles(database, [])?;
             database.user()?;
-            drafts::begin(database, &key).map(FileDraft)
+            drafts::begin(database, &key, size).map(FileDraft)
         })
     }
 
@@ -126,7 +149,9 @@ impl Device {
 
     /// Frees the room of a draft that will not be finished.
     pub fn abandon_file(&self, draft: FileDraft) -> Result<()> {
-        self.change_files(Durability::Recomputable, |it| drafts::abandon(it, draft.0))
+        self.change_files(Durability::Recomputable, |it| drafts::abandon(it, draft.0))?;
+        self.free_erased_files();
+        Ok(())
     }
 
     /// Asks for a range of a file's bytes, which is cut at the file's end. Whoever is syncing the device fetches those that
@@ -142,6 +167,7 @@ impl Device {
             file: file.id(),
             chunks: chunks_of(&range),
         };
+        self.0.files_being_read.lock().push(file.id());
         let mut fetch = FileFetch {
             device: self.clone(),
             file: file.clone(),
@@ -166,20 +192,24 @@ impl Device {
     /// The files that are on this device, in whole or in part, and those that are pinned or not yet shared.
     /// The latest to be used is last.
     pub fn files(&self) -> Result<Vec<FileStatus>> {
-        let sql = format!("SELECT reference, state = 'pending' OR {OWES_CLAIMS}, {IS_UNSHARED}, iif(state = 'pending', unsent, 0), is_pinned,
-                     (SELECT count(*) FROM circlestore__file_chunks WHERE slot = file.slot AND number > 0)
+        // A relay deletes a file that nothing has claimed within the retention.
+        let sql = format!("SELECT reference, state = 'pending' OR {IS_MENTIONED} OR {OWES_CLAIMS}, {IS_UNSHARED},
+                     iif(state = 'kept' AND kept_until <= ? AND NOT {HAS_AUDIENCES}, NULL, unsent), is_pinned,
+                     (SELECT count(*) FROM {HELD_CHUNKS} WHERE slot = file.slot AND number > 0)
                    FROM circlestore__files AS file WHERE reference IS NOT NULL AND {} ORDER BY used_at, slot", cache::is_in_use());
         type Row = (String, bool, bool, Option<u32>, bool, u32);
         let rows: Vec<Row> = self.lock().read(|database| {
             suspension::require_none(database)?;
-            database.select(&sql, [], |row| row.try_into())
+            database.select(&sql, [database.unix_ms() as i64], |row| row.try_into())
         })?;
         let status = |(reference, is_pending, is_unshared, unsent, is_pinned, chunks): Row| {
             let file: FileReference = reference.parse()?;
+            let is_saved = unsent == Some(0);
             let unsent = unsent.map_or(file.size(), bytes_in);
             Ok(FileStatus {
                 is_pending,
                 is_unshared,
+                is_saved,
                 saved_bytes: file.size().saturating_sub(unsent),
                 local_bytes: file.size().min(bytes_in(chunks)),
                 is_pinned,
@@ -196,26 +226,64 @@ impl Device {
             wants::set_pinned(database, file_store::note_use(database, file)?, is_pinned)?;
             cache::trim(database, cache::CACHE_BYTES, None)
         })?;
+        self.free_erased_files();
         self.wake_syncer();
         Ok(())
     }
 
     /// Removes a file and its pin from this device. Returns false, and changes nothing, if this copy is still needed:
-    /// relays lack some of it, or it was stored here and a write has named it within the store's retention.
+    /// relays may lack some of it, a write that names it has yet to share it, or it was stored here and a row has not
+    /// named it for the store's retention.
     pub fn evict_file(&self, file: &FileReference) -> Result<bool> {
-        self.change_files(Durability::Durable, |database| {
-            let slot = file_store::find(database, file.id())?;
-            slot.map_or(Ok(true), |slot| cache::evict(database, slot))
-        })
+        self.remove_file(file, cache::evict)
     }
 
-    /// Live queries and receipts have no part in these commits.
-    fn change_files<T>(
+    /// As [`Self::evict_file`], but it also gives up a file that was stored here and that no write names, such as a photo
+    /// that was taken again. Do not write its reference afterwards.
+    pub fn discard_file(&self, file: &FileReference) -> Result<bool> {
+        self.remove_file(file, cache::discard)
+    }
+
+    fn remove_file(
+        &self,
+        file: &FileReference,
+        remove: fn(&Database, file_store::Slot) -> Result<bool>,
+    ) -> Result<bool> {
+        let is_gone = self.change_files(Durability::Durable, |database| {
+            let slot = file_store::find(database, file.id())?;
+            slot.map_or(Ok(true), |slot| remove(database, slot))
+        })?;
+        self.free_erased_files();
+        Ok(is_gone)
+    }
+
+    /// Live queries and receipts have no part in these commits. On a full disk it frees what it can, and tries once more.
+    pub(crate) fn change_files<T>(
         &self,
         durability: Durability,
-        work: impl FnOnce(&mut Database) -> Result<T>,
+        mut work: impl FnMut(&mut Database) -> Result<T>,
     ) -> Result<T> {
-        (self.0.waiting_commits).during(|| self.lock().write(durability, work))
+        let mut attempt =
+            || (self.0.waiting_commits).during(|| self.lock().write(durability, &mut work));
+        match attempt() {
+            Err(error) if error.name() == "DiskFull" => {
+                self.free_erased_files();
+                room::empty_log(&self.lock(), &|| self.wait_for_log());
+                attempt()
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Syncing tries again what this has to leave.
+    pub(crate) fn free_erased_files(&self) {
+        if let Err(error) = room::free_erased(self.database(), &|| self.wait_for_log()) {
+            tracing::warn!(%error, "the room of erased files could not be freed");
+        }
+    }
+
+    pub(crate) fn files_being_read(&self) -> Vec<FileId> {
+        self.0.files_being_read.lock().clone()
     }
 
     fn wake_syncer(&self) {
@@ -297,7 +365,12 @@ impl FileFetch {
 
 impl Drop for FileFetch {
     fn drop(&mut self) {
-        // A want that stays is fetched by the next sync, and evicted in its turn.
+        {
+            let mut being_read = self.device.0.files_being_read.lock();
+            let place = being_read.iter().position(|it| *it == self.want.file);
+            place.map(|it| being_read.swap_remove(it));
+        }
+        // A want that stays is dropped by the next sync.
         let _ = (self.device).change_files(Durability::Recomputable, |database| {
             self.want.remove(database)?;
             match self.is_new {
@@ -305,6 +378,9 @@ impl Drop for FileFetch {
                 false => Ok(()),
             }
         });
+        if self.is_new {
+            self.device.free_erased_files();
+        }
     }
 }
 

@@ -49,7 +49,8 @@ impl Device {
             let mut status = Status {
                 position: database.rows_position()?,
                 pending: database.outbox().items().len(),
-                over_budget: outbox::is_over_budget(database)?,
+                over_budget: outbox::is_over_budget(database)?
+                    || crate::storage::file_store::checks::is_over_budget(database)?,
                 revoked: progress.revoked,
                 suspended: suspension::is_suspended(database)?,
                 audiences: BTreeMap::new(),

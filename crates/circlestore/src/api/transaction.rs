@@ -156,7 +156,7 @@ impl Device {
             if !destroy {
                 migrated.check_spares_circles(ddl)?;
             }
-            file_store::checks::claim_in_text(database, ddl, Audience::Store)?;
+            file_store::mentions::note_migration(database, ddl)?;
             let follows = expected_head(database)?;
             outbox::push(
                 database,

@@ -19,7 +19,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 impl Device {
     /// As [`Self::put_file`]. A file that is too large is refused before any of it is read.
     pub fn put_file_from(&self, path: &Path) -> Result<FileReference> {
-        self.put_file(Self::open_file_to_put(path)?)
+        let content = Self::open_file_to_put(path)?;
+        let size = content.metadata().map_or(0, |it| it.len());
+        self.put_file_of_size(content, size)
     }
 
     /// The first half of [`Self::put_file_from`], for a caller that wants to show how much has been read.

@@ -149,6 +149,15 @@ impl DatabaseFiles for FolderFiles {
         Some(log.len().wrapping_add(written_at.as_nanos() as u64))
     }
 
+    fn room_beside(&self, number: u64, size: u64) -> Option<u64> {
+        // Some file systems report no size at all.
+        let disk = rustix::fs::statvfs(&self.folder)
+            .ok()
+            .filter(|it| it.f_blocks > 0)?;
+        let in_the_log = size.saturating_sub(fs::metadata(self.path_of(number)).ok()?.len());
+        Some((disk.f_bavail.saturating_mul(disk.f_frsize)).saturating_sub(in_the_log))
+    }
+
     fn numbers(&self) -> Result<Vec<u64>> {
         let names = self.names().map_err(|source| self.failed(source))?;
         let mut numbers: Vec<_> = names.iter().filter_map(|it| database_number(it)).collect();

@@ -113,7 +113,7 @@ fn fill(
 ) -> Result<()> {
     let rows = copy(database.rows_mut(), source, report)?;
     database.progress_mut().unpublished_rows = Some(rows);
-    Ok(())
+    crate::storage::file_store::mentions::note_import(database)
 }
 
 /// One thread reads and others hash, while this one writes. Returns how many rows there were.

@@ -68,6 +68,11 @@ pub trait DatabaseFiles: Send + Sync {
         false
     }
 
+    /// How many bytes the disk has free once a database of this `size` is all in its file, if it can tell.
+    fn room_beside(&self, _number: u64, _size: u64) -> Option<u64> {
+        self.append_only()?.free_bytes()
+    }
+
     /// These files again, if they keep old versions of their pages.
     fn append_only(&self) -> Option<&dyn AppendOnlyFiles> {
         None

@@ -383,8 +383,8 @@ pub(super) fn push_applied(
         undo: stored_undo::store(database.connection(), seq, &applied.undo)?,
         draft: draft.encode(),
     };
-    super::file_store::checks::claim_in_write(database, draft)?;
     let task = Task::Write(QueuedWrite::of(draft));
+    super::file_store::mentions::note_write(database, seq, &task, draft)?;
     push_item(database, id, task, Showing::of(applied), columns, content)?;
     if let Some(dependencies) = &mut database.outbox.dependencies {
         dependencies.note(id, &draft.inserted);
@@ -875,6 +875,7 @@ fn move_to_finished(
     database.run(&sql, (state.name(), error, seq))?;
     database.run("DELETE FROM circlestore__queue WHERE seq = ?", [seq])?;
     stored_undo::forget(database.connection(), seq)?;
+    super::file_store::mentions::settle(database, item, state)?;
     if task.may_use_names() {
         super::names::forget(database.connection(), seq)?;
     }

@@ -256,7 +256,7 @@ CREATE TABLE circlestore__files (
   check_at   INTEGER,
   kept_until INTEGER,
   newness    INTEGER
-);
+, cut_off TEXT);
 CREATE INDEX circlestore__files_to_check ON circlestore__files (check_at) WHERE check_at IS NOT NULL;
 CREATE TABLE circlestore__file_chunks (
   slot   INTEGER NOT NULL,
@@ -271,6 +271,16 @@ CREATE TABLE circlestore__file_audiences (
   claim    TEXT, -- this device's: 'owed', 'made', 'ignored' or none
   PRIMARY KEY (slot, audience)
 ) WITHOUT ROWID;
+CREATE INDEX circlestore__files_cut_off ON circlestore__files (state) WHERE cut_off IS NOT NULL;
+CREATE TABLE circlestore__file_mentions (
+  seq           INTEGER NOT NULL,
+  slot          INTEGER NOT NULL,
+  audience      TEXT NOT NULL,
+  survives_loss INTEGER NOT NULL,
+  PRIMARY KEY (seq, slot, audience)
+) WITHOUT ROWID;
+CREATE INDEX circlestore__mentions_by_file ON circlestore__file_mentions (slot);
+CREATE TABLE circlestore__erased_files (slot INTEGER PRIMARY KEY);
 CREATE TABLE circlestore__file_wants (
   slot    INTEGER NOT NULL,
   first   INTEGER NOT NULL,

@@ -45,7 +45,7 @@ pub(crate) fn note_purge(
 ) -> Result<()> {
     forget_own_content(database, device, audience)?;
     database.rows.hide_from_feeds(audience)?;
-    file_store::cache::purge(database, audience)?;
+    file_store::purging::note_purge(database, audience)?;
     owe_scrubbing(database, database.rows.tables_to_scrub(audience))
 }
 
@@ -57,7 +57,7 @@ pub(crate) fn note_purge_after_staging(
 ) -> Result<()> {
     forget_own_content(database, device, circle)?;
     database.rows.hide_from_feeds(circle)?;
-    file_store::cache::purge(database, circle)?;
+    file_store::purging::note_purge(database, circle)?;
     owe(database, database.rows.local_tables_to_scrub())
 }
 
@@ -81,6 +81,7 @@ pub(crate) fn note_drops(database: &mut Database) -> Result<bool> {
         Ok(false)
     } else {
         sent_writes::erase(database, Audience::Store)?;
+        file_store::purging::note_drop(database)?;
         owe_scrubbing(database, tables).map(|()| true)
     }
 }
@@ -223,6 +224,8 @@ pub(super) fn forget_old_versions_owed(database: &mut Database) -> Result<()> {
 /// `wait_for_log` returns once no other thread is moving the write-ahead log into the file.
 pub(crate) fn wipe_traces(shared: &SharedDatabase, wait_for_log: impl Fn()) -> Result<bool> {
     let (mut outcome, mut failed) = (staging::remove_unused_files(shared), BTreeSet::new());
+    // This comes first, since it makes room for the rest.
+    outcome = outcome.and(file_store::room::free_erased(shared, &wait_for_log));
     loop {
         let mut database = shared.lock();
         wait_for_log();

@@ -355,7 +355,7 @@ impl Syncer {
         if self.session.is_open() {
             hidden_circles::fetch(self, now_ms)?;
             send::send_entries(self, now_ms)?;
-            self.with_files(now_ms, FileTransfers::claim)?;
+            self.with_files(now_ms, FileTransfers::announce)?;
             load::shortcuts::survey(self)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
@@ -469,6 +469,8 @@ impl Syncer {
     pub fn obstacle(&self) -> Option<crate::Error> {
         let has_read_all = self.session.has_reached_head() && !self.sync_state.is_loading();
         match self.standing() {
+            // A read of a file waits on a sync, and must not fail for what holds up the rest.
+            _ if self.session.files.is_awaited() => None,
             SyncStatus::Working if has_read_all && self.session.reporter.is_held_up() => {
                 Some(crate::Error::RelayRestored)
             }
@@ -488,7 +490,7 @@ impl Syncer {
                 self.session
                     .files
                     .obstacle()
-                    .filter(|_| !self.session.has_work())
+                    .filter(|_| self.session.sender.is_idle())
             }),
             standing => standing.obstacle(),
         }

@@ -1,1 +1,22 @@
 -- From format 7 to format 8.
+
+-- Files. A claim whose write is still queued now waits for that write, and `saved` needs `unsent` to be 0.
+ALTER TABLE circlestore__files ADD COLUMN cut_off TEXT;
+CREATE INDEX circlestore__files_cut_off ON circlestore__files (state) WHERE cut_off IS NOT NULL;
+CREATE TABLE circlestore__file_mentions (
+  seq           INTEGER NOT NULL,
+  slot          INTEGER NOT NULL,
+  audience      TEXT NOT NULL,
+  survives_loss INTEGER NOT NULL,
+  PRIMARY KEY (seq, slot, audience)
+) WITHOUT ROWID;
+CREATE INDEX circlestore__mentions_by_file ON circlestore__file_mentions (slot);
+CREATE TABLE circlestore__erased_files (slot INTEGER PRIMARY KEY);
+INSERT INTO circlestore__file_mentions
+  SELECT seq, slot, audience, FALSE FROM circlestore__file_audiences JOIN circlestore__files USING (slot)
+  JOIN circlestore__queue ON instr(content, reference) AND (kind = 'migrate' OR instr(content, audience)) WHERE claim = 'owed';
+DELETE FROM circlestore__file_audiences WHERE (slot, audience) IN (SELECT slot, audience FROM circlestore__file_mentions);
+UPDATE circlestore__files AS file SET unsent = iif(coalesce(check_at, 2) > 1 AND
+    (SELECT count(*) FROM circlestore__file_chunks WHERE slot = file.slot) =
+    (SELECT length(bytes) / 32 + 1 FROM circlestore__file_chunks WHERE slot = file.slot AND number = 0), 0, NULL),
+  check_at = min(coalesce(check_at, 2), 2) WHERE state IN ('kept', 'cached');

@@ -1,43 +1,54 @@
-//! Removing files from the device: when the app asks, when the cache is full, and when access ends.
-
-use circlestore_protocol::{Audience, file::NoChunk};
+//! Removing files from the device when the app asks and when the cache is full, and the rule for when a copy may go.
 
 use super::{
-    Slot,
+    HELD_CHUNKS, Slot,
     checks::{HAS_OWN_CLAIMS, IS_UNSHARED, OWES_CLAIMS, SOON},
-    delete_from, news, slots,
-    wants::{self, FetchFailure},
+    delete_from, is, is_whole,
+    mentions::{self, IS_MENTIONED},
 };
 use crate::{
     Result,
-    storage::{Database, Sql, traces},
+    storage::{Database, Sql},
 };
 
 /// How much the files may take that are neither pinned nor the device's own to keep.
 pub(crate) const CACHE_BYTES: i64 = 256 << 20;
-/// A fetch that was asked for so long ago was left by a process that has ended.
-const ABANDONED_AFTER_MS: i64 = 24 * 3_600_000;
 
-/// Conditions on `file`, a row of `circlestore__files`.
-pub(super) const HAS_AUDIENCES: &str =
+/// A condition on `file`, a row of `circlestore__files`.
+pub(crate) const HAS_AUDIENCES: &str =
     "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot)";
-const IS_OUT_OF_VIEW_BUT_FOR: &str =
-    "NOT EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot
-     AND audience <> ?1 AND (audience = 'store' OR audience IN (SELECT id FROM circlestore_circles)))";
 
-/// Deletes a file's chunks and its key. What the device must still claim stays.
-pub(crate) fn erase(database: &Database, slot: Slot) -> Result<()> {
-    delete_from(database, &["file_chunks"], slot)?;
-    let sql = "UPDATE circlestore__files SET state = 'cached', reference = NULL, is_pinned = FALSE WHERE slot = ?";
+/// The condition that the device may not give up its copy of `file`. Evicting, trimming and purging all go by it.
+///
+/// A file leaves the states `pending` and `kept` only on a relay's word that it is claimed, whole and read back. After a
+/// restore that word must be given anew. And a copy lets its device share a file that it can no longer fetch.
+pub(super) fn must_stay() -> String {
+    format!(
+        "(state <> 'cached' OR {IS_MENTIONED} OR {OWES_CLAIMS}
+          OR unsent IS NULL AND coalesce(check_at <= {SOON}, FALSE) AND {})",
+        is_whole()
+    )
+}
+
+/// Deletes a file's key, and hides its chunks until they are [freed](super::room::free_erased). Its claims stay.
+pub(super) fn erase(database: &Database, slot: Slot) -> Result<()> {
+    hide_chunks(database, slot)?;
+    let sql = "UPDATE circlestore__files SET state = 'cached', reference = NULL, is_pinned = FALSE, cut_off = NULL WHERE slot = ?";
     database.run(sql, [slot])?;
     forget_if_unused(database, slot)
 }
 
-/// The condition that the device has, wants or has yet to share something of `file`.
+pub(super) fn hide_chunks(database: &Database, slot: Slot) -> Result<()> {
+    let sql = "INSERT OR IGNORE INTO circlestore__erased_files SELECT slot FROM circlestore__file_chunks WHERE slot = ? LIMIT 1";
+    database.run(sql, [slot]).map(drop)
+}
+
+/// The condition that the device has, wants or has yet to share something of `file`, or has named it while relays lack it.
 pub(crate) fn is_in_use() -> String {
     format!(
-        "(state <> 'cached' OR is_pinned OR {OWES_CLAIMS} OR {IS_UNSHARED}
-          OR EXISTS (SELECT 1 FROM circlestore__file_chunks WHERE slot = file.slot)
+        "(state <> 'cached' OR is_pinned OR {IS_MENTIONED} OR {OWES_CLAIMS} OR {IS_UNSHARED}
+          OR coalesce(unsent, 0) > 0 AND {HAS_OWN_CLAIMS}
+          OR EXISTS (SELECT 1 FROM {HELD_CHUNKS} WHERE slot = file.slot)
           OR EXISTS (SELECT 1 FROM circlestore__file_wants WHERE slot = file.slot))"
     )
 }
@@ -58,24 +69,29 @@ pub(super) fn forget_if_unused(database: &Database, slot: Slot) -> Result<()> {
 
 /// Erases a file, unless this device must keep it. Returns whether it is gone.
 pub(crate) fn evict(database: &Database, slot: Slot) -> Result<bool> {
-    let must_stay =
-        format!("slot = ? AND (state = 'pending' OR state = 'kept' AND {HAS_AUDIENCES})");
-    if !slots(database, &must_stay, [slot])?.is_empty() {
+    if is(database, slot, &must_stay())? {
         return Ok(false);
     }
     delete_from(database, &["file_wants"], slot)?;
     erase(database, slot).map(|()| true)
 }
 
-/// Evicts the files that have gone unused for longest, until the rest fit. It spares those that are being read or
-/// shared, and `latest`, so that a file which is larger than the cache can be read in parts.
+/// The same, but a file that was stored here and that no write names goes too, although it may be the only copy.
+pub(crate) fn discard(database: &Database, slot: Slot) -> Result<bool> {
+    if mentions::is_unnamed_before(database, slot, i64::MAX)? {
+        let sql = "UPDATE circlestore__files SET state = 'cached', check_at = NULL WHERE slot = ?";
+        database.run(sql, [slot])?;
+    }
+    evict(database, slot)
+}
+
+/// Evicts the files that have gone unused for longest, until the rest fit. It spares those that are being read, and
+/// `latest`, so that a file which is larger than the cache can be read in parts.
 pub(crate) fn trim(database: &Database, most_bytes: i64, latest: Option<Slot>) -> Result<()> {
-    let abandoned_before = database.unix_ms() as i64 - ABANDONED_AFTER_MS;
-    let sql = format!("SELECT slot, (SELECT coalesce(sum(length(bytes)), 0) FROM circlestore__file_chunks WHERE slot = file.slot),
-                 slot IS ? OR {OWES_CLAIMS} OR used_at > ? AND slot IN (SELECT slot FROM circlestore__file_wants)
+    let sql = format!("SELECT slot, (SELECT coalesce(sum(length(bytes)), 0) FROM {HELD_CHUNKS} WHERE slot = file.slot),
+                 slot IS ? OR slot IN (SELECT slot FROM circlestore__file_wants)
                FROM circlestore__files AS file WHERE state = 'cached' AND NOT is_pinned ORDER BY used_at");
-    let files: Vec<(Slot, i64, bool)> =
-        database.select(&sql, (latest, abandoned_before), |row| row.try_into())?;
+    let files: Vec<(Slot, i64, bool)> = database.select(&sql, [latest], |row| row.try_into())?;
     let mut excess = files.iter().map(|(_, bytes, _)| bytes).sum::<i64>() - most_bytes;
     for (slot, bytes, is_spared) in files {
         if excess > 0 && bytes > 0 && !is_spared && evict(database, slot)? {
@@ -86,47 +102,10 @@ pub(crate) fn trim(database: &Database, most_bytes: i64, latest: Option<Slot>) -
 }
 
 /// Relays need nothing more of this device for the file, so it is now like any other in the cache.
-pub(super) fn release(database: &mut Database, slot: Slot) -> Result<()> {
-    let sql = "UPDATE circlestore__files SET state = 'cached', check_at = NULL, newness = NULL WHERE slot = ?";
-    database.run(sql, [slot])?;
+pub(super) fn release(database: &Database, slot: Slot, check_at: Option<i64>) -> Result<()> {
+    let sql = "UPDATE circlestore__files SET state = 'cached', check_at = ?, newness = NULL WHERE slot = ?";
+    database.run(sql, (check_at, slot))?;
     let sql = "UPDATE circlestore__file_audiences SET claim = NULL WHERE slot = ?";
     database.run(sql, [slot])?;
-    tidy(database, slot)
-}
-
-/// Erases what the device had of a file only because a relay needed it.
-pub(super) fn tidy(database: &mut Database, slot: Slot) -> Result<()> {
-    let has_outlived_a_purge = format!(
-        "{IS_OUT_OF_VIEW_BUT_FOR} AND slot = ?2 AND state = 'cached' AND reference IS NOT NULL"
-    );
-    if !slots(database, &has_outlived_a_purge, ("", slot))?.is_empty() {
-        erase(database, slot)?;
-        traces::owe_scrubbing(database, Vec::new())?;
-    }
     forget_if_unused(database, slot)
-}
-
-/// Erases the files that the device could read only through this audience. Its own stay while it must keep them. A
-/// revoked device can upload nothing again, so it keeps only those that other members may be unable to fetch.
-pub(in crate::storage) fn purge(database: &Database, audience: Audience) -> Result<()> {
-    if news(database)?.is_none() {
-        return Ok(());
-    }
-    let purged = match audience {
-        Audience::Store if !database.progress().revoked => Vec::new(),
-        Audience::Store => {
-            let is_elsewhere = "state = 'cached' OR state = 'kept' AND check_at > ?
-                AND EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'made')";
-            slots(database, is_elsewhere, [SOON])?
-        }
-        Audience::Circle(circle) => {
-            let was_only_there =
-                format!("state = 'cached' AND {HAS_AUDIENCES} AND {IS_OUT_OF_VIEW_BUT_FOR}");
-            slots(database, &was_only_there, [circle.to_string()])?
-        }
-    };
-    purged.into_iter().try_for_each(|slot| {
-        wants::fail(database, slot, 0, FetchFailure::Relay(NoChunk::NotClaimed))?;
-        erase(database, slot)
-    })
 }

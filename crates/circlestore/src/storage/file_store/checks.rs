@@ -5,23 +5,29 @@
 //! or claimed until a relay has had all of it for the store's retention. Once a day, and after a restore, it checks the
 //! others that it has too, since it may have the last copy. Times here are by the relay's clock.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{
     Audience, Hash,
     codec::decode,
-    file::{CheckedFile, Claims, FileId, FileReference, NAMED_AUDIENCES, short_hash},
+    file::{
+        CheckPurpose, CheckedFile, Claims, FileCheck, FileReference, NAMED_AUDIENCES, chunks_of,
+        hashes_in, short_hash,
+    },
 };
-use circlestore_rows::{Draft, RowChange, Value};
 
-use super::{Slot, cache, chunk, find_or_add, hashes, note_news, slots};
+use super::{Slot, cache, chunk, hashes, is, is_whole, note_news, slots};
 use crate::{
     Result,
     storage::{Database, Sql, parsed},
 };
 
-/// The `check_at` of a file with a claim that no relay has heard. It goes out ahead of the write that made it.
-pub(crate) const BEFORE_WRITES: i64 = 0;
+/// The `check_at` of a file with a claim that no relay has answered.
+pub(crate) const UNHEARD_CLAIM: i64 = 0;
 /// That of a file which a relay lacks, or may lack.
 pub(crate) const SOON: i64 = 1;
+/// That of a file of which the device only wants to know whether it is saved.
+pub(crate) const WHEN_CONNECTED: i64 = 2;
 const CHECK_EVERY_MS: i64 = 24 * 3_600_000;
 /// The name of the time at which [`make_cache_due`] last ran.
 const CACHE_CHECKED_AT: &str = "cached files checked at";
@@ -33,11 +39,13 @@ pub(crate) const OWES_CLAIMS: &str =
 pub(crate) const IS_UNSHARED: &str = "(reference IS NOT NULL
     AND EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'ignored'))";
 
+const IS_TO_BE_RECLAIMED: &str = "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim GLOB 'restored*')";
+
 /// A check that is due.
+#[derive(PartialEq)]
 pub(crate) struct Check {
     pub slot: Slot,
-    pub file: FileId,
-    pub claims: Vec<Audience>,
+    pub request: FileCheck,
 }
 
 /// What a check has shown.
@@ -56,42 +64,36 @@ pub(crate) enum Finding {
     Damaged,
 }
 
-/// Claims the files that a write names, each for the audience of the part that does.
-pub(in crate::storage) fn claim_in_write(database: &Database, draft: &Draft) -> Result<()> {
-    for (audience, part) in &draft.parts {
-        let claim = |value: &Value| match value.as_text() {
-            Some(text) => claim_in_text(database, text, *audience),
-            None => Ok(()),
-        };
-        for change in &part.changes {
-            match change {
-                RowChange::Insert { values, .. } => values.iter().try_for_each(claim)?,
-                RowChange::Update { values, .. } => {
-                    values.iter().try_for_each(|it| claim(&it.1))?
-                }
-                RowChange::Delete { .. } => {}
-            }
-        }
-    }
-    Ok(())
-}
-
-pub(crate) fn claim_in_text(database: &Database, text: &str, audience: Audience) -> Result<()> {
-    // Every text of every write comes here, and this search is the faster one.
-    if !text.contains(FileReference::PREFIX) {
+/// Has the next check claim a file for an audience, unless this device has done so.
+pub(super) fn owe_claim(database: &Database, slot: Slot, audience: Audience) -> Result<()> {
+    let owe = "INSERT INTO circlestore__file_audiences VALUES (?, ?, 'owed')
+               ON CONFLICT DO UPDATE SET claim = 'owed' WHERE claim IS NOT 'made'";
+    if database.run(owe, (slot, audience.to_string()))? == 0 {
         return Ok(());
     }
-    for file in FileReference::all_in(text) {
-        let slot = find_or_add(database, file.id())?;
-        let owe = "INSERT INTO circlestore__file_audiences VALUES (?, ?, 'owed')
-                   ON CONFLICT DO UPDATE SET claim = 'owed' WHERE claim IS NULL OR claim = 'ignored'";
-        if database.run(owe, (slot, audience.to_string()))? > 0 {
-            let sql = "UPDATE circlestore__files SET check_at = ?, kept_until = NULL, reference = coalesce(reference, ?) WHERE slot = ?";
-            database.run(sql, (BEFORE_WRITES, file.to_string(), slot))?;
-            note_news(database)?;
-        }
+    let sql = "UPDATE circlestore__files SET check_at = ?, kept_until = NULL WHERE slot = ?";
+    database.run(sql, [UNHEARD_CLAIM, slot])?;
+    note_news(database)
+}
+
+/// Asks for one check of a file, unless a relay has said that it has all of it.
+pub(super) fn ask_unless_saved(database: &Database, slot: Slot) -> Result<()> {
+    let sql = "UPDATE circlestore__files SET check_at = ?1 WHERE slot = ?2 AND coalesce(check_at > ?1, TRUE) AND unsent IS NOT 0";
+    match database.run(sql, [WHEN_CONNECTED, slot])? {
+        0 => Ok(()),
+        _ => note_news(database),
     }
-    Ok(())
+}
+
+/// The device's circles have changed, so a claim that was ignored may now be taken.
+pub(crate) fn try_unshared_again(database: &Database) -> Result<()> {
+    let sql = format!(
+        "UPDATE circlestore__files AS file SET check_at = ?1 WHERE check_at > ?1 AND {IS_UNSHARED}"
+    );
+    match database.run(&sql, [WHEN_CONNECTED])? {
+        0 => Ok(()),
+        _ => note_news(database),
+    }
 }
 
 /// The files whose checks are due by then, the most urgent first.
@@ -109,16 +111,6 @@ pub(super) fn are_urgent(database: &Database) -> Result<bool> {
 pub(crate) fn newest(database: &Database, most: usize) -> Result<Vec<Slot>> {
     let is_newest = "check_at > ? AND newness IS NOT NULL ORDER BY newness DESC LIMIT ?";
     slots(database, is_newest, [SOON, most as i64])
-}
-
-/// The relay may have lost any file. Until one is checked, its copy here counts as the last.
-pub(crate) fn make_all_due(database: &Database) -> Result<()> {
-    let sql = format!(
-        "UPDATE circlestore__files AS file SET check_at = ?1
-         WHERE check_at > ?1 OR check_at IS NULL AND (state = 'kept' OR {})",
-        cache::HAS_AUDIENCES
-    );
-    database.run(&sql, [SOON]).map(drop)
 }
 
 /// Whether a day has passed since [`make_cache_due`], or the retention if that is shorter.
@@ -141,117 +133,226 @@ pub(crate) fn make_cache_due(database: &Database, now: i64) -> Result<()> {
 pub(crate) fn prepare(database: &Database, slot: Slot) -> Result<Check> {
     let sql = "SELECT id FROM circlestore__files WHERE slot = ?";
     let id: Vec<u8> = (database.connection()).query_one(sql, [slot], |row| row.get(0))?;
-    let sql = "SELECT audience FROM circlestore__file_audiences WHERE slot = ?
+    // A new claim does not wait for the relay to read the file.
+    let has_a_copy = format!(
+        "check_at > {UNHEARD_CLAIM} AND (state = 'kept' OR {})",
+        is_whole()
+    );
+    let purpose = if is(database, slot, IS_TO_BE_RECLAIMED)? {
+        CheckPurpose::Reclaim
+    } else if is(database, slot, &has_a_copy)? {
+        CheckPurpose::ReadBack
+    } else {
+        CheckPurpose::List
+    };
+    let sql = "SELECT audience FROM circlestore__file_audiences WHERE slot = ? AND (? OR claim GLOB 'restored*')
                ORDER BY claim IS NOT 'owed', claim IS NOT 'ignored', claim IS NULL LIMIT ?";
-    let claims = database.select(sql, [slot, NAMED_AUDIENCES as i64], |row| parsed(row, 0))?;
-    let file = decode(&id)?;
-    Ok(Check { slot, file, claims })
+    let wanted = (
+        slot,
+        purpose != CheckPurpose::Reclaim,
+        NAMED_AUDIENCES as i64,
+    );
+    let (file, claims) = (
+        decode(&id)?,
+        database.select(sql, wanted, |row| parsed(row, 0))?,
+    );
+    Ok(Check {
+        slot,
+        request: FileCheck {
+            file,
+            claims,
+            purpose,
+        },
+    })
 }
 
 /// Takes in a relay's answer, and says when the file is to be checked next.
 pub(crate) fn conclude(
-    database: &mut Database,
+    database: &Database,
     check: &Check,
     answer: &CheckedFile,
     now: i64,
 ) -> Result<Finding> {
-    let sql = "SELECT state, kept_until FROM circlestore__files WHERE slot = ?";
+    let sql = "SELECT state, kept_until, is_pinned FROM circlestore__files WHERE slot = ?";
     let mut rows = database.select(sql, [check.slot], |row| row.try_into())?;
-    let Some((state, kept_until)): Option<(String, Option<i64>)> = rows.pop() else {
+    let Some((state, kept_until, is_pinned)): Option<(String, Option<i64>, bool)> = rows.pop()
+    else {
         return Ok(Finding::InOrder);
     };
     let (slot, was_pending) = (check.slot, state == "pending");
-    let was_unshared = is_unshared(database, slot)?;
-    let owes_claims = note_claims(database, check, answer.claims)?;
-    let is_own = database.progress().user == Some(check.file.uploader);
-    let next = |at: i64| if owes_claims { BEFORE_WRITES } else { at };
+    if check.request.purpose == CheckPurpose::Reclaim {
+        return end_reclaim(database, check, answer).map(|()| Finding::InOrder);
+    }
+    let (was_unshared, owed_claims) = (
+        is(database, slot, IS_UNSHARED)?,
+        is(database, slot, OWES_CLAIMS)?,
+    );
+    note_claims(database, check, answer)?;
+    let owes_claims = is(database, slot, OWES_CLAIMS)? || is(database, slot, IS_TO_BE_RECLAIMED)?;
+    let next = |at: i64| if owes_claims { UNHEARD_CLAIM } else { at };
+    let unsent = count_unsent(database, check, answer)?;
+    database.run(
+        "UPDATE circlestore__files SET unsent = ? WHERE slot = ?",
+        (unsent, slot),
+    )?;
 
-    match compare_chunks(database, check, answer)? {
-        Finding::LacksChunks(chunks) => {
-            let sql = "UPDATE circlestore__files SET state = 'pending', unsent = ?, check_at = ? WHERE slot = ?";
-            database.run(sql, [chunks.len() as i64, next(SOON), slot])?;
+    let is_kept =
+        state != "cached" && database.progress().user == Some(check.request.file.uploader);
+    let (is_saved, is_ignored) = (unsent == Some(0), answer.claims == Claims::Ignored);
+    // A relay deletes a file that nobody claims. It goes up again once a write names it, and not before.
+    let has_lapsed =
+        state == "kept" && !answer.is_claimed && kept_until.is_some_and(|it| it <= now);
+    if !is_saved && !has_lapsed {
+        let chunks = chunks_to_send(database, slot, answer)?;
+        if !chunks.is_empty() {
+            let sql =
+                "UPDATE circlestore__files SET state = 'pending', check_at = ? WHERE slot = ?";
+            database.run(sql, [next(SOON), slot])?;
             return Ok(Finding::LacksChunks(chunks));
-        }
-        Finding::Damaged if was_pending && is_own => {
+        } else if was_pending && is_kept {
             let sql = "UPDATE circlestore__files SET check_at = ? WHERE slot = ?";
             database.run(sql, [next(now + CHECK_EVERY_MS), slot])?;
             return Ok(Finding::Damaged);
         }
-        _ => {}
     }
 
-    let is_news = was_pending || answer.claims == Claims::Added;
+    let is_news = was_pending || answer.claims == Claims::Added || (owed_claims && !is_ignored);
     let kept_until = kept_until.filter(|_| !is_news);
-    let is_unshared = is_unshared(database, slot)?;
-    let is_kept = is_own && state != "cached";
+    let is_unshared = is(database, slot, IS_UNSHARED)?;
     let is_only_read = !is_kept && !is(database, slot, HAS_OWN_CLAIMS)?;
-    if is_only_read || (kept_until.is_some_and(|it| it <= now) && !owes_claims && !is_unshared) {
-        return cache::release(database, slot).map(|()| Finding::Released);
+    let is_safe = is_saved
+        && answer.is_claimed
+        && (!is_kept || check.request.purpose == CheckPurpose::ReadBack);
+    if is_only_read || (is_safe && kept_until.is_some_and(|it| it <= now) && !owes_claims) {
+        let again = (is_pinned && !is_saved).then_some(now + 1);
+        cache::release(database, slot, again)?;
+        return Ok(if state == "cached" {
+            Finding::InOrder
+        } else {
+            Finding::Released
+        });
     }
-    let kept_until = kept_until.unwrap_or(now + database.rows().retention_ms()?.max(1));
-    let check_at = match answer.claims {
-        // After a restore, the claim through which this device can fetch the file may not be back yet.
-        Claims::Ignored if now < kept_until => now + 1,
-        Claims::Ignored => now + CHECK_EVERY_MS,
-        Claims::Known | Claims::Added => kept_until.min(now + CHECK_EVERY_MS),
+    let retention_ms = database.rows().retention_ms()?.max(1);
+    let kept_until = kept_until.unwrap_or(now + retention_ms);
+    let check_at = match now < kept_until {
+        // Its author may be uploading it. After a restore, the claim through which this device can fetch it may not be back.
+        true if !is_saved => now + 1,
+        true => kept_until.min(now + CHECK_EVERY_MS),
+        false => now + retention_ms.min(CHECK_EVERY_MS),
     };
-    // A relay deletes a file that nobody claims. It goes up again once a write names it, and not before.
-    let check_at = Some(next(check_at)).filter(|_| owes_claims || !check.claims.is_empty());
     database.run(
         "UPDATE circlestore__files SET state = iif(?6, 'kept', 'cached'), check_at = ?2, kept_until = ?3,
            newness = CASE WHEN ?4 THEN NULL WHEN NOT ?5 THEN newness
              ELSE (SELECT coalesce(max(newness), 0) + 1 FROM circlestore__files WHERE check_at IS NOT NULL) END
          WHERE slot = ?1",
-        (slot, check_at, kept_until, answer.claims == Claims::Ignored, is_news, is_kept),
+        (slot, next(check_at), kept_until, is_ignored || has_lapsed, is_news, is_kept),
     )?;
-    cache::tidy(database, slot)?;
+    cache::forget_if_unused(database, slot)?;
     Ok(match answer.claims {
         Claims::Known => Finding::InOrder,
-        Claims::Ignored if is_unshared && !was_unshared => Finding::Unshared,
+        Claims::Ignored if owed_claims || (is_unshared && !was_unshared) => Finding::Unshared,
         Claims::Added | Claims::Ignored => Finding::LackedClaims,
     })
 }
 
-/// Notes what has come of the device's own claims, and returns whether others are still owed.
-fn note_claims(database: &Database, check: &Check, claims: Claims) -> Result<bool> {
-    let claim = match claims {
+/// Notes what has come of the device's own claims, and which of its audiences have the file.
+fn note_claims(database: &Database, check: &Check, answer: &CheckedFile) -> Result<()> {
+    let claim = match answer.claims {
         Claims::Known | Claims::Added => "made",
         Claims::Ignored => "ignored",
     };
-    for audience in &check.claims {
-        let sql = "UPDATE circlestore__file_audiences SET claim = ?1 WHERE slot = ?2 AND audience = ?3 AND claim <> ?1";
+    for audience in &check.request.claims {
+        let sql = "UPDATE circlestore__file_audiences SET claim = ?1
+                   WHERE slot = ?2 AND audience = ?3 AND claim <> ?1 AND claim NOT GLOB 'restored*'";
         database.run(sql, (claim, check.slot, audience.to_string()))?;
     }
-    is(database, check.slot, OWES_CLAIMS)
+    note_audiences(database, check.slot, &answer.audiences)
 }
 
-fn is_unshared(database: &Database, slot: Slot) -> Result<bool> {
-    is(database, slot, IS_UNSHARED)
+/// Notes that a relay serves a file through these audiences.
+pub(super) fn note_audiences(
+    database: &Database,
+    slot: Slot,
+    audiences: &[Audience],
+) -> Result<()> {
+    let sql = "INSERT OR IGNORE INTO circlestore__file_audiences VALUES (?, ?, NULL)";
+    (audiences.iter()).try_for_each(|it| database.run(sql, (slot, it.to_string())).map(drop))
 }
 
-fn is(database: &Database, slot: Slot, condition: &str) -> Result<bool> {
-    Ok(!slots(database, &format!("slot = ? AND {condition}"), [slot])?.is_empty())
-}
-
-/// It is `Damaged` if neither the relay nor the device has the whole file. A relay that ignores the claims lists no
-/// chunks. A device that has them all then sends them all, which lets it claim the file.
-fn compare_chunks(database: &Database, check: &Check, answer: &CheckedFile) -> Result<Finding> {
-    let index = chunk(database, check.slot, 0)?;
-    let all = index.map(|it| it.len() / size_of::<Hash>() + 1);
-    let mut chunks = hashes(database, check.slot)?;
-    if all != Some(chunks.len()) && all != Some(answer.chunks.len()) {
-        return Ok(Finding::Damaged);
+/// A [reclaim](super::restores::reclaim) is tried once. If the device has any other business with the file, an ordinary
+/// check stays due.
+fn end_reclaim(database: &Database, check: &Check, answer: &CheckedFile) -> Result<()> {
+    for audience in &check.request.claims {
+        let row = (check.slot, &audience.to_string());
+        database.run("DELETE FROM circlestore__file_audiences WHERE slot = ? AND audience = ? AND claim = 'restored'", row)?;
+        let sql = "UPDATE circlestore__file_audiences SET claim = NULL WHERE slot = ? AND audience = ? AND claim = 'restored and served'";
+        database.run(sql, row)?;
     }
-    let there = std::collections::BTreeSet::from_iter(&answer.chunks);
+    note_audiences(database, check.slot, &answer.audiences)?;
+    match is(
+        database,
+        check.slot,
+        &format!("{} OR {HAS_OWN_CLAIMS}", cache::is_in_use()),
+    )? {
+        true => Ok(()),
+        false => cache::release(database, check.slot, None),
+    }
+}
+
+/// How many of the file's chunks the relay lacks, if its answer tells.
+fn count_unsent(database: &Database, check: &Check, answer: &CheckedFile) -> Result<Option<u32>> {
+    if answer.claims == Claims::Ignored {
+        return Ok(None);
+    }
+    if let Some(index) = chunk(database, check.slot, 0)? {
+        let there = BTreeSet::from_iter(&answer.chunks);
+        let all = hashes_in(&index).chain([check.request.file.index]);
+        return Ok(Some(
+            all.filter(|it| !there.contains(&short_hash(*it))).count() as u32,
+        ));
+    }
+    let sql = "SELECT reference FROM circlestore__files WHERE slot = ? AND reference IS NOT NULL";
+    let reference = database
+        .select(sql, [check.slot], |row| row.get::<_, String>(0))?
+        .pop();
+    // With neither the index nor the key, the device has nothing to show or to give. Every file has two chunks.
+    let size = reference.map_or(Ok(0), |it| it.parse::<FileReference>().map(|it| it.size()))?;
+    let all = chunks_of(&(0..size.max(1))).end() + 1;
+    Ok(Some(all.saturating_sub(answer.chunks.len() as u32)))
+}
+
+/// The chunks that the answer does not list, if the device has the whole file. A relay that ignores the claims lists only
+/// those that this device has sent. Sending the rest then lets it claim the file.
+fn chunks_to_send(
+    database: &Database,
+    slot: Slot,
+    answer: &CheckedFile,
+) -> Result<Vec<(u32, Hash)>> {
+    if !is(database, slot, &is_whole())? {
+        return Ok(Vec::new());
+    }
+    let (mut chunks, there) = (hashes(database, slot)?, BTreeSet::from_iter(&answer.chunks));
     chunks.retain(|(_, hash)| !there.contains(&short_hash(*hash)));
-    Ok(match chunks.is_empty() {
-        true => Finding::InOrder,
-        false => Finding::LacksChunks(chunks),
-    })
+    Ok(chunks)
 }
 
 /// Notes how many chunks an upload still has to go, for the app to show.
 pub(crate) fn note_unsent(database: &Database, slot: Slot, chunks: usize) -> Result<()> {
     let sql = "UPDATE circlestore__files SET unsent = ? WHERE slot = ?";
     database.run(sql, [chunks as i64, slot]).map(drop)
+}
+
+/// The name of the record that says that a relay's latest answer to an upload was that the user's budget is spent.
+const OVER_BUDGET: &str = "files are over budget";
+
+pub(crate) fn note_budget(database: &Database, is_spent: bool) -> Result<()> {
+    match is_spent {
+        true => database.put(OVER_BUDGET, &true),
+        false => database.forget(OVER_BUDGET),
+    }
+}
+
+/// Whether a file is pending because of the user's budget.
+pub(crate) fn is_over_budget(database: &Database) -> Result<bool> {
+    Ok(database.get::<bool>(OVER_BUDGET)?.is_some() && are_urgent(database)?)
 }

@@ -6,7 +6,9 @@ use circlestore_protocol::{
     file::{CHUNK_BYTES, FileReference, chunks_of, seal_chunk},
 };
 
-use super::{Slot, checks, delete_from, hashes, note_news, put_chunk, slot_for, slots};
+use super::{
+    Slot, cache, checks, delete_from, hashes, note_news, put_chunk, room, slot_for, slots,
+};
 use crate::{
     FileError, Result,
     storage::{Database, Sql},
@@ -15,12 +17,12 @@ use crate::{
 /// A draft that nothing has been added to for so long was left by a process that has ended.
 const ABANDONED_AFTER_MS: i64 = 3_600_000;
 
-pub(crate) fn begin(database: &Database, key: &AudienceKey) -> Result<Slot> {
+/// A file that is known to have `size` bytes is refused now if the disk has no room for them.
+pub(crate) fn begin(database: &Database, key: &AudienceKey, size: u64) -> Result<Slot> {
     let (slot, now) = (slot_for(key.as_bytes()), database.unix_ms() as i64);
-    let is_abandoned = "id IS NULL AND used_at < ?";
-    for abandoned in slots(database, is_abandoned, [now - ABANDONED_AFTER_MS])? {
-        abandon(database, abandoned)?;
-    }
+    room::require(database, 0, size)?;
+    // A syncer looks for abandoned drafts only on a device that has had news of files.
+    note_news(database)?;
     let sql = "INSERT INTO circlestore__files (slot, state, draft_key, used_at) VALUES (?, 'draft', ?, ?)";
     database.run(sql, (slot, key.as_bytes(), now)).map(|_| slot)
 }
@@ -28,6 +30,7 @@ pub(crate) fn begin(database: &Database, key: &AudienceKey) -> Result<Slot> {
 /// Adds the bytes from `offset` on, which is where a chunk starts.
 pub(crate) fn write(database: &Database, slot: Slot, offset: u64, bytes: &[u8]) -> Result<()> {
     let key = key_of(database, slot)?;
+    room::require(database, offset, bytes.len() as u64)?;
     let numbers = chunks_of(&(offset..offset + bytes.len() as u64));
     for (number, plain) in numbers.zip(bytes.chunks(CHUNK_BYTES)) {
         put_chunk(database, slot, number, &seal_chunk(&key, number, plain))?;
@@ -71,8 +74,33 @@ pub(crate) fn finish(
 
 /// It does nothing to a draft that has been finished.
 pub(crate) fn abandon(database: &Database, slot: Slot) -> Result<()> {
-    let drafts = slots(database, "slot = ? AND id IS NULL", [slot])?;
-    (drafts.into_iter()).try_for_each(|it| delete_from(database, &["files", "file_chunks"], it))
+    abandon_where(database, "slot = ?", [slot]).map(drop)
+}
+
+/// Abandons the drafts of processes that have ended. Returns whether there were any.
+pub(crate) fn abandon_stale(database: &Database) -> Result<bool> {
+    abandon_where(
+        database,
+        "abs(used_at - ?) > ?",
+        [database.unix_ms() as i64, ABANDONED_AFTER_MS],
+    )
+}
+
+pub(super) fn abandon_all(database: &Database) -> Result<()> {
+    abandon_where(database, "TRUE", []).map(drop)
+}
+
+fn abandon_where(
+    database: &Database,
+    condition: &str,
+    parameters: impl rusqlite::Params,
+) -> Result<bool> {
+    let drafts = slots(database, &format!("id IS NULL AND {condition}"), parameters)?;
+    for &slot in &drafts {
+        cache::hide_chunks(database, slot)?;
+        delete_from(database, &["files"], slot)?;
+    }
+    Ok(!drafts.is_empty())
 }
 
 fn key_of(database: &Database, slot: Slot) -> Result<AudienceKey> {

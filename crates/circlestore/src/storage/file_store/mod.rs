@@ -6,15 +6,20 @@
 //! | state | meaning | its chunks may go |
 //! | --- | --- | --- |
 //! | `draft` | it is being stored, and has no reference yet | if it is abandoned |
-//! | `pending` | all of it is here, and relays lack some | never |
-//! | `kept` | it is the user's own and saved, but a relay could yet lose it, or delete it for want of a claim | if it is unclaimed, and the app evicts it |
-//! | `cached` | any other | at any time |
+//! | `pending` | all of it is here, and relays lack some | if no write names it, and the app discards it |
+//! | `kept` | it is the user's own and saved, but a relay could yet lose it, or delete it for want of a claim | if no write names it, and the app discards it |
+//! | `cached` | any other | unless it [must stay](cache::must_stay) |
 //!
 //! The app and the syncer may be in different processes, so the app leaves its requests in these tables too.
 
 pub(crate) mod cache;
 pub(crate) mod checks;
 pub(crate) mod drafts;
+pub(crate) mod mentions;
+mod naming_rows;
+pub(crate) mod purging;
+pub(crate) mod restores;
+pub(crate) mod room;
 pub(crate) mod wants;
 
 use std::ops::RangeInclusive;
@@ -31,6 +36,17 @@ use crate::Result;
 
 /// The name of a count that rises whenever the app gives the syncer something to do about files.
 const NEWS: &str = "news of files";
+
+/// The chunks that the device has. Those of an erased file stay in their table until they are [freed](room::free_erased).
+pub(crate) const HELD_CHUNKS: &str = "(SELECT * FROM circlestore__file_chunks WHERE slot NOT IN (SELECT slot FROM circlestore__erased_files))";
+
+/// The condition that all of `file`, a row of `circlestore__files`, is here. Its index has 32 bytes for each other chunk.
+fn is_whole() -> String {
+    format!(
+        "((SELECT count(*) FROM {HELD_CHUNKS} WHERE slot = file.slot)
+          IS (SELECT length(bytes) / 32 + 1 FROM {HELD_CHUNKS} WHERE slot = file.slot AND number = 0))"
+    )
+}
 
 /// What the tables know a file by. It is taken from a hash, so one that has been freed is not given to another file.
 pub(crate) type Slot = i64;
@@ -57,6 +73,10 @@ fn slots(database: &Database, condition: &str, parameters: impl Params) -> Resul
     database.select(&sql, parameters, |row| row.get(0))
 }
 
+fn is(database: &Database, slot: Slot, condition: &str) -> Result<bool> {
+    Ok(!slots(database, &format!("slot = ? AND ({condition})"), [slot])?.is_empty())
+}
+
 fn find_or_add(database: &Database, file: FileId) -> Result<Slot> {
     if let Some(slot) = find(database, file)? {
         return Ok(slot);
@@ -69,20 +89,22 @@ fn find_or_add(database: &Database, file: FileId) -> Result<Slot> {
 /// Notes that the app is using a file, which puts it last in line for eviction.
 pub(crate) fn note_use(database: &Database, file: &FileReference) -> Result<Slot> {
     let slot = find_or_add(database, file.id())?;
-    let sql = "UPDATE circlestore__files SET reference = coalesce(reference, ?), used_at = ? WHERE slot = ?";
+    let sql = "UPDATE circlestore__files SET reference = coalesce(reference, ?), used_at = ?, unsent = iif(reference IS NULL, NULL, unsent)
+               WHERE slot = ?";
     let row = (file.to_string(), database.unix_ms() as i64, slot);
-    database.run(sql, row).map(|_| slot)
+    database.run(sql, row)?;
+    checks::ask_unless_saved(database, slot).map(|()| slot)
 }
 
 pub(crate) fn chunk(database: &Database, slot: Slot, number: u32) -> Result<Option<Vec<u8>>> {
-    let sql = "SELECT bytes FROM circlestore__file_chunks WHERE slot = ? AND number = ?";
+    let sql = &format!("SELECT bytes FROM {HELD_CHUNKS} WHERE slot = ? AND number = ?");
     let mut found = database.select(sql, (slot, number), |row| row.get(0))?;
     Ok(found.pop())
 }
 
 /// The number and hash of each chunk that is here, in order.
 pub(crate) fn hashes(database: &Database, slot: Slot) -> Result<Vec<(u32, Hash)>> {
-    let sql = "SELECT number, hash FROM circlestore__file_chunks WHERE slot = ? ORDER BY number";
+    let sql = &format!("SELECT number, hash FROM {HELD_CHUNKS} WHERE slot = ? ORDER BY number");
     database.select(sql, [slot], |row| Ok((row.get(0)?, Hash(row.get(1)?))))
 }
 
@@ -93,7 +115,7 @@ pub(crate) fn count_missing(
     numbers: &RangeInclusive<u32>,
 ) -> Result<u32> {
     let sql =
-        "SELECT count(*) FROM circlestore__file_chunks WHERE slot = ? AND number BETWEEN ? AND ?";
+        &format!("SELECT count(*) FROM {HELD_CHUNKS} WHERE slot = ? AND number BETWEEN ? AND ?");
     let bounds = (slot, numbers.start(), numbers.end());
     let here = database.select(sql, bounds, |row| row.get::<_, u32>(0))?;
     Ok(numbers.clone().count() as u32 - here.iter().sum::<u32>())

@@ -6,11 +6,11 @@ use std::ops::RangeInclusive;
 use circlestore_protocol::{
     Audience,
     codec::{decode, encode},
-    file::{FileId, FileReference, NoChunk, chunks_of},
+    file::{CHUNK_BYTES, FileId, FileReference, NoChunk, chunks_of},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Slot, cache, count_missing, note_news, slots};
+use super::{Slot, cache, checks, count_missing, delete_from, is_whole, note_news, room, slots};
 use crate::{
     Error, FileError, Result, Tampering,
     storage::{Database, Sql},
@@ -63,9 +63,14 @@ impl Want {
         database.run(sql, self.key())?;
         let is_open = !self.end_if_fetched(database)?;
         if is_open {
+            room::require(database, 0, self.missing_bytes(database)?)?;
             note_news(database)?;
         }
         Ok(is_open)
+    }
+
+    fn missing_bytes(&self, database: &Database) -> Result<u64> {
+        Ok(u64::from(count_missing(database, self.slot, &self.chunks)?) * CHUNK_BYTES as u64)
     }
 
     /// `None` if the syncer has yet to give it one. A want that is not there counts as fetched.
@@ -111,7 +116,44 @@ pub(crate) fn open(database: &Database) -> Result<Vec<Want>> {
     rows.into_iter().map(want).collect()
 }
 
-/// The pinned files that are not all here. They have no row among the wants, since nobody waits for their outcome.
+/// Drops the wants that a process may have left when it ended: those of files that are not `being_read` in this one, and
+/// that were last asked for at least `age_ms` ago. A reader that is still waiting asks again.
+pub(crate) fn drop_abandoned(
+    database: &Database,
+    being_read: &[FileId],
+    age_ms: i64,
+) -> Result<()> {
+    let sql = "SELECT DISTINCT slot, id FROM circlestore__file_wants CROSS JOIN circlestore__files USING (slot)
+               WHERE abs(used_at - ?) >= ?";
+    let wanted: Vec<(Slot, Vec<u8>)> =
+        database.select(sql, [database.unix_ms() as i64, age_ms], |row| {
+            row.try_into()
+        })?;
+    let mut has_dropped = false;
+    for (slot, id) in wanted {
+        if !being_read.contains(&decode(&id)?) {
+            delete_from(database, &["file_wants"], slot)?;
+            cache::forget_if_unused(database, slot)?;
+            has_dropped = true;
+        }
+    }
+    if has_dropped {
+        let latest = slots(database, "TRUE ORDER BY used_at DESC LIMIT 1", [])?.pop();
+        cache::trim(database, cache::CACHE_BYTES, latest)?;
+    }
+    Ok(())
+}
+
+/// A relay that has just served the last of a file's chunks has all of it, unless a restore has come between.
+pub(crate) fn note_served(database: &Database, slot: Slot) -> Result<()> {
+    let sql = format!(
+        "UPDATE circlestore__files AS file SET unsent = 0 WHERE slot = ? AND coalesce(check_at > ?, TRUE) AND {}",
+        is_whole()
+    );
+    database.run(&sql, [slot, checks::SOON]).map(drop)
+}
+
+/// The pinned files that are not all here, and that the disk has room for. They have no row among the wants, since nobody waits for their outcome.
 pub(crate) fn of_pins(database: &Database) -> Result<Vec<Want>> {
     let sql = "SELECT slot, reference FROM circlestore__files WHERE is_pinned AND state = 'cached'";
     let (pins, mut wants): (Vec<(Slot, String)>, _) =
@@ -120,8 +162,10 @@ pub(crate) fn of_pins(database: &Database) -> Result<Vec<Want>> {
         let reference: FileReference = reference.parse()?;
         // An empty file is fetched too, since that tells its audiences.
         let (file, chunks) = (reference.id(), chunks_of(&(0..reference.size().max(1))));
-        if count_missing(database, slot, &chunks)? > 0 {
-            wants.push(Want { slot, file, chunks });
+        let want = Want { slot, file, chunks };
+        let missing = want.missing_bytes(database)?;
+        if missing > 0 && room::has_room(database, 0, missing)? {
+            wants.push(want);
         }
     }
     Ok(wants)
@@ -144,12 +188,7 @@ pub(crate) fn fail(
     let sql = "UPDATE circlestore__file_wants SET outcome = ?3
                WHERE slot = ?1 AND outcome IS NULL AND (?2 = 0 OR ?2 BETWEEN first AND last)";
     let outcome = encode(&Outcome::Err(failure));
-    database.run(sql, (slot, number, outcome))?;
-    // A purge cannot tell the audience of a pinned file of which nothing has come, so its key goes now.
-    if number == 0 && matches!(failure, FetchFailure::Relay(NoChunk::NotClaimed)) {
-        set_pinned(database, slot, false)?;
-    }
-    Ok(())
+    database.run(sql, (slot, number, outcome)).map(drop)
 }
 
 /// Keeps a chunk that a relay has served through these audiences, unless the file has been erased since it was asked for.
@@ -162,9 +201,8 @@ pub(crate) fn keep_chunk(
     if slots(database, "slot = ? AND reference IS NOT NULL", [slot])?.is_empty() {
         return Ok(());
     }
-    for audience in audiences {
-        let sql = "INSERT OR IGNORE INTO circlestore__file_audiences VALUES (?, ?, NULL)";
-        database.run(sql, (slot, audience.to_string()))?;
-    }
+    checks::note_audiences(database, slot, audiences)?;
+    // What is left of an erased copy is as good as what the relay would send.
+    delete_from(database, &["erased_files"], slot)?;
     super::put_chunk(database, slot, number, sealed)
 }

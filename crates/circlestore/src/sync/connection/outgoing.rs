@@ -17,11 +17,6 @@ impl Outgoing {
         self.messages.extend(messages);
     }
 
-    /// Puts messages ahead of all that are waiting.
-    pub fn prepend(&mut self, messages: Vec<ToRelay>) {
-        self.messages.splice(..0, messages);
-    }
-
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
     }

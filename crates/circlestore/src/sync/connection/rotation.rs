@@ -106,7 +106,9 @@ impl Rotation {
         let patience = match syncer.standing() {
             SyncStatus::Resting => Self::patience_at_rest(heartbeat),
             _ => {
-                let is_loaded = syncer.flow.is_loaded() || syncer.session.sender.is_uploading();
+                let is_loaded = syncer.flow.is_loaded()
+                    || syncer.session.sender.is_uploading()
+                    || syncer.session.files.is_downloading();
                 Self::patience_in_session(heartbeat, is_loaded)
             }
         };
@@ -133,7 +135,8 @@ impl Rotation {
 
     /// Forgets earlier failures once the relay has shown that it works. Call it after each poll.
     pub fn observe(&mut self, syncer: &Syncer) {
-        if syncer.is_served() && syncer.is_level() {
+        // On a link that is too slow for the wait so far, a download is what fails, so the wait must go on growing.
+        if syncer.is_served() && syncer.is_level() && !syncer.session.files.is_downloading() {
             self.failures = 0;
         }
         if syncer.session.has_loaded() {

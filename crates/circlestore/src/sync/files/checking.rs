@@ -15,6 +15,7 @@ use crate::{
         file_store::{
             Slot, cache,
             checks::{self, Check, Finding},
+            restores,
         },
     },
 };
@@ -50,9 +51,9 @@ impl Checking {
     pub fn claim(&mut self, database: &Database, uploading: &Uploading) -> Result<Vec<ToRelay>> {
         let room = self.room(REQUESTS_WITH_NEW_CLAIMS);
         let mut new = Vec::new();
-        for slot in checks::due(database, checks::BEFORE_WRITES, self.asked().count() + room)? {
+        for slot in checks::due(database, checks::UNHEARD_CLAIM, self.asked().count() + room)? {
             let check = checks::prepare(database, slot)?;
-            let is_asked = |it: &Check| it.slot == slot && it.claims == check.claims;
+            let is_asked = |it: &Check| *it == check;
             if new.len() < room && !self.asked().any(is_asked) {
                 new.push(check);
             }
@@ -76,7 +77,7 @@ impl Checking {
             let asked = BTreeSet::from_iter(self.asked().map(|it| it.slot));
             let room = self.room(REQUESTS_ON_THEIR_WAY);
             let most = asked.len() + uploading.count() + room;
-            let due = checks::due(database, (unix_ms as i64).max(checks::SOON), most)?;
+            let due = checks::due(database, (unix_ms as i64).max(checks::WHEN_CONNECTED), most)?;
             let is_idle = |slot: &Slot| !asked.contains(slot) && !uploading.has(*slot);
             slots.extend(due.into_iter().filter(is_idle).take(room));
         }
@@ -102,8 +103,8 @@ impl Checking {
         let asked = asked.filter(|it| it.len() == answers.len());
         let (mut events, mut has_lost_some) = (Vec::new(), false);
         for (asked, answer) in asked.ok_or(Tampering::Nonsense)?.iter().zip(answers) {
-            let Check { slot, file, .. } = asked.check;
-            let now = (unix_ms as i64).max(checks::SOON);
+            let (slot, file) = (asked.check.slot, asked.check.request.file);
+            let now = (unix_ms as i64).max(checks::WHEN_CONNECTED);
             let finding = checks::conclude(database, &asked.check, answer, now)?;
             let is_sample = self.samples.as_mut().is_some_and(|it| it.remove(&slot));
             match finding {
@@ -123,7 +124,7 @@ impl Checking {
         }
         if has_lost_some {
             tracing::info!("the relay has lost a file or a claim, so all are checked again");
-            checks::make_all_due(database)?;
+            restores::doubt_all(database)?;
         }
         Ok(events)
     }
@@ -141,7 +142,7 @@ impl Checking {
         let mut requests = Vec::new();
         while !checks.is_empty() {
             let some = checks.split_off(checks.len().saturating_sub(CHECKED_FILES));
-            let files = some.iter().map(|it| (it.file, it.claims.clone()));
+            let files = some.iter().map(|it| it.request.clone());
             requests.push(ToRelay::File(FileRequest::Check(files.collect())));
             let asked = some.into_iter().map(|check| Asked {
                 was_uploading: uploading.has(check.slot),

@@ -40,6 +40,7 @@ struct Asked {
 #[derive(Default)]
 pub(super) struct Fetching {
     fetches: Vec<Fetch>,
+    has_readers: bool,
     asked: VecDeque<Asked>,
     /// The chunks that have come and are sound, until they are stored.
     arrived: Vec<(Asked, Bytes, Vec<Audience>)>,
@@ -54,6 +55,11 @@ impl Fetching {
         !self.fetches.is_empty()
     }
 
+    /// Whether the app is waiting for any of it, which it does not for a pin.
+    pub fn is_awaited(&self) -> bool {
+        self.has_readers && self.is_busy()
+    }
+
     pub fn try_pins_again(&mut self) {
         self.failed.clear();
     }
@@ -63,7 +69,9 @@ impl Fetching {
         let mut pins = wants::of_pins(database)?;
         pins.retain(|it| !self.failed.contains(&it.slot));
         let earlier = std::mem::take(&mut self.fetches);
-        for want in wants::open(database)?.into_iter().chain(pins) {
+        let open = wants::open(database)?;
+        self.has_readers = !open.is_empty();
+        for want in open.into_iter().chain(pins) {
             let same = earlier.iter().find(|it| it.want == want);
             let next = same.map_or(*want.chunks.start(), |it| it.next);
             self.fetches.push(Fetch { want, next });
@@ -139,6 +147,8 @@ impl Fetching {
     }
 
     pub fn store_chunks(&self, database: &Database) -> Result<()> {
+        let bytes: usize = self.arrived.iter().map(|it| it.1.len()).sum();
+        file_store::room::require(database, 0, bytes as u64)?;
         self.arrived.iter().try_for_each(|(it, sealed, audiences)| {
             wants::keep_chunk(database, (it.slot, it.number), sealed, audiences)
         })
@@ -163,7 +173,9 @@ impl Fetching {
         }
         for fetch in std::mem::take(&mut self.fetches) {
             if self.has_run_out(&fetch) {
-                fetch.want.end_if_fetched(database)?;
+                if fetch.want.end_if_fetched(database)? {
+                    wants::note_served(database, fetch.want.slot)?;
+                }
             } else {
                 self.fetches.push(fetch);
             }

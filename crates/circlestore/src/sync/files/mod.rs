@@ -3,24 +3,32 @@
 //! None of it touches rows or the log, and all that must last is in the files' tables. A new session therefore starts
 //! from those alone. On a device that has never used a file, each poll costs one look-up.
 
+mod backoff;
 mod checking;
 mod fetching;
 mod uploading;
 mod window;
 
-use circlestore_protocol::{Audience, file::FileReply, message::Refusal};
+use circlestore_protocol::{
+    Audience, WriteKind,
+    file::{FileReply, FileRequest},
+    message::{Refusal, ToRelay},
+};
 
-use self::{checking::Checking, fetching::Fetching, uploading::Uploading};
-use super::{connection::outgoing::Outgoing, sync_state::SyncState};
+use self::{backoff::Backoff, checking::Checking, fetching::Fetching, uploading::Uploading};
+use super::{connection::outgoing::Outgoing, receive::batch::ReceiveBatch, sync_state::SyncState};
 use crate::{
     Device, Error, Result,
-    storage::{Database, Durability, file_store},
+    storage::{
+        Database, Durability,
+        file_store::{self, checks, drafts, mentions, purging, restores, wants},
+    },
 };
 
 /// How often a session looks for checks that have become due, and tries again to fetch pinned files.
 const REVIEW_EVERY_MS: u64 = 30_000;
-/// How long a refusal that names no time holds back checks and uploads.
-const REFUSED_PAUSE_MS: u64 = 5_000;
+/// A session that is under way drops another process's want once it is so old.
+const WANTS_LAST_MS: i64 = 60_000;
 
 #[derive(Default)]
 pub(in crate::sync) struct FileTransfers {
@@ -38,8 +46,11 @@ pub(in crate::sync) struct FileTransfers {
     /// is due again at once does not keep the device from being current.
     reviewed_unix_ms: u64,
     review_at_ms: u64,
-    /// The relay's latest answer to a check or an upload if that was a refusal, and when to try again.
-    refused: Option<(Refusal, u64)>,
+    /// A refused upload holds up no check, since others may be waiting for a claim.
+    refused_checks: Backoff,
+    refused_uploads: Backoff,
+    /// An answer may have let an item of the outbox go, or left something to scrub. The next poll sees to those.
+    has_had_answers: bool,
 }
 
 /// What [`FileTransfers`] is lent for one step.
@@ -60,44 +71,94 @@ impl FileContext<'_> {
 
 /// Follows the news that the relay has gone back to a backup.
 pub(in crate::sync) fn note_restore(device: &Device) -> Result<()> {
-    let mut locked = device.lock();
-    if locked
-        .read(|database| file_store::news(database))?
-        .is_none()
-    {
-        return Ok(());
-    }
-    locked.write(Durability::Durable, |database| {
-        file_store::checks::make_all_due(database)
+    (device.lock()).write(Durability::Durable, |database| {
+        restores::doubt_all(database)
     })
 }
 
-/// On a full disk this is left for a later review.
-fn review_cache(device: &Device, now: i64) -> Result<()> {
-    let mut locked = device.lock();
-    if !locked.read(|database| file_store::checks::is_cache_due(database, now))? {
+/// Follows the roster changes of a transaction. It comes before their purges, which must know of a restore.
+pub(in crate::sync) fn follow_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    if !batch.unsaved.members.is_empty() {
+        checks::try_unshared_again(batch.database)?;
+    }
+    if !batch.unsaved.has_resumes && batch.unsaved.purged.is_empty() {
         return Ok(());
     }
-    let make_due = |database: &mut Database| file_store::checks::make_cache_due(database, now);
-    match locked.write(Durability::Recomputable, make_due) {
+    for audience in restores::note_resumes(
+        batch.database,
+        &batch.sync_state.rosters,
+        batch.identity.id(),
+    )? {
+        batch.take_writes_off()?;
+        restores::reclaim(batch.database, audience)?;
+    }
+    Ok(())
+}
+
+/// Clears away what ended processes have left, and starts the daily checks. On a full disk this is left for a later review.
+fn review(device: &Device, now: i64, is_first: bool) -> Result<()> {
+    let outcome = device.change_files(Durability::Recomputable, |database| {
+        drafts::abandon_stale(database)?;
+        let age_ms = if is_first { 0 } else { WANTS_LAST_MS };
+        wants::drop_abandoned(database, &device.files_being_read(), age_ms)?;
+        match checks::is_cache_due(database, now)? {
+            true => checks::make_cache_due(database, now),
+            false => Ok(()),
+        }
+    });
+    device.free_erased_files();
+    match outcome {
         Err(error) if error.name() == "DiskFull" => Ok(()),
         outcome => outcome,
     }
+}
+
+/// The claims to send ahead of a message, if it submits a write that names files.
+fn announcement(database: &Database, message: &ToRelay) -> Result<Option<ToRelay>> {
+    let entry = match message {
+        ToRelay::Submit { submission, .. } => &submission.entry,
+        ToRelay::SubmitUploaded { write, .. } => &write.submission.entry,
+        _ => return Ok(None),
+    };
+    let is_withdrawn = match entry.write().map(|it| &it.kind) {
+        Some(WriteKind::Changes) => false,
+        Some(WriteKind::Withdrawn) => true,
+        _ => return Ok(None),
+    };
+    let claims = mentions::to_announce(database, entry.stamp.id, is_withdrawn)?;
+    Ok(
+        (!claims.is_empty())
+            .then_some(ToRelay::File(FileRequest::Announce(entry.stamp.id, claims))),
+    )
 }
 
 impl FileTransfers {
     pub fn is_busy(&self) -> bool {
         self.may_owe_checks
             || self.may_have_wants
+            || self.has_had_answers
             || !self.replies.is_empty()
             || self.checking.is_busy()
             || self.uploading.count() > 0
             || self.fetching.is_busy()
     }
 
+    pub fn is_downloading(&self) -> bool {
+        self.fetching.is_busy()
+    }
+
+    /// Whether the app may be waiting for chunks that are yet to come.
+    pub fn is_awaited(&self) -> bool {
+        self.may_have_wants || self.fetching.is_awaited()
+    }
+
     /// What keeps a file from being saved until the operator helps, or a budget is renewed.
     pub fn obstacle(&self) -> Option<Error> {
-        match self.refused.filter(|_| !self.fetching.is_busy())?.0 {
+        let refusal = self
+            .refused_checks
+            .refusal()
+            .or(self.refused_uploads.refusal());
+        match refusal.filter(|_| !self.fetching.is_busy() && !self.checking.is_busy())? {
             Refusal::OverBudget(_) => Some(Error::OverBudget),
             Refusal::StoreSuspended => Some(Error::StoreSuspended),
             Refusal::StoreFull => Some(Error::StoreFull),
@@ -107,7 +168,8 @@ impl FileTransfers {
 
     pub fn note_sync_wanted(&mut self) {
         self.review_at_ms = 0;
-        self.refused = None;
+        self.refused_checks.try_now();
+        self.refused_uploads.try_now();
     }
 
     pub fn hear(&mut self, now_ms: u64, reply: FileReply) {
@@ -117,9 +179,8 @@ impl FileTransfers {
         }
     }
 
-    /// Follows the sending of entries, and puts the claims of their files ahead of them. A write and its claims are
-    /// committed together, so in this order none can be missed.
-    pub fn claim(&mut self, context: FileContext<'_>) -> Result<()> {
+    /// Follows the sending of entries, and puts each write's claims ahead of it.
+    pub fn announce(&mut self, context: FileContext<'_>) -> Result<()> {
         let news = file_store::news(&*context.device.lock_current()?)?;
         let rosters = &context.sync_state.rosters;
         // A relay reads no request of a device that has been revoked.
@@ -130,23 +191,29 @@ impl FileTransfers {
         let is_review = self.review_at_ms <= context.now_ms;
         if is_review {
             self.review_at_ms = context.now_ms + REVIEW_EVERY_MS;
-            self.reviewed_unix_ms = context.unix_ms();
+            let is_first = std::mem::replace(&mut self.reviewed_unix_ms, context.unix_ms()) == 0;
             self.fetching.try_pins_again();
-            review_cache(context.device, self.reviewed_unix_ms as i64)?;
+            review(context.device, self.reviewed_unix_ms as i64, is_first)?;
         }
         if std::mem::replace(&mut self.news, news) != news || is_review {
             self.may_owe_checks = true;
             self.may_have_wants = true;
         }
-        if self.may_owe_checks && self.paused_until(context.now_ms).is_none() {
-            let claim = |database: &mut Database| self.checking.claim(database, &self.uploading);
-            context.outgoing.prepend(context.device.lock().read(claim)?);
+        if context.outgoing.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        context.device.lock().read(|database| {
+            for message in context.outgoing.take() {
+                context.outgoing.extend(announcement(database, &message)?);
+                context.outgoing.push(message);
+            }
+            Ok(())
+        })
     }
 
-    /// Takes in the relay's answers, and sends what can go next. It follows [`Self::claim`].
+    /// Takes in the relay's answers, and sends what can go next. It follows [`Self::announce`].
     pub fn poll(&mut self, context: FileContext<'_>) -> Result<()> {
+        self.has_had_answers = false;
         if !self.is_busy() {
             return Ok(());
         }
@@ -158,23 +225,24 @@ impl FileTransfers {
                 self.fetching.look(database)?;
             }
             self.fetching.ask(database, outgoing)?;
-            if self.fetching.has_outcomes() {
+            if self.fetching.has_outcomes() || self.has_had_answers {
                 outgoing.wake_by(now_ms);
             }
-            if let Some(until) = self.paused_until(now_ms) {
+            if let Some(until) = self.refused_checks.paused_until(now_ms) {
                 outgoing.wake_by(until);
-                return Ok(());
-            }
-            if std::mem::take(&mut self.may_owe_checks) {
+            } else if std::mem::take(&mut self.may_owe_checks) {
+                outgoing.extend(self.checking.claim(database, &self.uploading)?);
                 let due_by = self.reviewed_unix_ms;
                 outgoing.extend(self.checking.check(database, due_by, &self.uploading)?);
             }
-            self.uploading.send(database, now_ms, outgoing)
+            if let Some(until) = self.refused_uploads.paused_until(now_ms) {
+                outgoing.wake_by(until);
+                return Ok(());
+            }
+            let most_chunks = self.refused_uploads.chunks_at_once();
+            self.uploading
+                .send(database, (now_ms, most_chunks), outgoing)
         })
-    }
-
-    fn paused_until(&self, now_ms: u64) -> Option<u64> {
-        self.refused.map(|it| it.1).filter(|until| *until > now_ms)
     }
 
     /// A disk that has no room for a file fails that fetch, and not the sync.
@@ -191,17 +259,17 @@ impl FileTransfers {
                 reply => self.replies.push(reply),
             }
         }
-        let write = |work: &mut dyn FnMut(&Database) -> Result<()>| {
-            (context.device.lock()).write(Durability::Recomputable, |database| work(database))
-        };
         if self.fetching.has_chunks_to_store() {
-            match write(&mut |database| self.fetching.store_chunks(database)) {
+            let store = |database: &mut Database| self.fetching.store_chunks(database);
+            match context.device.change_files(Durability::Recomputable, store) {
                 Err(error) if error.name() != "DiskFull" => return Err(error),
                 stored => self.fetching.note_stored(stored.is_ok()),
             }
         }
         if self.fetching.has_outcomes() {
-            write(&mut |database| self.fetching.store_outcomes(database))?;
+            (context.device.lock()).write(Durability::Recomputable, |it| {
+                self.fetching.store_outcomes(it)
+            })?;
             self.may_have_wants = true;
         }
         Ok(())
@@ -222,38 +290,39 @@ impl FileTransfers {
                             &mut self.uploading,
                         );
                         events.extend(self.checking.conclude(database, &files, now, uploading)?);
-                        self.refused.take_if(|_| uploading.count() == 0);
+                        self.refused_checks = Backoff::default();
+                        self.has_had_answers = true;
                     }
                     FileReply::Checked(Err(refusal)) => {
                         self.checking.note_refused();
-                        self.pause(refusal, context.now_ms);
+                        self.refused_checks.note_refusal(refusal, context.now_ms);
                     }
                     FileReply::Kept(kept) => {
                         self.uploading.note_answer(database, kept.is_ok())?;
+                        checks::note_budget(database, matches!(kept, Err(Refusal::OverBudget(_))))?;
                         match kept {
-                            Ok(()) => self.refused = None,
-                            Err(refusal) => self.pause(refusal, context.now_ms),
+                            Ok(()) => self.refused_uploads.note_kept(),
+                            Err(refusal) => {
+                                self.refused_uploads.note_refusal(refusal, context.now_ms)
+                            }
                         }
                     }
                     FileReply::Received | FileReply::Chunk(_) => {}
                 }
             }
             self.may_owe_checks |= self.uploading.end_finished(database)?;
+            if self.has_had_answers {
+                purging::sweep(database)?;
+            }
             Ok(())
         })?;
+        if self.uploading.count() == 0 {
+            self.refused_uploads = Backoff::default();
+        }
         events.extend(self.uploading.take_progress());
         if !events.is_empty() {
             context.device.announce(locked, events);
         }
         Ok(())
-    }
-
-    fn pause(&mut self, refusal: Refusal, now_ms: u64) {
-        tracing::debug!(?refusal, "the relay takes no files for now");
-        let pause_ms = match refusal {
-            Refusal::Busy { retry_ms } => u64::from(retry_ms).clamp(1, REFUSED_PAUSE_MS),
-            _ => REFUSED_PAUSE_MS,
-        };
-        self.refused = Some((refusal, now_ms + pause_ms));
     }
 }

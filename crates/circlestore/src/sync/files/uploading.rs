@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use circlestore_protocol::{
     Chunk, Hash,
-    file::{CHUNK_BYTES, FileId, FileRequest, IN_FLIGHT_CHUNKS},
+    file::{CHUNK_BYTES, FileId, FileRequest},
     message::ToRelay,
 };
 
@@ -100,16 +100,16 @@ impl Uploading {
         Ok(self.uploads.len() < before)
     }
 
-    /// Sends what the window has room for.
+    /// Sends what the window has room for, with no more than `most_chunks` unanswered.
     pub fn send(
         &mut self,
         database: &Database,
-        now_ms: u64,
+        (now_ms, most_chunks): (u64, usize),
         outgoing: &mut Outgoing,
     ) -> Result<()> {
         while let Some(room) = self.window.room() {
             let next = match self.rest.take() {
-                None => self.next_chunk(database)?,
+                None => self.next_chunk(database, most_chunks)?,
                 rest => rest,
             };
             let Some((file, mut rest)) = next else { break };
@@ -128,9 +128,13 @@ impl Uploading {
     }
 
     /// Starts a chunk of the file that has the fewest left, so that a photo does not wait for a video.
-    fn next_chunk(&mut self, database: &Database) -> Result<Option<(FileId, Bytes)>> {
+    fn next_chunk(
+        &mut self,
+        database: &Database,
+        most_chunks: usize,
+    ) -> Result<Option<(FileId, Bytes)>> {
         let waiting = self.uploads.iter_mut().filter(|it| !it.1.unsent.is_empty());
-        if self.unanswered.len() < IN_FLIGHT_CHUNKS
+        if self.unanswered.len() < most_chunks
             && let Some((&slot, upload)) = waiting.min_by_key(|it| it.1.unsent.len())
             && let Some((number, hash)) = upload.unsent.pop_front()
         {

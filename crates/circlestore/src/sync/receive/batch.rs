@@ -177,6 +177,7 @@ impl<'a> ReceiveBatch<'a> {
         transfer::save_transfers(self.database, self.sync_state, &self.unsaved)?;
         circles::save_circles(self)?;
         self.release_held_over()?;
+        crate::sync::files::follow_rosters(self)?;
         rebase::put_writes_back(self.database, self.identity.id())?;
         for audience in &self.unsaved.purged {
             if self.unsaved.scrubbed.contains(audience) {
@@ -187,6 +188,7 @@ impl<'a> ReceiveBatch<'a> {
             *has_traces = true;
         }
         *has_traces |= traces::note_drops(self.database)?;
+        *has_traces |= crate::storage::file_store::purging::sweep(self.database)?;
         let outlived = &self.unsaved.outlived - &self.unsaved.scrubbed;
         if self.unsaved.has_strays || !outlived.is_empty() {
             traces::note_leftovers(self.database, self.identity.id(), &outlived)?;

@@ -249,6 +249,10 @@ impl Planner<'_> {
         if let Some(rejection) = self.cause_to_reject(item)? {
             return Ok(self.reject(rejection));
         }
+        if crate::storage::file_store::mentions::holds_back(self.database, item, self.is_current())?
+        {
+            return Ok(None);
+        }
         let plan = match &item.task {
             Task::Change(Intent::Open { audience, void }) => {
                 let refused = self.situation.refused_reset.filter(|it| it.0 == item.id);

@@ -1,0 +1,193 @@
+//! A claim shares the fate of its write: the readers of a row get its files, and nobody else does.
+
+use serde_json::Value;
+
+use crate::{
+    NOTES,
+    files::{assert_fails, assert_reads, content, listed, name_in, put},
+    resuming::{restore_and_restart, transfer},
+    rig::{Device, Relay, Site, eventually},
+};
+
+pub const WOUNDS: &str = "CREATE TABLE wound (
+    audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL, photo, PRIMARY KEY (audience, id));";
+
+pub fn sync_in_turn(devices: &[&Device]) {
+    devices.iter().for_each(|it| drop(it.sync()));
+}
+
+pub fn record(device: &Device, audience: &str, photo: &str) -> String {
+    device.write(&format!(
+        "INSERT INTO wound VALUES ('{audience}', 'heel', '{photo}')"
+    ))
+}
+
+pub fn move_wound(device: &Device, from: &str, to: &str) -> String {
+    device.field(
+        &["row", "move", "wound", "heel", "--from", from, "--to", to],
+        "id",
+    )
+}
+
+#[test]
+fn a_move_that_is_rejected_or_lost_shares_no_file() {
+    for outcome in ["rejected", "lost"] {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, WOUNDS);
+        let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+        let (team, file) = (ada.circle("team", &["ben"]), put(&site, &ada, b"photo"));
+        record(&ada, &team, &file);
+        sync_in_turn(&[&ada, &ben]);
+        assert_reads(&ben, &file, b"photo");
+        let moved = move_wound(&ben, &team, "store");
+        match outcome {
+            "rejected" => ada.change(&["circle", "remove", "team", "ben"]),
+            _ => record(&ada, "store", "another"),
+        };
+        sync_in_turn(&[&ada, &ben]);
+        assert!(ben.outcome(&moved).starts_with(outcome));
+        assert_fails(&cleo, &file, "NotAMember");
+        assert_eq!(ben.has_on_disk(&file), outcome == "lost");
+    }
+}
+
+#[test]
+fn leaving_a_circle_waits_for_the_claims_of_a_move_out_of_it() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+    let (team, hospice) = (
+        ada.circle("team", &["ben"]),
+        ada.circle("hospice", &["ben", "cleo"]),
+    );
+    let files = {
+        let device = circlestore::Device::open(&ada.folder, Default::default()).unwrap();
+        Vec::from_iter((0..450).map(|_| device.put_file(&b"photo"[..]).unwrap()))
+    };
+    record(
+        &ada,
+        &team,
+        &String::from_iter(files.iter().map(ToString::to_string)),
+    );
+    sync_in_turn(&[&ada, &ben]);
+    move_wound(&ben, &team, &hospice);
+    ben.ok(&["circle", "leave", "team"]);
+    assert!(!ben.run(&["sync"]).stderr.contains("FileNotShared"));
+
+    let reader = circlestore::Device::open(&cleo.folder, Default::default()).unwrap();
+    let mut fetches = Vec::from_iter(files.iter().map(|it| reader.fetch_file(it, ..).unwrap()));
+    reader.sync(None).unwrap();
+    assert!(
+        fetches
+            .iter_mut()
+            .all(|it| matches!(it.missing_bytes(), Ok(0)))
+    );
+}
+
+#[test]
+fn an_upload_that_is_over_budget_shows_in_the_status_and_holds_up_no_claim() {
+    let site = Site::new();
+    let relay = Relay::new(site.path("relay"))
+        .with(&["--user-write-bytes-per-day", "4194304"])
+        .started();
+    let ada = site.store(&relay.url, WOUNDS);
+    let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+    let (team, hospice) = (
+        ada.circle("team", &["ben"]),
+        ada.circle("hospice", &["ben", "cleo"]),
+    );
+    let file = put(&site, &ada, b"photo");
+    record(&ada, &team, &file);
+    sync_in_turn(&[&ada, &ben]);
+    record(&ben, "store", &put(&site, &ben, &content(24 << 20)));
+    let _follower = ben.spawn(&["sync", "--follow"]);
+    eventually("the budget is spent", || {
+        ben.status()["over_budget"] == true
+    });
+    move_wound(&ben, &team, &hospice);
+    let left = ben.field(&["circle", "leave", "team"], "id");
+    eventually("he has left", || ben.outcome(&left) == "applied");
+    assert_reads(&cleo, &file, b"photo");
+}
+
+#[test]
+fn signing_out_waits_for_the_files_that_rows_name() {
+    let (site, photo) = (Site::new(), content(3_000_000));
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let ben = ada.invite("ben");
+    let file = put(&site, &ben, &photo);
+    record(&ben, "store", &file);
+    ben.ok(&["revoke", "--device", &ben.field(&["status"], "device")]);
+    assert_eq!(ben.sync()["revoked"], true);
+    assert_reads(&ada, &file, &photo);
+    assert_eq!(listed(&ben, &file), Value::Null);
+}
+
+#[test]
+fn a_reference_in_a_blob_claims_its_file() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let ben = ada.invite("ben");
+    let file = put(&site, &ada, b"photo");
+    ada.write(&format!(
+        "INSERT INTO wound VALUES ('store', 'heel', jsonb_object('photo', '{file}'))"
+    ));
+    ada.sync();
+    assert_reads(&ben, &file, b"photo");
+}
+
+#[test]
+fn a_migration_may_name_a_new_file_or_one_of_the_stores_and_not_a_circles() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let ben = ada.invite("ben");
+    let [private, logo] = [&b"photo"[..], b"logo"].map(|it| put(&site, &ada, it));
+    record(&ada, &ada.circle("team", &[]), &private);
+    let migrate = |sql: String| ada.run(&["migrate", &site.file("m.sql", sql), "--destroy"]);
+    let clear = |file| {
+        migrate(format!(
+            "UPDATE wound SET photo = NULL WHERE photo = '{file}'"
+        ))
+    };
+    assert_eq!(clear(&private).error(), "FileNotShared");
+    migrate(format!(
+        "CREATE TABLE brand (logo TEXT PRIMARY KEY); INSERT INTO brand VALUES ('{logo}')"
+    ))
+    .ok();
+    ada.sync();
+    assert_reads(&ben, &logo, b"logo");
+    assert_fails(&ben, &private, "NotAMember");
+    clear(&logo).ok();
+}
+
+#[test]
+fn a_source_claims_the_files_of_the_rows_that_it_brings_back_unless_they_were_unshared() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let [ben, cleo, dan] = ["ben", "cleo", "dan"].map(|it| ada.invite(it));
+    let (team, other) = (
+        ada.circle("team", &["ben", "cleo"]),
+        ada.circle("other", &["dan"]),
+    );
+    ben.sync();
+    let [file, leaked] = [(); 2].map(|()| put(&site, &ben, b"photo"));
+    name_in(&ben, &team, &leaked);
+    sync_in_turn(&[&ben, &dan]);
+    name_in(&dan, &other, &leaked);
+    dan.sync();
+    transfer("backup", &site, &relay);
+    name_in(&ben, &team, &file);
+    name_in(&dan, &other, "nothing");
+    sync_in_turn(&[&ben, &dan, &ada]);
+
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["restart", "--end"]);
+    assert_reads(&cleo, &file, b"photo");
+    assert_fails(&dan, &leaked, "NotAMember");
+}

@@ -1,0 +1,56 @@
+//! Finding references in values, and in the rows that are in view.
+
+use circlestore_protocol::{Audience, file::FileReference};
+use circlestore_rows::schema::quote;
+
+use crate::{
+    Result,
+    storage::{Database, Sql, parsed},
+};
+
+/// The references in a text or a blob. JSONB holds its strings as they are.
+pub(super) fn references_in(value: &[u8]) -> impl Iterator<Item = FileReference> {
+    // Every value of every write comes here, and few have a reference.
+    let start = memchr::memmem::find(value, FileReference::PREFIX.as_bytes());
+    let rest = &value[start.unwrap_or(value.len())..];
+    rest.utf8_chunks()
+        .flat_map(|it| FileReference::all_in(it.valid()))
+}
+
+/// Gives each reference in the synced rows, or in those of one audience, with the audience of its row. It reads them all.
+pub(super) fn for_each(
+    database: &Database,
+    only: Option<Audience>,
+    mut visit: impl FnMut(FileReference, Audience) -> Result<()>,
+) -> Result<()> {
+    let tables = database
+        .rows()
+        .schema()
+        .into_iter()
+        .flat_map(|it| it.tables.iter());
+    for table in tables.filter(|it| it.past.dropped.is_none()) {
+        let audience = (table.audience.as_ref())
+            .map_or("'store'".into(), |it| quote(&table.columns[it.column].name));
+        let columns = table
+            .columns
+            .iter()
+            .filter(|it| it.past.dropped.is_none() && !it.generated);
+        let columns = Vec::from_iter(columns.map(|it| quote(&it.name)));
+        let filter = only.map_or(String::new(), |it| format!("WHERE {audience} = '{it}'"));
+        let sql = format!(
+            "SELECT {audience}, {} FROM {} {filter}",
+            columns.join(", "),
+            quote(&table.name)
+        );
+        let mut select = database.connection().prepare(&sql)?;
+        let mut rows = select.query([])?;
+        while let Some(row) = rows.next()? {
+            for column in 1..=columns.len() {
+                for file in references_in(row.get_ref(column)?.as_bytes().unwrap_or_default()) {
+                    visit(file, parsed(row, 0)?)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}

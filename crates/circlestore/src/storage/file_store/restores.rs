@@ -1,0 +1,72 @@
+//! What a device does about files when a relay has gone back to a backup.
+
+use circlestore_protocol::{Audience, DeviceId, Rosters, codec::digest};
+
+use super::{cache::HAS_AUDIENCES, checks::SOON, find_or_add, naming_rows, news, note_news};
+use crate::{
+    Result,
+    storage::{Database, Sql},
+};
+
+/// The relay may have lost any file. Until one is checked it is not saved, and its copy here counts as the last.
+pub(crate) fn doubt_all(database: &Database) -> Result<()> {
+    if news(database)?.is_none() {
+        return Ok(());
+    }
+    let sql = format!(
+        "UPDATE circlestore__files AS file SET check_at = min(coalesce(check_at, ?1), ?1), unsent = NULL
+         WHERE check_at IS NOT NULL OR {HAS_AUDIENCES}"
+    );
+    database.run(&sql, [SOON])?;
+    note_news(database)
+}
+
+/// Takes in the resumes that are new in the rosters. Returns the audiences that have resumed from this device's rows, for
+/// each of which [`reclaim`] must follow.
+///
+/// An upload does not move the log, so a device that has read none of the lost entries may still have a lost file.
+pub(crate) fn note_resumes(
+    database: &Database,
+    rosters: &Rosters,
+    me: DeviceId,
+) -> Result<Vec<Audience>> {
+    let mut resumed_from_here = Vec::new();
+    let Some(of_the_store) = rosters.latest_resume(Audience::Store) else {
+        return Ok(resumed_from_here);
+    };
+    let circles = rosters.circles().map(|(circle, _)| circle.into());
+    for audience in [Audience::Store].into_iter().chain(circles) {
+        let Some(latest) = rosters.latest_resume(audience) else {
+            continue;
+        };
+        let is_source = latest.resume.source == Some(me);
+        if !is_source && audience != Audience::Store {
+            continue;
+        }
+        let name = format!("files follow the resume of {audience}");
+        let resume = digest("resume", &(of_the_store, latest));
+        if database.get(&name)? == Some(resume) {
+            continue;
+        }
+        database.put(&name, &resume)?;
+        if audience == Audience::Store {
+            doubt_all(database)?;
+        }
+        resumed_from_here.extend(is_source.then_some(audience));
+    }
+    Ok(resumed_from_here)
+}
+
+/// Has the files that an audience's rows name claimed again, since their writers may never come back. Only confirmed rows
+/// may be in view.
+pub(crate) fn reclaim(database: &Database, audience: Audience) -> Result<()> {
+    naming_rows::for_each(database, Some(audience), |file, _| {
+        let slot = find_or_add(database, file.id())?;
+        let sql = "INSERT INTO circlestore__file_audiences VALUES (?, ?, 'restored')
+                   ON CONFLICT DO UPDATE SET claim = 'restored and served' WHERE claim IS NULL";
+        database.run(sql, (slot, audience.to_string()))?;
+        let sql = "UPDATE circlestore__files SET check_at = min(coalesce(check_at, ?1), ?1) WHERE slot = ?2";
+        database.run(sql, [SOON, slot])?;
+        note_news(database)
+    })
+}

@@ -1,0 +1,46 @@
+# Files that last, and reach only their readers
+
+Independent tests found 25 bugs in [files](files.md). Most had one of three causes. A claim did not depend on its write. Each place that erased a copy had a rule of its own. And deleting needed room.
+[The guide](../docs/guide/files.md) has the rules that replaced them. The options below were weighed by reasoning, and only the chosen ones were built. None was timed.
+
+## When a claim is made
+
+A claim is for good, so it must not be made for a write that fails. But it must also not depend on a device that may be lost or removed a moment after its write.
+
+| option | why not, or why |
+| --- | --- |
+| At the commit, as before | A rejected move shared its photos. |
+| Ahead of each write that is sent | The relay can still refuse the write, by a guard or a removal. A connection can end between the two. |
+| After the verdict | A live reader would get `NotAMember` for a round trip. A writer who is removed in that time shares nothing. |
+| Ahead, and taken back on failure | Two writers share one claim, and a device that never returns takes nothing back. |
+| **Announced ahead, made by the relay when it saves the write, and repeated after the verdict** | A refused write claims nothing, and the repeat covers a relay's crash and reports failure. |
+
+A relay cannot see a verdict. So a write that shares an existing file waits until its device is current, and announces only if it holds there. It can still lose to a write of the same instant.
+Its audience has then been sent the reference, and gets the file too.
+
+An announcement has at most 384 claims, about 20 kB, so that it does not keep a write from a slow link. The rest follow the verdict, and leaving waits for them.
+
+## After a restore
+
+The first design refused to let readers claim, because an outsider with a leaked reference could then have a member's device share the file. A source must, or rows come back without their files.
+So the relay notes each claim that it ignores, and a source's claim passes over those. Only a claim that was ignored after the backup is missed.
+
+A file that has lost all its claims can be fetched by nobody, so no source would be entitled. A source may therefore claim a file that has none. The first idea stopped there.
+But the source of a second circle would then find the file claimed, and be refused. The relay now notes that the file was without claims.
+
+## Keys and chunks go separately
+
+A purge must remove the key at once, and must not destroy a last copy. Sealed chunks without their key do both, and can still be uploaded. The same state serves a dropped column.
+
+## Room
+
+Freeing in small steps is not enough. Once the write-ahead log holds more than the disk has free, it cannot be moved into the database, and no transaction fits at all. So files must stop early, and the log's content counts as spent.
+Freed pages must also be given back before a purge's scrub, which rewrites all free pages in one transaction.
+
+## A reader's upload
+
+A device that cannot fetch a file earns the right to claim it by sending all of it. The relay remembered that for one session, so on a link that kept breaking it never ended. It now keeps a note for each chunk that such a device has sent.
+
+## Rot
+
+A scrub of all files would find damage that nobody can mend. So a relay reads a file back when a device that has a copy asks, and remembers that for a day.
