@@ -34,7 +34,7 @@ pub fn voided(device: &Device, command: Option<VoidedCommand>, output: Output) -
             let Undone { writes, left } =
                 device.restore_voided_rows(device.find_audience(&audience)?)?;
             let text = format!(
-                "Queued {}, to take effect on sync. Rows that cannot come back: {left}.",
+                "Queued {}, to take effect on sync. Rows that stay listed: {left}. `circlestore voided` shows the obstacle of each.",
                 counted(writes.len(), "write")
             );
             let writes: Vec<_> = writes.iter().map(WriteId::to_string).collect();

@@ -40,11 +40,14 @@ mod value;
 mod verdict;
 
 pub use capture::{
+    Comparison, Counterpart, LooseRow, LooseRows, LostChange, LostChanges, Prospect, PuttingBack,
+    Retrier, RetryTerms,
+};
+pub use capture::{
     ConflictResolver, Dependencies, Draft, FirstRows, GuardRules, InsertedRows, LateWrites,
     LogDescriber, LoggedChange, MissedWrites, RestorePlanner, RestoreStep, ResultSet, RowFilter,
     TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
 };
-pub use capture::{LooseRow, LooseRows, PuttingBack, Retrier, RetryTerms};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;
 pub use error::{Error, Result};

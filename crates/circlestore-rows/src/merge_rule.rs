@@ -57,6 +57,14 @@ impl MergeRule {
         (0..).map_while(|variant| postcard::from_bytes(&[variant]).ok())
     }
 
+    /// Whether a write counts twice if it is made twice.
+    pub(crate) fn adds_up(self) -> bool {
+        match self {
+            Self::Later | Self::First => false,
+            Self::Sum => true,
+        }
+    }
+
     /// The word after `merge:` in a schema. The rule of a column that names none has no name.
     pub fn name(self) -> Option<&'static str> {
         match self {

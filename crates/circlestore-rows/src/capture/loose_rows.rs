@@ -1,28 +1,20 @@
-//! Rows that are kept outside their tables, as JSON: copying them out, and putting them back.
+//! Rows that are kept outside their tables, as JSON: copying them out, and reading them again.
 //!
 //! A copy names its table and its columns, as a conflict does. So it outlasts the schema's numbering,
 //! which a reset of the store can change.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use circlestore_protocol::{Audience, Position};
 
-use super::{
-    Draft,
-    restore::row_of,
-    splitting::{bytes_of, in_order, in_writes},
-};
+use super::restore::row_of;
 use crate::{
     Result,
-    key::Key,
-    schema::LATEST,
+    schema::{LATEST, Table},
     state::{
         conflicts::row_content,
-        edit::RowEdit,
         kept::{Content, Redoing},
         tables::Tables,
     },
-    value::pack,
+    value::Row,
 };
 
 /// One row, outside its table.
@@ -38,22 +30,25 @@ pub struct LooseRow {
     pub content: String,
 }
 
-/// The edits of one write that puts loose rows back, in groups that cannot be parted.
-#[derive(Debug)]
-pub struct PuttingBack(Vec<Vec<RowEdit>>);
-
-impl PuttingBack {
-    /// The same edits as two writes, in order. One group is handed back as it is.
-    pub fn halves(mut self) -> Result<[Self; 2], Self> {
-        if self.0.len() < 2 {
-            return Err(self);
-        }
-        let later = self.0.split_off(self.0.len() / 2);
-        Ok([self, Self(later)])
+impl LooseRow {
+    /// The row under the present schema, if it fits that.
+    pub(super) fn read<'a>(&self, tables: Tables<'a>) -> Result<Option<(&'a Table, Row)>> {
+        let Ok(columns) = serde_json::from_str(&self.content) else {
+            return Ok(None);
+        };
+        let content = Content {
+            audience: self.audience,
+            position: self.position,
+            table: &self.table,
+            columns: &columns,
+            is_a_whole_row: true,
+        };
+        let redo = content.redo("insert", tables, Redoing::Drafting)?;
+        Ok((redo.ok().flatten()).map(|it| row_of(tables, self.audience, &it.change)))
     }
 }
 
-/// Copies rows out of their tables, and compares such copies with the tables.
+/// Copies rows out of their tables.
 pub struct LooseRows<'a> {
     tables: Tables<'a>,
 }
@@ -133,62 +128,5 @@ impl<'a> LooseRows<'a> {
             }
         }
         Ok(loose)
-    }
-
-    /// Whether its table has the row, with the same values.
-    pub fn is_back(&self, row: &LooseRow) -> Result<bool> {
-        Ok(self.edit_for(row)?.is_some_and(|it| it.old == it.new))
-    }
-
-    /// The writes that put these rows back, in order. Of two with one key the later counts. Those
-    /// that no longer fit the schema are left out.
-    pub fn plan(&self, rows: impl IntoIterator<Item = LooseRow>) -> Result<Vec<PuttingBack>> {
-        let (catalog, mut edits) = (self.tables.catalog(), BTreeMap::new());
-        for row in rows {
-            if let Some(edit) = self.edit_for(&row)?
-                && let Some(new) = &edit.new
-            {
-                edits.insert(Key::primary(&catalog.schema()[edit.table], new), edit);
-            }
-        }
-        let edits = edits.into_values().filter(|it| it.old != it.new).collect();
-        // An update also carries what it has read.
-        let bytes = |it: &RowEdit| bytes_of(it) + pack(Vec::new(), &it.old).len();
-        let groups = in_order(catalog, edits).into_iter();
-        let sized = groups.map(|group| (group.iter().map(bytes).sum(), vec![group]));
-        Ok(in_writes(sized).into_iter().map(PuttingBack).collect())
-    }
-
-    /// The write for one step. Those before it must be shown already.
-    pub fn draft(&self, step: &PuttingBack) -> Result<Draft> {
-        Draft::new(self.tables, step.0.concat(), &BTreeSet::new(), false)
-    }
-
-    /// What would put a row back, if it fits the schema.
-    fn edit_for(&self, loose: &LooseRow) -> Result<Option<RowEdit>> {
-        let Ok(columns) = serde_json::from_str(&loose.content) else {
-            return Ok(None);
-        };
-        let content = Content {
-            audience: loose.audience,
-            position: loose.position,
-            table: &loose.table,
-            columns: &columns,
-            is_a_whole_row: true,
-        };
-        let Ok(Some(redo)) = content.redo("insert", self.tables, Redoing::Drafting)? else {
-            return Ok(None);
-        };
-        let (table, row) = row_of(self.tables, loose.audience, &redo.change);
-        let old = self.tables.row(table, &row)?;
-        let mut new = old.clone().unwrap_or_else(|| row.clone());
-        for id in table.changeable_columns(LATEST) {
-            new[id] = row[id].clone();
-        }
-        Ok(Some(RowEdit {
-            table: table.id,
-            old,
-            new: Some(new),
-        }))
     }
 }

@@ -54,7 +54,12 @@ impl Rows {
         Originals::new(self.tables())
     }
 
-    /// Copies rows out of their tables, and plans the writes that put such copies back.
+    /// Compares copies of rows with the tables, and plans the writes that put them back.
+    pub fn lost_changes(&self) -> crate::LostChanges<'_> {
+        crate::LostChanges::new(self.tables())
+    }
+
+    /// Copies rows out of their tables.
     pub fn loose_rows(&self) -> crate::LooseRows<'_> {
         crate::LooseRows::new(self.tables())
     }

@@ -25,4 +25,5 @@ mod retrying;
 pub mod staff;
 pub(crate) mod status;
 pub(crate) mod transaction;
+mod voided_rows;
 mod waiting_commits;

@@ -14,13 +14,11 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, Position};
 use circlestore_rows::LooseRow;
 
-use super::{Database, Sql, missing_authors};
+use super::{Database, Sql, lost_changes, missing_authors};
 use crate::Result;
 
 /// The audiences that have yet to come back, each with the position at which it left the view.
 const AWAITED: &str = "held over";
-/// How many rows are in memory at once while they are compared.
-const PAGE: i64 = 1024;
 
 pub(crate) fn awaited(database: &Database) -> Result<BTreeMap<Audience, Position>> {
     Ok(database.get(AWAITED)?.unwrap_or_default())
@@ -41,7 +39,10 @@ fn set_awaited(database: &Database, audience: Audience, position: Option<Positio
 /// Copies an audience's rows and conflicts, which stand at `position`. Tentative writes must be undone.
 pub(crate) fn keep(database: &Database, audience: Audience, position: Position) -> Result<()> {
     let (name, at) = (audience.to_string(), position.0.cast_signed());
-    let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, FALSE, ?, ?, NULL)";
+    let first_id = lost_changes::next_id(database)?;
+    let insert =
+        "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content)
+                  VALUES (?, ?, FALSE, ?, ?)";
     let mut insert = database.connection().prepare_cached(insert)?;
     let copy =
         |table: &str, content: &str| Ok(insert.execute((&name, at, table, content)).map(drop)?);
@@ -49,10 +50,11 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
         .rows()
         .loose_rows()
         .copy(audience, position, copy)?;
-    let conflicts = "INSERT INTO circlestore__held_over
-                     SELECT NULL, audience, ?2, FALSE, table_name, content, error FROM circlestore_conflicts
+    let conflicts = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, error)
+                     SELECT audience, ?2, FALSE, table_name, content, error FROM circlestore_conflicts
                      WHERE audience = ?1 AND table_name NOT NULL";
     database.run(conflicts, (&name, at))?;
+    lost_changes::note_copy(database, audience, position, first_id)?;
     list(database, audience)?;
     let earlier = awaited(database)?.get(&audience).copied();
     set_awaited(database, audience, earlier.max(Some(position)))
@@ -78,7 +80,9 @@ pub(crate) fn has_rows(database: &Database, audience: Audience, are_voided: bool
 
 /// Lists a row that has left the view long ago.
 pub(crate) fn list_row(database: &Database, row: &LooseRow) -> Result<()> {
-    let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, 2, ?, ?, NULL)";
+    let insert =
+        "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content)
+                  VALUES (?, ?, 2, ?, ?)";
     let (audience, position) = (row.audience.to_string(), row.position.0.cast_signed());
     (database.run(insert, (audience, position, &row.table, &row.content))).map(drop)
 }
@@ -99,54 +103,13 @@ pub(crate) fn note_reset(database: &Database, audience: Audience, since: Positio
 
 /// Drops what is no longer a last copy, now that the audience is back. Tentative writes must be undone.
 pub(crate) fn release(database: &Database, audience: Audience) -> Result<()> {
+    lost_changes::compare(database, audience, database.progress().data.position)?;
     let sql = "DELETE FROM circlestore__held_over WHERE audience = ?1
                AND (NOT is_voided OR error NOT NULL AND (table_name, content) IN
                  (SELECT table_name, content FROM circlestore_conflicts WHERE audience = ?1))";
     database.run(sql, [audience.to_string()])?;
-    drop_those_back(database, audience)?;
+    lost_changes::drop_those_back(database, audience)?;
     set_awaited(database, audience, None)
-}
-
-/// Drops the voided rows that their tables have again.
-pub(crate) fn drop_those_back(database: &Database, audience: Audience) -> Result<()> {
-    let mut after = 0;
-    loop {
-        let page = read_voided(database, audience, after, PAGE)?;
-        let Some((last, _)) = page.last() else {
-            return Ok(());
-        };
-        after = *last;
-        for (id, row) in page {
-            if database.rows().loose_rows().is_back(&row)? {
-                database.run("DELETE FROM circlestore__held_over WHERE id = ?", [id])?;
-            }
-        }
-    }
-}
-
-/// The rows that resets have taken from an audience, oldest first, without the conflicts.
-pub(crate) fn voided(database: &Database, audience: Audience) -> Result<Vec<LooseRow>> {
-    let rows = read_voided(database, audience, 0, i64::MAX)?;
-    Ok(rows.into_iter().map(|(_, row)| row).collect())
-}
-
-fn read_voided(
-    database: &Database,
-    audience: Audience,
-    after: i64,
-    most: i64,
-) -> Result<Vec<(i64, LooseRow)>> {
-    let sql = "SELECT id, position, table_name, content FROM circlestore__held_over
-               WHERE audience = ? AND id > ? AND is_voided AND error IS NULL ORDER BY id LIMIT ?";
-    database.select(sql, (audience.to_string(), after, most), |row| {
-        let loose = LooseRow {
-            audience,
-            position: Position(row.get::<_, i64>(1)?.cast_unsigned()),
-            table: row.get(2)?,
-            content: row.get(3)?,
-        };
-        Ok((row.get(0)?, loose))
-    })
 }
 
 /// Erases what resets have taken from an audience, and returns whether there was anything.
@@ -162,5 +125,6 @@ pub(crate) fn forget(database: &Database, audience: Audience) -> Result<()> {
     let sql =
         "DELETE FROM circlestore__held_over WHERE ?1 IN ('store', audience) AND is_voided <> 2";
     database.run(sql, [audience.to_string()])?;
+    lost_changes::forget_copy(database, audience)?;
     set_awaited(database, audience, None)
 }

@@ -71,6 +71,22 @@ pub(crate) fn are_in_view(database: &Database, audience: Audience) -> Result<boo
     Ok(!(database.select(sql, [audience.to_string()], |_| Ok(()))?).is_empty())
 }
 
+/// Whether a listed author could still send her writes: her device is in the audience, which has had fewer writes from
+/// it than the listed rows had.
+pub(crate) fn may_return(database: &Database, audience: Audience) -> Result<bool> {
+    let sql = "SELECT author, writes FROM circlestore__missing_authors AS missing
+               WHERE audience = ?1 AND is_listed AND device IN (SELECT id FROM circlestore_devices)
+                 AND user IN (SELECT user FROM circlestore_members WHERE audience = ?1)";
+    let read = |row: &rusqlite::Row<'_>| Ok([row.get(0)?, row.get(1)?].map(i64::cast_unsigned));
+    for [author, writes] in database.select(sql, [audience.to_string()], read)? {
+        let numbers = (database.rows.sequences()).sequence_numbers(audience, Position(author))?;
+        if numbers.write_count < writes {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Those rows are leaving the view. Returns whether there were any such writes.
 pub(super) fn note_listed(database: &Database, audience: Audience) -> Result<bool> {
     let sql = "UPDATE circlestore__missing_authors SET is_listed = TRUE WHERE audience = ? AND NOT is_listed";

@@ -22,6 +22,7 @@ pub(crate) mod identity;
 pub(crate) mod in_use;
 mod item;
 pub(crate) mod late_writes;
+pub(crate) mod lost_changes;
 
 mod keys;
 mod killed_commits;

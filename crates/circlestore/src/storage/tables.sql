@@ -61,6 +61,7 @@ CREATE TABLE circlestore__finished (
   content     TEXT NOT NULL
 );
 CREATE INDEX circlestore__finished_by_id ON circlestore__finished (id);
+CREATE INDEX circlestore__finished_in_question ON circlestore__finished (seq) WHERE in_question;
 CREATE TABLE circlestore__awaited (
   id       TEXT NOT NULL,
   circle   TEXT NOT NULL,
@@ -181,11 +182,16 @@ CREATE TABLE circlestore__held_over (
   is_voided  INTEGER NOT NULL,
   table_name TEXT NOT NULL,
   content    TEXT NOT NULL,
-  error      TEXT
+  error      TEXT,
+  -- See lost_changes.rs.
+  change      TEXT,
+  before      TEXT,
+  compared_at INTEGER,
+  obstacle    TEXT
 );
 CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
 CREATE VIEW circlestore_voided_rows AS
-  SELECT audience, position, table_name, content, error FROM circlestore__held_over WHERE is_voided;
+  SELECT audience, position, table_name, content, error, change, before, obstacle FROM circlestore__held_over WHERE is_voided;
 
 -- This device's own writes and migrations that are in the log, for the store's retention. See sent_writes.rs.
 CREATE TABLE circlestore__sent_writes (

@@ -858,18 +858,22 @@ fn a_voided_row_comes_back_once_another_has_given_up_its_unique_value() {
     let (mut stage, ada) = with_voided(&[
         "UPDATE notice SET body = '3' WHERE id = 'moved'",
         "INSERT INTO notice VALUES ('a', '2')",
-        // The reset brings the deleted row back, so this one has no place.
         "DELETE FROM notice WHERE id = 'gone'",
         "INSERT INTO notice VALUES ('b', '1')",
+        "INSERT INTO notice VALUES ('c', '9')",
     ]);
+    run(&ada, "INSERT INTO notice VALUES ('later', '9')");
     assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 1);
-    assert_eq!(column(&ada, VOIDED), ["1".into()]);
+    assert_eq!(column(&ada, VOIDED), ["9".into()]);
 
-    run(&ada, "DELETE FROM notice WHERE id = 'gone'");
+    run(&ada, "DELETE FROM notice WHERE id = 'later'");
     assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 0);
     stage.sync(&[&ada]);
     let notices = column(&ada, "SELECT id || body FROM notice ORDER BY id");
-    assert_eq!(notices, ["a2".into(), "b1".into(), "moved3".into()]);
+    assert_eq!(
+        notices,
+        ["a2".into(), "b1".into(), "c9".into(), "moved3".into()]
+    );
 }
 
 #[test]
@@ -880,13 +884,13 @@ fn a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out() {
     ada.migrate(table).unwrap();
     stage.sync(&[&ada]);
     let writes = [
-        // The reset brings the deleted row back, so 'b' has no place.
-        "DELETE FROM notice WHERE id = 'gone'",
-        "INSERT INTO notice VALUES ('b', '1')",
+        "INSERT INTO notice VALUES ('b', '9')",
         "INSERT INTO reply VALUES ('child', 'b')",
         "INSERT INTO price VALUES ('unrelated', 1)",
     ];
     let (_stage, ada) = with_voided_on(stage, &writes);
+    // A later write leaves 'b' no place.
+    run(&ada, "INSERT INTO notice VALUES ('later', '9')");
     let restored = ada.restore_voided_rows(Audience::Store);
     let undone = restored.expect("one row has kept all the others out");
     assert_eq!(undone.left, 2);

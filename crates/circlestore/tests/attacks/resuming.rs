@@ -70,12 +70,12 @@ pub fn restore(stage: &mut Stage, backup: &Memory) {
     stage.restart_relay();
 }
 
-/// Restores a backup, lets these devices report, and has Ada resume the store.
+/// Restores a backup, lets these devices report, and has Ada resume the store from her own rows.
 pub fn resume(stage: &mut Stage, backup: &Memory, reporting: &[&Device]) {
     let ada = stage.ada.clone();
     restore(stage, backup);
     try_sync(stage, reporting);
-    let restart = ada.restart_store().unwrap();
+    let restart = ada.restart(Audience::Store, Some(ada.id())).unwrap();
     try_sync(stage, &[&ada]);
     assert_eq!(outcome(&ada, restart), (ItemState::Applied, None));
 }
@@ -183,6 +183,15 @@ fn the_rows_of_an_author_who_never_returns_can_be_restored_from_the_list() {
     settle(&mut stage, &[&ben, &ada]);
 
     assert_eq!(texts(&ben, VOIDED), ["masks"]);
+    assert_eq!(ben.restore_voided_rows(Audience::Store).unwrap().left, 1);
+    ada.revoke_with(
+        &[cleo.user().unwrap()],
+        &[],
+        &[],
+        circlestore::Allow::DESTROY,
+    )
+    .unwrap();
+    stage.sync(&[&ada, &ben]);
     assert_eq!(ben.restore_voided_rows(Audience::Store).unwrap().left, 0);
     stage.sync(&[&ben, &ada]);
     assert_eq!(

@@ -20,3 +20,27 @@ UPDATE circlestore__files AS file SET unsent = iif(coalesce(check_at, 2) > 1 AND
     (SELECT count(*) FROM circlestore__file_chunks WHERE slot = file.slot) =
     (SELECT length(bytes) / 32 + 1 FROM circlestore__file_chunks WHERE slot = file.slot AND number = 0), 0, NULL),
   check_at = min(coalesce(check_at, 2), 2) WHERE state IN ('kept', 'cached');
+
+-- Rows that are listed already stay uncompared.
+DROP VIEW circlestore_voided_rows;
+ALTER TABLE circlestore__held_over RENAME TO circlestore__held_over_7;
+CREATE TABLE circlestore__held_over (
+  id         INTEGER PRIMARY KEY,
+  audience   TEXT NOT NULL,
+  position   INTEGER NOT NULL,
+  is_voided  INTEGER NOT NULL,
+  table_name TEXT NOT NULL,
+  content    TEXT NOT NULL,
+  error      TEXT,
+  -- See lost_changes.rs.
+  change      TEXT,
+  before      TEXT,
+  compared_at INTEGER,
+  obstacle    TEXT
+);
+INSERT INTO circlestore__held_over SELECT *, NULL, NULL, NULL, NULL FROM circlestore__held_over_7;
+DROP TABLE circlestore__held_over_7;
+CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
+CREATE VIEW circlestore_voided_rows AS
+  SELECT audience, position, table_name, content, error, change, before, obstacle FROM circlestore__held_over WHERE is_voided;
+CREATE INDEX circlestore__finished_in_question ON circlestore__finished (seq) WHERE in_question;

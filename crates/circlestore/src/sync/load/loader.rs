@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Device, Error, Event, FileCopy, Result,
     storage::{
-        Database, Durability, Sql, merges, missing_authors, rebase,
+        Database, Durability, Sql, lost_changes, merges, missing_authors, rebase,
         staging::{self, PageUse},
     },
     sync::{
@@ -166,7 +166,15 @@ impl Loader {
                     .saturating_add(load.tail.rows()),
             ))
         });
-        let (small, large): (Vec<_>, Vec<_>) = sized.partition(|(_, size)| *size <= limit);
+        let mut sized = Vec::from_iter(sized);
+        for (circle, size) in &mut sized {
+            // Listed rows are compared in the middle of the load, which a staging copy cannot do.
+            let bound =
+                (syncer.device.lock()).read(|it| lost_changes::bound(it, (*circle).into()))?;
+            *size = bound.map_or(*size, |_| 0);
+        }
+        let (small, large): (Vec<_>, Vec<_>) =
+            sized.into_iter().partition(|(_, size)| *size <= limit);
 
         // Small circles share a transaction, and with it a sync of the disk, as long as it is brief.
         let mut large: Vec<_> = large.into_iter().map(|(circle, _)| circle).collect();

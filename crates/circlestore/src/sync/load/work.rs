@@ -19,7 +19,7 @@ use super::{progress::Applied, shortcuts, transfer::Transfer};
 use crate::{
     Device, Error, Event, Result, Tampering,
     storage::{
-        Database, Sql, missing_authors, rebase,
+        Database, Sql, lost_changes, missing_authors, rebase,
         staging::{self, PageUse},
         traces,
     },
@@ -350,7 +350,17 @@ impl Load {
                 } else {
                     circle.into()
                 };
-                let page = place.read_page(rows.connection(), owner, circle, *folded)?;
+                let mut page = place.read_page(rows.connection(), owner, circle, *folded)?;
+                // A staging copy may change only what a load changes.
+                if let Place::InPlace = place
+                    && let Some(bound) = lost_changes::bound(batch.database, circle.into())?
+                {
+                    page.retain(|it| it.position <= bound);
+                    if page.is_empty() {
+                        compare_held_rows(batch, circle, *folded, bound.min(outcome.target))?;
+                        return Ok(Step::More);
+                    }
+                }
                 if let Some(last) = page.last() {
                     *folded = last.position;
                     work.fold_page(batch, page, outcome)?;
@@ -358,7 +368,7 @@ impl Load {
                 } else if !is_downloaded {
                     return Ok(Step::Waiting);
                 } else {
-                    rows.end_lag(circle, outcome.target)?;
+                    batch.database.rows_mut().end_lag(circle, outcome.target)?;
                     let done = self.circles.pop_front();
                     outcome.level.extend(done.map(|work| (circle, work.held)));
                 }
@@ -473,6 +483,21 @@ impl CircleWork {
         }
         Ok(())
     }
+}
+
+/// Takes a circle that has no write between `folded` and `bound` as far as that, and compares its held rows with it.
+fn compare_held_rows(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+    folded: Position,
+    bound: Position,
+) -> Result<()> {
+    let loaded = batch.sync_state.transfers.get(&circle.into());
+    let reached = loaded.map_or(folded, |it| folded.max(it.through.position));
+    if Position::START < reached && reached < bound {
+        batch.database.rows_mut().advance_lagging(circle, bound)?;
+    }
+    lost_changes::compare(batch.database, circle.into(), reached.max(bound))
 }
 
 /// A write of a tail, with the body of its part for the circle.

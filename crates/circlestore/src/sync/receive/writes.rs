@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Event, Result, Tampering,
-    storage::{Database, Sql, rebase},
+    storage::{Database, Sql, lost_changes, rebase},
     sync::{
         body::PartBody,
         connection::phase::EndReason,
@@ -117,7 +117,12 @@ pub(in crate::sync) fn fold_block(
     }
     let mut order = LiveOrder::default();
     let unsealed = unseal_ahead(batch.sync_state, &writes);
+    let mut bound = lost_changes::bound(batch.database, Audience::Store)?;
     for ((position, entry, write), unsealed) in writes.into_iter().zip(unsealed) {
+        if bound.take_if(|it| position > *it).is_some() {
+            batch.take_writes_off()?;
+            lost_changes::compare(batch.database, Audience::Store, Position(position.0 - 1))?;
+        }
         fold(batch, &mut order, position, entry, write, unsealed)?;
         if batch.session.is_over() && !was_over {
             return Ok(());

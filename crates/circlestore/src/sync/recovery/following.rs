@@ -14,8 +14,8 @@ use super::{
 use crate::{
     AudienceState, ItemState, Result,
     storage::{
-        OwnWrites, Sql, held_over, missing_authors, outbox, places::Places, sent_writes,
-        stamped_changes,
+        OwnWrites, Sql, held_over, lost_changes, missing_authors, outbox, places::Places,
+        sent_writes, stamped_changes,
     },
     sync::{
         connection::phase::EndReason,
@@ -81,10 +81,15 @@ pub(super) fn follow_store(
 ) -> Result<()> {
     let Parting { shared, cut, .. } = parting;
     let must_reread = !lost.is_empty();
-    let is_ahead = chain_in_view(batch.database, batch.sync_state, Audience::Store)
-        .map_or(batch.sync_state.rereading.is_some(), |it| {
-            it.last() > shared.min(cut)
-        });
+    let is_ahead = chain_in_view(batch.database, batch.sync_state, Audience::Store).map_or(
+        batch.sync_state.rereading.is_some(),
+        |it| {
+            // A device that has joined the stopped store has passed the cut without its writes.
+            let has_a_gap =
+                it.last() < cut && cut <= batch.database.progress().data.position.min(shared);
+            it.last() > shared.min(cut) || has_a_gap
+        },
+    );
     tracing::warn!(
         ?parting,
         is_ahead,
@@ -129,6 +134,7 @@ pub(super) fn follow_store(
         data.position = data.position.min(shared);
     }
     first_trim_points::forget(batch.database)?;
+    lost_changes::note_parting(batch.database, shared)?;
 
     let source = latest
         .resume

@@ -12,7 +12,7 @@ use super::{carrying, reports::chain_in_view};
 use crate::{
     Event, Result,
     storage::{
-        Database, held_over,
+        Database, held_over, lost_changes,
         missing_authors::{self, MissingAuthor},
     },
     sync::{
@@ -162,7 +162,7 @@ pub(super) fn review(batch: &mut ReceiveBatch<'_>) -> Result<()> {
             && !missing_authors::are_in_view(batch.database, audience)?
         {
             batch.take_writes_off()?;
-            held_over::drop_those_back(batch.database, audience)?;
+            lost_changes::drop_those_back(batch.database, audience)?;
             if !held_over::has_rows(batch.database, audience, true)? {
                 missing_authors::strike_the_unknown(batch.database, audience)?;
             }

@@ -1,0 +1,331 @@
+//! Finding out what writes that a log has lost did to the rows, and doing that again.
+//!
+//! A device keeps no history. So the changes are the differences between the rows that it held, and the rows at
+//! the point where the log left those writes out. A change is made again only where nothing has changed since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::Position;
+
+use super::{
+    Draft, LooseRow, cascades,
+    deferring::{Deferred, make_fit},
+    restore::SPELLED_OUT_BYTES,
+    splitting::{bytes_of, in_order, in_writes},
+};
+use crate::{
+    Result,
+    key::Key,
+    schema::{LATEST, Table},
+    state::{edit::RowEdit, tables::Tables},
+    value::{Row, pack},
+};
+
+/// What lost writes did to one row. An insert has nothing `before` it, and a delete nothing `after`.
+#[derive(Debug, Clone)]
+pub struct LostChange {
+    /// The row without those writes.
+    pub before: Option<LooseRow>,
+    /// The row with them.
+    pub after: Option<LooseRow>,
+}
+
+/// How a [`LostChange`] stands with the rows in view.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Prospect {
+    /// The rows have it.
+    Back,
+    /// It can be made again.
+    Open {
+        /// It would count twice if its author then sent her write too.
+        adds_up: bool,
+    },
+    /// Another write has since changed what it changes.
+    Overtaken,
+    /// It no longer fits the schema.
+    Unfit,
+}
+
+/// One write that makes lost changes again.
+#[derive(Debug)]
+pub struct PuttingBack(Step);
+
+#[derive(Debug)]
+enum Step {
+    /// In groups that cannot be parted.
+    Edits(Vec<Vec<RowEdit>>),
+    /// One value of a row that no write can carry whole.
+    Fill(Deferred),
+}
+
+impl PuttingBack {
+    /// The same edits as two writes, in order. One group is handed back as it is.
+    pub fn halves(mut self) -> Result<[Self; 2], Self> {
+        match &mut self.0 {
+            Step::Edits(groups) if groups.len() > 1 => {
+                let later = groups.split_off(groups.len() / 2);
+                Ok([self, Self(Step::Edits(later))])
+            }
+            Step::Edits(_) | Step::Fill(_) => Err(self),
+        }
+    }
+}
+
+/// Pairs the rows that a device held with others, by their keys under the present schema.
+pub struct Comparison<'a> {
+    tables: Tables<'a>,
+    /// Each with the caller's number for it, and a hash of its values.
+    held: BTreeMap<Key, (i64, blake3::Hash)>,
+    /// The tables of the held rows whose keys are not known.
+    unfit: BTreeSet<String>,
+}
+
+/// What was held under a row's key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Counterpart {
+    /// The row with this number, which has the same values.
+    Equal(i64),
+    /// The row with this number, which has other values.
+    Different(i64),
+    /// Nothing.
+    Missing,
+    /// The row does not fit the present schema.
+    Unknown,
+}
+
+impl Comparison<'_> {
+    /// Notes a held row under a number, unless one with its key has been noted.
+    pub fn note(&mut self, number: i64, held: &LooseRow) -> Result<()> {
+        if let Some((key, hash)) = self.outline(held)? {
+            self.held.entry(key).or_insert((number, hash));
+        } else {
+            self.unfit.insert(held.table.clone());
+        }
+        Ok(())
+    }
+
+    /// What has been noted under a row's key.
+    pub fn counterpart(&self, row: &LooseRow) -> Result<Counterpart> {
+        let Some((key, hash)) = self.outline(row)? else {
+            return Ok(Counterpart::Unknown);
+        };
+        Ok(match self.held.get(&key) {
+            Some(&(number, held)) if held == hash => Counterpart::Equal(number),
+            Some(&(number, _)) => Counterpart::Different(number),
+            None if self.unfit.contains(&row.table) => Counterpart::Unknown,
+            None => Counterpart::Missing,
+        })
+    }
+
+    fn outline(&self, row: &LooseRow) -> Result<Option<(Key, blake3::Hash)>> {
+        let outline = |(table, row): (&Table, Row)| {
+            (
+                Key::primary(table, &row),
+                blake3::hash(&pack(Vec::new(), &row)),
+            )
+        };
+        Ok(row.read(self.tables)?.map(outline))
+    }
+}
+
+/// Judges lost changes by the rows in view, and drafts the writes that make them again.
+pub struct LostChanges<'a> {
+    tables: Tables<'a>,
+    /// The latest position at which a row with each key is known to have been deleted.
+    deleted: BTreeMap<Key, Position>,
+}
+
+impl<'a> LostChanges<'a> {
+    pub(crate) fn new(tables: Tables<'a>) -> Self {
+        let deleted = BTreeMap::new();
+        Self { tables, deleted }
+    }
+
+    /// Begins to compare held rows with others.
+    pub fn comparison(&self) -> Comparison<'a> {
+        Comparison {
+            tables: self.tables,
+            held: BTreeMap::new(),
+            unfit: BTreeSet::new(),
+        }
+    }
+
+    /// Notes that a write has deleted this row, at the row's position.
+    pub fn note_deleted(&mut self, row: &LooseRow) -> Result<()> {
+        if let Some((table, read)) = row.read(self.tables)? {
+            let latest = self.deleted.entry(Key::primary(table, &read)).or_default();
+            *latest = row.position.max(*latest);
+        }
+        Ok(())
+    }
+
+    /// Whether a [noted](Self::note_deleted) delete of the change's row comes after `position`.
+    pub fn is_deleted_after(&self, change: &LostChange, position: Position) -> Result<bool> {
+        let key = self.key_of(change)?;
+        Ok(key.is_some_and(|it| self.deleted.get(&it) > Some(&position)))
+    }
+
+    /// Whether the change can be made again.
+    pub fn prospect(&self, change: &LostChange) -> Result<Prospect> {
+        let edit = match self.edit_for(change)? {
+            Ok(edit) => edit,
+            Err(prospect) => return Ok(prospect),
+        };
+        let table = &self.tables.catalog().schema()[edit.table];
+        let adds_up = edit.new.is_some_and(|new| {
+            table.changeable_columns(LATEST).any(|id| {
+                table.columns[id].merge.adds_up()
+                    && edit.old.as_ref().is_none_or(|old| old[id] != new[id])
+            })
+        });
+        Ok(Prospect::Open { adds_up })
+    }
+
+    /// The writes that make the open ones of these changes, in order. Of two with one key the later counts.
+    pub fn plan<'c>(
+        &self,
+        changes: impl IntoIterator<Item = &'c LostChange>,
+    ) -> Result<Vec<PuttingBack>> {
+        let (catalog, mut edits) = (self.tables.catalog(), BTreeMap::new());
+        for change in changes {
+            if let Ok(edit) = self.edit_for(change)? {
+                edits.insert(self.key_of(change)?, edit);
+            }
+        }
+        // A strict write also carries what it has read.
+        let bytes = |it: &RowEdit| bytes_of(it) + pack(Vec::new(), &it.old).len();
+        let (mut inserts, mut updates, mut undeletes) = (Vec::new(), Vec::new(), Vec::new());
+        let mut fills = Vec::new();
+        for edit in edits.into_values() {
+            match (&edit.old, &edit.new) {
+                (None, _) => inserts.push(edit),
+                (_, None) => undeletes.push(reversed(edit)),
+                (Some(old), Some(new)) if bytes(&edit) > SPELLED_OUT_BYTES => {
+                    let changed = (0..new.len()).filter(|&id| old[id] != new[id]);
+                    fills.extend(changed.map(|column| Deferred {
+                        table: edit.table,
+                        inserted: old.clone(),
+                        column,
+                        value: new[column].clone(),
+                    }));
+                }
+                _ => updates.push(edit),
+            }
+        }
+        let (inserts, deferred) = make_fit(catalog, inserts);
+        fills.extend(deferred);
+        updates.extend(inserts);
+        // Parents come before their children, and go after them.
+        let deletes = in_order(catalog, undeletes).into_iter().rev();
+        let deletes = deletes.map(|group| Vec::from_iter(group.into_iter().map(reversed)));
+        let groups = in_order(catalog, updates).into_iter().chain(deletes);
+        let sized = groups.map(|group| (group.iter().map(bytes).sum(), vec![group]));
+        let steps = in_writes(sized).into_iter().map(Step::Edits);
+        let steps = steps.chain(fills.into_iter().map(Step::Fill));
+        Ok(steps.map(PuttingBack).collect())
+    }
+
+    /// The write for one step, unless it would overwrite or delete more than the lost writes did. The steps before
+    /// it must be shown already.
+    pub fn draft(&self, PuttingBack(step): &PuttingBack) -> Result<Option<Draft>> {
+        let (edits, is_strict) = match step {
+            Step::Edits(groups) => {
+                let edits = groups.concat();
+                let count = edits.len();
+                let edits = cascades::spell_out(self.tables, edits)?;
+                if edits.len() > count {
+                    return Ok(None);
+                }
+                (edits, true)
+            }
+            // A strict write would carry the old value beside the new one, which may not fit.
+            Step::Fill(fill) => {
+                let table = &self.tables.catalog().schema()[fill.table];
+                let old = self.tables.row(table, &fill.inserted)?;
+                let Some(old) = old.filter(|it| it[fill.column] == fill.inserted[fill.column])
+                else {
+                    return Ok(None);
+                };
+                let mut new = old.clone();
+                new[fill.column] = fill.value.clone();
+                (vec![edit(table, Some(old), Some(new))], false)
+            }
+        };
+        Draft::new(self.tables, edits, &BTreeSet::new(), is_strict).map(Some)
+    }
+
+    /// For each change, which of these steps has its row.
+    pub fn steps_of<'c>(
+        &self,
+        steps: impl IntoIterator<Item = &'c PuttingBack>,
+        changes: impl IntoIterator<Item = &'c LostChange>,
+    ) -> Result<Vec<Option<usize>>> {
+        let (schema, mut places) = (self.tables.catalog().schema(), BTreeMap::new());
+        for (index, PuttingBack(step)) in steps.into_iter().enumerate() {
+            let rows: Vec<_> = match step {
+                Step::Edits(groups) => (groups.iter().flatten())
+                    .filter_map(|it| Some((it.table, it.row()?)))
+                    .collect(),
+                Step::Fill(fill) => vec![(fill.table, &fill.inserted)],
+            };
+            let keys = rows
+                .into_iter()
+                .map(|(id, row)| Key::primary(&schema[id], row));
+            places.extend(keys.map(|key| (key, index)));
+        }
+        let place = |change| Ok(self.key_of(change)?.and_then(|it| places.get(&it).copied()));
+        changes.into_iter().map(place).collect()
+    }
+
+    fn key_of(&self, change: &LostChange) -> Result<Option<Key>> {
+        let row = change.after.as_ref().or(change.before.as_ref());
+        let row = row.map(|it| it.read(self.tables)).transpose()?.flatten();
+        Ok(row.map(|(table, row)| Key::primary(table, &row)))
+    }
+
+    fn edit_for(&self, change: &LostChange) -> Result<Result<RowEdit, Prospect>> {
+        let read = |row: &Option<LooseRow>| row.as_ref().map(|it| it.read(self.tables)).transpose();
+        let (before, after) = match (read(&change.before)?, read(&change.after)?) {
+            (Some(None), _) | (_, Some(None)) => return Ok(Err(Prospect::Unfit)),
+            (before, after) => (before.flatten(), after.flatten()),
+        };
+        let Some((table, like)) = after.as_ref().or(before.as_ref()) else {
+            return Ok(Err(Prospect::Back));
+        };
+        let now = self.tables.row(table, like)?;
+        let (before, after) = (
+            before.as_ref().map(|it| &it.1),
+            after.as_ref().map(|it| &it.1),
+        );
+        let changed = Vec::from_iter((table.changeable_columns(LATEST)).filter(|&id| {
+            before
+                .zip(after)
+                .is_none_or(|(old, new)| old[id] != new[id])
+        }));
+        let is_now = |row: Option<&Row>| match (&now, row) {
+            (Some(now), Some(row)) => changed.iter().all(|&id| now[id] == row[id]),
+            (now, row) => now.is_none() && row.is_none(),
+        };
+        if is_now(after) {
+            return Ok(Err(Prospect::Back));
+        } else if !is_now(before) {
+            return Ok(Err(Prospect::Overtaken));
+        }
+        let new = after.map(|after| {
+            let mut new = now.clone().unwrap_or_else(|| after.clone());
+            changed.iter().for_each(|&id| new[id] = after[id].clone());
+            new
+        });
+        Ok(Ok(edit(table, now, new)))
+    }
+}
+
+fn edit(table: &Table, old: Option<Row>, new: Option<Row>) -> RowEdit {
+    let table = table.id;
+    RowEdit { table, old, new }
+}
+
+fn reversed(mut edit: RowEdit) -> RowEdit {
+    std::mem::swap(&mut edit.old, &mut edit.new);
+    edit
+}

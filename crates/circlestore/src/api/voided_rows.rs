@@ -1,0 +1,139 @@
+//! Making again the changes that a reset or a restore has taken away.
+
+use circlestore_protocol::{Audience, WriteId};
+use circlestore_rows::{Loss, Prospect, PuttingBack};
+use serde_json::json;
+
+use super::transaction;
+use crate::{
+    Device, Error, Result, Undone,
+    storage::{
+        Database, held_over,
+        lost_changes::{self, Listed},
+        missing_authors,
+    },
+};
+
+/// The device cannot tell what the lost writes did from what later ones have done.
+const UNCOMPARED: &str = "CannotRestore";
+/// An author could still send her write, which would then count twice.
+const AUTHOR_MAY_RETURN: &str = "AuthorMayReturn";
+
+impl Device {
+    /// Makes an audience's changes in `circlestore_voided_rows` again, as this device's own strict writes. That takes one
+    /// write or several, and none if there is nothing to put back.
+    ///
+    /// It overwrites nothing that has changed since. What cannot be restored stays listed with an `obstacle`, and is
+    /// counted in `left`. If any change is to a `sum` column, all wait until their authors have returned or been removed.
+    pub fn restore_voided_rows(&self, audience: Audience) -> Result<Undone> {
+        self.enqueue(|database, first| {
+            database.rows().schema().ok_or(Error::NotJoined)?;
+            transaction::check_circles(database, audience.circle())?;
+            if held_over::awaited(database)?.contains_key(&audience) {
+                return Err(circlestore_rows::Error::StoreReloading.into());
+            }
+            let open = open_changes(database, audience)?;
+            let changes = || open.iter().map(|it| &it.change);
+            let steps = database.rows().lost_changes().plan(changes())?;
+            let Queued { writes, refused } = self.queue_steps(database, first, steps)?;
+
+            let steps = refused.iter().map(|(step, _)| step);
+            let places = database.rows().lost_changes().steps_of(steps, changes())?;
+            for (listed, place) in open.iter().zip(places) {
+                if let Some(place) = place {
+                    lost_changes::note_obstacle(database, listed.id, refused[place].1)?;
+                }
+            }
+            // If one of these writes loses or is rejected, the conflicts or the outbox have its rows.
+            lost_changes::drop_those_back(database, audience)?;
+            let left = lost_changes::listed(database, audience)?.len();
+            let ids = || Vec::from_iter(writes.iter().map(ToString::to_string));
+            self.note_in_receipt(|| json!({ "writes": ids(), "left": left }).to_string());
+            Ok(Undone { writes, left })
+        })
+    }
+
+    fn queue_steps(
+        &self,
+        database: &mut Database,
+        first: WriteId,
+        mut steps: Vec<PuttingBack>,
+    ) -> Result<Queued> {
+        steps.reverse();
+        // A row may be refused for a unique value that a later step gives up. So those that were refused
+        // are tried again, for as long as others come back.
+        let (mut writes, mut refused, mut writes_before) = (Vec::new(), Vec::new(), 0);
+        loop {
+            if steps.is_empty() && writes.len() > writes_before {
+                steps.extend(refused.drain(..).rev().map(|(step, _)| step));
+                writes_before = writes.len();
+            }
+            let Some(step) = steps.pop() else {
+                return Ok(Queued { writes, refused });
+            };
+            let draft = database.rows().lost_changes().draft(&step).transpose();
+            let id = match writes.is_empty() {
+                true => first,
+                false => self.next_id(database),
+            };
+            let queued =
+                draft.map(|draft| transaction::queue_draft(database, self.id(), id, draft?));
+            let obstacle = match queued {
+                Some(Ok(())) => {
+                    writes.push(id);
+                    continue;
+                }
+                Some(Err(
+                    error @ (Error::Rows(
+                        circlestore_rows::Error::Rule(_)
+                        | circlestore_rows::Error::ReferenceOutsideAudience { .. },
+                    )
+                    | Error::WriteTooLarge(_)),
+                )) => error.name(),
+                Some(Err(other)) => return Err(other),
+                None => Loss::ChangedSinceRead.name(),
+            };
+            // One row that cannot come back must not keep the others out.
+            match step.halves() {
+                Ok(halves) => steps.extend(halves.into_iter().rev()),
+                Err(whole) => refused.push((whole, obstacle)),
+            }
+        }
+    }
+}
+
+struct Queued {
+    writes: Vec<WriteId>,
+    /// Each with its obstacle.
+    refused: Vec<(PuttingBack, &'static str)>,
+}
+
+/// The listed changes that may be made now. Each of the others is given its obstacle.
+fn open_changes(database: &Database, audience: Audience) -> Result<Vec<Listed>> {
+    let mut changes = database.rows().lost_changes();
+    lost_changes::for_each_deleted(database, audience, |row| Ok(changes.note_deleted(&row)?))?;
+    let (mut open, mut may_count_twice) = (Vec::new(), false);
+    for listed in lost_changes::listed(database, audience)? {
+        let obstacle = match (changes.prospect(&listed.change)?, listed.compared_at) {
+            (Prospect::Back, _) => continue,
+            (Prospect::Unfit, _) => Loss::SchemaChanged.name(),
+            (_, None) => UNCOMPARED,
+            (Prospect::Open { adds_up }, Some(at))
+                if !changes.is_deleted_after(&listed.change, at)? =>
+            {
+                may_count_twice |= adds_up;
+                open.push(listed);
+                continue;
+            }
+            (Prospect::Open { .. } | Prospect::Overtaken, Some(_)) => Loss::ChangedSinceRead.name(),
+        };
+        lost_changes::note_obstacle(database, listed.id, obstacle)?;
+    }
+    // Restoring the rest alone would make the author's write lose, and its sum with it.
+    if may_count_twice && missing_authors::may_return(database, audience)? {
+        for listed in open.drain(..) {
+            lost_changes::note_obstacle(database, listed.id, AUTHOR_MAY_RETURN)?;
+        }
+    }
+    Ok(open)
+}

@@ -1,0 +1,300 @@
+//! Turning [held rows](super::held_over) into a list of what the lost writes changed.
+//!
+//! The copy is compared once with the audience, as that is read again: just before the first write that the copy
+//! cannot have had. Comparing with any later rows would take those writes for part of the loss. If the device loads a
+//! checkpoint that has some already, the copy stays *uncompared*. Its rows are then listed, and cannot be restored.
+
+use std::ops::Range;
+
+use circlestore_protocol::{Audience, AuthorSequences, Position};
+use circlestore_rows::{Counterpart, LooseRow, LostChange, Prospect};
+use serde::{Deserialize, Serialize};
+
+use super::{Database, Sql, held_over};
+use crate::Result;
+
+/// How many rows are in memory at once while they are compared.
+const PAGE: i64 = 1024;
+/// No held row has this id.
+const NO_ROW: i64 = 0;
+const REMOVE: &str = "DELETE FROM circlestore__held_over WHERE id = ?";
+
+/// An audience's held rows, until they have been compared.
+#[derive(Serialize, Deserialize)]
+struct HeldCopy {
+    ids: Range<i64>,
+    /// It has none of the log's writes after this position.
+    bound: Position,
+    numbers: AuthorSequences,
+    last_migration: Option<Position>,
+}
+
+/// One row of the list.
+pub(crate) struct Listed {
+    pub id: i64,
+    pub change: LostChange,
+    /// Where the audience stood when it was compared. If it was not, an update looks like an insert.
+    pub compared_at: Option<Position>,
+}
+
+fn record(audience: Audience) -> String {
+    format!("held copy of {audience}")
+}
+
+pub(super) fn next_id(database: &Database) -> Result<i64> {
+    let sql = "SELECT coalesce(max(id), 0) + 1 FROM circlestore__held_over";
+    Ok(database.connection().query_row(sql, [], |row| row.get(0))?)
+}
+
+/// Follows the copying of an audience's rows. The deletes that it remembers are added, in case it stays uncompared.
+pub(super) fn note_copy(
+    database: &Database,
+    audience: Audience,
+    position: Position,
+    first_id: i64,
+) -> Result<()> {
+    if database.get::<HeldCopy>(&record(audience))?.is_some() {
+        return Ok(());
+    }
+    let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, change)
+                  VALUES (?, ?, FALSE, ?, ?, 'delete')";
+    let changes = database.rows().lost_changes();
+    for_each_deleted(database, audience, |row| {
+        let (before, after) = (Some(row.clone()), None);
+        if changes.prospect(&LostChange { before, after })? == Prospect::Back {
+            let at = row.position.0.cast_signed();
+            database.run(insert, (audience.to_string(), at, row.table, row.content))?;
+        }
+        Ok(())
+    })?;
+    let copy = HeldCopy {
+        ids: first_id..next_id(database)?,
+        bound: position,
+        numbers: database.rows().sequences().author_sequences(audience)?,
+        last_migration: last_migration(database, position),
+    };
+    database.put(&record(audience), &copy)
+}
+
+pub(super) fn forget_copy(database: &Database, audience: Audience) -> Result<()> {
+    database.forget(&record(audience))
+}
+
+/// The log has other entries after `shared` than the copies had.
+pub(crate) fn note_parting(database: &Database, shared: Position) -> Result<()> {
+    for audience in held_over::awaited(database)?.into_keys() {
+        if let Some(mut copy) = database.get::<HeldCopy>(&record(audience))? {
+            copy.bound = copy.bound.min(shared);
+            database.put(&record(audience), &copy)?;
+        }
+    }
+    Ok(())
+}
+
+/// The position after which no write of the audience may be folded before [`compare`], if there is one.
+pub(crate) fn bound(database: &Database, audience: Audience) -> Result<Option<Position>> {
+    match database.get::<HeldCopy>(&record(audience))? {
+        Some(copy) if held_over::has_rows(database, audience, true)? => Ok(Some(copy.bound)),
+        Some(_) | None => Ok(None),
+    }
+}
+
+/// Compares the copy with the audience, which stands at `position`. Tentative writes must be undone.
+pub(crate) fn compare(database: &Database, audience: Audience, position: Position) -> Result<()> {
+    let Some(copy) = database.get::<HeldCopy>(&record(audience))? else {
+        return Ok(());
+    };
+    forget_copy(database, audience)?;
+    let (name, ids) = (audience.to_string(), copy.ids.clone());
+    let in_copy = "audience = ?1 AND id >= ?2 AND id < ?3";
+    let place = (&name, ids.start, ids.end);
+    // Only a whole copy shows what is missing from it.
+    let sql = format!(
+        "SELECT iif(count(*) = ?3 - ?2, max(is_voided), NULL) FROM circlestore__held_over WHERE {in_copy}"
+    );
+    let kind =
+        (database.connection()).query_row(&sql, place, |row| row.get::<_, Option<i64>>(0))?;
+    if kind.unwrap_or_default() == 0 || !has_all_in_view(database, audience, position, &copy)? {
+        return Ok(());
+    }
+    database.run(
+        &format!("DELETE FROM circlestore__held_over WHERE {in_copy} AND change NOT NULL"),
+        place,
+    )?;
+
+    let (mut comparison, at) = (
+        database.rows().lost_changes().comparison(),
+        position.0.cast_signed(),
+    );
+    for_each_listed(
+        database,
+        audience,
+        ids.clone(),
+        |Listed { id, change, .. }| {
+            change
+                .after
+                .iter()
+                .try_for_each(|it| comparison.note(id, it))?;
+            let sql =
+                "UPDATE circlestore__held_over SET change = 'insert', compared_at = ? WHERE id = ?";
+            database.run(sql, (at, id)).map(drop)
+        },
+    )?;
+    // A row that was a conflict in the copy was not deleted there. Its write has won since.
+    let sql = format!(
+        "SELECT position, table_name, content FROM circlestore__held_over
+         WHERE {in_copy} AND error <> 'ParentDeleted'"
+    );
+    for conflict in database.select(&sql, place, |row| loose_row(audience, row))? {
+        comparison.note(NO_ROW, &conflict)?;
+    }
+    let update = "UPDATE circlestore__held_over SET change = 'update', before = ? WHERE id = ?";
+    let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, change, compared_at)
+                  VALUES (?1, ?2, ?3, ?4, ?5, 'delete', ?2)";
+    let prepared = |sql| database.connection().prepare_cached(sql);
+    let visit = |table: &str, content: &str| {
+        let row = LooseRow {
+            audience,
+            position,
+            table: table.into(),
+            content: content.into(),
+        };
+        match comparison.counterpart(&row)? {
+            Counterpart::Equal(id) => prepared(REMOVE)?.execute([id])?,
+            Counterpart::Different(id) => prepared(update)?.execute((content, id))?,
+            Counterpart::Missing => prepared(insert)?.execute((&name, at, kind, table, content))?,
+            Counterpart::Unknown => 0,
+        };
+        Ok(())
+    };
+    Ok(database
+        .rows()
+        .loose_rows()
+        .copy(audience, position, visit)?)
+}
+
+/// Whether the copy had every write that the rows in view have, and the same migrations.
+fn has_all_in_view(
+    database: &Database,
+    audience: Audience,
+    position: Position,
+    copy: &HeldCopy,
+) -> Result<bool> {
+    let in_view = database.rows().sequences().author_sequences(audience)?;
+    let has_each =
+        (in_view.iter()).all(|(author, it)| it.write_count <= copy.numbers.of(author).write_count);
+    Ok(has_each && last_migration(database, position) == copy.last_migration)
+}
+
+fn last_migration(database: &Database, through: Position) -> Option<Position> {
+    let migrations = database.rows().schema()?.migrations();
+    migrations
+        .map(|(position, _)| position)
+        .filter(|it| *it <= through)
+        .max()
+}
+
+/// Drops the listed changes that the rows in view have.
+pub(crate) fn drop_those_back(database: &Database, audience: Audience) -> Result<()> {
+    // A row that is missing from a copy when that is compared counts as deleted.
+    if database.get::<HeldCopy>(&record(audience))?.is_some() {
+        return Ok(());
+    }
+    let changes = database.rows().lost_changes();
+    for_each_listed(database, audience, 0..i64::MAX, |it| {
+        match changes.prospect(&it.change)? {
+            Prospect::Back => remove(database, it.id),
+            Prospect::Open { .. } | Prospect::Overtaken | Prospect::Unfit => Ok(()),
+        }
+    })
+}
+
+fn remove(database: &Database, id: i64) -> Result<()> {
+    database.run(REMOVE, [id]).map(drop)
+}
+
+/// Tells the app why a change has not been restored.
+pub(crate) fn note_obstacle(database: &Database, id: i64, name: &str) -> Result<()> {
+    let sql = "UPDATE circlestore__held_over SET obstacle = ? WHERE id = ?";
+    database.run(sql, (name, id)).map(drop)
+}
+
+/// An audience's list, oldest first, without the conflicts.
+pub(crate) fn listed(database: &Database, audience: Audience) -> Result<Vec<Listed>> {
+    read_listed(database, audience, &(0..i64::MAX), i64::MAX)
+}
+
+/// Visits the deleted rows that the audience remembers.
+pub(crate) fn for_each_deleted(
+    database: &Database,
+    audience: Audience,
+    mut visit: impl FnMut(LooseRow) -> Result<()>,
+) -> Result<()> {
+    let sql = "SELECT position, table_name, content FROM circlestore_deletions
+               WHERE audience = ? AND change = 'delete' AND content NOT NULL";
+    let mut select = database.connection().prepare(sql)?;
+    let mut rows = select.query_map([audience.to_string()], |row| loose_row(audience, row))?;
+    rows.try_for_each(|row| visit(row?))
+}
+
+fn for_each_listed(
+    database: &Database,
+    audience: Audience,
+    mut ids: Range<i64>,
+    mut visit: impl FnMut(Listed) -> Result<()>,
+) -> Result<()> {
+    loop {
+        let page = read_listed(database, audience, &ids, PAGE)?;
+        let Some(last) = page.last() else {
+            return Ok(());
+        };
+        ids.start = last.id + 1;
+        page.into_iter().try_for_each(&mut visit)?;
+    }
+}
+
+fn read_listed(
+    database: &Database,
+    audience: Audience,
+    ids: &Range<i64>,
+    most: i64,
+) -> Result<Vec<Listed>> {
+    let sql = "SELECT position, table_name, content, id, change IS 'delete', before, compared_at
+               FROM circlestore__held_over
+               WHERE audience = ? AND id >= ? AND id < ? AND is_voided AND error IS NULL ORDER BY id LIMIT ?";
+    database.select(
+        sql,
+        (audience.to_string(), ids.start, ids.end, most),
+        |row| {
+            let listed = loose_row(audience, row)?;
+            let compared_at =
+                (row.get::<_, Option<i64>>(6)?).map(|it| Position(it.cast_unsigned()));
+            let before = row.get::<_, Option<String>>(5)?.zip(compared_at);
+            let before = before.map(|(content, position)| LooseRow {
+                audience,
+                position,
+                table: listed.table.clone(),
+                content,
+            });
+            let (before, after) = match row.get(4)? {
+                true => (Some(listed), None),
+                false => (before, Some(listed)),
+            };
+            Ok(Listed {
+                id: row.get(3)?,
+                change: LostChange { before, after },
+                compared_at,
+            })
+        },
+    )
+}
+
+/// From a result that begins with a position, a table and a content.
+fn loose_row(audience: Audience, row: &rusqlite::Row<'_>) -> rusqlite::Result<LooseRow> {
+    Ok(LooseRow {
+        audience,
+        position: Position(row.get::<_, i64>(0)?.cast_unsigned()),
+        table: row.get(1)?,
+        content: row.get(2)?,
+    })
+}
