@@ -18,6 +18,7 @@ use bytes::Bytes;
 use circlestore_protocol::{DeviceId, Position, StoreId};
 use futures_util::stream::BoxStream;
 
+pub(crate) use self::embedded::Provenance;
 pub use self::{
     chunks::{Chunks, Upload},
     embedded::{Embedded, OpenError, OperatedFolder, is_a_url},
@@ -144,6 +145,28 @@ pub trait Engine: Chunks + Trimming {
     ///
     /// A few appends to one log may be under way at once, and may take effect in any order.
     async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError>;
+
+    /// As [`Self::append`], on the further condition that the store's [count of halts](Self::halt_count) is at
+    /// most `known_halts`.
+    async fn append_unless_halted(
+        &self,
+        store: StoreId,
+        batch: Batch,
+        _known_halts: u64,
+    ) -> Result<(), EngineError> {
+        self.append(store, batch).await
+    }
+
+    /// How many stops and holds a sequencer must know of to append. They take no position in the log, so they
+    /// are counted beside its end. An engine that only one relay can use need not count them.
+    async fn halt_count(&self, _store: StoreId) -> Result<u64, EngineError> {
+        Ok(0)
+    }
+
+    /// Raises that count to at least `count`. The trim points must have those halts already.
+    async fn raise_halt_count(&self, _store: StoreId, _count: u64) -> Result<(), EngineError> {
+        Ok(())
+    }
 
     /// How many appends to one log are worth having under way at once.
     fn appends_at_once(&self) -> usize {

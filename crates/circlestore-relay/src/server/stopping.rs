@@ -2,43 +2,65 @@
 
 use std::sync::Arc;
 
+use circlestore_protocol::StoreId;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Config;
 use crate::{
     TransferError,
-    engine::{Embedded, Engine, EngineError, OpenError},
+    engine::{Embedded, Engine, EngineError, OpenError, Provenance},
     mark_as_restored,
+    state::TrimPoints,
 };
 
 const STORES_STOPPED_AT_ONCE: usize = 8;
 
 /// A copy that has a mirror catches up from that instead.
 pub(super) async fn stop_if_copied(embedded: &Embedded, config: &Config) -> Result<(), OpenError> {
-    match (
-        embedded.is_a_copy()? && !embedded.has_mirror()?,
-        config.nothing_lost,
-    ) {
-        (true, false) => {
-            tracing::warn!("the folder is a copy, and --nothing-lost was not given");
-            embedded.require_no_mirror()?;
-            let stopped = stop_stores(Arc::new(embedded.clone())).await;
-            stopped.map_err(|error| OpenError::Unusable(config.data.clone(), error))?;
-        }
-        (_, true) => tracing::warn!(
+    let (engine, provenance) = (Arc::new(embedded.clone()), embedded.provenance());
+    let unusable = |error| OpenError::Unusable(config.data.clone(), error);
+    if config.nothing_lost {
+        tracing::warn!(
             "the folder is trusted to lack nothing; leave --nothing-lost out of later starts"
-        ),
-        (false, false) => {}
+        );
+    } else if provenance == Provenance::Unmarked {
+        let backups = stores_as_copied(embedded).await.map_err(unusable)?;
+        stop_each(engine, backups).await.map_err(unusable)?;
+    } else if provenance == Provenance::Copy {
+        if embedded.has_mirror()? {
+            return Ok(());
+        }
+        tracing::warn!("the folder is a copy, and --nothing-lost was not given");
+        embedded.require_no_mirror()?;
+        stop_stores(engine).await.map_err(unusable)?;
     }
-    // A relay on a full disk still serves its readers.
-    if let Err(error) = embedded.mark_as_original() {
-        tracing::warn!(%error, "a copy of this folder will not be recognised as one");
-    }
+    embedded.mark_as_original();
     Ok(())
+}
+
+/// The stores that have taken nothing since they were copied here. In a folder without a marker, that is what
+/// shows a backup.
+async fn stores_as_copied(engine: &dyn Engine) -> Result<Vec<StoreId>, EngineError> {
+    let mut copied = Vec::new();
+    for store in engine.stores().await? {
+        let mark = match TrimPoints::read(engine, store, 0).await {
+            Err(EngineError::Corrupt(_)) => None,
+            read => read?.and_then(|it| it.copy_mark()),
+        };
+        if mark.map(|it| it.through) >= Some(engine.head(store).await?.position) {
+            copied.push(store);
+        }
+    }
+    Ok(copied)
 }
 
 pub(super) async fn stop_stores(engine: Arc<dyn Engine>) -> Result<(), EngineError> {
     tracing::warn!("the folder may lack the last writes, so every store is stopped");
+    let stores = engine.stores().await?;
+    stop_each(engine, stores).await
+}
+
+async fn stop_each(engine: Arc<dyn Engine>, stores: Vec<StoreId>) -> Result<(), EngineError> {
     let stop = |store| {
         let engine = engine.clone();
         async move {
@@ -55,7 +77,7 @@ pub(super) async fn stop_stores(engine: Arc<dyn Engine>) -> Result<(), EngineErr
             Ok(())
         }
     };
-    let stops = stream::iter(engine.stores().await?).map(stop);
+    let stops = stream::iter(stores).map(stop);
     stops
         .buffer_unordered(STORES_STOPPED_AT_ONCE)
         .try_collect()

@@ -4,7 +4,7 @@
 //! log.sqlite     every store's records, streams and wraps, with SQLite's -wal and -shm beside it
 //! chunk_store.sqlite   checkpoints' chunks, and what stands in for trimmed records
 //! witness        locked while a relay runs; holds, for each of the two, the number of a commit that was durable
-//! origin         created at each start; `origin-time` says when, so that a copy shows
+//! origin-*       named for its own creation and the log's last commit, so that a copy shows
 //! restrictions   the operator's quotas and suspensions, if there are any
 //! retired        there once the stores have moved to a cluster
 //! unfinished     there in a backup until one `backup` into it has succeeded
@@ -21,6 +21,7 @@ use std::{
 use circlestore_protocol::StoreId;
 use parking_lot::Mutex;
 
+use super::origin::Origin;
 use crate::engine::EngineError;
 
 pub(super) const DATABASE: &str = "log.sqlite";
@@ -128,6 +129,7 @@ impl From<io::Error> for EngineError {
 pub(super) struct DataFolder {
     pub path: PathBuf,
     witness: Mutex<File>,
+    pub origin: Mutex<Origin>,
     snapshotting: Mutex<()>,
 }
 
@@ -150,6 +152,7 @@ impl DataFolder {
             Ok(()) => Ok(Self {
                 path: path.into(),
                 witness: witness.into(),
+                origin: Mutex::default(),
                 snapshotting: Mutex::default(),
             }),
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse(path.into())),
@@ -190,6 +193,16 @@ impl DataFolder {
         if let Err(error) = self.write_witness(file, commits) {
             tracing::warn!(%error, "the witness was not written");
         }
+        if matches!(file, Counted::Log)
+            && let Err(error) = self.origin.lock().advance(commits)
+        {
+            tracing::warn!(%error, "the folder's marker was not renamed");
+        }
+    }
+
+    /// How many commits the log is known to have.
+    pub fn commits(&self) -> io::Result<u64> {
+        Ok(self.witnessed(Counted::Log)?.unwrap_or_default())
     }
 
     fn write_witness(&self, file: Counted, commits: u64) -> io::Result<()> {
@@ -221,6 +234,9 @@ impl DataFolder {
                 found,
                 witnessed,
             });
+        }
+        if matches!(file, Counted::Log) {
+            self.origin.lock().check(found).map_err(unusable)?;
         }
         self.write_witness(file, found)
             .and_then(|()| self.sync())

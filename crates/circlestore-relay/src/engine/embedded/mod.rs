@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
+pub(crate) use self::origin::Provenance;
 use self::{
     chunk_store::ChunkStore,
     folder::{Counted, DataFolder},
@@ -84,9 +85,13 @@ impl Embedded {
         let folder = Arc::new(DataFolder::lock(path)?);
         let (jobs, queue) = mpsc::channel(QUEUED_APPENDS);
         let unusable = |error| OpenError::Unusable(path.into(), error);
-        if let Some(format) = tables::unknown_format(&folder.database()).map_err(unusable)? {
+        let stored = tables::stored_format(&folder.database()).map_err(unusable)?;
+        if let Some((format, false)) = stored {
             return Err(OpenError::UnknownFormat(path.into(), format));
         }
+        let format = stored.and_then(|(mark, _)| super::format_marked(mark));
+        *folder.origin.lock() =
+            origin::Origin::find(path, format).map_err(|error| unusable(error.into()))?;
         (folder.forget_snapshots_if_unwitnessed()).map_err(|error| unusable(error.into()))?;
         let (chunk_store, commits) = ChunkStore::open(&folder.chunk_store()).map_err(unusable)?;
         folder.check_commits(Counted::ChunkStore, commits)?;

@@ -36,9 +36,9 @@ impl OperatedFolder {
         if path.join(RETIRED).exists() {
             return Err(OpenError::Retired(folder.0));
         }
-        match folder.explain(tables::unknown_format(&path.join(DATABASE)))? {
-            Some(format) => Err(OpenError::UnknownFormat(folder.0, format)),
-            None => Ok(folder),
+        match folder.explain(tables::stored_format(&path.join(DATABASE)))? {
+            Some((format, false)) => Err(OpenError::UnknownFormat(folder.0, format)),
+            Some((_, true)) | None => Ok(folder),
         }
     }
 

@@ -70,8 +70,8 @@ impl From<rusqlite::Error> for EngineError {
     }
 }
 
-/// The format of a file that this version can neither read nor convert. It changes nothing.
-pub(super) fn unknown_format(path: &Path) -> Result<Option<i64>, EngineError> {
+/// The format of a file that has one, and whether this version can read or convert that. It changes nothing.
+pub(super) fn stored_format(path: &Path) -> Result<Option<(i64, bool)>, EngineError> {
     if !path.try_exists()? {
         return Ok(None);
     }
@@ -91,9 +91,9 @@ pub(super) fn unknown_format(path: &Path) -> Result<Option<i64>, EngineError> {
             let is_early = connection.query_row(first, [POSITION_BITS], is_early);
             is_early.optional()? != Some(true)
         }
-        _ => format == 0 || is_readable(format),
+        _ => is_readable(format),
     };
-    Ok((!is_known).then_some(format))
+    Ok((format != 0).then_some((format, is_known)))
 }
 
 /// Opens for writing a file whose format is known, and converts it.

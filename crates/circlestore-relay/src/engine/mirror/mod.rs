@@ -115,13 +115,15 @@ impl Mirrored {
         settings: Settings,
         stop_stores: StopStores,
     ) -> Result<Self, MirrorError> {
-        let claimed = match claim(&mut local, &place).await {
+        let mut claimed = match claim(&mut local, &place).await {
             Ok(claimed) => claimed,
             Err(error) => {
                 local.close().await;
                 return Err(error);
             }
         };
+        claimed.cursor.has_healed |= local.provenance() == super::Provenance::Copy;
+        let folder = local.clone();
         let may_lack_its_end = claimed.cursor.may_lack_its_end();
         // The relay before this one answers readers until its lease has run out.
         let wait = settings.lease * u32::from(claimed.may_have_a_rival);
@@ -131,6 +133,7 @@ impl Mirrored {
             if may_lack_its_end {
                 stop_stores(Arc::new(mirrored.clone())).await?;
             }
+            folder.mark_as_original();
             mirrored.shared.ask(Task::Settle).await?;
             sleep_until(serve_at).await;
             mirrored.shared.status.leased(settings.patience).await
