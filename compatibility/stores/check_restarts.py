@@ -21,6 +21,15 @@ def pairs(device: Device, sql: str) -> set[tuple[str, str]]:
     return {(audience, task) for audience, task in device.rows(sql)}
 
 
+def assert_refuses_to_lose_rows(admin: Device) -> None:
+    try:
+        admin.run("restart")
+    except Failed as failure:
+        assert "WouldDestroy" in str(failure), failure
+    else:
+        raise AssertionError("a plain restart gives up what the admin had read")
+
+
 def check(root: Path) -> None:
     facts = json.loads((root / "expected.json").read_text())
     team, written = facts["team"], {(audience, task) for audience, task in facts["tasks"]}
@@ -32,7 +41,10 @@ def check(root: Path) -> None:
             device.run("relays", relay.url)
         if root.name != "ended":
             try_to_sync(everyone)
-            ada.run("restart")
+            if (VERSION, root.name) == (6, "gate"):
+                assert_refuses_to_lose_rows(ada)
+            # No device can return version 6's changes of keys, so none is a source. Each sends its own writes again.
+            ada.run("restart", *(["--destroy"] if VERSION == 6 else []))
             try_to_sync(everyone * 2)
             ada.run("restart", "--end")
             try_to_sync(everyone)

@@ -1222,7 +1222,8 @@ class Run:
         self.note("late", phones=[it.name for it in late])
         phones = [it for it in phones if it not in late]
         everyone(lambda dice, phone: (phone.user in ("admin", "deputy") or dice.random() < 0.5) and phone.note("reported", error=phone.sync(30).get("error")))
-        assert "error" not in admin.call("restart")
+        # The store is to continue from its best keeper, so that the limits of a restore are judged too.
+        assert "error" not in admin.call("restart", "--destroy")
 
         def come_back(dice, phone):
             places = ["store"] + [aud for aud, name, role in phone.view["members"] if name == phone.user and aud != "store" and role in ("member", "manager")][:1]

@@ -1,6 +1,6 @@
 # resume-2: after an old backup, a circle with no source stays closed
 
-Status: open. The store and the other circles go on. Members keep the circle's rows in `circlestore_voided_rows`.
+Status: a plain restart [now waits](known-2-a-plain-restart-empties-a-circle.md). It remains if the admin names a source that is behind, or if the members report only afterwards. The store and the other circles go on. Members keep the circle's rows in `circlestore_voided_rows`.
 
 **How it showed.** It is what the fix of [seeds-14](seeds-14-a-circle-resumes-below-the-reference-history.md) leaves. The backup is older than the retention, and every member has read a write to both the circle and the store
 which the store's source has not. The scene `a_circle_opens_from_an_old_backup_although_each_copy_rests_on_a_lost_write_of_the_store` is an expected failure.

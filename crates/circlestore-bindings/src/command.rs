@@ -144,7 +144,10 @@ pub enum Command {
         proposal: u64,
     },
     UpgradeStore,
-    RestartStore,
+    RestartStore {
+        #[serde(default)]
+        destroy: bool,
+    },
     Restart {
         audience: String,
         #[serde(default)]

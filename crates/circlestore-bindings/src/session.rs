@@ -279,7 +279,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             device.retract_proposal(Position(proposal))?.into()
         }
         Command::UpgradeStore => Reply::Flag(device.upgrade_store()?),
-        Command::RestartStore => device.restart_store()?.into(),
+        Command::RestartStore { destroy } => device.restart_store_with(Allow { destroy })?.into(),
         Command::Restart { audience, source } => {
             let source = source.map(|it| parse(&it)).transpose()?;
             device

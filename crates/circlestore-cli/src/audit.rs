@@ -64,6 +64,7 @@ pub fn log(device: &Device, arguments: AuditArguments, output: Output) -> Result
             "entries": log.entries.iter().map(to_json).collect::<Value>(),
             "after": log.after.0,
             "left_out": log.left_out,
+            "lost_through": log.lost_through.map(|it| it.0),
             "proven_whole": log.is_proven_whole,
         }));
     }
@@ -72,6 +73,11 @@ pub fn log(device: &Device, arguments: AuditArguments, output: Output) -> Result
     } else {
         table::draw(&to_table(&log)).to_string()
     })?;
+    if let Some(position) = log.lost_through {
+        output.hint(format_args!(
+            "A restore of the relay has lost some entries up to position {position}. Their rows came back from a device."
+        ));
+    }
     if log.after > after {
         output.text(format_args!(
             "The relays no longer have the writes up to position {}.",

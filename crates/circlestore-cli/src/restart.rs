@@ -1,6 +1,6 @@
 //! `restart`: going on after a relay has lost the end of its log, and what is still waiting.
 
-use circlestore::{Audience, Device, DeviceId, ResultSet, Value};
+use circlestore::{Allow, Audience, Device, DeviceId, ResultSet, Value};
 use serde_json::json;
 
 use crate::{
@@ -28,9 +28,12 @@ pub struct RestartArguments {
     /// Accept the present members of `store` or of a circle, after the log has lost a removal
     #[arg(long, value_name = "AUDIENCE", group = "step")]
     confirm: Option<String>,
-    /// As an admin, resume every circle that is still waiting for devices
+    /// As an admin, resume all that is still waiting, from the best device that has connected
     #[arg(long, group = "step")]
     end: bool,
+    /// Resume the store although connected devices have read writes that it will lack
+    #[arg(long, group = "step", conflicts_with = "from")]
+    destroy: bool,
 }
 
 /// One thing that an audience is waiting for.
@@ -47,6 +50,7 @@ pub fn run(device: &Device, arguments: RestartArguments, output: Output) -> Resu
         circle,
         confirm,
         end,
+        destroy,
     } = arguments;
     if status {
         show_status(device, output)
@@ -59,7 +63,10 @@ pub fn run(device: &Device, arguments: RestartArguments, output: Output) -> Resu
         let id = device.restart(device.find_circle(&name)?.into(), from)?;
         output.queued(id, format_args!("resume {name}"))
     } else {
-        let id = device.restart(Audience::Store, from)?;
+        let id = match from {
+            Some(_) => device.restart(Audience::Store, from)?,
+            None => device.restart_store_with(Allow { destroy })?,
+        };
         let source = from.map_or("the furthest device of an admin or a keeper".into(), |it| {
             format!("the device {it}")
         });
@@ -147,6 +154,19 @@ fn explain(reason: &str, (name, id): (&str, Audience), who: Option<&str>) -> Str
         ("source" | "checkpoint", Some(who)) => {
             format!("Writes to {name} wait for {who} to sync, since it has the best rows.")
         }
+        ("choice", Some(who)) if id == Audience::Store => format!(
+            "A plain restart waits, since it would give up writes that {who} has read. Let their authors sync. Or take \
+             that device's rows on trust, with `restart --from DEVICE`, or with `restart --end` once a restart is \
+             waiting. `restart --destroy` gives the writes up."
+        ),
+        ("loss", Some(who)) => format!(
+            "A plain restart waits, since it would give up writes to {name} that {who} has read. Let more devices sync, \
+             or restore a newer backup. `restart --destroy` gives the writes up."
+        ),
+        ("history", Some(who)) => format!(
+            "The log has taken other entries in place of some that {who} had read, so that is no source. To continue \
+             from it, restore the backup again first."
+        ),
         ("choice", Some(who)) => format!(
             "Only {who} has the best rows of {name}. To continue from those, a manager or an admin runs: \
              circlestore restart --circle {id}"

@@ -182,6 +182,13 @@ pub struct Report {
     pub wants_all: bool,
 }
 
+impl Report {
+    /// How many doubts one report may show. A device shows the others once the relay holds these.
+    pub const MOST_DOUBTS: usize = 1024;
+    /// How many changes one report may return. The relay asks for the others.
+    pub const MOST_CHANGES: usize = 8192;
+}
+
 /// What a device has of one audience.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AudienceReport {
@@ -233,7 +240,8 @@ pub struct SourceState {
 /// A person's decision to stop waiting. Without `from`, the relay proposes the source.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Choice {
-    /// An admin resumes the store.
+    /// An admin resumes the store. Without `from`, the relay proposes nothing that gives up writes which a
+    /// reporting device has read.
     Store {
         /// The source.
         from: Option<DeviceId>,
@@ -247,6 +255,10 @@ pub enum Choice {
     },
     /// An admin or a manager resumes each circle that she may, from the best source so far.
     AllCircles,
+    /// An admin resumes the store from the best device of an admin or a keeper, whatever that gives up.
+    StoreAtAnyCost,
+    /// The device itself refuses the store's resume with this nonce, which it has left for a later one. It asks for a stop.
+    Refuse([u8; 8]),
 }
 
 /// A relay's answer to a [`Report`].
@@ -317,6 +329,10 @@ pub enum Wait {
         /// The device that showed it.
         shown_by: DeviceId,
     },
+    /// The store is stopped, and this device has read writes that its resume would give up.
+    Loss(DeviceId),
+    /// The store is stopped, and this device has read writes at positions where the log has other entries.
+    OtherHistory(DeviceId),
 }
 
 /// Why a [`Choice`] cannot be carried out.

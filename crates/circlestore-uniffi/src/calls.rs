@@ -337,9 +337,10 @@ impl Core {
     }
 
     /// After a relay has lost the end of its log: resumes the store from the furthest device of an admin or a keeper.
-    /// Only an admin may.
-    pub async fn restart_store(&self) -> Result<String> {
-        self.queue.run(Command::RestartStore).await
+    /// Only an admin may. Without `destroy` it gives up no write that a connected device has read.
+    #[uniffi::method(default(destroy = false))]
+    pub async fn restart_store(&self, destroy: bool) -> Result<String> {
+        self.queue.run(Command::RestartStore { destroy }).await
     }
 
     /// Resumes `store` or a circle from one device's rows, or else the best. That takes an admin or a manager.

@@ -79,6 +79,12 @@ pub enum Error {
     )]
     ResetWouldDestroy { audience: Audience, epochs: usize },
     #[error(
+        "this device has read writes to {0} that a restart would give up. Let more devices sync and run \
+         `circlestore restart --status`, or restore a newer backup. To go on without those writes, repeat it with \
+         --destroy (in an SDK, the option `destroy`)"
+    )]
+    RestartWouldDestroy(Audience),
+    #[error(
         "she is the last member of these circles, which nobody can read once the code is used: {}. A device or a paper \
          key of hers can still reach them, and add someone. If she has neither, repeat it with --destroy (in an SDK, the \
          option `destroy`)", listed(.0)
@@ -433,6 +439,7 @@ impl Error {
             Self::UnknownProposal(_) => "UnknownProposal",
             Self::AmbiguousName { .. } => "AmbiguousName",
             Self::ResetWouldDestroy { .. }
+            | Self::RestartWouldDestroy(_)
             | Self::ReplacementWouldDestroy(_)
             | Self::JoinWouldDestroy
             | Self::DescendantsWouldDestroy(_) => Rejection::WouldDestroy.name(),

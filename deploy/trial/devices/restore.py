@@ -74,6 +74,12 @@ def secret(device, circle):
     return token
 
 
+def accept_the_furthest(admin: str) -> None:
+    """A plain restart waits while a member's device has writes that nobody has said she will send again."""
+    for source, in rows(admin, "SELECT device FROM circlestore_restart WHERE audience = 'store' AND reason = 'choice'"):
+        insist(admin, "restart", "--from", source)
+
+
 def operator(device):
     """Changes the rosters and the schema in the part that will be lost, and restarts the store afterwards."""
     rest(BEGIN + 12 - time.time())
@@ -102,7 +108,7 @@ def operator(device):
         time.sleep(random.uniform(0.2, 2))
         followers[device].kill()
         follow(device)
-    waited_for(lambda: all(call(it, "sync").get("pending") == 0 for it in ("ada", "ben")))
+    waited_for(lambda: accept_the_furthest(device) or all(call(it, "sync").get("pending") == 0 for it in ("ada", "ben")))
     note("resumed", device)
     secrets = [secret("ada", "ward"), secret("ben", "team")]
     late.join()

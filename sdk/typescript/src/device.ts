@@ -295,10 +295,10 @@ export class Device {
 
   /**
    * After a relay has lost the end of its log: resumes the store from the furthest device of an admin or a keeper.
-   * Only an admin may.
+   * Only an admin may. Without `destroy` it gives up no write that a connected device has read.
    */
-  restartStore(): Promise<string> {
-    return this.#run("restartStore");
+  restartStore(options: { destroy?: boolean } = {}): Promise<string> {
+    return this.#run("restartStore", {}, options);
   }
 
   /**

@@ -35,12 +35,14 @@ impl Agency {
         Self { ada, bo, code }
     }
 
-    fn goes_on_at(&self, site: &Site, urls: &str, items: usize) {
+    fn goes_on_at(&self, site: &Site, urls: &str, items: usize, is_restored: bool) {
         for device in [&self.ada, &self.bo] {
             device.ok(&["relays", urls]);
         }
-        // A restored relay takes nothing until every device has shown that it had read no further.
-        self.ada.run(&["sync"]);
+        if is_restored {
+            assert_eq!(self.ada.change(&["restart"]), "applied");
+            assert_eq!(self.ada.change(&["restart", "--end"]), "applied");
+        }
         self.bo.sync();
         let cy = site.device("cy");
         cy.ok(&["join", &self.code, "--relay", urls]);
@@ -82,7 +84,7 @@ fn a_store_moves_from_an_embedded_relay_to_a_cluster_and_its_devices_go_on() {
     let moved = run("move", &embedded.data, &in_cluster(&cluster)).ok();
     assert_eq!(position(moved), agency.ada.status()["position"]);
     assert_eq!(embedded.try_start(), Err("FolderRetired".into()));
-    agency.goes_on_at(&cluster.site, &cluster.urls().join(","), 3);
+    agency.goes_on_at(&cluster.site, &cluster.urls().join(","), 3, false);
 }
 
 #[test]
@@ -105,7 +107,7 @@ fn a_running_embedded_relay_is_backed_up_twice_and_restored() {
     );
     run("restore", &backup, &in_folder(&site.path("new"))).ok();
     let restored = Relay::new(site.path("new")).started();
-    agency.goes_on_at(&site, &restored.url, 4);
+    agency.goes_on_at(&site, &restored.url, 4, true);
 }
 
 #[test]
@@ -120,7 +122,7 @@ fn a_running_cluster_is_backed_up_and_restored_to_a_new_one() {
         let restored = run("restore", &site.path("backup"), &in_cluster(&cluster)).ok();
         assert_eq!(position(restored), agency.ada.status()["position"]);
     }
-    agency.goes_on_at(&site, &cluster.urls().join(","), 3);
+    agency.goes_on_at(&site, &cluster.urls().join(","), 3, true);
 }
 
 #[test]
@@ -191,7 +193,7 @@ fn the_loss_of_all_of_etcd_stops_the_store_until_it_is_resumed_from_the_archive(
             .ok();
     assert_eq!(position(resumed), agency.ada.status()["position"]);
     cluster.heal();
-    agency.goes_on_at(&cluster.site, &urls, 3);
+    agency.goes_on_at(&cluster.site, &urls, 3, true);
 }
 
 #[test]

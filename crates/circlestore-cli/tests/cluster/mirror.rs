@@ -57,7 +57,7 @@ fn restore_when_level(mirror: &Mirror, device: &Device, folder: &Path) {
 /// Nobody but the relay can give a newcomer the rows.
 fn assert_serves(urls: &str, ada: &Device, newcomer: &str) {
     ada.ok(&["relays", urls]);
-    ada.sync();
+    assert_eq!(ada.change(&["restart"]), "applied");
     let newcomer = ada.invite(newcomer);
     assert_agree(&[ada, &newcomer]);
     assert_eq!(newcomer.count("item"), ada.count("item"));
@@ -154,7 +154,6 @@ fn a_lost_cluster_is_restored_and_a_device_brings_back_what_the_mirror_lacked() 
         assert_serves(&urls, &eve, "fay");
         ada.ok(&["relays", &urls]);
         assert_eq!(ada.error(&["sync"]), "RelayRolledBack");
-        ada.ok(&["restart"]);
         assert_serves(&urls, &ada, "ben");
         assert_eq!(ada.count("item"), 2);
 

@@ -39,6 +39,7 @@ mod outbox;
 mod restoring;
 mod resuming;
 mod resuming_devices;
+mod resuming_whole;
 mod rust_guides;
 mod searches;
 mod sharing;

@@ -23,7 +23,7 @@ pub fn transfer(command: &str, site: &Site, relay: &Relay) {
     Ran::of(transfer.arg("--data").arg(&relay.data)).ok();
 }
 
-fn restore(site: &Site, relay: &mut Relay) {
+pub fn restore(site: &Site, relay: &mut Relay) {
     relay.kill();
     fs::remove_dir_all(&relay.data).unwrap();
     transfer("restore", site, relay);
@@ -155,6 +155,6 @@ fn a_store_that_has_resumed_can_be_backed_up_and_joined() {
     // The earlier backup is brought up to date across the positions that were skipped.
     transfer("backup", &site, &relay);
     restore(&site, &mut relay);
-    ada.sync();
+    assert_eq!(ada.change(&["restart"]), "applied");
     assert_eq!(ada.invite("ben").rows("SELECT patient FROM bed"), ["Rosa"]);
 }

@@ -313,6 +313,23 @@ impl Engine for Clustered {
     }
 
     async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        self.append_unless_halted(store, batch, u64::MAX).await
+    }
+
+    async fn halt_count(&self, store: StoreId) -> Result<u64, EngineError> {
+        Ok(self.logs.tail.halt_count(store).await?)
+    }
+
+    async fn raise_halt_count(&self, store: StoreId, count: u64) -> Result<(), EngineError> {
+        Ok(self.logs.tail.raise_halt_count(store, count).await?)
+    }
+
+    async fn append_unless_halted(
+        &self,
+        store: StoreId,
+        batch: Batch,
+        known_halts: u64,
+    ) -> Result<(), EngineError> {
         self.logs.check_not_stopped(store)?;
         let room = async {
             while self.logs.is_full() {
@@ -320,7 +337,7 @@ impl Engine for Clustered {
             }
         };
         timeout(ROOM_WITHIN, room).await.or(Err(Fault::Full))?;
-        if self.logs.tail.append(store, &batch).await? {
+        if self.logs.tail.append(store, &batch, known_halts).await? {
             Ok(())
         } else {
             Err(EngineError::Conflict)

@@ -6,6 +6,7 @@
 //! /circlestore/batch/moved             the last store whose head moved with no batch, so that watches hear of it
 //! /circlestore/recent/STORE            the tip again, but only while the store has any batch
 //! /circlestore/edition/STORE           how fresh a PostgreSQL node must be to answer for the store
+//! /circlestore/halts/STORE/COUNT       how many stops and holds a sequencer must know of to append
 //! ```
 //!
 //! A batch is named for its last position, so the first key after a position is the batch that
@@ -31,6 +32,18 @@ pub(super) fn recent(store: StoreId) -> String {
 
 pub(super) fn edition(store: StoreId) -> String {
     format!("/circlestore/edition/{store}")
+}
+
+pub(super) fn halts(store: StoreId) -> String {
+    format!("/circlestore/halts/{store}/")
+}
+
+pub(super) fn halt_count(store: StoreId, count: u64) -> String {
+    format!("{}{count:020}", halts(store))
+}
+
+pub(super) fn count_of(halts: &KeyValue) -> Result<u64, Fault> {
+    ending(halts, '/')
 }
 
 pub(super) fn batches(store: StoreId) -> String {

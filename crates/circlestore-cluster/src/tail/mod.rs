@@ -2,6 +2,7 @@
 
 mod batches;
 mod combining;
+mod halts;
 mod keys;
 mod watch;
 
@@ -94,11 +95,17 @@ impl EtcdTail {
             .await
     }
 
-    /// Returns whether the batch is in the log. If not, the log has moved on without it.
+    /// Returns whether the batch is in the log. If not, the log has moved on without it, or has more than
+    /// `known_halts`.
     ///
     /// A hedged append may find that its duplicate has moved the head, so a failed condition reads the
     /// batch back.
-    pub async fn append(&self, store: StoreId, batch: &Batch) -> Result<bool, Fault> {
+    pub async fn append(
+        &self,
+        store: StoreId,
+        batch: &Batch,
+        known_halts: u64,
+    ) -> Result<bool, Fault> {
         let (Some(first), Some(last)) = (batch.first(), batch.last()) else {
             return Ok(true);
         };
@@ -120,7 +127,10 @@ impl EtcdTail {
             Some(GetOptions::new().with_range(keys::boundary(store, tip.position))),
         );
         let txn = Txn::new()
-            .when([head_is(store, first.record.previous)])
+            .when([
+                head_is(store, first.record.previous),
+                halts::are_at_most(store, known_halts),
+            ])
             .and_then(puts)
             .or_else([TxnOp::get(keys::head(store), None), ending_here]);
         let is_in_log =
@@ -260,7 +270,11 @@ impl EtcdTail {
 
     /// Deletes the head of a log that has no batch here.
     pub async fn forget_head(&self, store: StoreId) -> Result<(), Fault> {
-        let deletes = [keys::head(store), keys::recent(store)].map(|key| TxnOp::delete(key, None));
+        let deletes = [
+            TxnOp::delete(keys::head(store), None),
+            TxnOp::delete(keys::recent(store), None),
+            halts::forget(store),
+        ];
         self.etcd
             .run(Txn::new().and_then(deletes), 0, |_| Ok(()))
             .await

@@ -31,12 +31,31 @@ impl StoreLog {
         view.trim_points.halts.stop_the_store(&view.state)
     }
 
-    /// Adds the sequencer's halts to those that the engine keeps.
+    /// Adds the sequencer's halts to those that the engine keeps. Once it has returned, no sequencer that has
+    /// missed them can append.
     pub async fn keep_halts(&self, halts: &Halts) -> Result<(), Unserved> {
-        if self.trim_points().halts.includes(halts) {
-            return Ok(());
+        let mut counted = self.counted_halts.lock().await;
+        if !self.trim_points().halts.includes(halts) {
+            self.add_halts(halts).await?;
         }
-        let _turn = self.halt_changes.lock().await;
+        let count = self.trim_points().halts.count();
+        if *counted < count {
+            (self.context.engine().raise_halt_count(self.id, count)).await?;
+            *counted = count;
+        }
+        Ok(())
+    }
+
+    /// Reads the halts again if another relay has added to them.
+    pub async fn catch_up_with_halts(&self) -> Result<(), Unserved> {
+        if self.context.engine().halt_count(self.id).await? > self.trim_points().halts.count() {
+            self.refresh_trim_points().await?;
+            self.note_stop();
+        }
+        Ok(())
+    }
+
+    async fn add_halts(&self, halts: &Halts) -> Result<(), Unserved> {
         loop {
             let mut next = TrimPoints::clone(&*self.refresh_trim_points().await?);
             if next.halts.includes(halts) {

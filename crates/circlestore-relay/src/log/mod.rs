@@ -93,8 +93,9 @@ pub(crate) struct StoreLog {
     /// The highest position at which the engine has said that the log ends.
     highest_read: AtomicU64,
     trim_point_reads: SharedRead<()>,
-    /// After a restore many devices report at once, and their changes to the halts would conflict.
-    halt_changes: tokio::sync::Mutex<()>,
+    /// How far this relay has raised the engine's count of halts. It is locked while the halts change, since many
+    /// devices report at once after a restore.
+    counted_halts: tokio::sync::Mutex<u64>,
     counted_as_stopped: Mutex<Option<Counted>>,
     /// When a device last sent a report.
     reported_at: Mutex<Option<Duration>>,
@@ -125,7 +126,7 @@ impl StoreLog {
             head_reads: SharedRead::default(),
             highest_read: AtomicU64::new(0),
             trim_point_reads: SharedRead::default(),
-            halt_changes: Default::default(),
+            counted_halts: Default::default(),
             counted_as_stopped: Mutex::default(),
             reported_at: Mutex::default(),
             progress: watch::Sender::new(progress),

@@ -139,11 +139,15 @@ impl Admission {
             }
             Request::Submit {
                 signer, submission, ..
-            } if desk.halts().stop_the_store(&self.state)
-                && !self.uses_an_admins_paper_key(&submission) =>
-            {
+            } if desk.halts().stop_the_store(&self.state) => {
                 let entry = submission.entry.trust(self.rosters().id(), signer);
-                self.resume_store(entry, desk, moment, &mut filed)
+                let code = entry.roster().and_then(|it| it.change.sponsor());
+                match code.is_some_and(|it| self.rosters().is_admins_paper_key(it)) {
+                    true => {
+                        self.let_an_admin_join((entry, submission.wraps), desk, moment, &mut filed)
+                    }
+                    false => self.resume_store(entry, desk, moment, &mut filed),
+                }
             }
             Request::Submit {
                 signer,
@@ -169,16 +173,34 @@ impl Admission {
         (saved.map_or_else(refused, SequencerAnswer::Saved), filed)
     }
 
-    /// Its join takes the next position, so no device's history extends the log any more. That is still
-    /// better than a store which nobody can resume.
-    fn uses_an_admins_paper_key(&self, submission: &Submission) -> bool {
-        let code = submission.entry.roster().and_then(|it| it.change.sponsor());
-        code.is_some_and(|it| self.rosters().is_admins_paper_key(it))
-            && !self.state.history().is_half_resumed()
+    /// Admits the use of an admin's paper key, since only an admin's device can resume the store. It is logged like
+    /// a returned change, far beyond all that was lost, so that devices' histories still extend the log.
+    fn let_an_admin_join(
+        &mut self,
+        (entry, wraps): (VerifiedEntry, Vec<Wrap>),
+        desk: &RecoveryDesk,
+        moment: Moment,
+        filed: &mut Vec<FullRecord>,
+    ) -> Result<EntryReceipt, Refusal> {
+        let roster = entry.roster().ok_or(Denial::Invalid)?;
+        self.check_signer(&entry)?;
+        require(encoded_len(&*entry) <= limits::ENTRY_BYTES, Denial::Invalid)?;
+        numbering::check_order(&self.state, &entry)?;
+        self.check_change(&entry, roster, &wraps, moment.unix_ms)?;
+        let continuation = desk.furthest_reported_history(&self.state)?;
+        let (terms, position) = (continuation.terms.0.clone(), continuation.position);
+        let mut note =
+            self.file_returned(continuation.returned, (terms, position), moment, filed)?;
+        note.is_returned = true;
+        // Those changes may have ended the key.
+        self.check_change(&entry, roster, &wraps, moment.unix_ms)?;
+        let join = self.file(entry, wraps, note, moment)?;
+        let receipt = join.record.receipt();
+        filed.push(join);
+        Ok(receipt)
     }
 
-    /// Logs the roster changes that devices have returned, each at its first position, and then the
-    /// resume. A stopped store takes nothing else.
+    /// Logs the roster changes that devices have returned, and then the resume.
     fn resume_store(
         &mut self,
         entry: VerifiedEntry,
@@ -187,8 +209,23 @@ impl Admission {
         filed: &mut Vec<FullRecord>,
     ) -> Result<EntryReceipt, Refusal> {
         let (continuation, far_enough) = desk.check_store_resume(&self.state, &entry)?;
-        let (position, returned) = (continuation.position, continuation.returned);
-        let mut terms = continuation.terms.0.clone();
+        let (terms, position) = (continuation.terms.0.clone(), continuation.position);
+        let note = self.file_returned(continuation.returned, (terms, position), moment, filed)?;
+        let resume = self.file(entry, Vec::new(), note, moment)?;
+        let receipt = resume.record.receipt();
+        filed.push(resume);
+        desk.begin_round(position, far_enough, moment.now);
+        Ok(receipt)
+    }
+
+    /// Logs each change at its first position. Returns the note for the entry that follows them at `next`.
+    fn file_returned(
+        &mut self,
+        returned: Vec<(Position, VerifiedEntry)>,
+        (mut terms, next): (Vec<circlestore_protocol::Term>, Position),
+        moment: Moment,
+        filed: &mut Vec<FullRecord>,
+    ) -> Result<RecordNote, Denial> {
         for (position, entry) in returned {
             let note = RecordNote {
                 position: Some(position),
@@ -198,16 +235,11 @@ impl Admission {
             };
             filed.push(self.file(entry, Vec::new(), note, moment)?);
         }
-        let note = RecordNote {
-            position: Some(position),
+        Ok(RecordNote {
+            position: Some(next),
             terms,
             ..RecordNote::default()
-        };
-        let resume = self.file(entry, Vec::new(), note, moment)?;
-        let receipt = resume.record.receipt();
-        filed.push(resume);
-        desk.begin_round(position, far_enough, moment.now);
-        Ok(receipt)
+        })
     }
 
     fn submit(

@@ -91,6 +91,8 @@ impl Sequencer for Local {
 struct AppendGroup {
     batch: Batch,
     bytes: usize,
+    /// How many halts were known when its first record was admitted.
+    known_halts: Option<u64>,
     answers: Vec<(oneshot::Sender<SequencerAnswer>, SequencerAnswer)>,
 }
 
@@ -152,7 +154,8 @@ impl Commits {
             .overlapping_appends
             .inc_by(overlaps.into());
         self.began_at = context.host().now();
-        let outcome = commit(self.log.clone(), group.batch.clone(), tip);
+        let known_halts = group.known_halts.unwrap_or_default();
+        let outcome = commit(self.log.clone(), group.batch.clone(), tip, known_halts);
         self.outcomes.push_back(outcome.boxed());
         self.groups.push_back((group, overlaps));
     }
@@ -282,6 +285,7 @@ impl Committer {
 
     async fn take_over(&mut self) -> Result<Admission, Unserved> {
         self.log.catch_up().await?;
+        self.log.catch_up_with_halts().await?;
         self.recall_reports().await?;
         let context = self.log.context();
         let appender = Appender {
@@ -332,6 +336,7 @@ impl Committer {
             context.metrics().resumes.inc();
         }
         for full_record in full_records {
+            group.known_halts.get_or_insert(self.desk.halts().count());
             group.bytes += full_record.bytes();
             group.batch.push(Arc::new(full_record));
         }
@@ -340,11 +345,16 @@ impl Committer {
     }
 }
 
-async fn commit(log: Arc<StoreLog>, batch: Batch, tip: Tip) -> Result<(), Unserved> {
+async fn commit(
+    log: Arc<StoreLog>,
+    batch: Batch,
+    tip: Tip,
+    known_halts: u64,
+) -> Result<(), Unserved> {
     log.check_serving()?;
     if !batch.is_empty() {
         for piece in pieces(batch) {
-            append(&log, piece).await?;
+            append(&log, piece, known_halts).await?;
         }
     } else if log.context().engine().head(log.id()).await? != tip {
         // With nothing to append, only this shows that no other sequencer has overtaken the
@@ -378,10 +388,13 @@ fn pieces(batch: Batch) -> Vec<Batch> {
     pieces
 }
 
-async fn append(log: &StoreLog, batch: Batch) -> Result<(), EngineError> {
+async fn append(log: &StoreLog, batch: Batch, known_halts: u64) -> Result<(), EngineError> {
     let (context, entries) = (&log.context(), batch.len());
     let started = context.host().now();
-    context.engine().append(log.id(), batch).await?;
+    context
+        .engine()
+        .append_unless_halted(log.id(), batch, known_halts)
+        .await?;
     context
         .metrics()
         .append_seconds

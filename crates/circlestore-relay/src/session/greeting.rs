@@ -274,16 +274,18 @@ async fn follows_this_log(
     let (roster, data) = (hello.roster, hello.data);
     let is_revoked = known.is_some_and(|it| it.is_revoked);
     if log.is_stopped() {
-        // Another relay may have ended the stop, which leaves no record in the log.
+        // A `move` may have ended the stop, which leaves no record in the log.
         outlet.await_read(log.refresh_trim_points()).await?;
     }
-    if (log.is_stopped() && !may_be_an_admin_who_joins(log, hello))
+    let is_stopped = log.is_stopped();
+    if (is_stopped && !may_be_an_admin_who_joins(log, hello))
         || roster.position.max(data.position) > log.head().position
     {
         return Ok(false);
     }
     if lacks(log, roster.position) {
-        return Ok(false);
+        // An admin who joins may have read the returned changes.
+        return Ok(is_stopped);
     }
     // What a revoked device is sent depends on its marks having been checked.
     if is_to_send && !is_revoked {

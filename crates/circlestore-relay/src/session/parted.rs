@@ -1,7 +1,7 @@
 //! A device whose history is not the log's, or whose store is stopped. It is sent nothing of the log,
 //! and may only report, or resume the store.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -20,6 +20,9 @@ use crate::{
     sequencer::{Holding, Request, SequencerAnswer},
     store::Store,
 };
+
+const SLOWEST_REPORT: Duration = Duration::from_secs(600);
+const SIGN_OF_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct PartedDevice {
     pub store: Arc<Store>,
@@ -42,11 +45,7 @@ impl PartedDevice {
             outlet.send(&answer).await?;
             outlet.flush().await?;
             answer = loop {
-                let patience = context.limits().handshake();
-                let message = context.host().within(patience, incoming.next()).await;
-                let message = message.filter(|_| !context.is_draining());
-                let message = message.ok_or(CloseReason::Unavailable)?;
-                let message = message.ok_or(End::Silent)?;
+                let message = self.next_message(&mut incoming, outlet).await?;
                 rate.pace_message(message.len(), context, log.id()).await;
                 match decode(&message).or(Err(CloseReason::BadMessage))? {
                     ToRelay::Hello(hello) => return Ok((hello, message)),
@@ -61,6 +60,34 @@ impl PartedDevice {
                     _ => return Err(CloseReason::BadMessage.into()),
                 }
             };
+        }
+    }
+
+    /// A report grows with the device's circles, and can take minutes on a slow link. So a known user is given
+    /// that long, and is told meanwhile that the relay is there.
+    async fn next_message(
+        &self,
+        incoming: &mut (impl Stream<Item = Bytes> + Unpin),
+        outlet: &mut Outlet<'_>,
+    ) -> Result<Bytes, End> {
+        let context = self.store.log.context();
+        let (host, handshake) = (context.host(), context.limits().handshake());
+        let patience = self
+            .user
+            .map_or(handshake, |_| handshake.max(SLOWEST_REPORT));
+        let deadline = host.now() + patience;
+        loop {
+            let message = host
+                .within(SIGN_OF_LIFE.min(patience), incoming.next())
+                .await;
+            match message {
+                Some(message) if !context.is_draining() => return message.ok_or(End::Silent),
+                None if !context.is_draining() && host.now() < deadline => {
+                    outlet.send(&ToDevice::Wait).await?;
+                    outlet.flush().await?;
+                }
+                Some(_) | None => return Err(CloseReason::Unavailable.into()),
+            }
         }
     }
 

@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::LogState;
 
-/// Halts only ever accumulate, so relays can merge theirs in any order. Nothing but a lift, or the log, ends one.
+/// Halts only ever accumulate, so relays can merge theirs in any order. Only a person ends one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Halts {
     /// The log may have lost what came after this position. A later resume of the store ends the stop.
     stopped_after: Option<Position>,
     /// How often the store has been stopped.
     stops: u64,
-    /// The latest of those stops that has proved needless, and so has ended without a resume.
+    /// The latest of those stops that has ended without a resume, because an operator has copied a log here
+    /// that was not stopped.
     needless: u64,
     /// The lost changes that devices are in doubt about, each with the first device that showed it.
     doubts: BTreeMap<(Audience, Hash), DeviceId>,
@@ -45,6 +46,11 @@ impl Halts {
             .filter(move |(lost, _)| confirmations.iter().all(|it| it.lost != *lost))
     }
 
+    /// Whether a device has ever had an audience held.
+    pub(crate) fn has_doubt_from(&self, device: DeviceId, audience: Audience) -> bool {
+        (self.doubts.iter()).any(|((of, _), shown_by)| (*of, *shown_by) == (audience, device))
+    }
+
     /// Whether an audience's writes wait for a confirmation of its own members, or of the store's.
     pub(crate) fn hold(&self, audience: Audience, rosters: &Rosters) -> bool {
         let is_doubted = |it| self.doubts_about(it, rosters).next().is_some();
@@ -64,6 +70,11 @@ impl Halts {
         self.stops
     }
 
+    /// How many there have been of any kind. It grows with each new one.
+    pub(crate) fn count(&self) -> u64 {
+        self.stops + self.doubts.len() as u64
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.stopped_after.is_none() && self.doubts.is_empty()
     }
@@ -74,9 +85,18 @@ impl Halts {
         self.stops += 1;
     }
 
-    /// Ends a stop, since every device has shown that the log lacks nothing.
-    pub(crate) fn lift(&mut self) {
-        self.needless = self.stops;
+    /// Makes the halts of a copied log supersede those that its destination had, which relays there may still merge in.
+    /// The store is then stopped only if the copied log was.
+    pub(crate) fn replace(&mut self, former: &Self, state: &LogState) {
+        if self.includes(former) {
+            return;
+        }
+        let is_stopped = self.stop_the_store(state);
+        self.merge(former);
+        match is_stopped {
+            true => self.stop(state),
+            false => self.needless = self.stops,
+        }
     }
 
     /// Returns whether it is new.

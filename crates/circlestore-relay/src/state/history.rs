@@ -73,6 +73,12 @@ impl LogHistory {
         self.span_at(position).is_some()
     }
 
+    /// Whether a position was lost with the secret that stamped it, since the backup was from before that secret.
+    pub fn has_lost_the_secret_of(&self, position: Position) -> bool {
+        let since = self.secret.map(|(since, _)| since);
+        (self.span_at(position)).is_some_and(|span| since.is_none_or(|it| it > span.after))
+    }
+
     /// Whether the log has a change that this history had at a position.
     pub fn has_change(&self, audience: Audience, position: Position) -> bool {
         self.span_at(position)

@@ -135,7 +135,7 @@ async fn copy(
         let anchor = source.anchor(store).await.map_err(Source)?;
         let snapshot = source.snapshot(store).await.map_err(Source)?;
         let end = source.head(store).await.map_err(Source)?;
-        let (tip, was_complete, version) = transfer.begin(&trim_points, end).await?;
+        let (tip, was_complete, present) = transfer.begin(&trim_points, end).await?;
         transfer.log(tip, end, was_complete).await?;
         transfer.chunks().await?;
         transfer.receipts(&trim_points).await?;
@@ -157,13 +157,18 @@ async fn copy(
             is_complete: true,
             through: end.position,
         });
+        (finished.halts).replace(&present.halts, &state);
         if may_lack_its_end {
             finished.halts.stop(&state);
         }
         destination
-            .raise_trim_points(store, version, finished.encode(), anchor)
+            .raise_trim_points(store, present.version, finished.encode(), anchor)
             .await
             .map_err(Destination)?;
+        if !finished.halts.is_empty() {
+            let raised = destination.raise_halt_count(store, finished.halts.count());
+            raised.await.map_err(Destination)?;
+        }
         if let Some(snapshot) = snapshot {
             // Its own position is inside it. The earliest is named, so that it displaces no later
             // one.
@@ -196,7 +201,7 @@ impl Transfer<'_> {
         &self,
         wanted: &TrimPoints,
         end: Tip,
-    ) -> Result<(Tip, bool, u64), TransferError> {
+    ) -> Result<(Tip, bool, TrimPoints), TransferError> {
         let Self {
             store, destination, ..
         } = *self;
@@ -213,7 +218,7 @@ impl Transfer<'_> {
         if is_overtaken || is_trimmed_further {
             return Err(Diverged);
         }
-        let marked = present.with_copy_mark(CopyMark {
+        let mut marked = present.with_copy_mark(CopyMark {
             is_complete,
             through: end.position,
         });
@@ -221,7 +226,8 @@ impl Transfer<'_> {
             .raise_trim_points(store, marked.version, marked.encode(), None)
             .await
             .map_err(Destination)?;
-        Ok((tip, is_complete, marked.version + 1))
+        marked.version += 1;
+        Ok((tip, is_complete, marked))
     }
 
     async fn log(&self, tip: Tip, end: Tip, is_complete: bool) -> Result<(), TransferError> {

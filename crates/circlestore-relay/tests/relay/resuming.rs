@@ -714,35 +714,16 @@ fn the_same_backup_can_be_restored_twice() {
 }
 
 #[test]
-fn a_stop_ends_by_itself_once_every_device_has_shown_that_nothing_was_lost() {
-    let (mut world, bob, cy, circle, backup) = backed_up(Limits::default());
-    let code = world.code(ADA, |keys| Intent::Link {
-        keys,
-        expires: u64::MAX,
-    });
-    let newer = world.backup();
-    let level = world.devices.clone();
-    let phone = world.join(&code);
-    world.devices[..phone].clone_from_slice(&level);
-
+fn a_stop_lasts_until_an_admin_ends_it_although_every_known_device_is_level_with_the_log() {
+    let (mut world, bob, cy, _, backup) = backed_up(Limits::default());
     world.restore(&backup);
-    for who in [ADA, bob, cy] {
+    for who in [ADA, bob, cy, ADA] {
         assert_eq!(world.part(who).store, StoreStanding::Stopped);
     }
-    world.restore(&newer);
-    let standings = [ADA, bob, cy].map(|who| world.part(who).store);
-    assert_eq!(
-        standings,
-        [
-            StoreStanding::Stopped,
-            StoreStanding::Stopped,
-            StoreStanding::Serving
-        ]
-    );
     world.restart();
-    world.reconnect(bob);
-    world.try_to_write(bob, circle).unwrap();
-    assert_eq!(world.part(phone).store, StoreStanding::Stopped);
+    assert_eq!(world.part(bob).store, StoreStanding::Stopped);
+    resume_from_ada(&mut world, &[bob]);
+    world.try_to_write(bob, STORE).unwrap();
 }
 
 #[test]
@@ -912,4 +893,98 @@ fn the_reports_in_a_backup_do_not_end_the_stop_that_its_restore_makes() {
     let with_reports = world.engine.backup();
     world.restore(&with_reports);
     assert_eq!(world.part(ADA).store, StoreStanding::Stopped);
+}
+
+#[test]
+fn a_sequencer_that_has_missed_a_stop_can_append_nothing() {
+    let (mut world, bob, cy, _, backup) = backed_up(Limits::default());
+    let behind = world[cy].clone();
+    world.write(bob, &[STORE]);
+    world.settle();
+    world[cy] = behind;
+    world.copy_back(&backup);
+    world.reconnect(cy);
+    world.try_to_write(cy, STORE).unwrap();
+    let (end, write) = (world.head(), world[cy].write(&[STORE]));
+
+    let other =
+        circlestore_relay::testing::Stepped::new(world.engine.clone(), Limits::default(), 7);
+    let first = std::mem::replace(&mut world.relay, other);
+    let unused = world.relay.connect();
+    world.relay.disconnect(unused);
+    assert_eq!(world.part(bob).store, StoreStanding::Stopped);
+    world.relay = first;
+    world.post(cy, &write);
+    assert!(!matches!(world.answer(cy), Some(ToDevice::Saved(_))));
+    assert_eq!(world.head(), end);
+}
+
+#[test]
+fn a_whole_log_that_is_copied_over_an_early_copy_ends_its_stop() {
+    let (mut world, bob, _, _, backup) = backed_up(Limits::default());
+    world.write(bob, &[STORE]);
+    let whole = world.backup();
+    world.restore(&backup);
+    assert_eq!(world.part(bob).store, StoreStanding::Stopped);
+    let moved = transfer(world[ADA].store(), &whole, &world.engine).now_or_never();
+    moved.unwrap().unwrap();
+    world.reconnect(bob);
+    world.try_to_write(bob, STORE).unwrap();
+}
+
+#[test]
+fn a_known_device_may_take_minutes_to_send_its_report() {
+    let (mut world, _, _, _, backup) = backed_up(Limits::default());
+    world.restore(&backup);
+    assert_eq!(world.reconnect(ADA), [ToDevice::Parted]);
+    for _ in 0..40 {
+        world.pass(3000);
+        world.read(ADA);
+        assert!(world[ADA].inbox.drain(..).all(|it| it == ToDevice::Wait));
+    }
+    assert_eq!(world.report(ADA).store, StoreStanding::Stopped);
+}
+
+#[test]
+fn a_member_has_a_circle_held_once_if_the_backup_lacks_the_secret_of_her_stamp() {
+    use circlestore_relay::record::{FullRecord, Record, Tip};
+
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    let (store, dan) = (world[ADA].store(), world.user());
+    world.add(bob, circle, dan);
+    let backup = world.backup();
+    backup.damage(store, |log| {
+        let mut tip = Tip::default();
+        for full in log {
+            let FullRecord { record: old, wraps } = FullRecord::clone(full);
+            let record = Record::new(store, tip, old.priors, old.ends, old.saved_at, old.entry);
+            tip = record.tip();
+            *full = FullRecord { record, wraps }.into();
+        }
+    });
+    let before = world[ADA].clone();
+    world.remove(bob, circle, dan);
+    world.settle();
+    let mut doubt = Doubt {
+        terms: world[cy].log_terms.clone(),
+        lost: world[cy].changes.last().unwrap().clone(),
+    };
+    world[ADA] = before;
+    world.restore(&backup);
+    resume_from_ada(&mut world, &[cy]);
+
+    let held = Wait::Confirmation {
+        lost: doubt.lost.name(),
+        shown_by: world[cy].id(),
+    };
+    for _ in 0..2 {
+        let report = Report {
+            doubts: vec![doubt.clone()],
+            ..world[cy].report()
+        };
+        let mut waits = waits_of(&world.ask_with(cy, report), circle.into());
+        waits.retain(|it| matches!(it, Wait::Confirmation { .. }));
+        assert_eq!(waits, std::slice::from_ref(&held));
+        doubt.lost.position.0 += 1;
+    }
 }

@@ -533,7 +533,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/recovery/carrying.rs", "Ok(has_half_a_write ||", "Ok(has_half_a_write && false ||"),
     ]},
     Mutant { name: "a-device-that-has-read-further-stops-no-relay", breaks: Liveness, edits: &[
-        edit("circlestore-relay/src/sequencer/recovery/standing.rs", "through && is_proven &&", "through && false &&"),
+        edit("circlestore-relay/src/sequencer/recovery/standing.rs", "&& (!has_resumed_since || has_a_later_resume)", "&& false"),
     ]},
     Mutant { name: "a-lost-removal-raises-no-doubt", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/recovery/doubts.rs", ".filter(|it| it.raise_doubt(rosters))", ".filter(|it| it.raise_doubt(rosters) && false)"),

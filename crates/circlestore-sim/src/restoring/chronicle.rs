@@ -23,8 +23,6 @@ pub struct History {
     pub rosters: Rosters,
     /// It was restored by the command, and has not resumed since.
     pub is_stopped: bool,
-    /// The stop may end by itself, since every device can still report and none has read further.
-    pub may_end_its_stop: bool,
     /// It was copied back, and has not resumed since. A lost removal then protects nobody.
     pub is_unnoticed: bool,
 }
@@ -103,7 +101,6 @@ impl Chronicle {
                 records,
                 rosters,
                 is_stopped: false,
-                may_end_its_stop: false,
                 is_unnoticed: false,
             },
             cautions: Vec::new(),
@@ -130,11 +127,6 @@ impl Chronicle {
         let (entry, position) = (&full.record.entry, full.record.position());
         if entry.write().is_some() && std::mem::take(&mut self.is_resume_repeated) {
             self.reopen();
-        }
-        let history = &mut self.history;
-        if history.is_stopped && history.may_end_its_stop && entry.write().is_some() {
-            self.diary.count("resume: a needless stop ends by itself");
-            (history.is_stopped, history.is_unnoticed) = (false, true);
         }
         match entry.roster() {
             Some(_) => self.follow_change(entry, position)?,

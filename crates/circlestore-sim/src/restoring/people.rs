@@ -249,16 +249,6 @@ impl Story {
         match how {
             Restore::Declared => {
                 history.is_stopped = true;
-                history.may_end_its_stop = true;
-                for player in self
-                    .stage
-                    .players
-                    .iter()
-                    .filter(|it| backup.history.reads(it.device.id(), Audience::Store))
-                {
-                    history.may_end_its_stop &=
-                        !player.is_gone && Some(player.device.status()?.position) <= end;
-                }
                 self.stage.restore(&backup.engine)?
             }
             Restore::CopiedBack => {
@@ -409,6 +399,13 @@ impl Story {
             }
             self.restart(ADMIN, Audience::Store, None)?;
             self.let_pass(80)?;
+            // Everyone who can has reported by now, so no source will keep what she is told would be lost.
+            if turn > 1 && ledger::is_told_of_a_loss(&self.stage.device(ADMIN))? {
+                self.stage.diary.count("resume: a loss is accepted");
+                let restart = |it: &Device| it.restart_store_with(circlestore::Allow::DESTROY);
+                self.ask(ADMIN, "restart at any cost".into(), restart)?;
+                self.let_pass(80)?;
+            }
             self.end_restart(ADMIN)?;
             self.let_pass(60)?;
             self.present()

@@ -2,6 +2,7 @@
 //! The names in brackets are those of `journal/bugs/`. Every scene also ends with all the story's checks.
 
 mod absent;
+mod going_on;
 mod lost_migrations;
 mod reopening;
 mod sources;
@@ -105,9 +106,13 @@ impl Scene {
 
     /// These devices report, and the admin then restarts the store.
     fn restart_with(&mut self, players: &[usize]) -> Checked {
+        self.restart_from(None, players)
+    }
+
+    fn restart_from(&mut self, source: Option<usize>, players: &[usize]) -> Checked {
         let players = [players, &[ADMIN]].concat();
         self.sync(&players)?;
-        self.story.restart(ADMIN, Audience::Store, None)?;
+        self.story.restart(ADMIN, Audience::Store, source)?;
         self.sync(&players)?;
         self.story.end_restart(ADMIN)?;
         self.sync(&players)
@@ -461,7 +466,7 @@ fn a_circle_does_not_resume_from_a_copy_that_rests_on_a_lost_write_of_the_store(
         it.sync(&[ANN, BEA])?;
         it.story.stage.players[DAN].is_gone = true;
         it.lose(Restore::Declared)?;
-        it.restart_with(&[ANN, BEA])?;
+        it.restart_from(Some(ADMIN), &[ANN, BEA])?;
         let resume = it.story.chronicle.history.rosters.latest_resume(it.team);
         assert_eq!(resume.map(|it| it.resume.source), Some(None));
         it.end().map(drop)

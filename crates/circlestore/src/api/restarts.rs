@@ -1,13 +1,13 @@
 //! Going on after a relay has lost the end of its log.
 
 use circlestore_protocol::{
-    Audience, Choice, CircleId, DeviceId, Intent, Rejection, RestartStep, WriteId,
+    Audience, Choice, CircleId, DeviceId, Intent, Rejection, RestartStep, Wait, WriteId,
 };
 use serde_json::json;
 
 use super::membership;
 use crate::{
-    Device, Result,
+    Allow, Device, Error, Result,
     storage::{
         Database, Sql, Task,
         restart_records::{self, Request, STATUS_ASKED},
@@ -20,8 +20,23 @@ impl Device {
     ///
     /// The store continues from the rows of the admin's or keeper's device that has read furthest, among those that
     /// have connected since the loss. Other devices send their own later writes again.
+    ///
+    /// It gives up no write that a connected device has read. If it would, it stays pending, and `circlestore_restart`
+    /// says why. It fails with `WouldDestroy` if this device's own rows are known to be among those.
     pub fn restart_store(&self) -> Result<WriteId> {
         self.restart(Audience::Store, None)
+    }
+
+    /// With [`Allow::DESTROY`], resumes the store although connected devices have read writes that it then lacks.
+    /// Those devices list the rows in `circlestore_voided_rows`.
+    pub fn restart_store_with(&self, Allow { destroy }: Allow) -> Result<WriteId> {
+        match destroy {
+            true => self.queue_request(
+                Request::Resume(Choice::StoreAtAnyCost),
+                membership::require_admin,
+            ),
+            false => self.restart_store(),
+        }
     }
 
     /// Resumes an audience from the rows of one device, or else of the best that has connected since the loss.
@@ -34,16 +49,28 @@ impl Device {
             Audience::Circle(circle) => Choice::Circle { circle, from },
         };
         self.queue_request(Request::Resume(choice), |database| match audience {
-            Audience::Store => membership::require_admin(database),
+            Audience::Store => {
+                membership::require_admin(database)?;
+                let mut waiting = restart_records::waiting(database)?.into_iter();
+                match waiting.find(|(_, wait)| from.is_none() && *wait == Wait::Loss(self.id())) {
+                    Some((audience, _)) => Err(Error::RestartWouldDestroy(audience)),
+                    None => Ok(()),
+                }
+            }
             Audience::Circle(circle) => require_manager(database, circle),
         })
     }
 
     /// Stops waiting for devices: each circle that has yet to resume does so from the best device that has connected.
     /// One that nobody could load from an old backup still waits for a member with its rows. Only an admin may.
+    ///
+    /// So does the store, if a queued [`Self::restart_store`] has been answered with a `choice` in `circlestore_restart`.
     pub fn end_restart(&self) -> Result<WriteId> {
         let request = Request::Resume(Choice::AllCircles);
-        self.queue_request(request, membership::require_admin)
+        self.queue_request(request, |database| {
+            membership::require_admin(database)?;
+            accept_the_stores_best_source(database)
+        })
     }
 
     /// Accepts an audience's present members, after the log has lost a removal. Remove those who should not be
@@ -74,11 +101,17 @@ impl Device {
                 RestartStep::Begin,
                 json!({ "step": "begin", "from": text(from) }),
             ),
+            Request::Resume(Choice::StoreAtAnyCost) => (
+                RestartStep::Begin,
+                json!({ "step": "begin", "destroy": true }),
+            ),
             Request::Resume(Choice::Circle { circle, from }) => (
                 RestartStep::End,
                 json!({ "step": "circle", "circle": circle.to_string(), "from": text(from) }),
             ),
-            Request::Resume(Choice::AllCircles) => (RestartStep::End, json!({ "step": "end" })),
+            Request::Resume(Choice::AllCircles | Choice::Refuse(_)) => {
+                (RestartStep::End, json!({ "step": "end" }))
+            }
             Request::Confirm(audience) => (
                 RestartStep::End,
                 json!({ "step": "confirm", "audience": audience.to_string() }),
@@ -91,6 +124,20 @@ impl Device {
             restart_records::keep_request(database, id, request).map(|()| id)
         })
     }
+}
+
+/// Has each queued restart of the store that names no source take the one that the app has been shown.
+fn accept_the_stores_best_source(database: &Database) -> Result<()> {
+    let restart = |from| Request::Resume(Choice::Store { from });
+    for wait in restart_records::waiting(database)? {
+        if let (Audience::Store, Wait::Choice(source)) = wait {
+            let requests = restart_records::requests(database)?.into_iter();
+            for (id, _) in requests.filter(|(_, it)| *it == restart(None)) {
+                restart_records::keep_request(database, id, restart(Some(source)))?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn require_manager(database: &Database, circle: CircleId) -> Result<()> {

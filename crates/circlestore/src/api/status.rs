@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, Epoch, Hash, Position, WriteId};
 
 use crate::{
     AudienceState, Device, ItemState, OutboxItem, Result,
-    storage::{Database, Sql, outbox, rebase, suspension},
+    storage::{Database, Sql, outbox, questioned, rebase, suspension},
 };
 
 /// One audience on one device.
@@ -48,7 +48,7 @@ impl Device {
             let progress = database.progress();
             let mut status = Status {
                 position: database.rows_position()?,
-                pending: database.outbox().items().len(),
+                pending: database.outbox().items().len() + questioned::count(database)?,
                 over_budget: outbox::is_over_budget(database)?
                     || crate::storage::file_store::checks::is_over_budget(database)?,
                 revoked: progress.revoked,

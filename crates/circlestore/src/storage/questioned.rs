@@ -51,6 +51,19 @@ pub(super) fn outcome_of_whole(
     })
 }
 
+/// Whether any finished write shows as pending.
+pub(crate) fn any(database: &Database) -> Result<bool> {
+    let sql = "SELECT 1 FROM circlestore__finished WHERE in_question LIMIT 1";
+    Ok(!database.select(sql, [], |_| Ok(()))?.is_empty())
+}
+
+/// How many do.
+pub(crate) fn count(database: &Database) -> Result<usize> {
+    let sql = "SELECT count(*) FROM circlestore__finished WHERE in_question";
+    let counts = database.select(sql, [], |row| row.get::<_, u32>(0))?;
+    Ok(counts.into_iter().sum::<u32>() as usize)
+}
+
 /// Shows a finished write as pending. One that is rejected or unknown does not claim to be in the log, and stays so.
 pub(crate) fn hide_verdict(database: &Database, id: WriteId) -> Result<Option<Event>> {
     let sql = "UPDATE circlestore__finished SET in_question = TRUE

@@ -7,7 +7,7 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Database, Item, Sql, Task};
+use super::{Database, Item, Lane, Sql, Task};
 use crate::Result;
 
 const REQUESTS: &str = "restart requests";
@@ -61,6 +61,14 @@ pub(crate) fn keep_request(database: &Database, id: WriteId, request: Request) -
 
 pub(crate) fn is_request(item: &Item) -> bool {
     matches!(item.task, Task::Change(Intent::Restart(_)))
+}
+
+/// The requests that the app has queued, in order.
+pub(crate) fn requests(database: &Database) -> Result<Vec<(WriteId, Request)>> {
+    let changes = database.outbox().pending(Lane::Changes, 0);
+    (changes.filter(|it| is_request(it)))
+        .map(|item| Ok((item.id, request_of(database, item)?)))
+        .collect()
 }
 
 /// What an item asks for. One that an earlier release has queued has no record.
@@ -117,6 +125,8 @@ fn rows_of(wait: &Wait) -> Vec<(&'static str, Option<DeviceId>, Option<Position>
         Wait::Choice(device) => one("choice", device),
         Wait::Checkpoint(device) => one("checkpoint", device),
         Wait::Vouch(device) => one("vouch", device),
+        Wait::Loss(device) => one("loss", device),
+        Wait::OtherHistory(device) => one("history", device),
         Wait::Confirmation { shown_by, .. } => one("confirmation", shown_by),
     }
 }

@@ -553,6 +553,7 @@ impl Syncer {
         {
             SyncStatus::BadKey(audience, epoch)
         } else if session.has_work()
+            || session.reporter.keeps_items_pending()
             || session.files.is_busy()
             || self.shrinker == Shrinker::Shrinking
             || (self.owes_its_share_now() && session.publisher.is_busy())

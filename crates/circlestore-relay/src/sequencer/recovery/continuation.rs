@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use circlestore_protocol::{
-    Audience, Change, DeviceId, LogTerms, Position, Resume, Rosters, Unmet, VerifiedEntry,
+    Audience, Change, Denial, DeviceId, LogTerms, Position, Resume, Rosters, Unmet, VerifiedEntry,
     codec::encode,
 };
 use itertools::Itertools;
@@ -53,13 +53,21 @@ impl RecoveryDesk {
     ) -> Result<(Continuation<'a>, Resume), Unmet> {
         let whole = self.furthest_history(state, from, Snapshots::All)?;
         if let Ok(resume) = pick(&whole.candidates(self, state))
-            && whole.has_the_sources_for_its_snapshots(self, state, resume.cut)
+            && !whole.strands_a_circle(self, state, resume.cut)
         {
             return Ok((whole, resume));
         }
         let shorter = self.furthest_history(state, from, Snapshots::WithinTheLog)?;
         let resume = pick(&shorter.candidates(self, state))?;
         Ok((shorter, resume))
+    }
+
+    /// The log with all the roster changes that have been returned so far.
+    pub fn furthest_reported_history<'a>(
+        &'a self,
+        state: &'a LogState,
+    ) -> Result<Continuation<'a>, Denial> {
+        (self.furthest_history(state, None, Snapshots::All)).or(Err(Denial::Stale))
     }
 
     fn furthest_history<'a>(
@@ -208,21 +216,16 @@ impl<'a> Continuation<'a> {
         }
     }
 
-    /// Whether each circle that a returned snapshot leaves in need of a source has a candidate, once the
-    /// store has been cut.
-    fn has_the_sources_for_its_snapshots(
-        &self,
-        desk: &RecoveryDesk,
-        state: &LogState,
-        cut: Position,
-    ) -> bool {
+    /// Whether cutting the store would spoil every reported copy of a circle that a returned snapshot leaves in
+    /// need of a source. A circle whose members have yet to report waits for them, and holds up nobody else.
+    fn strands_a_circle(&self, desk: &RecoveryDesk, state: &LogState, cut: Position) -> bool {
         let changes = self.returned.iter().filter_map(|(_, it)| it.roster());
         changes
             .filter(|it| it.audience != Audience::Store && matches!(it.change, Change::Snapshot(_)))
             .filter(|it| least_cut(state, &desk.trim_points, &self.rosters, it.audience).is_some())
-            .all(|it| {
+            .any(|it| {
                 Candidates::new(desk, state, (&self.terms, &self.rosters), it.audience)
-                    .has_one_within(cut)
+                    .are_all_beyond(cut)
             })
     }
 

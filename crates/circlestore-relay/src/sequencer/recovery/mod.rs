@@ -10,7 +10,9 @@ mod continuation;
 mod gate;
 mod horizons;
 mod keeping;
+mod losses;
 mod reports;
+mod restarting;
 mod sources;
 mod standing;
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use circlestore_protocol::{
-    Audience, AudienceReport, CopyReport, DeviceId, Head, LogTerms, Position, Principal, Rosters,
+    Audience, AudienceReport, CopyReport, DeviceId, Head, LogTerms, Position, Rosters,
     StampedChange, Term,
 };
 
@@ -62,7 +62,6 @@ pub(super) struct Reports {
     changes: BTreeMap<(Audience, Position), Vec<ReturnedChange>>,
     /// Thousands of devices report the same few.
     histories: Vec<Arc<LogTerms>>,
-    has_seen_more: bool,
     unknown_claims: usize,
     changes_bytes: usize,
 }
@@ -90,6 +89,11 @@ impl Reports {
         claims.map(|(device, claim)| (*device, claim))
     }
 
+    /// The audiences that some device has reported on.
+    pub fn audiences(&self) -> impl Iterator<Item = Audience> {
+        self.claims.keys().copied()
+    }
+
     pub fn claim(&self, audience: Audience, device: DeviceId) -> Option<&AudienceClaim> {
         self.claims.get(&audience)?.get(&device)
     }
@@ -97,28 +101,6 @@ impl Reports {
     /// The devices that had not followed the latest resume when they first reported.
     pub fn lost_marks(&self) -> &BTreeMap<DeviceId, Followed> {
         &self.lost_marks
-    }
-
-    /// Whether every device of the store has reported, and none has read what the log lacks.
-    pub fn show_that_nothing_is_lost(&self, state: &LogState) -> bool {
-        let (store, tip) = (state.rosters().store(), state.tip().position);
-        let devices = store.recipient_count() - store.unused_invites().count();
-        let has_reported = |(id, it): (DeviceId, &Principal)| {
-            !it.is_device() || it.span.until.is_some() || self.lost_marks.contains_key(&id)
-        };
-        let is_within =
-            |it: &Followed| it.shared_with(state.history().terms()).min(tip) == it.through;
-        let mut claims = self.claims.values().flat_map(|it| it.values());
-        !self.has_seen_more
-            && self.lost_marks.len() >= devices
-            && store.principals().all(has_reported)
-            && self.lost_marks.values().all(is_within)
-            && claims.all(|it| it.roster_last <= tip)
-    }
-
-    /// Notes that some device has read what the log lacks. Another copy of it may report less.
-    pub fn note_loss(&mut self) {
-        self.has_seen_more = true;
     }
 
     /// The change that came after `previous` in one history of a roster.

@@ -59,13 +59,7 @@ impl<'a> Candidates<'a> {
         (terms, rosters): (&LogTerms, &'a Rosters),
         audience: Audience,
     ) -> Self {
-        let chain = state.own_chain(audience);
-        let own = Resume {
-            cut: chain.map(|it| it.last()).unwrap_or_default(),
-            head: chain.map(|it| it.head()).unwrap_or_default(),
-            source: None,
-            nonce: Default::default(),
-        };
+        let own = as_logged(state, audience);
         let roster_last = rosters.chain(audience).map(|it| it.last());
         let least_cut = least_cut(state, &desk.trim_points, rosters, audience);
         let least_reach = history_out_of_reach(state, &desk.trim_points, rosters, audience);
@@ -148,9 +142,15 @@ impl<'a> Candidates<'a> {
         })
     }
 
-    /// Whether a circle has a candidate that rests on no write of the store after `cut`.
-    pub fn has_one_within(&self, cut: Position) -> bool {
-        self.usable.iter().any(|it| it.copy.needs <= cut)
+    /// Whether a circle has candidates, and each may rest on a write of the store after `cut`.
+    pub fn are_all_beyond(&self, cut: Position) -> bool {
+        !self.usable.is_empty() && self.usable.iter().all(|it| it.copy.needs > cut)
+    }
+
+    /// The most that a circle is sure to be able to keep, if the store loses its writes after `cut`.
+    pub fn most_within(&self, cut: Position) -> Resume {
+        let best = self.best(DeviceId::default(), |it| it.copy.needs <= cut);
+        best.map_or_else(|| as_logged(self.state, self.audience), Candidate::resume)
     }
 
     /// The resume from a candidate, or from the log alone.
@@ -158,12 +158,7 @@ impl<'a> Candidates<'a> {
         match source {
             None => self.own.ok_or(Unmet::NotASource),
             Some(it) if self.is_about_to_read_pins(&it) => Err(Unmet::NotReported),
-            Some(it) => Ok(Resume {
-                cut: it.copy.last,
-                head: it.copy.head,
-                source: Some(it.device),
-                nonce: Default::default(),
-            }),
+            Some(it) => Ok(it.resume()),
         }
     }
 
@@ -302,7 +297,27 @@ impl<'a> Candidates<'a> {
     }
 }
 
+/// The resume that keeps just the writes which the log has.
+fn as_logged(state: &LogState, audience: Audience) -> Resume {
+    let chain = state.own_chain(audience);
+    Resume {
+        cut: chain.map(|it| it.last()).unwrap_or_default(),
+        head: chain.map(|it| it.head()).unwrap_or_default(),
+        source: None,
+        nonce: Default::default(),
+    }
+}
+
 impl Candidate<'_> {
+    fn resume(self) -> Resume {
+        Resume {
+            cut: self.copy.last,
+            head: self.copy.head,
+            source: Some(self.device),
+            nonce: Default::default(),
+        }
+    }
+
     pub fn with_cut(self) -> (DeviceId, Position) {
         (self.device, self.copy.last)
     }

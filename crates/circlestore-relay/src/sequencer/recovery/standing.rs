@@ -9,6 +9,7 @@ use circlestore_protocol::{
 
 use super::{
     RecoveryDesk,
+    continuation::SKIP,
     keeping::Outline,
     reports::Followed,
     sources::{Candidates, Outlook},
@@ -21,8 +22,6 @@ use crate::{
 const RETRY_MS: u32 = 2000;
 /// A report with more than these is no honest device's, and each costs a hash of all the terms.
 const MOST_TERMS: usize = 1 << 16;
-const MOST_DOUBTS: usize = 1024;
-const MOST_CHANGES: usize = 8192;
 
 const NOW: Position = Rosters::NOW;
 
@@ -36,8 +35,8 @@ impl RecoveryDesk {
         now: Duration,
     ) -> (Standing, Option<ReportPlace>) {
         report.terms.0.truncate(MOST_TERMS);
-        report.doubts.truncate(MOST_DOUBTS);
-        report.changes.truncate(MOST_CHANGES);
+        report.doubts.truncate(Report::MOST_DOUBTS);
+        report.changes.truncate(Report::MOST_CHANGES);
         self.keep_round_current(state, now);
         let (rosters, history) = (state.rosters(), state.history());
         let is_admin = rosters.may_countersign(device, Audience::Store, NOW);
@@ -63,7 +62,15 @@ impl RecoveryDesk {
             && !self.halts.stop_the_store(state);
         let is_proven = evidence == Evidence::Genuine
             || (evidence == Evidence::Unstamped && is_admin && !may_be_late);
-        if shared < through && is_proven && !has_resumed_since && !self.halts.stop_the_store(state)
+        // It has left the latest resume for one that the log lacks. Any later resume lies far beyond its mark, so
+        // one mark cannot stop the store twice.
+        let has_a_later_resume = through.0.saturating_add(SKIP / 2) > history.resumed_at().0
+            && (rosters.latest_resume(Audience::Store))
+                .is_some_and(|it| report.choice == Some(Choice::Refuse(it.resume.nonce)));
+        if shared < through
+            && is_proven
+            && (!has_resumed_since || has_a_later_resume)
+            && !self.halts.stop_the_store(state)
         {
             tracing::warn!(store = %rosters.id(), %device, %shared, read = %through, "a device has read entries that the log lacks");
             self.halts.stop(state);
@@ -108,24 +115,9 @@ impl RecoveryDesk {
         };
         let mut place = None;
         if is_believed {
-            if store == StoreStanding::Stopped && shared < report.roster.position {
-                self.reports.note_loss();
-            }
             let followed = self.reports.followed(terms, through, is_proven);
             (standing.wanted, place) =
                 self.keep(state, (device, &followed), store, &mut report, now);
-        }
-        if store == StoreStanding::Stopped && self.reports.show_that_nothing_is_lost(state) {
-            self.halts.lift();
-            if !self.halts.stop_the_store(state) {
-                tracing::info!(store = %rosters.id(), "every device has reported, and none had read further than the log goes");
-                self.reports = Default::default();
-                standing.store = if shared < report.roster.position {
-                    StoreStanding::Unproven
-                } else {
-                    StoreStanding::Serving
-                };
-            }
         }
         match standing.store {
             StoreStanding::Stopped => self.advise_stopped(state, device, &report, &mut standing),
@@ -171,6 +163,17 @@ impl RecoveryDesk {
                 wanted.extend((reached < it.roster_last).then_some((it.audience, reached)));
             }
         }
+        // A device that has joined the stopped store has passed the lost writes without reading them.
+        let enrolled = rosters.enrolment(device);
+        if state.history().is_lost(enrolled)
+            && rosters.may_countersign(device, Audience::Store, NOW)
+        {
+            let lasts = report
+                .audiences
+                .iter()
+                .filter_map(|it| Some(it.copy.as_ref()?.last));
+            report.data = report.data.min(lasts.max().unwrap_or_default());
+        }
         let lost_data = (store != StoreStanding::Serving).then_some(report.data);
         if lost_data.is_some() {
             self.reports.keep_lost_mark(state, device, followed);
@@ -211,6 +214,12 @@ impl RecoveryDesk {
                 && history.has_change(audience, position);
             let is_proven = || match history.weigh_change(terms, lost) {
                 Evidence::Genuine => true,
+                // Only its signature can be checked, so it may be an old one. A member gets one hold by that.
+                _ if history.has_lost_the_secret_of(position) => {
+                    may_countersign
+                        || (!self.halts.has_doubt_from(device, audience)
+                            && rosters.verify(lost.entry.clone()).is_ok())
+                }
                 Evidence::Unstamped => may_countersign,
                 Evidence::False => false,
             };
@@ -224,53 +233,6 @@ impl RecoveryDesk {
                 tracing::warn!(store = %rosters.id(), %audience, %device, "a device has shown a lost change to the members, so writes wait for `circlestore restart --confirm`");
             }
         }
-    }
-
-    /// Working out the store's source takes a pass over the returned changes, so only a device that may
-    /// use the answer is given it.
-    fn advise_stopped(
-        &self,
-        state: &LogState,
-        device: DeviceId,
-        report: &Report,
-        standing: &mut Standing,
-    ) {
-        let from = match report.choice {
-            Some(Choice::Store { from }) => Some(from),
-            Some(Choice::Circle { .. } | Choice::AllCircles) | None => None,
-        };
-        let marks = self.reports.lost_marks();
-        let (mut source, mut furthest) = (None, None);
-        if !marks.contains_key(&device) {
-            standing.unmet = from.map(|_| Unmet::NotPermitted);
-        } else if from.is_some() || report.wants_all {
-            let pick = |candidates: &Candidates<'_>| match from.flatten() {
-                Some(from) => candidates.resume_from(from),
-                None => candidates.resume(candidates.best_keeper(device)),
-            };
-            let continuation = self.continuation(state, from.flatten(), pick);
-            let proposal = continuation.and_then(|(it, resume)| {
-                let candidates = it.candidates(self, state);
-                source = resume.source.map(|it| (it, resume.cut));
-                let best = candidates.best(device, |_| true).map(|it| it.with_cut());
-                furthest = best.filter(|(_, cut)| *cut > resume.cut);
-                let may = it.rosters.may_countersign(device, Audience::Store, NOW);
-                may.then(|| to_sign(&it.rosters, Audience::Store, resume))
-                    .ok_or(Unmet::NotPermitted)
-            });
-            match from.map(|_| proposal) {
-                Some(Ok(change)) => standing.to_sign.push(change),
-                Some(Err(unmet)) => standing.unmet = Some(unmet),
-                None => {}
-            }
-        }
-        let reported = marks.len().try_into().unwrap_or(u32::MAX);
-        let wait = Wait::Admin {
-            reported,
-            source,
-            furthest,
-        };
-        standing.waiting.push((Audience::Store, wait));
     }
 
     fn advise(
@@ -375,6 +337,8 @@ pub(super) fn progress(
 fn chosen(choice: Choice, audience: Audience) -> Option<Option<DeviceId>> {
     match choice {
         Choice::Store { from } => (audience == Audience::Store).then_some(from),
+        Choice::StoreAtAnyCost => (audience == Audience::Store).then_some(None),
+        Choice::Refuse(_) => None,
         Choice::Circle { circle, from } => (audience == circle.into()).then_some(from),
         Choice::AllCircles => (audience != Audience::Store).then_some(None),
     }

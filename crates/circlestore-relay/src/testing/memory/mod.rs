@@ -29,6 +29,7 @@ struct MemoryStore {
     full_records: Batch,
     snapshot: Option<(Position, Bytes)>,
     chunk_store: chunk_store::MemoryChunks,
+    halt_count: u64,
 }
 
 impl MemoryStore {
@@ -276,6 +277,31 @@ impl Engine for Memory {
             .held
             .push_back(HeldAppend { store, batch, done });
         outcome.await.map_err(EngineError::unavailable)?
+    }
+
+    async fn append_unless_halted(
+        &self,
+        store: StoreId,
+        batch: Batch,
+        known_halts: u64,
+    ) -> Result<(), EngineError> {
+        if self.halt_count(store).await? > known_halts {
+            return Err(EngineError::Conflict);
+        }
+        self.append(store, batch).await
+    }
+
+    async fn halt_count(&self, store: StoreId) -> Result<u64, EngineError> {
+        let disk = self.disk.lock();
+        Ok(disk.stores.get(&store).map_or(0, |it| it.halt_count))
+    }
+
+    async fn raise_halt_count(&self, store: StoreId, count: u64) -> Result<(), EngineError> {
+        self.reach()?;
+        if let Some(kept) = self.disk.lock().stores.get_mut(&store) {
+            kept.halt_count = kept.halt_count.max(count);
+        }
+        Ok(())
     }
 
     fn follow(

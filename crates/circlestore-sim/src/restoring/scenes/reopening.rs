@@ -90,7 +90,7 @@ fn restoring_again_opens_a_store_whose_old_backup_waits_for_a_source_that_is_gon
 }
 
 #[test]
-fn restoring_from_a_snapshot_taken_between_two_recoveries_lets_devices_connect() {
+fn a_relay_on_a_snapshot_taken_between_two_recoveries_stops_and_can_be_restarted() {
     play(|it| {
         it.sync(&[])?;
         // The admin's device goes back with the relay, and Cy is away, so nobody returns the first resume.
@@ -108,7 +108,6 @@ fn restoring_from_a_snapshot_taken_between_two_recoveries_lets_devices_connect()
         it.sync(&[CY])?;
         assert!(it.is_pending(note)?);
 
-        it.lose(Restore::Declared)?;
         it.restart_with(&[CY])?;
         it.end_with_applied(note)
     });
@@ -183,7 +182,6 @@ impl Scene {
 
 /// [resume-2]
 #[test]
-#[should_panic(expected = "these devices are stranded")]
 fn a_circle_opens_from_an_old_backup_although_each_copy_rests_on_a_lost_write_of_the_store() {
     play_on(Stage::trim_soon, |it| {
         let note = it.lose_the_log_with_every_member_ahead()?;
@@ -216,7 +214,7 @@ fn restoring_again_opens_such_a_circle_if_the_store_goes_back_to_the_backup() {
     play_on(Stage::trim_soon, |it| {
         let backed_up = it.story.writes.len();
         it.lose_the_log_with_every_member_ahead()?;
-        it.restart_with(&[ANN, BEA, CY])?;
+        it.restart_from(Some(ADMIN), &[ANN, BEA, CY])?;
         assert_eq!(it.reasons_to_wait()?, ["report"]);
         it.lose(Restore::Declared)?;
         it.sync(&[EVE])?;

@@ -56,6 +56,19 @@ fn a_backup_older_than_the_retention_still_serves_a_circle_that_has_no_source() 
 }
 
 #[test]
+fn a_circle_whose_members_are_all_away_does_not_take_the_store_back_to_an_old_backup() {
+    play_on(Stage::trim_soon, |it| {
+        let (_, last) = it.outlast_the_retention()?;
+        let read = it.story.view(ADMIN)?.verdicts;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        assert_eq!(it.story.view(ADMIN)?.verdicts, read);
+        assert!(!it.story.chronicle.history.is_stopped);
+        it.end_with_applied(last)
+    });
+}
+
+#[test]
 fn a_device_that_has_not_read_a_sources_pin_does_not_replace_it_with_a_cut_beyond_that() {
     play(|it| {
         let note = it.write(ANN, Audience::Store, "")?;
@@ -180,7 +193,7 @@ fn a_circle_waits_for_a_member_who_has_reported_more_of_the_store_than_its_sourc
         let note = it.leave_members_ahead_of_the_admin((NEW_PARENT, &[]))?;
         it.sync(&[ADMIN, BEA, CY, EVE])?;
         it.put_out(ADMIN, Audience::Store, ANN)?;
-        it.story.restart(ADMIN, Audience::Store, None)?;
+        it.story.restart(ADMIN, Audience::Store, Some(ADMIN))?;
         it.sync(&[ADMIN, EVE])?;
         assert!(it.story.chronicle.history.rosters.awaits_resume(it.team));
         it.sync(&[BEA, EVE])?;

@@ -62,6 +62,9 @@ pub struct Log {
     /// Whether it is certain that the relay left nothing out. That can be checked only from the
     /// log's start.
     pub is_proven_whole: bool,
+    /// A relay has lost some of the writes up to this position, which are therefore not listed. Their rows came
+    /// back from a device.
+    pub lost_through: Option<Position>,
 }
 
 /// One reading of the log, as far as this device has synced, over one connection.
@@ -178,12 +181,22 @@ impl Audit {
     /// The result, once it is done.
     pub fn finish(self) -> Result<Log> {
         let has_stopped_early = self.is_forwards && self.reached < self.expected.last();
-        let is_proven_whole = self.log.after == Position::START && !has_stopped_early;
+        let resumes = match self.trail {
+            Trail::Writes(audience) => self.sync_state.rosters.resumes(audience),
+            Trail::Roster(_) => &[],
+        };
+        let cuts = resumes
+            .iter()
+            .filter_map(|it| it.resume.source.and(Some(it.resume.cut)));
+        let lost_through = cuts.max().filter(|it| *it > self.log.after);
+        let is_proven_whole =
+            self.log.after == Position::START && !has_stopped_early && lost_through.is_none();
         if is_proven_whole && !self.chain.ends_like(&self.expected) {
             return Err(Tampering::Fork.into());
         }
         Ok(Log {
             is_proven_whole,
+            lost_through,
             ..self.log
         })
     }

@@ -385,6 +385,8 @@ impl<'a> ReceiveBatch<'a> {
         if is_short || saved.any(|position| position > head.position) {
             return Err(Error::RelayRolledBack);
         }
+        // A receipt may have come after the snapshot that covers its change.
+        snapshots::finish_skipped_changes(self)?;
         own_writes::finish_unseen_changes(self, head.position)?;
         let is_unlisted = own_writes::is_any_unlisted(self);
         let gap = self

@@ -245,7 +245,7 @@ pub(in crate::sync) fn settle_snapshots(batch: &mut ReceiveBatch<'_>) -> Result<
 /// Ends this device's own changes that a relay has called saved, and that a snapshot has taken the
 /// place of. It never sees them in the log, so only the relay's word says that they applied. A removal that
 /// the rosters contradict stays, and the device seals nothing behind it.
-fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+pub(super) fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let (rosters, progress) = (&batch.sync_state.rosters, batch.database.progress());
     let creator = progress.identity.first_id(batch.identity.id());
     let skipped = |item: &Item| {

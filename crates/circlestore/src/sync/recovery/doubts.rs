@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, Change, ChangeStamp, CodeKind, Confirmation, Doubt, Position, Right, Role, Rosters,
-    StampedChange, StoreChange, UserId,
+    StampedChange, StoreChange, UserId, Wait,
 };
 
 use super::Recovery;
@@ -156,17 +156,24 @@ pub(super) fn accept(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result
     restart_records::keep_doubts(batch.database, doubts)
 }
 
-/// The lost changes for which a relay should hold writes, until somebody has confirmed the members.
-pub(super) fn to_show(recovery: &Recovery, rosters: &Rosters) -> Vec<Doubt> {
+/// The lost changes for which a relay should hold writes, until somebody has confirmed the members. Those that it is
+/// known to hold them for already are left out.
+pub(super) fn to_show<'a>(recovery: &'a Recovery, rosters: &Rosters) -> Vec<&'a Doubt> {
+    let held = BTreeSet::from_iter(recovery.waiting.iter().filter_map(|(of, wait)| match wait {
+        Wait::Confirmation { lost, .. } => Some((*of, Some(*lost))),
+        _ => None,
+    }));
+    let is_store_in_doubt = recovery.is_in_doubt(Audience::Store);
     let is_open = |it: &&KnownMembers| {
-        let is_next = it.audience == Audience::Store || !recovery.is_in_doubt(Audience::Store);
+        let is_next = it.audience == Audience::Store || !is_store_in_doubt;
         is_next
+            && !held.contains(&(it.audience, it.lost))
             && !it.newcomers.is_empty()
             && !rosters.awaits_resume(it.audience)
             && confirmations(it, rosters).next().is_none()
     };
     let open = recovery.doubts.iter().filter(is_open);
-    open.filter_map(|it| it.proof.clone()).collect()
+    open.filter_map(|it| it.proof.as_ref()).collect()
 }
 
 fn confirmations<'a>(

@@ -12,7 +12,7 @@ use super::{doubts, lost_tables, reports};
 use crate::{
     Error, ItemState, OutboxItem, Result, Syncer, Tampering,
     storage::{
-        Database, Durability, Lane, Sql,
+        Database, Durability, Lane, Sql, questioned,
         restart_records::{self, Request, STATUS_ASKED},
     },
     sync::{connection::phase::EndReason, publish::export, send, sync_state::SyncState},
@@ -45,6 +45,8 @@ pub(in crate::sync) struct Reporter {
     is_busy: bool,
     /// The next item of the outbox waits for someone else, as of the latest poll.
     is_held_up: bool,
+    /// Some finished write shows as pending, as of the latest poll.
+    has_questions: bool,
 }
 
 #[derive(Default, PartialEq)]
@@ -78,17 +80,14 @@ impl Reporter {
         self.is_busy
     }
 
-    pub fn is_held_up(&self) -> bool {
-        self.is_held_up && !self.is_busy
+    /// Whether some item is pending because of the recovery.
+    pub fn keeps_items_pending(&self) -> bool {
+        self.is_held_up || self.has_questions
     }
-}
 
-/// The requests that the app has queued, in order.
-pub(super) fn requests(database: &Database) -> Result<Vec<(WriteId, Request)>> {
-    let changes = database.outbox().pending(Lane::Changes, 0);
-    (changes.filter(|it| restart_records::is_request(it)))
-        .map(|item| Ok((item.id, restart_records::request_of(database, item)?)))
-        .collect()
+    pub fn is_held_up(&self) -> bool {
+        self.keeps_items_pending() && !self.is_busy
+    }
 }
 
 /// Whether a change that the relay proposes is a resume that a request asks for.
@@ -98,9 +97,10 @@ pub(super) fn answers(request: Request, roster: &RosterChange) -> bool {
     };
     let (audience, from) = match request {
         Request::Resume(Choice::Store { from }) => (Audience::Store, from),
+        Request::Resume(Choice::StoreAtAnyCost) => (Audience::Store, None),
         Request::Resume(Choice::Circle { circle, from }) => (circle.into(), from),
         Request::Resume(Choice::AllCircles) => return roster.audience != Audience::Store,
-        Request::Confirm(_) => return false,
+        Request::Resume(Choice::Refuse(_)) | Request::Confirm(_) => return false,
     };
     // A device that is no further than the log has nothing to publish.
     roster.audience == audience && from.zip(resume.source).is_none_or(|(from, it)| from == it)
@@ -162,6 +162,7 @@ fn look(syncer: &mut Syncer) -> Result<Option<Basis>> {
         let mut heads = lanes.filter_map(|lane| database.outbox().pending(lane, 0).next());
         reporter.is_held_up = recovery.is_under_way(rosters)
             && heads.any(|it| recovery.holds(rosters, syncer.identity.id(), it));
+        reporter.has_questions = recovery.is_under_way(rosters) && questioned::any(database)?;
         let lasts = waiting_audiences(sync_state).map(|audience| {
             let writes = reports::chain_in_view(database, sync_state, audience);
             (
@@ -183,7 +184,7 @@ fn look(syncer: &mut Syncer) -> Result<Option<Basis>> {
     reporter.wants_all |= is_asked;
     reporter.is_due |= is_asked;
     let is_called_for = basis != Basis::default() || reporter.is_due || reporter.is_unanswered;
-    Ok((is_called_for || reporter.is_held_up).then_some(basis))
+    Ok((is_called_for || reporter.keeps_items_pending()).then_some(basis))
 }
 
 fn waiting_audiences(sync_state: &SyncState) -> impl Iterator<Item = Audience> {
@@ -197,8 +198,8 @@ fn waiting_audiences(sync_state: &SyncState) -> impl Iterator<Item = Audience> {
     awaiting.chain(recovery.waiting.iter().map(|(audience, _)| *audience))
 }
 
-/// A confirmation waits for the removals of others that were asked for before it. A circle's resume can wait for any of the
-/// other requests, so those go first.
+/// A confirmation waits for the removals from its audience that were asked for before it. A circle's resume can wait for
+/// any of the other requests, so those go first.
 fn next_request(database: &Database, rosters: &Rosters) -> Result<Option<(WriteId, Request)>> {
     let is_ready = |(id, request): &(WriteId, Request)| {
         let mut earlier = database
@@ -206,16 +207,24 @@ fn next_request(database: &Database, rosters: &Rosters) -> Result<Option<(WriteI
             .items()
             .iter()
             .take_while(|it| it.id != *id);
-        !matches!(request, Request::Confirm(_))
-            || earlier.all(|it| it.task.shuts_out_of().is_none() || it.turn.lane != Lane::Urgent)
+        let Request::Confirm(audience) = *request else {
+            return true;
+        };
+        let concerns_it = |of| of == audience || of == Audience::Store;
+        !earlier.any(|it| {
+            it.turn.lane == Lane::Urgent && it.task.shuts_out_of().is_some_and(concerns_it)
+        })
     };
     let rank = |(_, request): &(WriteId, Request)| match *request {
-        Request::Resume(Choice::Store { .. }) => 0,
+        Request::Resume(Choice::Store { .. } | Choice::StoreAtAnyCost) => 0,
         Request::Confirm(audience) if !rosters.awaits_resume(audience) => 1,
         Request::Resume(_) => 2,
         Request::Confirm(_) => 3,
     };
-    Ok((requests(database)?.into_iter().filter(is_ready)).min_by_key(rank))
+    Ok((restart_records::requests(database)?
+        .into_iter()
+        .filter(is_ready))
+    .min_by_key(rank))
 }
 
 fn report(syncer: &mut Syncer, basis: Basis) -> Result<()> {
@@ -271,6 +280,7 @@ pub(super) fn keep_waiting(syncer: &mut Syncer, waiting: Vec<(Audience, Wait)>) 
             batch.database.forget(STATUS_ASKED)?;
         }
         batch.session.sender.note_sync_wanted();
+        batch.session.sender.review_keys();
         batch.unsaved.has_resumes = true;
         let held = batch.sync_state.held.keys().map(|it| Audience::from(*it));
         batch.session.vouching.review(held);

@@ -72,6 +72,8 @@ pub(super) struct Recovery {
     doubts: Vec<KnownMembers>,
     /// The audiences that have missing authors, or rows that were listed for them, with how many those are.
     listed: BTreeMap<Audience, usize>,
+    /// The nonce of a resume that the device has left and a relay still serves, until that relay has stopped the store.
+    refused: Option<[u8; 8]>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ impl Recovery {
             waiting: restart_records::waiting(database)?,
             doubts: restart_records::doubts(database)?,
             listed: missing_authors::counts(database)?,
+            refused: None,
         })
     }
 

@@ -22,7 +22,10 @@ use crate::{
         questioned::{self, KeptParts},
         sent_writes::{self, SentWrite},
     },
-    sync::receive::{batch::ReceiveBatch, own_writes::check_own_writes, verdicts},
+    sync::{
+        connection::phase::EndReason,
+        receive::{batch::ReceiveBatch, own_writes::check_own_writes, verdicts},
+    },
 };
 
 /// What a device has yet to find out about its own writes.
@@ -259,6 +262,8 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         );
         batch.take_writes_off()?;
         sent_writes::queue_again(batch.database, &again, questions.shared)?;
+        // A session sends only what comes after the last write that it has sent.
+        batch.session.end(EndReason::LogResumed);
         batch
             .events
             .extend(again.iter().map(|(it, _)| pending(it.id)));

@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Choice, DeviceId, Entry, Position, Resumption, RosterChange, Rosters, Standing,
-    StoreStanding, Submission, WriteId,
+    Audience, Choice, DeviceId, Entry, LogTerms, Position, Resumption, RosterChange, Rosters,
+    Standing, StoreStanding, Submission, WriteId,
     message::{CloseReason, Mark, PositionedEntry, ToDevice, ToRelay},
 };
 
@@ -20,7 +20,11 @@ use super::{
 };
 use crate::{
     Error, Result, Syncer, Tampering,
-    storage::{Durability, restart_records::Request},
+    storage::{
+        Durability,
+        restart_records::{self, Request},
+        stamped_changes,
+    },
     sync::{
         connection::{
             greeting::{Cursors, Invited},
@@ -65,6 +69,8 @@ pub(in crate::sync) struct Reporting {
 /// The rosters of a log that has resumed, as far as they have been read.
 pub(in crate::sync) struct ResumedLog {
     parting: Parting,
+    /// The terms of its history.
+    terms: LogTerms,
     shown: Box<Invited>,
     /// What has brought them, so that the device can read it again as its own.
     messages: Vec<ToDevice>,
@@ -182,12 +188,18 @@ fn report(
             return Ok(None);
         }
         let mut report = reports::report(database, sync_state, me, true)?;
-        let mut requests = live::requests(database)?.into_iter();
+        // The latest counts, since an earlier one may be waiting for the very decision that it makes.
+        let mut requests = restart_records::requests(database)?.into_iter().rev();
         let request = requests.find_map(|(id, request)| match request {
-            Request::Resume(choice @ Choice::Store { .. }) => Some((id, choice)),
+            Request::Resume(choice @ (Choice::Store { .. } | Choice::StoreAtAnyCost)) => {
+                Some((id, choice))
+            }
             Request::Resume(_) | Request::Confirm(_) => None,
         });
         (reporting.request, report.choice) = request.unzip();
+        if let Some(nonce) = sync_state.recovery.refused {
+            (reporting.request, report.choice) = (None, Some(Choice::Refuse(nonce)));
+        }
         let user = sync_state.user_of(me);
         report.wants_all = user.is_some_and(|it| sync_state.rosters.store().is_admin(it));
         reporting.returned = changes.last().map_or(reporting.returned, |it| it.position);
@@ -214,6 +226,7 @@ fn take_standing(syncer: &mut Syncer, reporting: Reporting, standing: Standing) 
             read_rosters(syncer, Parting { shared, sure, cut });
         }
         StoreStanding::Stopped => {
+            syncer.sync_state.recovery.refused = None;
             if !standing.wanted.is_empty() && report(syncer, reporting, &standing.wanted)? {
                 return Ok(());
             }
@@ -242,7 +255,9 @@ fn take_standing(syncer: &mut Syncer, reporting: Reporting, standing: Standing) 
 /// The item ends when the device reads its entry.
 fn sign(syncer: &mut Syncer, id: WriteId, resume: RosterChange) -> Result<()> {
     let (last, request) = syncer.device.lock().read(|database| {
-        let request = live::requests(database)?.into_iter().find(|it| it.0 == id);
+        let request = restart_records::requests(database)?
+            .into_iter()
+            .find(|it| it.0 == id);
         Ok((database.progress().last, request))
     })?;
     if !request.is_some_and(|(_, it)| live::answers(it, &resume)) {
@@ -276,6 +291,7 @@ fn read_rosters(syncer: &mut Syncer, parting: Parting) {
     syncer.greeting.await_again();
     syncer.session.parted = Parted::Reading(Box::new(ResumedLog {
         parting,
+        terms: LogTerms::default(),
         shown: Invited::new(store, (*syncer.identity).clone()),
         messages: Vec::new(),
         positions: BTreeMap::new(),
@@ -289,7 +305,12 @@ fn read_rosters(syncer: &mut Syncer, parting: Parting) {
 impl ResumedLog {
     fn read(&mut self, message: ToDevice, former: &Rosters) -> Result<()> {
         match &message {
-            ToDevice::Rosters { entries, .. } => {
+            ToDevice::Rosters {
+                entries, stamps, ..
+            } => {
+                if let Some(terms) = &stamps.terms {
+                    self.terms = terms.clone();
+                }
                 for (position, roster) in entries
                     .iter()
                     .filter_map(|it| Some((it.position, it.entry.roster()?)))
@@ -347,7 +368,13 @@ impl ResumedLog {
     }
 
     /// How far the log has one of the device's rosters. Every change that was returned comes before `resumed_at`.
-    fn kept_through(&self, former: &Rosters, audience: Audience, resumed_at: Position) -> Position {
+    /// Both histories are the same up to `shared`.
+    fn kept_through(
+        &self,
+        former: &Rosters,
+        audience: Audience,
+        (shared, resumed_at): (Position, Position),
+    ) -> Position {
         let restored = &self.shown.rosters;
         if let Some((own, logged)) = former.chain(audience).zip(restored.chain(audience))
             && (logged.continues(own) || (audience == Audience::Store && self.continues_the_store))
@@ -360,9 +387,7 @@ impl ResumedLog {
         let read = self.positions.get(&audience).into_iter().flatten().copied();
         let before_resumes = restored.resumes(audience).iter().map(|it| it.previous);
         let logged = read.chain(before_resumes).filter(|it| *it < resumed_at);
-        logged
-            .fold(self.parting.sure, Position::max)
-            .min(self.parting.shared)
+        logged.fold(self.parting.sure, Position::max).min(shared)
     }
 
     /// Whether an admin whom the device knows has signed a snapshot that has it as revoked.
@@ -396,8 +421,17 @@ fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
     let first = resumes.iter().find(|it| is_new(it));
     let resumed_at = first.map_or(Rosters::NOW, |it| it.position);
     let lost = syncer.device.lock().read(|database| {
+        // The relay has compared the histories only up to the cursor, and the device may have changes beyond that.
+        let mut shared = log.parting.shared;
+        let terms = stamped_changes::terms(database)?;
+        if shared == database.progress().roster.position
+            && !terms.0.is_empty()
+            && !log.terms.0.is_empty()
+        {
+            shared = shared.max(terms.shared_with(&log.terms, head.position));
+        }
         let lasts = last_changes(former)
-            .map(|(it, last)| (it, log.kept_through(former, it, resumed_at), last));
+            .map(|(it, last)| (it, log.kept_through(former, it, (shared, resumed_at)), last));
         (lasts.filter(|(_, kept, last)| kept < last))
             .map(|(audience, kept, last)| LostChanges::after(database, audience, kept, last))
             .collect::<Result<Vec<_>>>()
@@ -422,6 +456,14 @@ fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
         None => lost.is_empty() && log.parting.sure >= syncer.cursors()?.roster.position,
     };
     if !may_follow || !trust::keeps_the_custodian(former, restored) {
+        let left = resumes.last().filter(|it| record.left.contains(it));
+        if let Some(nonce) = left.map(|it| it.resume.nonce)
+            && syncer.sync_state.recovery.refused.replace(nonce) != Some(nonce)
+        {
+            // The next connection tells the relay so.
+            syncer.session.end(EndReason::LogResumed);
+            return Ok(());
+        }
         return Err(Error::RelayRolledBack);
     }
     let parting = match latest {

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How many bytes of roster changes one report returns.
-const RETURNED_BYTES: usize = 512 << 10;
+const RETURNED_BYTES: usize = 64 << 10;
 /// How many of the device's latest writes it names.
 const OWN_WRITES: usize = 512;
 
@@ -69,7 +69,11 @@ pub(super) fn report(
         roster: database.progress().roster,
         data: database.progress().data.position,
         audiences: audiences.collect(),
-        doubts: doubts::to_show(recovery, rosters),
+        doubts: (doubts::to_show(recovery, rosters)
+            .into_iter()
+            .take(Report::MOST_DOUBTS))
+        .cloned()
+        .collect(),
         states,
         ..Report::default()
     })
@@ -118,7 +122,9 @@ pub(super) fn changes_to_return(
     {
         if wanted.get(&audience).is_some_and(|after| position > *after) {
             bytes += size;
-            if bytes > RETURNED_BYTES && !changes.is_empty() {
+            if (bytes > RETURNED_BYTES && !changes.is_empty())
+                || changes.len() == Report::MOST_CHANGES
+            {
                 break;
             }
             changes.extend(stamped_changes::at(database, position)?);

@@ -224,6 +224,7 @@ impl KeyUpkeep {
             .into_iter()
             .chain(openings_for_codes(sync_state))
             .chain(openings_after_a_restart(sync_state, audiences))
+            .chain(super::resumes::openings(sync_state, audiences))
             .chain(used_code::openings_in_circles(sync_state, audiences, me))
             .map(|ask| (now_ms, ask))
             .collect();

@@ -1,11 +1,11 @@
 //! The roster changes of a [recovery](crate::sync::recovery), which pass the outbox by.
 
 use circlestore_protocol::{
-    Body, Change, Entry, Intent, RecoveryChange, RosterChange, Submission, WriteId,
+    Audience, Body, Change, Entry, Intent, RecoveryChange, RosterChange, Submission, WriteId,
 };
 
 use super::sealing::{Basis, sender_of};
-use crate::{Result, Syncer};
+use crate::{Result, Syncer, sync::sync_state::SyncState};
 
 /// Whether one may go out now.
 pub(in crate::sync) fn may_send_unasked(syncer: &Syncer) -> bool {
@@ -52,6 +52,27 @@ pub(in crate::sync) fn send_change(
     let (sender, mut context) = sender_of(syncer);
     let id = context.new_id();
     Ok(sender.send_change(&mut context, basis, id, intent).is_ok())
+}
+
+/// The first opening of each audience since its resume. Members and codes that came back with the returned roster
+/// changes have no keys until then, and no write may come to bring it about.
+pub(super) fn openings(
+    sync_state: &SyncState,
+    audiences: &[Audience],
+) -> impl Iterator<Item = Intent> {
+    let rosters = &sync_state.rosters;
+    let opening = move |&audience: &Audience| {
+        let (resumed, epochs) = (rosters.latest_resume(audience)?, rosters.epochs(audience)?);
+        let newest = epochs.newest()?;
+        sync_state.keyring.get(audience, newest)?;
+        // A source opens one for its checkpoint.
+        let is_due = epochs.get(newest)?.span.from < resumed.position
+            && resumed.resume.source.is_none()
+            && sync_state.recovery.is_open(rosters, audience);
+        let void = Vec::new();
+        is_due.then_some(Intent::Open { audience, void })
+    };
+    audiences.iter().filter_map(opening)
 }
 
 fn basis(syncer: &Syncer, now_ms: u64) -> Result<Basis> {

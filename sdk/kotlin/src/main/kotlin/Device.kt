@@ -208,9 +208,9 @@ class Device private constructor(private val core: Core) : AutoCloseable {
 
     /**
      * After a relay has lost the end of its log: resumes the store from the furthest device of an admin or a keeper.
-     * Only an admin may.
+     * Only an admin may. Without `destroy` it gives up no write that a connected device has read.
      */
-    suspend fun restartStore(): String = dispatched { core.restartStore() }
+    suspend fun restartStore(destroy: Boolean = false): String = dispatched { core.restartStore(destroy) }
 
     /**
      * Whether the store has an earlier format than this library's. If so, the device raises it when it next
