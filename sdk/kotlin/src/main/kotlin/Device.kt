@@ -5,10 +5,13 @@ import kotlin.time.Duration
 import kotlin.time.toJavaDuration
 import kotlinx.coroutines.CancellationException
 import kotlinx.coroutines.CoroutineScope
+import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.SupervisorJob
 import kotlinx.coroutines.async
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.emitAll
 import kotlinx.coroutines.flow.flow
@@ -433,8 +436,14 @@ class Device private constructor(private val core: Core) : AutoCloseable {
 /** For the [Events] in a device's [Options]. Each event is emitted once, to whichever collector is first. */
 fun Events.asFlow(): Flow<Event> = flow { while (true) emit(dispatched { next() } ?: break) }
 
-/** With no dispatcher, as in `suspend fun main`, the app would resume on the core's thread, under its locks. */
-internal suspend fun <T> dispatched(call: suspend () -> T): T = withContext(Dispatchers.Default) { call() }
+/**
+ * The call reaches the core on the caller's thread, so that no later call, cancellation or closing overtakes it. It
+ * resumes on a pool: with no dispatcher, as in `suspend fun main`, that would be the core's thread, under its locks.
+ */
+internal suspend fun <T> dispatched(call: suspend () -> T): T = coroutineScope {
+    ensureActive()
+    async(Dispatchers.Default, CoroutineStart.UNDISPATCHED) { call() }.await()
+}
 
 /** For what must be given back: cancelling could otherwise lose it between the core and the caller. */
 private suspend fun <T> acquired(call: suspend () -> T): T = withContext(NonCancellable) { dispatched(call) }

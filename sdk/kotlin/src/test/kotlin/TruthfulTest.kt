@@ -56,6 +56,16 @@ class TruthfulTest {
     }
 
     @Test
+    fun `one thread's writes all happen, in its order, although their waits are cancelled`() = withDevice { ada ->
+        ada.execute(ADD, "log", "")
+        repeat(200) {
+            launch(start = CoroutineStart.UNDISPATCHED) { ada.execute("UPDATE item SET value = value || ?", "$it ") }
+                .cancel()
+        }
+        assertEquals(List(200) { "$it " }.joinToString(""), ada.query("SELECT value FROM item").single()["value"])
+    }
+
+    @Test
     fun `a revocation of nobody is refused`() = withDevice { ada ->
         assertFailsWith<CirclestoreException> { ada.revoke() }
     }
