@@ -80,15 +80,6 @@ impl Failure {
             message: "a transaction is open; commit it or roll it back first".into(),
         }
     }
-
-    pub(crate) fn unknown_item(id: &str) -> Self {
-        let message =
-            format!("the outbox has no item {id}; it was dismissed, or finished long ago");
-        Self {
-            name: "UnknownItem",
-            message,
-        }
-    }
 }
 
 impl From<&circlestore::Error> for Failure {

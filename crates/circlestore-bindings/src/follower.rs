@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use circlestore::{ChunkFetch, Device, Error, Rotation, SyncStatus, Syncer, Tampering};
+use circlestore::{ChunkFetch, Device, Error, Rotation, SyncRounds, SyncStatus, Syncer, Tampering};
 use circlestore_protocol::{
     Hash,
     codec::{decode, encode},
@@ -38,6 +38,8 @@ pub struct Follower {
     /// When the socket was dialled, until its first message.
     opening_since: Option<u64>,
     waiters: Waiters,
+    calls: u64,
+    rounds: SyncRounds,
     out_of_touch: Option<(u64, Failure)>,
     stuck_since: Option<u64>,
     actions: Vec<HostAction>,
@@ -69,6 +71,8 @@ impl Follower {
             offline_until: 0,
             opening_since: None,
             waiters: Waiters::default(),
+            calls: 0,
+            rounds: SyncRounds::default(),
             out_of_touch: None,
             stuck_since: None,
             actions: Vec::new(),
@@ -93,11 +97,11 @@ impl Follower {
     /// Asks for [`HostAction::Synced`] once the device has all that was saved before now. It cuts a
     /// pause short.
     pub fn sync(&mut self, now: u64, id: u32, timeout_ms: Option<u64>) {
-        self.waiters.add(id, now, timeout_ms);
-        match &mut self.link {
-            ConnectionPhase::Paused { until } => *until = now,
-            ConnectionPhase::Open { .. } => self.syncer.confirm(),
-            ConnectionPhase::Revoked => {}
+        self.calls += 1;
+        self.waiters.add(id, self.calls, now, timeout_ms);
+        self.rounds.note_call(self.calls);
+        if let ConnectionPhase::Paused { until } = &mut self.link {
+            *until = now;
         }
     }
 
@@ -220,6 +224,7 @@ impl Follower {
             }
             ConnectionPhase::Open { .. } => {
                 let was_resting = self.syncer.standing() == SyncStatus::Resting;
+                self.rounds.ask_if_due(&mut self.syncer);
                 let mut outgoing = self.syncer.poll(now)?;
                 let fetches = self.syncer.divert_to_cache(now, &mut outgoing);
                 self.actions
@@ -234,6 +239,9 @@ impl Follower {
                         .map(|message| HostAction::Send(encode(message))),
                 );
                 self.take_stock(now)?;
+                if self.rounds.is_due() {
+                    return self.step(now);
+                }
             }
         }
         Ok(())
@@ -255,6 +263,9 @@ impl Follower {
         if self.syncer.is_served() {
             self.out_of_touch = None;
         }
+        if let Some(call) = self.rounds.observe(&self.syncer) {
+            self.actions.extend(self.waiters.succeed_through(call));
+        }
         match self.syncer.standing() {
             SyncStatus::Revoked => self.end(),
             SyncStatus::Reconnect => {
@@ -262,10 +273,7 @@ impl Follower {
                 self.actions.push(HostAction::HangUp);
                 self.dial(now)?;
             }
-            SyncStatus::Current => {
-                self.stuck_since = None;
-                self.actions.extend(self.waiters.answer_all(&Ok(())));
-            }
+            SyncStatus::Current => self.stuck_since = None,
             _ => {
                 if let Some(error) = self.syncer.obstacle()
                     && now - *self.stuck_since.get_or_insert(now)

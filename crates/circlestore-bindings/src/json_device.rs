@@ -16,9 +16,10 @@ use std::{
 
 use serde_json::from_str;
 
-use crate::{Answer, Failure, Native, Notice, Reply, spawn_device_thread};
+use crate::{Answer, AppSession, Failure, Native, Notice, Reply, spawn_device_thread};
 
 const NOTICE: u32 = 0;
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 /// One open device. Dropping it closes the device, once the requests made so far have run.
 pub struct JsonDevice {
@@ -100,9 +101,9 @@ fn open(folder: &Path, opening: &str, outlet: Outlet) -> Result<Arc<Native>, Fai
 /// Returns the request to close, if that is what ended it.
 fn serve(native: &Arc<Native>, queue: &mpsc::Receiver<Request>, outlet: &Outlet) -> Option<u32> {
     let mut session = native.session();
-    for Request { number, kind, json } in queue {
+    while let Some(Request { number, kind, json }) = next_request(queue, &mut session) {
         match kind.as_str() {
-            "run" => outlet.answer(number, || session.run(from_str(&json)?)),
+            "run" => outlet.answer(number, || session.run_json(&json, None)),
             "setOnline" => outlet.answer(number, || {
                 native.set_online(from_str(&json)?);
                 Ok(())
@@ -120,6 +121,20 @@ fn serve(native: &Arc<Native>, queue: &mpsc::Receiver<Request>, outlet: &Outlet)
         }
     }
     None
+}
+
+/// Live queries wait for the next write of a burst, which may never come.
+fn next_request(queue: &mpsc::Receiver<Request>, session: &mut AppSession) -> Option<Request> {
+    if session.is_pausing() {
+        let next = queue.recv_timeout(LONGEST_PAUSE).ok();
+        if next.as_ref().is_none_or(|it| it.kind != "run") {
+            session.end_pause();
+        }
+        if next.is_some() {
+            return next;
+        }
+    }
+    queue.recv().ok()
 }
 
 /// Each of these has a thread of its own, so that commands go on meanwhile.

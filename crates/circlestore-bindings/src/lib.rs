@@ -10,6 +10,7 @@
 
 mod audit;
 mod auditor;
+mod awaited;
 mod command;
 mod diagnostics;
 mod failure;

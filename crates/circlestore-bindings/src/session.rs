@@ -3,13 +3,13 @@
 use std::{collections::HashMap, fmt::Display, str::FromStr, time::Duration};
 
 use circlestore::{
-    Allow, CircleId, Device, FeedCursor, FeedQuery, Invitation, OpenTransaction, Position, Receipt,
-    Subscription, Ticket, UserId, Value, Watch, WatchPause,
+    Allow, CircleId, Device, FeedCursor, FeedQuery, Invitation, Milestone, OpenTransaction,
+    Position, Receipt, Subscription, Ticket, UserId, Value, Watch, WatchPause, WriteId,
 };
 
 use crate::{
-    Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, files::FileReads,
-    reply::to_json,
+    Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, awaited::AwaitedItems,
+    files::FileReads, reply::to_json,
 };
 
 /// One app's use of a device: its open transaction and its live queries. It stays on the thread
@@ -19,6 +19,7 @@ pub struct AppSession {
     transaction: Option<OpenTransaction>,
     watches: HashMap<String, Watch>,
     pause: Option<WatchPause>,
+    awaited: AwaitedItems,
     file_reads: FileReads,
     tell: Tell,
     _events: Subscription,
@@ -27,14 +28,18 @@ pub struct AppSession {
 impl AppSession {
     /// Passes the device's events to `tell` for as long as the session lives.
     pub fn new(device: Device, tell: Tell) -> Self {
-        let listener = tell.clone();
-        let _events =
-            device.subscribe(move |event| Notice::of(event).into_iter().for_each(&*listener));
+        let awaited = AwaitedItems::default();
+        let (listener, hearing) = (tell.clone(), awaited.clone());
+        let _events = device.subscribe(move |event| {
+            hearing.hear(event);
+            Notice::of(event).into_iter().for_each(&*listener);
+        });
         Self {
             device,
             transaction: None,
             watches: HashMap::new(),
             pause: None,
+            awaited,
             file_reads: FileReads::default(),
             tell,
             _events,
@@ -56,9 +61,39 @@ impl AppSession {
         self.dispatch(command, None)
     }
 
+    /// Runs a command that is in JSON. With a ticket, it is safe to repeat.
+    pub fn run_json(&mut self, command: &str, ticket: Option<&str>) -> Result<Reply, Failure> {
+        let command = serde_json::from_str(command).inspect_err(|_| self.end_pause())?;
+        match ticket {
+            Some(ticket) => self.run_once(command, serde_json::from_str(ticket)?),
+            None => self.run(command),
+        }
+    }
+
+    /// Whether live queries are waiting for the next write of a burst.
+    pub fn is_pausing(&self) -> bool {
+        self.pause.is_some()
+    }
+
+    /// Lets live queries run again.
+    pub fn end_pause(&mut self) {
+        self.pause = None;
+    }
+
+    /// Puts a caller's `last_insert_rowid()` and the like in place, and returns those that were. Both are in JSON.
+    pub fn replace_counters(&self, counters: Option<&str>) -> String {
+        let counters = counters
+            .and_then(|it| serde_json::from_str(it).ok())
+            .unwrap_or_default();
+        to_json(&match &self.transaction {
+            Some(transaction) => transaction.replace_counters(counters),
+            None => self.device.replace_counters(counters),
+        })
+    }
+
     /// Runs a command, unless this session or an earlier one has committed it under the same
     /// ticket. Then it gives the same reply again.
-    pub fn run_once(&mut self, command: Command, ticket: Ticket) -> Result<Reply, Failure> {
+    fn run_once(&mut self, command: Command, ticket: Ticket) -> Result<Reply, Failure> {
         let receipt = if self.in_transaction() {
             None
         } else {
@@ -89,9 +124,7 @@ impl AppSession {
                     .transaction
                     .take()
                     .ok_or_else(Failure::no_transaction)?;
-                return Ok(Reply::Rows(
-                    Rows::default().written(transaction.commit(ticket.as_ref())?),
-                ));
+                return commit(transaction, Rows::default(), ticket.as_ref()).map(Reply::Rows);
             }
             Command::Rollback => self.transaction = None,
             _ if self.in_transaction() => return Err(Failure::in_transaction()),
@@ -113,6 +146,7 @@ impl AppSession {
                 parameters,
             } => self.watch(watch, &sql, &parameters)?,
             Command::Unwatch { watch } => drop(self.watches.remove(&watch)),
+            Command::OutboxItem { id, reached } => return self.outbox_item(parse(&id)?, reached),
             Command::File(command) => return self.file_reads.run(&self.device, command),
             other => {
                 return call(
@@ -154,8 +188,17 @@ impl AppSession {
         };
         let mut transaction = self.device.begin()?;
         let rows = Rows::from(transaction.execute(sql, parameters)?);
-        ticket.set_note(to_json(&rows));
-        Ok(rows.written(transaction.commit(Some(&ticket))?))
+        commit(transaction, rows, Some(&ticket))
+    }
+
+    /// The item, if it has come so far. The SDKs ask this in order to wait for it.
+    fn outbox_item(&self, id: WriteId, reached: Milestone) -> Result<Reply, Failure> {
+        #[cfg(feature = "native")]
+        self.device.hear_of_other_processes();
+        let found = self.awaited.look_up(&self.device, id, reached)?;
+        Ok(found.map_or(Reply::Nothing, |it| {
+            Reply::OutboxItem(OutboxItem::new(id, it))
+        }))
     }
 
     /// There is none for a command that gives the same reply if it runs again.
@@ -179,14 +222,28 @@ impl AppSession {
             Command::CreateCircle { .. } => {
                 Reply::Id(CircleId::created_by(self.device.first_id().ok()?, id?).to_string())
             }
-            Command::Execute { .. } | Command::Commit => Reply::Rows(
-                serde_json::from_slice::<Rows>(&note)
-                    .unwrap_or_default()
-                    .written(id),
-            ),
+            Command::Execute { .. } | Command::Commit => {
+                let (rows, counters): (Rows, _) = serde_json::from_slice(&note).unwrap_or_default();
+                self.device.replace_counters(counters);
+                Reply::Rows(rows.written(id))
+            }
             _ => id?.into(),
         })
     }
+}
+
+/// The receipt keeps the counters with the rows, since a caller who repeats the command has missed both.
+fn commit(
+    transaction: OpenTransaction,
+    rows: Rows,
+    ticket: Option<&Ticket>,
+) -> Result<Rows, Failure> {
+    if let Some(ticket) = ticket {
+        let counters = transaction.replace_counters(Default::default());
+        transaction.replace_counters(counters);
+        ticket.set_note(to_json(&(&rows, counters)));
+    }
+    Ok(rows.written(transaction.commit(ticket)?))
 }
 
 /// The commands that need nothing but the device.
@@ -391,19 +448,6 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         #[cfg(feature = "native")]
         Command::Export { file } => Reply::Position(device.export(&file)?.0),
         Command::ExportBytes => Reply::Bytes(export_in_memory(device)?),
-        Command::OutboxItem { id, reached } => {
-            // The SDKs ask this in order to wait for the item.
-            #[cfg(feature = "native")]
-            device.hear_of_other_processes();
-            let item = device
-                .outbox_item(parse(&id)?)?
-                .ok_or_else(|| Failure::unknown_item(&id))?;
-            if reached.is_reached_by(parse(&id)?, &item)? {
-                Reply::OutboxItem(OutboxItem::new(parse(&id)?, item))
-            } else {
-                Reply::Nothing
-            }
-        }
         Command::Retry { id } => device.retry(parse(&id)?)?.into(),
         Command::Dismiss { id } => Reply::Flag(device.dismiss(parse(&id)?)?),
         Command::Execute { .. }
@@ -412,6 +456,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         | Command::Commit
         | Command::Rollback
         | Command::File(_)
+        | Command::OutboxItem { .. }
         | Command::Watch { .. }
         | Command::Unwatch { .. } => unreachable!("the session runs these itself"),
     })

@@ -9,14 +9,17 @@ pub(crate) struct Waiters(Vec<Waiter>);
 
 struct Waiter {
     id: u32,
+    /// Its place among all the calls.
+    call: u64,
     asked_at: u64,
     deadline: Option<u64>,
 }
 
 impl Waiters {
-    pub fn add(&mut self, id: u32, now: u64, timeout_ms: Option<u64>) {
+    pub fn add(&mut self, id: u32, call: u64, now: u64, timeout_ms: Option<u64>) {
         self.0.push(Waiter {
             id,
+            call,
             asked_at: now,
             deadline: timeout_ms.map(|timeout| now.saturating_add(timeout)),
         });
@@ -32,6 +35,10 @@ impl Waiters {
 
     pub fn answer_all(&mut self, outcome: &Result<(), Failure>) -> Vec<HostAction> {
         self.answer(outcome, |_| true)
+    }
+
+    pub fn succeed_through(&mut self, call: u64) -> Vec<HostAction> {
+        self.answer(&Ok(()), |waiter| waiter.call <= call)
     }
 
     pub fn fail_overdue(&mut self, now: u64, failure: Failure) -> Vec<HostAction> {

@@ -18,7 +18,7 @@ static HAS_FORKED: AtomicBool = AtomicBool::new(false);
 #[pyfunction]
 pub(crate) fn forbid_after_fork() -> Vec<i32> {
     HAS_FORKED.store(true, Ordering::Relaxed);
-    circlestore_pages::disk::FileLock::descriptors()
+    circlestore::locking_descriptors()
 }
 
 /// For the `Drop` of whatever holds a part of a device. In a child of `fork`, ending a transaction

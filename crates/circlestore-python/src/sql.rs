@@ -111,6 +111,41 @@ impl Sql {
         })
     }
 
+    /// As `begin`, for a transaction that sees what a migration would leave, and cannot be committed.
+    fn rehearse(
+        &self,
+        python: Python<'_>,
+        ddl: &str,
+        longest_idle: f64,
+    ) -> PyResult<SqlTransaction> {
+        call(python, || {
+            let longest_idle =
+                Duration::try_from_secs_f64(longest_idle).map_err(Failure::bad_argument)?;
+            let open = self.device.native()?.device().rehearse_migration(ddl)?;
+            Ok(SqlTransaction::new(open, longest_idle))
+        })
+    }
+
+    /// Names the schema that queries now see.
+    fn schema_head(&self, python: Python<'_>) -> PyResult<String> {
+        call(python, || {
+            Ok(self.device.native()?.device().schema_head()?.to_string())
+        })
+    }
+
+    /// Queues a migration that was written for that schema, and returns its id in the outbox.
+    fn migrate_from(&self, python: Python<'_>, ddl: &str, schema: &str) -> PyResult<String> {
+        call(python, || {
+            let schema = schema.parse().map_err(Failure::bad_argument)?;
+            Ok(self
+                .device
+                .native()?
+                .device()
+                .migrate_from(ddl, schema)?
+                .to_string())
+        })
+    }
+
     fn queue_query(
         &self,
         sql: String,

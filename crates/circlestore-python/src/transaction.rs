@@ -75,6 +75,29 @@ impl SqlTransaction {
         form.shape(python, &done, None)
     }
 
+    /// False once it has been idle for too long, or a failure has ended it.
+    fn is_open(&self, python: Python<'_>) -> PyResult<bool> {
+        call(python, || {
+            Ok(self
+                .0
+                .lock()
+                .open
+                .as_ref()
+                .is_some_and(OpenTransaction::is_open))
+        })
+    }
+
+    /// Names the schema that it sees.
+    fn schema_head(&self, python: Python<'_>) -> PyResult<String> {
+        call(python, || {
+            let state = self.0.lock();
+            let Some(open) = &state.open else {
+                return Err(Failure::transaction_ended(state.longest_idle));
+            };
+            Ok(open.schema_head()?.to_string())
+        })
+    }
+
     /// Returns the write's id in the outbox, if any row changed.
     fn commit(&self, python: Python<'_>) -> PyResult<Option<String>> {
         call(python, || {

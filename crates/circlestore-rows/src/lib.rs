@@ -39,6 +39,7 @@ mod sum;
 mod value;
 mod verdict;
 
+pub use capture::AppCounters;
 pub use capture::{
     Comparison, Counterpart, LooseRow, LooseRows, LostChange, LostChanges, Prospect, PuttingBack,
     Retrier, RetryTerms,

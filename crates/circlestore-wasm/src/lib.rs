@@ -74,17 +74,23 @@ impl Core {
     /// Runs a command, and returns its answer. With a ticket, it is safe to repeat.
     pub fn run(&mut self, command: &str, ticket: Option<String>) -> String {
         let began = now();
-        let mut run = || match &ticket {
-            Some(ticket) => self.session.run_once(
-                serde_json::from_str(command)?,
-                serde_json::from_str(ticket)?,
-            ),
-            None => self.session.run(serde_json::from_str(command)?),
-        };
-        let answer = Answer::from(run()).to_json();
+        let answer = Answer::from(self.session.run_json(command, ticket.as_deref())).to_json();
         self.pass_on_notices();
         self.was_busy_since(began);
         answer
+    }
+
+    /// Puts a tab's `last_insert_rowid()` and the like in place, and returns those that were. Both are in JSON.
+    #[wasm_bindgen(js_name = replaceCounters)]
+    pub fn replace_counters(&self, counters: Option<String>) -> String {
+        self.session.replace_counters(counters.as_deref())
+    }
+
+    /// The id that the device had at first, which tells it from any other.
+    #[wasm_bindgen(js_name = firstId)]
+    pub fn first_id(&self) -> Result<String, String> {
+        let id = self.session.device().first_id().map(|it| it.to_string());
+        id.map_err(|error| Answer::Failure(error.into()).to_json())
     }
 
     /// Whether a transaction is open.

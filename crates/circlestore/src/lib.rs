@@ -52,6 +52,7 @@ pub use api::live::{Subscription, Watch, WatchPause};
 pub use api::membership::{DraftCode, Invitation};
 pub use api::open_transaction::OpenTransaction;
 pub use api::receipt::{Receipt, Ticket};
+pub use api::rehearsal::SchemaHead;
 pub use api::repairs::Undone;
 pub use api::staff;
 pub use api::status::{AudienceStatus, Status};
@@ -61,16 +62,18 @@ pub use circlestore_protocol::{
     Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Pass, Position, StoreId, UserId, WriteId,
 };
 pub use circlestore_rows::{
-    Entropy, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage, FeedTable,
-    LoggedChange, NewConflicts, ResultSet, Value, schema,
+    AppCounters, Entropy, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage,
+    FeedTable, LoggedChange, NewConflicts, ResultSet, Value, schema,
 };
 #[cfg(feature = "encryption")]
 pub use encryption::FolderKey;
 pub use error::{Error, FileError, KeyProblem, Result, Tampering};
 pub use event::{Event, UserDevice};
-pub use milestone::Milestone;
+pub use milestone::{AwaitedItem, Milestone};
 #[cfg(feature = "native")]
-pub use native::{CopyProgress, Following, Interrupt, Options, SystemEntropy, write_whole};
+pub use native::{
+    CopyProgress, Following, Interrupt, Options, SystemEntropy, locking_descriptors, write_whole,
+};
 pub use states::{AudienceState, ItemState, OutboxItem};
 pub use storage::{
     AppendOnlyFiles, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage, database_name,
@@ -78,5 +81,5 @@ pub use storage::{
 };
 pub use sync::{
     Audit, AuditAction, CheckpointRules, ChunkFetch, Log, LogEntry, LogQuery, Rotation, Subject,
-    SyncStatus, Syncer,
+    SyncRounds, SyncStatus, Syncer,
 };

@@ -68,6 +68,8 @@ from circlestore import Device
 
 device = Device.open(sys.argv[1])
 device.verdict(device.execute("INSERT INTO item VALUES ('gloves', 1)").write)
+opened = device.transaction()
+opened.__enter__().execute("UPDATE item SET value = 2")
 if os.fork() == 0:
     print("forked", flush=True)
     sys.stdin.read()

@@ -48,12 +48,14 @@ export class FileTransfers {
 
   async put(content: FileContent): Promise<string> {
     const [size, pieces] = piecesOf(content);
-    const draft = await this.#call<string>("begin", { size });
+    let draft: string | undefined;
     try {
       const part = new Uint8Array(PART_BYTES);
       let [offset, filled] = [0, 0];
+      // Nothing may be awaited before this loop, since a stream that is flowing does not wait for its reader.
       for await (let piece of pieces) {
         if (!(piece instanceof Uint8Array)) throw notBytes();
+        draft ??= await this.#call<string>("begin", { size });
         while (filled + piece.length > PART_BYTES) {
           part.set(piece.subarray(0, PART_BYTES - filled), filled);
           piece = piece.subarray(PART_BYTES - filled);
@@ -64,9 +66,10 @@ export class FileTransfers {
         part.set(piece, filled);
         filled += piece.length;
       }
+      draft ??= await this.#call<string>("begin", { size });
       return await this.#call("finish", { draft, offset, bytes: toBase64(part.subarray(0, filled)) });
     } catch (error) {
-      await this.#call("abandon", { draft }).catch(() => {});
+      if (draft) await this.#call("abandon", { draft }).catch(() => {});
       throw error;
     }
   }
@@ -132,7 +135,8 @@ async function endsWithin(work: Promise<void>, pauseMs: number): Promise<boolean
 function piecesOf(
   content: FileContent,
 ): [number, Iterable<Uint8Array | Promise<Uint8Array>> | AsyncIterable<Uint8Array>] {
-  if (content instanceof Uint8Array) return [content.length, [content]];
+  // The app may fill its buffer again before the first part is stored.
+  if (content instanceof Uint8Array) return [content.length, [new Uint8Array(content)]];
   if (typeof Blob !== "undefined" && content instanceof Blob) return [content.size, slicesOf(content)];
   if (Symbol.asyncIterator in Object(content)) return [0, content as AsyncIterable<Uint8Array>];
   throw notBytes();

@@ -56,8 +56,9 @@ export const UNSYNCED: Standing = {
 
 /** It is the same object if the event has changed nothing. */
 export function standingAfter(before: Standing, event: DeviceEvent): Standing {
-  if (event.type === "progress" && event.audience === "store") {
-    const isCurrent = before.isCurrent || (before.connection === "connected" && event.position >= event.head);
+  if ((event.type === "progress" || event.type === "loading") && event.audience === "store") {
+    const isCurrent =
+      before.connection === "connected" && event.type === "progress" && event.position >= event.head;
     return isCurrent === before.isCurrent ? before : { ...before, isCurrent, lastSyncedAt: Date.now() };
   }
   if (event.type !== "connection") return before;

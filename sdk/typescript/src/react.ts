@@ -18,6 +18,7 @@ export interface LiveArrays extends LiveQuery<Value[]> {
   columns: string[];
 }
 
+const SCHEMA = "SELECT sql FROM sqlite_schema";
 const LOADING = { columns: [], rows: [], loading: true, error: null };
 
 /** The query's rows, kept current. Parameters are compared by value, so an inline array is fine. */
@@ -55,7 +56,25 @@ function useLive<R>(
   useEffect(() => {
     const show = (found: Found<R>, error: CirclestoreError | null = null) =>
       setLatest({ device, key, result: { ...found, loading: false, error } });
-    return watch(show, (error) => show({ columns: [], rows: [] }, error));
+    let stop: Unsubscribe | undefined;
+    let stopRetrying: Unsubscribe | undefined;
+    const start = () => {
+      stop?.();
+      stop = watch(
+        (found) => {
+          stopRetrying?.();
+          stopRetrying = undefined;
+          show(found);
+        },
+        (error) => {
+          show({ columns: [], rows: [] }, error);
+          // `watch` refuses a query that does not compile, but its migration may be on its way.
+          stopRetrying ??= device.watch(SCHEMA, [], start, () => {});
+        },
+      );
+    };
+    start();
+    return () => (stop?.(), stopRetrying?.());
   }, [device, key]);
   // One patient's rows must never show under another's name, not even for a frame.
   return latest?.device === device && latest.key === key ? latest.result : LOADING;

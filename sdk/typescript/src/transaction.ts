@@ -43,6 +43,19 @@ export async function transact<T>(
   }
 }
 
+/** A statement's promise, which knows whether the app has asked for its result. */
+class Outcome<V> extends Promise<V> {
+  isAwaited = false;
+
+  override then<A = V, B = never>(
+    onValue?: ((value: V) => A | PromiseLike<A>) | null,
+    onError?: ((error: unknown) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    this.isAwaited = true;
+    return super.then(onValue, onError);
+  }
+}
+
 class OpenTransaction implements Transaction {
   readonly idle: Promise<never>;
   readonly #host: Host;
@@ -52,6 +65,8 @@ class OpenTransaction implements Transaction {
   #hasEnded = false;
   /** The first error of a statement that the callback did not wait for, and so cannot have handled. */
   #lateError?: unknown;
+  /** The errors of the statements that have failed while nothing waited for them. */
+  readonly #failed = new Map<Outcome<unknown>, unknown>();
 
   constructor(host: Host) {
     this.#host = host;
@@ -61,7 +76,21 @@ class OpenTransaction implements Transaction {
     this.#timer = setTimeout(this.#giveUp, IDLE_TRANSACTION_MS);
   }
 
-  async execute<R>(sql: string, parameters: readonly Parameter[] = []): Promise<Result<R>> {
+  execute<R>(sql: string, parameters?: readonly Parameter[]): Promise<Result<R>> {
+    return this.#followed(this.#execute<R>(sql, parameters));
+  }
+
+  #followed<V>(running: Promise<V>): Promise<V> {
+    const outcome: Outcome<V> = new Outcome((resolve, reject) =>
+      running.then(resolve, (error) => {
+        if (!outcome.isAwaited) this.#failed.set(outcome, error);
+        reject(error);
+      }),
+    );
+    return outcome;
+  }
+
+  async #execute<R>(sql: string, parameters: readonly Parameter[] = []): Promise<Result<R>> {
     try {
       if (this.#hasEnded) throw new CirclestoreError("RolledBack", ENDED);
       return decodeResult((await this.#turns.take(this.#stepFor(sql, parameters))) as JsonRows);
@@ -78,16 +107,18 @@ class OpenTransaction implements Transaction {
   async finishStatements(): Promise<void> {
     this.#hasEnded = true;
     if (!this.#turns.isIdle) await this.#turns.take(nextTask);
+    for (const [outcome, error] of this.#failed) if (!outcome.isAwaited) throw error;
     if (this.#lateError) throw this.#lateError;
   }
 
-  async query<R>(sql: string, parameters?: readonly Parameter[]): Promise<R[]> {
-    return (await this.execute<R>(sql, parameters)).rows;
+  query<R>(sql: string, parameters?: readonly Parameter[]): Promise<R[]> {
+    return this.#followed(this.#execute<R>(sql, parameters).then(({ rows }) => rows));
   }
 
-  async queryArrays(sql: string, parameters?: readonly Parameter[]): Promise<Arrays> {
-    const { columns, arrays } = await this.execute(sql, parameters);
-    return { columns, rows: arrays };
+  queryArrays(sql: string, parameters?: readonly Parameter[]): Promise<Arrays> {
+    return this.#followed(
+      this.#execute(sql, parameters).then(({ columns, arrays }) => ({ columns, rows: arrays })),
+    );
   }
 
   end(command: "commit" | "rollback"): Promise<unknown> {

@@ -25,9 +25,13 @@ const APP = `
     const { unsaved, isCurrent } = useSyncStatus(device);
     return <p>{unsaved} unsaved, {isCurrent ? "current" : "behind"}, failed: {useFailedWork(device).rows[0]?.error}</p>;
   }
+  function Shelves({ device }) {
+    const { rows, error } = useQuery(device, "SELECT count(shelf) AS shelves FROM supply");
+    return <p>shelves: {error?.name ?? rows[0]?.shelves}</p>;
+  }
   const root = createRoot(document.body.appendChild(document.createElement("main")));
   globalThis.rendered = new Set();
-  globalThis.show = (device, name) => root.render(<StrictMode><Supply device={device} name={name} /><Overview device={device} /></StrictMode>);
+  globalThis.show = (device, name) => root.render(<StrictMode><Supply device={device} name={name} /><Overview device={device} /><Shelves device={device} /></StrictMode>);
 `;
 
 test("a component follows another device's writes, and never shows one query's rows for another", async (t) => {
@@ -57,4 +61,8 @@ test("a component follows another device's writes, and never shows one query's r
   await page.getByText("1 unsaved, behind").waitFor();
   await run(({ bo }) => bo.setOnline(true));
   await page.getByText("0 unsaved, current, failed: UniqueTaken").waitFor();
+
+  await page.getByText("shelves: InvalidSql").waitFor();
+  await run(({ ada }) => ada.migrate("ALTER TABLE supply ADD COLUMN shelf TEXT"));
+  await page.getByText("shelves: 0").waitFor();
 });

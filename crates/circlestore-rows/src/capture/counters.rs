@@ -6,6 +6,8 @@
 //! since only it knows when a trigger starts and ends. As in SQLite, no rollback takes a value
 //! back.
 
+use std::mem::replace;
+
 use rusqlite::{Connection, ffi, functions::FunctionFlags};
 
 use super::Sandbox;
@@ -25,6 +27,15 @@ pub(crate) struct Counters {
     /// Whether the schema mentions `changes`, so that a trigger may call it.
     schema_reads_changes: bool,
     running: Option<Running>,
+}
+
+/// The same apart from any connection, which may be closed or replaced while the app's handle stays open.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct AppCounters {
+    last_insert_rowid: i64,
+    table_of_a_local_rowid: Option<TableId>,
+    changes: i64,
+    total_changes: i64,
 }
 
 /// The app's statement that is under way.
@@ -55,6 +66,18 @@ impl Counters {
             total_changes: 0,
             schema_reads_changes: false,
             running: None,
+        }
+    }
+
+    fn replace(&mut self, new: AppCounters) -> AppCounters {
+        AppCounters {
+            last_insert_rowid: replace(&mut self.last_insert_rowid, new.last_insert_rowid),
+            table_of_a_local_rowid: replace(
+                &mut self.table_of_a_local_rowid,
+                new.table_of_a_local_rowid,
+            ),
+            changes: replace(&mut self.changes, new.changes),
+            total_changes: replace(&mut self.total_changes, new.total_changes),
         }
     }
 
@@ -131,6 +154,12 @@ impl Counters {
             changes,
             inserted: self.running.take().and_then(|running| running.inserted),
         }
+    }
+}
+
+impl Sandbox {
+    pub(crate) fn replace_counters(&self, new: AppCounters) -> AppCounters {
+        self.state().counters.replace(new)
     }
 }
 

@@ -35,6 +35,7 @@ pub(crate) mod splitting;
 pub(crate) mod sql;
 mod undeleting;
 
+pub use counters::AppCounters;
 pub use dependencies::{Dependencies, InsertedRows};
 pub use draft::Draft;
 pub use guard::GuardRules;

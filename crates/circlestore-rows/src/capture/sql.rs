@@ -224,6 +224,8 @@ fn run_statements(
     };
     let may_read_a_view = tables.catalog().schema().may_name_a_view(sql);
     let (mut result, mut unused) = (ResultSet::default(), params);
+    let count = std::cell::LazyCell::new(|| crate::schema::Schema::count_statements(sql));
+    let mut visited = 0;
     each_statement(
         tables,
         sandbox,
@@ -231,8 +233,10 @@ fn run_statements(
         sql,
         |statement, alone, respelled| {
             let own = unused.split_off(..statement.parameter_count());
+            visited += 1;
+            // The last statement must not run with parameters left over, since a transaction goes on after an error.
             let own = own
-                .filter(|_| !alone || unused.is_empty())
+                .filter(|_| unused.is_empty() || !alone && visited < *count)
                 .ok_or_else(wrong_parameters)?;
             let writes = !statement.readonly();
             let is_limited = may_read_a_view || writes && tables.catalog().schema().has_triggers();

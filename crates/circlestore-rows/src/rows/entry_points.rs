@@ -280,6 +280,11 @@ impl Rows {
         splitting::draft_first_rows(self.tables(), edits)
     }
 
+    /// Replaces what the app's `last_insert_rowid()`, `changes()` and `total_changes()` give, and returns what they gave.
+    pub fn replace_counters(&self, counters: crate::AppCounters) -> crate::AppCounters {
+        self.sandbox.replace_counters(counters)
+    }
+
     /// Runs statements that only read, on one snapshot. It needs no transaction, and takes no write
     /// lock. Each statement takes as many of `params`, in order, as it has placeholders.
     pub fn query(&self, sql: &str, params: &[Value]) -> Result<ResultSet> {

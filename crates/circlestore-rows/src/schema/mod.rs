@@ -225,6 +225,13 @@ impl Schema {
         &self.search_plans
     }
 
+    /// How many statements a text has.
+    pub(crate) fn count_statements(sql: &str) -> usize {
+        self::parse::source::SchemaSource::new(sql)
+            .statements()
+            .len()
+    }
+
     /// A migration as it must go in the log. If it changes rows, it then says what time its statements
     /// are to see. If it uses a rule that older libraries do not have, it tells them to wait for an
     /// update.

@@ -18,6 +18,7 @@ pub(crate) mod open_transaction;
 mod passes;
 pub(crate) mod receipt;
 pub(crate) mod recovery;
+pub(crate) mod rehearsal;
 pub(crate) mod repairs;
 mod resets;
 mod restarts;

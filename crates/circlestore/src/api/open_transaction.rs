@@ -4,9 +4,9 @@
 use std::ops::Deref;
 
 use circlestore_protocol::{Hash, WriteId, codec::digest};
-use circlestore_rows::{ResultSet, Value};
+use circlestore_rows::{AppCounters, ResultSet, Value};
 
-use super::{receipt, transaction};
+use super::{receipt, rehearsal, transaction};
 use crate::{
     Device, Error, Result, Ticket,
     storage::{Database, Durability, LockedDatabase, Sql, suspension},
@@ -22,6 +22,7 @@ pub struct OpenTransaction {
     changes_before: u64,
     /// What a deferred transaction has read, until it takes the write lock.
     reads: Option<Vec<Read>>,
+    is_rehearsal: bool,
 }
 
 struct Locked(LockedDatabase);
@@ -35,13 +36,27 @@ struct Read {
 impl Device {
     /// Starts what [`Self::transaction`] does in one call.
     pub fn begin(&self) -> Result<OpenTransaction> {
+        self.begin_by(transaction::start_write)
+    }
+
+    pub(super) fn begin_rehearsal(
+        &self,
+        start: impl FnOnce(&mut Database) -> Result<()>,
+    ) -> Result<OpenTransaction> {
+        let mut open = self.begin_by(start)?;
+        open.is_rehearsal = true;
+        Ok(open)
+    }
+
+    fn begin_by(&self, start: impl FnOnce(&mut Database) -> Result<()>) -> Result<OpenTransaction> {
         let mut database = Locked(self.lock_for_commit()?);
-        transaction::start_write(&mut database.0)?;
+        start(&mut database.0)?;
         Ok(OpenTransaction {
             device: self.clone(),
             changes_before: database.connection().total_changes(),
             database,
             reads: None,
+            is_rehearsal: false,
         })
     }
 
@@ -56,7 +71,15 @@ impl Device {
             changes_before: 0,
             database,
             reads: Some(Vec::new()),
+            is_rehearsal: false,
         })
+    }
+
+    /// Replaces what `last_insert_rowid()` and the like give, and returns what they gave. It is for a binding that
+    /// serves several callers by one handle.
+    #[doc(hidden)]
+    pub fn replace_counters(&self, counters: AppCounters) -> AppCounters {
+        self.lock().rows().replace_counters(counters)
     }
 }
 
@@ -101,6 +124,23 @@ impl OpenTransaction {
         outcome.inspect_err(|_| database.abandon_unfinished())
     }
 
+    /// False once a failure has ended it, as `OR ROLLBACK` does.
+    pub fn is_open(&self) -> bool {
+        self.database.rows().in_transaction()
+    }
+
+    /// As [`Device::schema_head`].
+    #[doc(hidden)]
+    pub fn schema_head(&self) -> Result<rehearsal::SchemaHead> {
+        rehearsal::applied_head(&self.database)
+    }
+
+    /// As [`Device::replace_counters`].
+    #[doc(hidden)]
+    pub fn replace_counters(&self, counters: AppCounters) -> AppCounters {
+        self.database.rows().replace_counters(counters)
+    }
+
     /// As [`crate::Transaction::strict`].
     pub fn strict(&mut self) -> Result<()> {
         self.take_write_lock()?;
@@ -115,7 +155,11 @@ impl OpenTransaction {
             mut database,
             changes_before,
             reads,
+            is_rehearsal,
         } = self;
+        if is_rehearsal {
+            return Err(circlestore_rows::Error::RolledBack.into());
+        }
         if reads.is_some() {
             return Ok(None);
         }

@@ -3,11 +3,11 @@
 use circlestore_protocol::{
     Anchor, Audience, CircleId, DeviceId, Hash, MigrationTerms, WriteId, limits,
 };
-use circlestore_rows::{Draft, ResultSet, Rows, Value, schema::Schema};
+use circlestore_rows::{Draft, Loss, LossDetail, ResultSet, Rows, Value, schema::Schema};
 
 use super::membership;
 use crate::{
-    Allow, AudienceState, Device, Error, Result,
+    Allow, AudienceState, Device, Error, Result, SchemaHead,
     storage::{Database, QueuedMigration, Task, file_store, outbox, rebase, suspension},
 };
 
@@ -130,7 +130,23 @@ impl Device {
 
     /// As [`Self::migrate`]. With [`Allow::DESTROY`] it may erase data in every circle, seen or
     /// not.
-    pub fn migrate_with(&self, ddl: &str, Allow { destroy }: Allow) -> Result<WriteId> {
+    pub fn migrate_with(&self, ddl: &str, allow: Allow) -> Result<WriteId> {
+        self.queue_migration(ddl, allow, None)
+    }
+
+    /// As [`Self::migrate`], for statements that were written for an earlier [`Self::schema_head`]. It fails as
+    /// `SchemaChanged` if another migration has applied since, or is queued.
+    #[doc(hidden)]
+    pub fn migrate_from(&self, ddl: &str, schema: SchemaHead) -> Result<WriteId> {
+        self.queue_migration(ddl, Allow::default(), Some(schema))
+    }
+
+    fn queue_migration(
+        &self,
+        ddl: &str,
+        Allow { destroy }: Allow,
+        written_for: Option<SchemaHead>,
+    ) -> Result<WriteId> {
         let (written, ddl) = (
             ddl,
             &*Schema::prepare_migration(ddl, self.0.entropy.unix_ms()),
@@ -143,6 +159,13 @@ impl Device {
         self.enqueue(|database, id| {
             membership::require_admin(database)?;
             database.rows().schema().ok_or(Error::NotJoined)?;
+            let follows = expected_head(database)?;
+            if written_for.is_some_and(|it| it != follows) {
+                return Err(circlestore_rows::Error::from(LossDetail {
+                    loss: Loss::SchemaChanged,
+                    detail: "another migration has come since the schema was read; read it again, and repeat the change".into(),
+                }).into());
+            }
             let position = database.rows_position()?.next();
             let mut earlier = Vec::new();
             for item in database.outbox().items() {
@@ -157,7 +180,6 @@ impl Device {
                 migrated.check_spares_circles(ddl)?;
             }
             file_store::mentions::note_migration(database, ddl)?;
-            let follows = expected_head(database)?;
             outbox::push(
                 database,
                 id,

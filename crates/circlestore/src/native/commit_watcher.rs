@@ -17,7 +17,9 @@ use super::{
     commit_signal::{CommitListener, CommitSignal, ListenerStop},
     folder::Folder,
 };
-use crate::{Device, Error, Event, Milestone, OutboxItem, Result, api::device::DeviceInner};
+use crate::{
+    AwaitedItem, Device, Error, Event, Milestone, OutboxItem, Result, api::device::DeviceInner,
+};
 
 /// How often to look instead, in a folder that can have no socket and no pipe.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -139,17 +141,19 @@ pub(super) fn wait_for(
     let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let folder = device.folder_if_any();
     let news = folder.map_or_else(Arc::default, |folder| folder.outbox_news.clone());
+    let awaited = AwaitedItem::default();
     let _subscription = device.subscribe({
-        let news = news.clone();
+        let (news, awaited) = (news.clone(), awaited.clone());
         move |event| {
             if matches!(event, Event::Outbox { id: moved, .. } if *moved == id) {
+                awaited.hear(event);
                 news.add();
             }
         }
     });
     loop {
         let seen = news.count();
-        let item = device.outbox_item(id)?.ok_or(Error::UnknownItem(id))?;
+        let item = awaited.look_up(device, id)?;
         if milestone.is_reached_by(id, &item)? {
             return Ok(item);
         }

@@ -17,7 +17,9 @@ use super::{
     link::{Dialer, RelayLink, silent},
     proxy::SyncRequests,
 };
-use crate::{Device, Error, Event, Result, Rotation, SyncStatus, Syncer, storage::busy};
+use crate::{
+    Device, Error, Event, Result, Rotation, SyncRounds, SyncStatus, Syncer, storage::busy,
+};
 
 const PAUSE_IN_A_LAST_PURGE: Duration = Duration::from_secs(2);
 
@@ -90,6 +92,7 @@ struct Driver<'a> {
     first_dial: Option<JoinHandle<Result<RelayLink>>>,
     doorbell: Doorbell<'a>,
     requests: SyncRequests<'a>,
+    rounds: SyncRounds,
     once: Option<Limit>,
     started: Instant,
     rotation: Rotation,
@@ -173,6 +176,7 @@ impl<'a> Driver<'a> {
             dialer,
             doorbell: folder.listen(),
             requests: SyncRequests::new(device),
+            rounds: SyncRounds::default(),
             once,
             started: Instant::now(),
             out_of_touch: None,
@@ -312,6 +316,9 @@ impl<'a> Driver<'a> {
             if was_resting != (self.syncer.standing() == SyncStatus::Resting) {
                 listening_since = Instant::now();
             }
+            if self.rounds.is_due() {
+                continue;
+            }
             let patience = self.rotation.patience(&self.syncer);
             let silent_at = link.heard_at().max(listening_since) + patience;
             let wake_at = self
@@ -349,9 +356,9 @@ impl<'a> Driver<'a> {
         if self.take_new_relays()? {
             return Ok(Some(SyncStatus::Reconnect));
         }
-        if self.requests.take_new()? {
-            self.syncer.confirm();
-        }
+        self.requests.take_new()?;
+        self.rounds.note_call(self.requests.latest());
+        self.rounds.ask_if_due(&mut self.syncer);
         self.heed_screen();
         let mut outgoing = self.syncer.poll(self.now_ms())?;
         for fetch in self.syncer.divert_to_cache(self.now_ms(), &mut outgoing) {
@@ -364,11 +371,13 @@ impl<'a> Driver<'a> {
         if is_served && self.out_of_touch.take().is_some() {
             self.requests.in_touch();
         }
+        if let Some(through) = self.rounds.observe(&self.syncer) {
+            self.requests.succeed(through);
+        }
         let stuck = match (standing, self.syncer.obstacle()) {
             (SyncStatus::Reconnect | SyncStatus::Revoked, _) => return Ok(Some(standing)),
             (SyncStatus::Current, _) => {
                 self.stuck_since = None;
-                self.requests.succeed();
                 return Ok(self.once.map(|_| standing));
             }
             (_, Some(obstacle)) => obstacle,

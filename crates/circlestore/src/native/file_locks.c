@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <stdarg.h>
 #include <stdbool.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -73,4 +74,13 @@ int circlestore_locks_fstat(int descriptor, struct stat *status) {
   int outcome = fstat(descriptor, status);
   if (outcome == 0 && is_isolated(descriptor)) status->st_dev = ~descriptor;
   return outcome;
+}
+
+/* A mapping keeps its open file description alive, and so its locks. A child of fork must not inherit one. */
+void *circlestore_locks_mmap(void *at, size_t length, int protection, int flags, int descriptor, off_t offset) {
+  void *mapped = mmap(at, length, protection, flags, descriptor, offset);
+#ifdef MADV_DONTFORK
+  if (mapped != MAP_FAILED && is_isolated(descriptor)) madvise(mapped, length, MADV_DONTFORK);
+#endif
+  return mapped;
 }

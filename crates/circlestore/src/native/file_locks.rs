@@ -47,6 +47,15 @@ pub(super) fn isolate(database: &Path) {
     FILES.lock().databases.extend(fs::canonicalize(database));
 }
 
+/// The descriptors by which this process locks devices' files, for a child of `fork` to let go of. It would otherwise
+/// keep the locks of a parent that is killed. Some are missing if the fork came just as their list was changing.
+#[doc(hidden)]
+pub fn locking_descriptors() -> Vec<c_int> {
+    let mut descriptors = circlestore_pages::disk::FileLock::descriptors();
+    descriptors.extend(FILES.try_lock().iter().flat_map(|files| &files.in_use));
+    descriptors
+}
+
 impl Files {
     /// SQLite locks only a database and the index of its log.
     fn covers(&self, path: &[u8]) -> bool {
@@ -72,6 +81,14 @@ unsafe extern "C" {
     fn circlestore_locks_start(is_isolated: extern "C" fn(c_int) -> bool);
     fn circlestore_locks_fcntl(descriptor: c_int, command: c_int, ...) -> c_int;
     fn circlestore_locks_fstat(descriptor: c_int, status: *mut c_void) -> c_int;
+    fn circlestore_locks_mmap(
+        at: *mut c_void,
+        length: usize,
+        protection: c_int,
+        flags: c_int,
+        descriptor: c_int,
+        offset: i64,
+    ) -> *mut c_void;
     safe fn circlestore_locks_is_locked(descriptor: c_int) -> c_int;
     safe fn circlestore_locks_unlock(descriptor: c_int);
 }
@@ -88,10 +105,11 @@ fn is_locked(descriptor: c_int) -> Option<bool> {
 
 fn replace_system_calls() {
     // `open` is last, since the others must be there for what it returns.
-    let calls: [(&CStr, *const ()); 4] = [
+    let calls: [(&CStr, *const ()); 5] = [
         (c"close", close as _),
         (c"fcntl", circlestore_locks_fcntl as _),
         (c"fstat", circlestore_locks_fstat as _),
+        (c"mmap", circlestore_locks_mmap as _),
         (c"open", open as _),
     ];
     // SAFETY: SQLite's VFS lasts as long as the process, and casts each pointer back to its call's type.

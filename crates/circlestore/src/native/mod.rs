@@ -34,6 +34,7 @@ use self::{commit_signal::CommitSignal, folder::Folder};
 pub use self::{
     device::Following,
     driver::Interrupt,
+    file_locks::locking_descriptors,
     file_transfers::write_whole,
     import::CopyProgress,
     options::{Options, SystemEntropy},

@@ -17,6 +17,8 @@ use crate::{
 
 const REQUEST: &str = "sync request";
 const REPORT: &str = "sync report";
+/// The last request that has succeeded while a later one was still waiting.
+const SUCCEEDED: &str = "sync succeeded";
 /// How long a request makes a device that is off screen keep trying to connect.
 const FRESH: Duration = Duration::from_secs(60);
 /// A waiter has to look for itself, since a process that is killed frees the lock and tells nobody.
@@ -74,6 +76,9 @@ pub(super) fn lock_or_wait<'a>(
     loop {
         // The pauses grow with the wait, so they add at most a fiftieth to it.
         std::thread::sleep((asked_at.elapsed() / 50).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+        if device.lock_current()?.get(SUCCEEDED)? >= Some(request) {
+            return Ok(None);
+        }
         let report: Option<(u64, RequestOutcome)> = device.lock_current()?.get(REPORT)?;
         let trouble = match report
             .filter(|(answered, _)| *answered >= request)
@@ -151,8 +156,16 @@ impl<'a> SyncRequests<'a> {
         self.report(RequestOutcome::Working);
     }
 
-    pub fn succeed(&mut self) {
-        if self.report(RequestOutcome::Current) {
+    pub fn latest(&self) -> u64 {
+        self.latest
+    }
+
+    pub fn succeed(&mut self, through: u64) {
+        if through < self.latest {
+            // If the disk refuses, the later request's report answers these too.
+            let _ = (self.device.lock())
+                .write(Durability::Recomputable, |it| it.put(SUCCEEDED, &through));
+        } else if self.report(RequestOutcome::Current) {
             self.told = None;
         }
     }

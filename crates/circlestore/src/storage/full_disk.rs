@@ -50,7 +50,10 @@ impl Database {
 
     pub(super) fn close(&mut self) -> Result<()> {
         if self.access != Access::Closed {
-            self.rows = Rows::open(Connection::open_in_memory()?, self.entropy.clone())?;
+            self.exchange_rows(&mut Rows::open(
+                Connection::open_in_memory()?,
+                self.entropy.clone(),
+            )?);
             self.access = Access::Closed;
             self.version = None;
             self.in_step_at = None;

@@ -206,6 +206,8 @@ pub(crate) struct Database {
     /// The files that it is one of, and which one.
     files: Option<Arc<dyn DatabaseFiles>>,
     number: u64,
+    /// How often the connection has been replaced. Each one counts its commits afresh.
+    connections: u64,
     access: Access,
     has_log_index: bool,
     entropy: Arc<dyn Entropy>,
@@ -213,7 +215,7 @@ pub(crate) struct Database {
     /// SQLite's `data_version` when the copies above were read. Another process's commit changes
     /// it.
     version: Option<i64>,
-    /// The file's number and version when a query last found that it had missed nothing.
+    /// The [version](Self::seen_version) when a query last found that it had missed nothing.
     in_step_at: Option<(u64, u32)>,
     /// The store whose device this was when it was first read.
     store: Option<StoreId>,
@@ -268,6 +270,7 @@ impl Database {
                 may_use_temporary_files,
                 files,
                 number,
+                connections: 0,
                 access,
                 entropy,
                 progress: ReadProgress::default(),
@@ -411,7 +414,7 @@ impl Database {
 
     /// Differs after any commit that this connection has made or seen.
     pub fn seen_version(&self) -> Option<(u64, u32)> {
-        self.rows.seen_version().map(|it| (self.number, it))
+        self.rows.seen_version().map(|it| (self.connections, it))
     }
 
     /// Runs an app's query in the file that is in use, under the schema and the user that it has.
@@ -656,8 +659,16 @@ impl Database {
         Ok(())
     }
 
+    /// The app does not see its connection change, so its counters go along.
+    fn exchange_rows(&mut self, other: &mut Rows) {
+        std::mem::swap(&mut self.rows, other);
+        self.rows
+            .replace_counters(other.replace_counters(Default::default()));
+        self.connections += 1;
+    }
+
     fn exchange_connections(&mut self, other: &mut Self) {
-        std::mem::swap(&mut self.rows, &mut other.rows);
+        self.exchange_rows(&mut other.rows);
         std::mem::swap(&mut self.access, &mut other.access);
         std::mem::swap(&mut self.has_log_index, &mut other.has_log_index);
         std::mem::swap(&mut self.version, &mut other.version);

@@ -75,7 +75,7 @@ use crate::{
 };
 
 pub use self::audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject};
-pub use self::connection::{chunk_cache::ChunkFetch, rotation::Rotation};
+pub use self::connection::{chunk_cache::ChunkFetch, rotation::Rotation, rounds::SyncRounds};
 pub use crate::storage::CheckpointRules;
 
 /// The pause between two polls that try to finish a purge doubles from the first of these to the second. A disk that

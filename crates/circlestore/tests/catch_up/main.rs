@@ -11,6 +11,7 @@ mod pocket;
 mod progress;
 mod publishing;
 mod resuming;
+mod waiting;
 
 use agency::{Agency, Watch, run, sync};
 use circlestore::{Audience, Event, ItemState, Syncer};

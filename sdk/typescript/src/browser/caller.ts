@@ -1,6 +1,14 @@
 /** A tab, as the owner knows it. */
 
 import type { Request, ToTab } from "./messages.js";
+import { callerLock } from "./names.js";
+
+/** The tabs that have a device open, or are opening it. */
+export async function openCallers(device: string): Promise<string[]> {
+  const prefix = callerLock(device, "");
+  const { held = [] } = await navigator.locks.query();
+  return held.flatMap(({ name }) => (name?.startsWith(prefix) ? [name.slice(prefix.length)] : []));
+}
 
 export class Caller {
   /** Whether it has shown that it may use the device. */

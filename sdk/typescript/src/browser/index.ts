@@ -5,8 +5,9 @@
 
 import { CirclestoreError } from "../error.js";
 import { waysOn } from "../opening.js";
+import { openCallers } from "./caller.js";
 import { forgetKey } from "./key.js";
-import { directoryOf, ownerLock } from "./names.js";
+import { callerLock, directoryOf, ownerLock } from "./names.js";
 import { openHost } from "./tab.js";
 
 export * from "../api.js";
@@ -20,6 +21,9 @@ export async function erase(name: string): Promise<void> {
   const signal = AbortSignal.timeout(CLOSING_MS);
   try {
     await navigator.locks.request(ownerLock(name), { signal }, async () => {
+      // A frozen tab has given up the owner's lock, and still has the device open.
+      for (const caller of await openCallers(name))
+        await navigator.locks.request(callerLock(name, caller), { signal }, () => {});
       await removeDirectory(directoryOf(name), signal);
       await forgetKey(name);
     });

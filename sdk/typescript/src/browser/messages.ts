@@ -5,7 +5,7 @@ import type { Opening } from "../host.js";
 export type Call =
   | { call: "attach"; enrols: boolean; onScreen: boolean }
   /** The secret encrypts what the receipt keeps of the answer. */
-  | { call: "run"; command: string; secret?: string }
+  | { call: "run"; command: string; secret?: string; counters?: string }
   | { call: "sync"; timeoutMs: number | undefined }
   | { call: "log"; query: string }
   | { call: "setOnline"; online: boolean | undefined }
@@ -20,6 +20,8 @@ export type Request = Call & {
   oldest: number;
   /** The owner's latest, if the device has a key. */
   challenge?: string;
+  /** The device that has answered this tab before. No other may serve it. */
+  device?: string;
 };
 
 /** The first message from a tab to its own worker: the core, or its URL. */
@@ -34,10 +36,15 @@ export interface Start {
   opening: Opening;
   /** What the last owner was told, if there was one. */
   online: boolean | undefined;
+  /** The browser's key as it was when the tab opened the device, in case it has been cleared since. */
+  knownKey: Uint8Array | undefined;
 }
 
 export type ToTab =
-  | { request: number; answer: string }
+  /** `counters` has the tab's `last_insert_rowid()` and the like. It sends them with its next command. */
+  | { request: number; answer: string; counters?: string; device?: string }
+  /** The name has come to mean another device than the one that the tab opened. */
+  | { isReplaced: true }
   | { notice: string }
   /** The owner has ignored a request, and wants it again with this. So a recorded request cannot be played again. */
   | { challenge: string }

@@ -2,7 +2,7 @@
 
 import { type Command, type Failure, LONGEST_PAUSE_MS } from "../host.js";
 import { IDLE_TRANSACTION_MS } from "../transaction.js";
-import { Caller } from "./caller.js";
+import { Caller, openCallers } from "./caller.js";
 import { Channel } from "./channel.js";
 import { Chunks } from "./chunks.js";
 import type { Core } from "./core/circlestore_wasm.js";
@@ -33,8 +33,13 @@ const READS = new Set([
 
 /** These commit nothing either, so they too go on after the storage has been cleared. */
 const NO_COMMITS = new Set([...READS, "rollback", "devices", "hasJoinedDespite"]);
+const FILE_READS = new Set(["read", "endRead", "list"]);
 /** How soon an app that is not writing hears that its storage has been cleared. */
 const PRESENCE_CHECK_MS = 5000;
+
+function mayCommit({ command, call }: Command): boolean {
+  return !(command === "file" ? FILE_READS.has(String(call)) : NO_COMMITS.has(command));
+}
 
 interface Queued {
   caller: Caller;
@@ -57,6 +62,7 @@ export class Owner {
   /** A message to itself lets waiting events in first, without a timer's least delay. */
   readonly #nudge = new MessageChannel();
   #core?: Core;
+  #device?: string;
   #checkPresence?: PresenceCheck;
   #isCleared = false;
   #syncCount = 0;
@@ -105,6 +111,7 @@ export class Owner {
   begin(core: Core, checkPresence: PresenceCheck): void {
     const { name, online } = this.#start;
     this.#core = core;
+    this.#device = core.firstId();
     this.#checkPresence = checkPresence;
     setInterval(() => void this.#checkStorage(), PRESENCE_CHECK_MS);
     if (online !== undefined) this.#setOnline(core, online);
@@ -123,8 +130,9 @@ export class Owner {
 
   receive(request: Request): void {
     const caller = this.#callers.get(request.caller) ?? this.#meet(request.caller);
+    if ((request.device ?? this.#device) !== this.#device) return caller.tell({ isReplaced: true });
     if (!caller.isNew(request)) return;
-    const awaitsCheck = request.call === "run" && !NO_COMMITS.has(JSON.parse(request.command).command);
+    const awaitsCheck = request.call === "run" && mayCommit(JSON.parse(request.command));
     const queued: Queued = { caller, request, awaitsCheck };
     this.#queue.push(queued);
     if (!awaitsCheck) return this.#work();
@@ -170,9 +178,7 @@ export class Owner {
 
   /** Only the tabs that are open now can still repeat a request, and none has a receipt from this owner yet. */
   async #dropOldReceipts(): Promise<void> {
-    const prefix = callerLock(this.#start.name, "");
-    const { held = [] } = await navigator.locks.query();
-    const open = held.flatMap(({ name }) => (name?.startsWith(prefix) ? [name.slice(prefix.length)] : []));
+    const open = await openCallers(this.#start.name);
     if (!this.#transacting) this.#core?.keepReceiptsOf([...open, ...this.#callers.keys()]);
   }
 
@@ -220,8 +226,16 @@ export class Owner {
       case "attach":
         caller.isOnScreen = request.onScreen;
         return reply(this.#attach(caller, request.enrols));
-      case "run":
-        return reply(this.#run(core, caller, request));
+      case "run": {
+        core.replaceCounters(request.counters);
+        const answer = this.#run(core, caller, request);
+        return caller.tell({
+          request: request.request,
+          answer,
+          counters: core.replaceCounters(undefined),
+          device: this.#device,
+        });
+      }
       case "setOnline":
         return reply(this.#setOnline(core, request.online ?? this.#online ?? true));
       case "setOnScreen":

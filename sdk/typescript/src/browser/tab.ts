@@ -21,12 +21,18 @@ import {
 } from "../host.js";
 import { Notices } from "../notices.js";
 import { Channel } from "./channel.js";
+import { storedKey } from "./key.js";
 import type { Call, Request, Start, ToTab } from "./messages.js";
 import { callerLock, ownerChannel, ownerLock, requestChannel } from "./names.js";
 import { startWorker, startWorkerPatiently } from "./workers.js";
 
 /** How long a tab that can use another's worker waits for the download of its own. */
 const PREPARING_MS = 5000;
+
+const REPLACED: Failure = {
+  name: "NoDevice",
+  message: "the device that this tab had open is gone, and another has its name; open it again",
+};
 
 export const openHost: OpenHost = async (name, opening, hear) => {
   if (!globalThis.navigator?.locks || !navigator.storage?.getDirectory) {
@@ -66,6 +72,9 @@ class Tab implements Host {
   #isOwner = false;
   #isAttached = false;
   #challenge?: string;
+  #device?: string;
+  #counters?: string;
+  #knownKey?: Uint8Array;
   #count = 0;
   #failure?: Failure;
 
@@ -93,6 +102,7 @@ class Tab implements Host {
       await attached;
       this.#isAttached = true;
       this.#opening = { ...this.#opening, enrolment: { how: "open" } };
+      if (!this.#opening.key) this.#knownKey = await storedKey(this.#name).catch(() => undefined);
       await Promise.race([prepared, new Promise((resolve) => setTimeout(resolve, PREPARING_MS))]);
     } catch (error) {
       await this.close();
@@ -101,7 +111,12 @@ class Tab implements Host {
   }
 
   run(command: Command): Promise<unknown> {
-    return this.#ask({ call: "run", command: JSON.stringify(command), secret: crypto.randomUUID() });
+    return this.#ask({
+      call: "run",
+      command: JSON.stringify(command),
+      secret: crypto.randomUUID(),
+      counters: this.#counters,
+    });
   }
 
   async sync(timeoutMs: number | undefined): Promise<void> {
@@ -197,6 +212,7 @@ class Tab implements Host {
       caller: this.#caller,
       opening: this.#opening,
       online: this.#online,
+      knownKey: this.#knownKey,
     };
     worker.postMessage(start);
   }
@@ -209,7 +225,8 @@ class Tab implements Host {
     if (this.#failure) return;
     if ("isWrongKey" in message) this.#noteWrongKey();
     else if ("challenge" in message) this.#takeChallenge(message.challenge);
-    else if ("answer" in message) this.#settle(message.request, JSON.parse(message.answer));
+    else if ("answer" in message) this.#takeAnswer(message);
+    else if ("isReplaced" in message) this.#end(REPLACED);
     else if ("notice" in message) this.#notices.receive(message.notice);
     else if ("online" in message) this.#online = message.online;
     else if ("crashed" in message) this.#end({ name: "Crashed", message: message.crashed });
@@ -219,6 +236,12 @@ class Tab implements Host {
       this.#isOwner = true;
       this.#meetOwner();
     }
+  }
+
+  #takeAnswer({ request, answer, counters, device }: Extract<ToTab, { answer: string }>): void {
+    if (this.#unanswered.has(request)) this.#counters = counters ?? this.#counters;
+    this.#device ??= device;
+    this.#settle(request, JSON.parse(answer));
   }
 
   #takeChallenge(challenge: string): void {
@@ -248,7 +271,14 @@ class Tab implements Host {
 
   #send(call: Call, request: number): void {
     const [oldest = request] = this.#unanswered.keys();
-    const message: Request = { ...call, caller: this.#caller, request, oldest, challenge: this.#challenge };
+    const message: Request = {
+      ...call,
+      caller: this.#caller,
+      request,
+      oldest,
+      challenge: this.#challenge,
+      device: this.#device,
+    };
     if (this.#isOwner) this.#worker?.postMessage(message);
     else if (!this.#hasOwnersLock) this.#requests.post(message);
   }

@@ -45,7 +45,7 @@ async function open(start: Start, compiled: WebAssembly.Module): Promise<void> {
   }
 }
 
-async function keyFor({ name, opening }: Start): Promise<string> {
+async function keyFor({ name, opening, knownKey }: Start): Promise<string> {
   const root = await navigator.storage.getDirectory();
   const exists = await root.getDirectoryHandle(directoryOf(name)).then(Boolean, (error: DOMException) => {
     if (error.name !== "NotFoundError") throw error;
@@ -57,7 +57,7 @@ async function keyFor({ name, opening }: Start): Promise<string> {
     });
   }
   if (opening.key) return opening.key;
-  const key = await storedKey(name);
+  const key = (await storedKey(name)) ?? knownKey;
   if (!key && exists)
     throw refusal({
       name: "WrongKey",

@@ -9,5 +9,6 @@ pub(super) mod outgoing;
 pub(super) mod phase;
 pub(super) mod pocket;
 pub(super) mod rotation;
+pub(super) mod rounds;
 pub(super) mod session;
 mod snapshot_pieces;
