@@ -4,7 +4,8 @@
     connection.execute("INSERT INTO patient (name) VALUES (?)", ["Rosa"])
     connection.commit()
 
-As in `sqlite3`, a transaction begins with the first statement that writes. Each transaction is one write.
+As in `sqlite3`, a transaction begins with the first statement that writes. Each transaction is one write, or
+one migration if it changes the schema.
 """
 
 import atexit
@@ -12,14 +13,14 @@ import datetime
 import os
 import time
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from datetime import timedelta
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self, Unpack
 
 from . import statements
 from .aio import Folder, Options
 from .blocking import Device
 from .generated.circlestore_uniffi import CirclestoreError
+from .migration import Done, Migration, Step
 from .statements import Kind, Statement
 from .values import AS_TUPLES
 
@@ -27,9 +28,6 @@ apilevel = "2.0"
 threadsafety = 1
 paramstyle = "qmark"
 
-# A sync fails so while some circle waits for help, which need not hold up a migration.
-_WAITS_FOR_A_MEMBER = "BadKey", "BadCheckpoint", "Unconfirmed"
-_PAUSE_AFTER_A_FAILED_SYNC = 0.05
 _FIND_IN_SCHEMA = statements.read("SELECT 1 FROM sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE")
 
 Parameters = Sequence[Any] | Mapping[str, Any]
@@ -150,20 +148,28 @@ class Connection:
         self._sql = device._sql
         self._idle_timeout = idle_timeout
         self._migration_timeout = migration_timeout
-        self._transaction = None
+        self._transaction: Any = None
+        self._migration: Migration | None = None
+        # What has run in the open write, in case a change to the schema makes a migration of it.
+        self._steps: list[Step] = []
+        # How many of the migration's steps came before the transaction. `sqlite3` would have committed them.
+        self._steps_before = 0
         self._has_begun = False
         # Whether the app's own BEGIN or SAVEPOINT began the transaction.
         self._is_explicit = False
-        # Whether a change to the schema has made some of such a transaction permanent.
-        self._has_kept_a_part = False
-        # Whether the open write has run a statement that writes.
-        self._has_written = False
+        # Whether a failure has undone the transaction, which in `sqlite3` would still be open.
+        self._has_failed = False
         # Whether even a read takes the write lock.
         self._is_immediate = False
-        self._savepoints: list[str] = []
+        # Each one's name, and how many steps came before it.
+        self._savepoints: list[tuple[str, int]] = []
         # Releasing the outermost savepoint commits, if that is what began the transaction.
         self._ends_with_savepoint = False
-        self._migration: list[Statement] = []
+        # The schema that the app has read, and whether it has done so since the last commit or rollback.
+        self._schema_seen: str | None = None
+        self._has_just_seen_schema = False
+        # Whether a migration tool or a script is at work, so that more changes to the schema may follow.
+        self._is_revising = False
         self._is_closed = False
         _connections.add(self)
 
@@ -189,7 +195,7 @@ class Connection:
     @property
     def in_transaction(self) -> bool:
         """Whether there is anything to commit or to roll back."""
-        return self._transaction is not None or self._has_begun
+        return self._has_begun
 
     def cursor(self) -> "Cursor":
         self._require_open()
@@ -205,36 +211,60 @@ class Connection:
         return Cursor(self).executescript(script)
 
     def commit(self) -> None:
-        """Makes the transaction durable on this device. References are checked now, and a failure rolls it back."""
+        """Makes the transaction durable on this device. References are checked now.
+
+        A failure undoes the transaction. Writes and commits then fail as `RolledBack` until `rollback` is called.
+        """
         self._require_open()
-        self._forget_beginning()
+        self._require_no_failure()
+        was_in_transaction, (transaction, migration) = self.in_transaction, self._end()
         try:
-            self._commit_write()
-            self._migrate()
+            if migration is not None:
+                self._send(migration)
+            elif transaction is not None:
+                self.last_write = transaction.commit()
         except CirclestoreError as error:
+            self._has_begun = self._has_failed = was_in_transaction
             raise _error(error.name, error) from error
 
     def rollback(self) -> None:
         """As in `sqlite3`, it does not undo a change to the schema that was made outside a transaction.
 
-        It raises if a change to the schema has made part of what followed BEGIN permanent. The rest is undone.
+        But a rename or a drop is undone with the changes of rows that followed it, since it may rest on them.
         """
         if not self.in_transaction:
             return self.commit()
         self._require_open()
-        transaction, self._transaction = self._transaction, None
-        has_kept_a_part = self._has_kept_a_part
-        self._forget_beginning()
-        self._migration.clear()
+        if self._migration is not None:
+            del self._migration.steps[self._steps_before :]
+            if self._migration.only_adds and not self._is_revising:
+                self._has_begun = False
+                return self.commit()
+        self._undo()
+
+    def _abandon_revision(self) -> None:
+        """A tool's revision that has not been committed leaves nothing, even if it had changed only the schema."""
+        if self._is_revising and not all(it.statement.is_bookkeeping for it in self._steps):
+            self._undo()
+        self._is_revising = False
+
+    def _undo(self) -> None:
+        transaction, migration = self._end()
         if transaction is not None:
             transaction.roll_back()
-        if has_kept_a_part:
-            message = "a change to the schema has committed part of this transaction, and only the rest is undone"
-            raise _error("SqlNotAllowed", message)
+        if migration is not None:
+            migration.end_rehearsal()
 
-    def _forget_beginning(self) -> None:
-        self._has_begun = self._is_explicit = self._has_kept_a_part = self._is_immediate = self._has_written = False
-        self._savepoints.clear()
+    def _end(self) -> tuple[Any, Migration | None]:
+        """Forgets the transaction, and returns its open write and its migration."""
+        ended, self._transaction, self._migration = (self._transaction, self._migration), None, None
+        self._has_begun = self._is_explicit = self._has_failed = self._is_immediate = self._has_just_seen_schema = False
+        self._steps, self._steps_before, self._savepoints = [], 0, []
+        return ended
+
+    def _require_no_failure(self) -> None:
+        if self._has_failed:
+            raise _error("RolledBack", "a failure has undone this transaction; call rollback, and run all of it again")
 
     def close(self) -> None:
         """Rolls back what has not been committed. Writes that are still pending stay in the folder."""
@@ -251,81 +281,151 @@ class Connection:
     def __exit__(self, failure, *_) -> None:
         """As in `sqlite3`, it commits or rolls back, and stays open."""
         if failure is None:
-            self.commit()
+            self._commit_or_undo()
         else:
             self.rollback()
+
+    def _commit_or_undo(self) -> None:
+        """For a caller who takes a commit's error for the end of the transaction."""
+        try:
+            self.commit()
+        finally:
+            self._undo()
 
     def _require_open(self) -> None:
         if self._is_closed:
             raise _error("Closed", "the connection has been closed; connect again")
 
-    def _run(self, statement: Statement, values: Sequence[Any]) -> tuple:
-        """Returns the columns, the rows, the number of changes and the last rowid."""
+    def _run(self, statement: Statement, values: Sequence[Any]) -> Done:
         kind = statement.kind
         if kind is Kind.SEVERAL:
             raise _error("BadArgument", "this runs one statement at a time; use executescript")
-        if kind is Kind.SCHEMA or self._fills_a_new_table(statement, values):
-            if not self._creates_what_exists(statement):
-                self._add_to_migration(statement)
-        elif kind is Kind.BEGIN or kind is Kind.BEGIN_IMMEDIATE:
-            if not self.in_transaction:
-                self._migrate()
-                self._is_immediate = kind is Kind.BEGIN_IMMEDIATE
-            self._has_begun = self._is_explicit = True
+        if self._has_failed and kind not in (Kind.READ, Kind.SCHEMA, Kind.ROLLBACK):
+            self._require_no_failure()
+        if kind is Kind.READ or kind is Kind.WRITE:
+            return self._run_on_rows(statement, values)
+        if kind is Kind.SCHEMA:
+            self._change_schema(statement)
         elif kind is Kind.COMMIT:
             self.commit()
         elif kind is Kind.ROLLBACK:
             self.rollback()
+        elif statement.savepoint is not None:
+            self._follow_savepoint(statement, statement.savepoint)
         else:
-            self._migrate()
-            was_in_transaction = self.in_transaction
-            if self._transaction is None:
-                if kind is Kind.READ and not self._has_begun:
-                    return self._sql.query(statement.sql, values, AS_TUPLES)
-                if kind is Kind.READ and not self._is_immediate:
-                    self._transaction = self._sql.begin_deferred(self._idle_timeout)
-                else:
-                    self._transaction = self._sql.begin(False, self._idle_timeout)
-            # Under OR FAIL, even a statement that fails may have written.
-            self._has_written |= kind is Kind.WRITE
-            try:
-                done = self._transaction.execute(statement.sql, values, AS_TUPLES)
-            except BaseException:
-                if self._commits_each_statement():
-                    self.rollback()
-                raise
-            if statement.savepoint is not None:
-                self._follow_savepoints(statement, was_in_transaction)
-            if self._commits_each_statement():
-                self._commit_write()
-            return done
+            self._begin_explicitly(is_immediate=kind is Kind.BEGIN_IMMEDIATE)
         return (), [], 0, None
 
-    def _follow_savepoints(self, statement: Statement, was_in_transaction: bool) -> None:
-        """As in SQLite, a savepoint outside any transaction begins one. The statement has succeeded."""
-        names = self._savepoints
-        if statement.kind is Kind.SAVEPOINT:
-            if not names:
-                self._ends_with_savepoint = not was_in_transaction
-                self._is_explicit |= self._ends_with_savepoint
-            names.append(statement.savepoint)
+    def _begin(self) -> None:
+        if not self._has_begun:
+            self._has_begun, self._steps_before = True, len(self._steps)
+
+    def _begin_explicitly(self, is_immediate: bool) -> None:
+        if not self.in_transaction:
+            self._send_additions()
+            self._is_immediate = is_immediate
+        self._begin()
+        self._is_explicit = True
+
+    def _run_on_rows(self, statement: Statement, values: Sequence[Any]) -> Done:
+        is_read = statement.kind is Kind.READ
+        if statement.reads_schema:
+            self._note_schema_seen()
+        elif self._migration is not None and (is_read or statement.inserts_values):
+            self._send_additions()
+        if statement.is_bookkeeping and not is_read:
+            self._become_migration()
+        is_alone = not self._has_begun and (is_read or self.autocommit)
+        if self._migration is not None:
+            done = self._run_in_migration(self._migration, statement, values)
+        elif is_read and is_alone:
+            done = self._sql.query(statement.sql, values, AS_TUPLES)
+        else:
+            done = self._run_in_write(statement, values, is_alone)
+        if self._migration is None and not statement.reads_schema and (self._has_begun or self._is_revising):
+            self._steps.append(Step.of(statement, values, done))
+        if is_alone and not is_read:
+            self._commit_or_undo()
+        return done
+
+    def _run_in_write(self, statement: Statement, values: Sequence[Any], is_alone: bool) -> Done:
+        if self._has_failed:
+            return self._sql.query(statement.sql, values, AS_TUPLES)
+        if self._transaction is None:
+            if statement.kind is Kind.READ and not self._is_immediate:
+                self._transaction = self._sql.begin_deferred(self._idle_timeout)
+            else:
+                self._transaction = self._sql.begin(False, self._idle_timeout)
             self._has_begun = True
-            return
-        while names and names[-1] != statement.savepoint:
-            names.pop()
+        try:
+            return self._transaction.execute(statement.sql, values, AS_TUPLES)
+        except BaseException as error:
+            # As in `sqlite3`, a constraint or a trigger that says ROLLBACK leaves no transaction open.
+            breaks_a_rule = _ERROR_CLASSES.get(getattr(error, "name", "")) is IntegrityError
+            if is_alone or breaks_a_rule and not self._transaction.is_open():
+                self._undo()
+            raise
+
+    def _run_in_migration(self, migration: Migration, statement: Statement, values: Sequence[Any]) -> Done:
+        try:
+            migration.rehearse()
+        except CirclestoreError:
+            self._fail_migration()
+            raise
+        try:
+            if statement.kind is Kind.WRITE:
+                self._begin()
+            return migration.run(statement, values)
+        except CirclestoreError as error:
+            if statement.kind is Kind.WRITE and error.name != "BadArgument" and not self._savepoints:
+                self._fail_migration()
+            raise
+        finally:
+            if not self._has_begun:
+                migration.end_rehearsal()
+
+    def _fail_migration(self) -> None:
+        """Nothing of a migration is sent once a part of it has failed, nor is what the app meant to follow it."""
+        was_in_transaction = self.in_transaction
+        self._undo()
+        self._has_begun = self._has_failed = was_in_transaction
+        self._schema_seen = None
+
+    def _follow_savepoint(self, statement: Statement, name: str) -> None:
+        """As in SQLite, a savepoint outside any transaction begins one."""
+        marks = self._savepoints
+        if statement.kind is Kind.SAVEPOINT:
+            if not marks:
+                self._ends_with_savepoint = not self.in_transaction
+            if not self.in_transaction:
+                self._begin_explicitly(is_immediate=False)
+        elif name not in dict(marks):
+            raise _error("InvalidSql", f"no such savepoint: {name}")
+        if self._migration is None:
+            self._run_in_write(statement, (), is_alone=False)
+        if statement.kind is Kind.SAVEPOINT:
+            return marks.append((name, len(self._steps)))
+        while marks[-1][0] != name:
+            marks.pop()
         if statement.kind is Kind.RELEASE:
-            del names[-1:]
-            if not names and self._ends_with_savepoint:
+            marks.pop()
+            if not marks and self._ends_with_savepoint:
                 self.commit()
+        else:
+            del self._steps[marks[-1][1] :]
+            if self._migration is not None:
+                self._migration.end_rehearsal()
 
-    def _commits_each_statement(self) -> bool:
-        return self.autocommit and not self._has_begun
-
-    def _commit_write(self) -> None:
-        transaction, self._transaction = self._transaction, None
-        self._has_written = False
-        if transaction is not None:
-            self.last_write = transaction.commit()
+    def _change_schema(self, statement: Statement) -> None:
+        self._require_open()
+        # A tool drops its temporary table after a failure, and an error here would hide the first. The commit fails.
+        if self._has_failed or self._creates_what_exists(statement):
+            return
+        if self._savepoints:
+            raise _error("SqlNotAllowed", "a change to the schema cannot be made inside a savepoint")
+        self._become_migration().change_schema(statement)
+        if self.autocommit and not self._has_begun:
+            self.commit()
 
     def _creates_what_exists(self, statement: Statement) -> bool:
         """Many apps say CREATE … IF NOT EXISTS at every start, which must need neither an admin nor a relay."""
@@ -334,67 +434,36 @@ class Connection:
         _, found, _, _ = self._run(_FIND_IN_SCHEMA, statement.unless_exists)
         return bool(found)
 
-    def _fills_a_new_table(self, statement: Statement, values: Sequence[Any]) -> bool:
-        """Whether it is the copy in a tool's create, copy, drop and rename."""
-        return not values and self._is_creating(statement.table)
+    def _schema_head(self) -> str:
+        return (self._transaction or self._sql).schema_head()
 
-    def _is_creating(self, table: str | None) -> bool:
-        return table is not None and any(it.kind is Kind.SCHEMA and it.table == table for it in self._migration)
+    def _note_schema_seen(self) -> None:
+        """A tool reads the schema by many statements, and may rest on the first of them."""
+        if not self._has_just_seen_schema and self._migration is None:
+            self._schema_seen, self._has_just_seen_schema = self._schema_head(), True
 
-    def _may_fill_by_migration(self, table: str | None) -> bool:
-        """Whether a script's insert can be sent with the changes around it, which keeps its transaction whole."""
-        if not (self._is_explicit and self._is_creating(table)):
-            return False
-        # A migration fires no triggers.
-        return not any(it.kind is Kind.SCHEMA and statements.creates_a_trigger(it.sql) for it in self._migration)
+    def _become_migration(self) -> Migration:
+        """If that is refused, the open write stays as it is."""
+        if self._migration is None:
+            migration = Migration(self.device, self._schema_seen or self._schema_head(), self._idle_timeout)
+            migration.adopt(self._steps, self._transaction)
+            if self._transaction is not None:
+                self._transaction.roll_back()
+            self._transaction, self._migration, self._steps = None, migration, migration.steps
+        return self._migration
 
-    def _add_to_migration(self, statement: Statement) -> None:
-        """Changes to the schema that follow each other are sent as one, so that a rebuilt table is never half made."""
-        self._require_open()
-        if self._savepoints:
-            raise _error("SqlNotAllowed", "a change to the schema cannot be made inside a savepoint")
-        if self._is_explicit and self._has_written:
-            message = "a change to the schema would commit what has been written since BEGIN; commit or roll back first"
-            raise _error("SqlNotAllowed", message)
-        if not self.autocommit and (self._transaction is not None or statement.kind is Kind.WRITE):
-            # In `sqlite3` a transaction would now be open.
-            self._has_begun = True
-        self._commit_write()
-        self._migration.append(statement)
-        if self._commits_each_statement():
-            self._migrate()
+    def _send_additions(self) -> None:
+        """An app that has only added to its schema, outside any transaction, is now going on to use it."""
+        if self._migration and self._migration.only_adds and not self._is_revising:
+            self._send_what_is_collected()
 
-    def _migrate(self) -> None:
-        if not self._migration:
-            return
-        script = "".join(f"{statement.sql}\n;\n" for statement in self._migration)
-        self._migration.clear()
-        deadline = time.monotonic() + self._migration_timeout
-        # A queued migration cannot be taken back, so this must fail first if there is no relay.
-        failure = self._sync_until(deadline)
-        if failure is not None and failure.name not in _WAITS_FOR_A_MEMBER:
-            raise failure
-        self.last_write = self.device.migrate(script)
-        while self._sync_until(deadline) is not None and not self._is_decided(self.last_write):
-            if time.monotonic() >= deadline:
-                message = f"the migration {self.last_write} is still queued, and may yet apply; see its verdict"
-                raise _error("WaitTimeout", message)
-            time.sleep(_PAUSE_AFTER_A_FAILED_SYNC)
-        item = self.device.verdict(self.last_write)
-        if item.error is not None:
-            raise _error(item.error, f"the migration was {item.state}, and has changed nothing")
-        self._has_kept_a_part |= self._is_explicit
-
-    def _sync_until(self, deadline: float) -> CirclestoreError | None:
-        try:
-            self.device.sync(timedelta(seconds=max(deadline - time.monotonic(), 0)))
-        except CirclestoreError as failure:
-            return failure
-        return None
-
-    def _is_decided(self, item: str) -> bool:
-        sql = "SELECT 1 FROM circlestore_outbox WHERE id = ? AND state NOT IN ('pending', 'saved')"
-        return bool(self.device.query(sql, [item]))
+    def _send(self, migration: Migration) -> None:
+        self._schema_seen = None
+        self.last_write = migration.send(self._migration_timeout)
+        # A pool's other connections serve the same program, which knows of its own migration.
+        for other in list(_connections):
+            if other._schema_seen == migration.schema and not other._has_just_seen_schema:
+                other._schema_seen = None
 
 
 _connections = weakref.WeakSet[Connection]()
@@ -409,7 +478,7 @@ def _send_at_exit() -> None:
 
 def _leave_migrations_to_the_parent() -> None:
     for connection in _connections:
-        connection._migration.clear()
+        connection._migration = None
 
 
 os.register_at_fork(after_in_child=_leave_migrations_to_the_parent)
@@ -434,11 +503,16 @@ class Cursor:
         return tuple([(name, None, None, None, None, None, None) for name in self._columns]) or None
 
     def execute(self, sql: str, parameters: Parameters = ()) -> Self:
+        return self._execute(statements.read(sql), parameters)
+
+    def _execute(self, statement: Statement, parameters: Parameters) -> Self:
         if self._is_closed:
             self._require_open()
-        statement = statements.read(sql)
         if statement.parameter_names and isinstance(parameters, Mapping):
             parameters = _in_order(statement, parameters)
+        elif isinstance(parameters, (list, Iterator)):
+            # They are kept until the commit, and the app may use its list again.
+            parameters = tuple(parameters)
         try:
             try:
                 done = self.connection._run(statement, parameters or ())
@@ -464,26 +538,27 @@ class Cursor:
     def executescript(self, script: str) -> Self:
         """Commits, and runs each statement. As in `sqlite3`, only the script's own BEGIN leaves any to roll back."""
         connection = self.connection
-
-        def commit_unless_begun() -> None:
-            if not connection._is_explicit:
-                connection.commit()
-
         connection.commit()
-        pieces = list(statements.split(script))
-        inserts = statements.inserts_before_a_change(pieces)
-        for index, sql in enumerate(pieces):
-            if connection._may_fill_by_migration(inserts.get(index)):
-                connection._add_to_migration(statements.read(sql))
-                continue
-            if statements.read(sql).kind in (Kind.BEGIN, Kind.BEGIN_IMMEDIATE, Kind.SAVEPOINT, Kind.ROLLBACK):
-                commit_unless_begun()
-            try:
-                self.execute(sql)
-            except Error:
-                commit_unless_begun()
-                raise
-        commit_unless_begun()
+        script = [statements.read(sql) for sql in statements.split(script)]
+        # A script that alters what is there stands or falls as a whole, whatever the connection's mode.
+        is_revision = any(it.kind is Kind.SCHEMA and not it.only_adds for it in script)
+        modes = connection.autocommit, connection._is_revising
+        connection.autocommit, connection._is_revising = False, is_revision
+        try:
+            for statement in script:
+                if statement.kind is Kind.ROLLBACK and not connection._is_explicit:
+                    connection._commit_or_undo()
+                self._execute(statement, ())
+                if not (connection._is_explicit or is_revision) and connection.in_transaction:
+                    connection._commit_or_undo()
+            if not connection._is_explicit:
+                connection._commit_or_undo()
+        except BaseException:
+            if not connection._is_explicit:
+                connection._undo() if is_revision else connection.rollback()
+            raise
+        finally:
+            connection.autocommit, connection._is_revising = modes
         return self
 
     def fetchone(self) -> Any:

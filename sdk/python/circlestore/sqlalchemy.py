@@ -6,14 +6,17 @@ It is SQLite's dialect over `circlestore.dbapi`, so `sqlite_…` options and `sq
 import json
 import os
 import re
+from typing import Any
 
-from sqlalchemy import pool
+from sqlalchemy import Select, Table, pool
 from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
 
-from . import dbapi
+from . import dbapi, statements
 
 # What the names of the library's own tables, columns and indexes start with.
 _SYSTEM_PREFIX = "circlestore_"
+# A dropped column stays in its table under such a name, with its reference and its CHECK.
+_DROPPED = "CIRCLESTORE__DROPPED_"
 # A device keeps each UNIQUE constraint as an index, with the constraint's name in a comment.
 _UNIQUE_PREFIX = "circlestore_unique_"
 _CONSTRAINT_NAME = re.compile(r"/\* CONSTRAINT (.*?) \*/", re.DOTALL)
@@ -63,6 +66,22 @@ class CirclestoreDialect(SQLiteDialect):
     def is_disconnect(self, error, connection, cursor):
         return isinstance(error, dbapi.Error) and error.name == "Closed"
 
+    def do_execute(self, cursor: dbapi.Cursor, statement: str, parameters: Any, context: Any = None) -> None:
+        read = statements.read(statement)
+        # Alembic reads its table of versions before any revision, and writes it at the end of each. That write makes a
+        # migration of the revision, even if it has changed only rows.
+        if "version_num" in statement and _uses_alembics_table(context):
+            cursor.connection._is_revising = True
+            read = read._replace(is_bookkeeping=True)
+        cursor._execute(read, parameters)
+
+    def do_commit(self, dbapi_connection: Any) -> None:
+        dbapi_connection._commit_or_undo()
+
+    def do_rollback(self, dbapi_connection: Any) -> None:
+        dbapi_connection._abandon_revision()
+        dbapi_connection.rollback()
+
     def get_isolation_level_values(self, dbapi_connection):
         return ["SERIALIZABLE", "AUTOCOMMIT"]
 
@@ -96,7 +115,12 @@ class CirclestoreDialect(SQLiteDialect):
             if not _is_the_apps(key["referred_table"])
             else key
             for key in super().get_foreign_keys(connection, table_name, schema, **options)
+            if all(map(_is_the_apps, key["constrained_columns"]))
         ]
+
+    def get_check_constraints(self, connection: Any, table_name: str, schema: Any = None, **options: Any) -> list[Any]:
+        checks = super().get_check_constraints(connection, table_name, schema, **options)
+        return [it for it in checks if not any(name.startswith(_DROPPED) for name in statements.names(it["sqltext"]))]
 
     def get_indexes(self, connection, table_name, schema=None, **options):
         indexes = super().get_indexes(connection, table_name, schema, **options)
@@ -110,6 +134,14 @@ class CirclestoreDialect(SQLiteDialect):
                 named = _CONSTRAINT_NAME.search(connection.exec_driver_sql(select, (index["name"],)).scalar())
                 constraints.append({"name": named and named[1], "column_names": index["column_names"]})
         return sorted(constraints, key=lambda it: (it["name"] is None, it["name"] or ""))
+
+
+def _uses_alembics_table(context: Any) -> bool:
+    """Its name is a setting, but its one column is not."""
+    statement = getattr(getattr(context, "compiled", None), "statement", None)
+    changed = [getattr(statement, name, None) for name in ("table", "element")]
+    tables = statement.get_final_froms() if isinstance(statement, Select) else changed
+    return any(isinstance(it, Table) and it.columns.keys() == ["version_num"] for it in tables)
 
 
 def _is_the_apps(name: str) -> bool:

@@ -2,17 +2,22 @@
 
 import enum
 import functools
-import itertools
 import re
+import string
 from collections.abc import Iterator
 from sqlite3 import complete_statement
 from typing import NamedTuple
 
 _TOKEN = re.compile(
     r"""--[^\n]* | /\*.*?(?:\*/|\Z)
-      | (?P<token> '(?:[^']|'')*' | "(?:[^"]|"")*" | `(?:[^`]|``)*` | \[[^\]]*\] | [:@]?(?:[\w$]|[^\0-\x7f])+ | \S )""",
+      | (?P<token> [xX]?'(?:[^']|'')*' | "(?:[^"]|"")*" | `(?:[^`]|``)*` | \[[^\]]*\] | \?[0-9]*
+          | 0[xX]\w+ | \.?[0-9][0-9_.]*(?:[eE][+-]?[0-9]+)? | [:@]?(?:[\w$]|[^\0-\x7f])+
+          | ->> | -> | \|\| | << | >> | <> | [<>=!]= | \S )""",
     re.VERBOSE | re.DOTALL,
 )
+
+_CAPITALS = str.maketrans(string.ascii_lowercase, string.ascii_uppercase)
+_SCHEMA_WORD = re.compile(r"PRAGMA(_\w+)?|SQLITE_(TEMP_)?(MASTER|SCHEMA)")
 
 # The library decides these itself. Apps set them on connecting, and are told what is in force.
 _SETTINGS = {
@@ -50,26 +55,38 @@ class Statement(NamedTuple):
     parameter_names: tuple[str, ...] = ()
     """In the order in which SQLite numbers them."""
     table: str | None = None
-    """The table that it creates or inserts into, in capitals."""
+    """The table whose rows it changes, in capitals as far as SQLite ignores case."""
     savepoint: str | None = None
     """The savepoint that it names, in capitals."""
     unless_exists: tuple[str, str] | None = None
     """The type and the name of what it creates with IF NOT EXISTS."""
+    only_adds: bool = False
+    """Whether it changes the schema, but neither copies nor alters anything that is there."""
+    inserts_values: bool = False
+    """Whether it inserts rows that depend on no others."""
+    reads_schema: bool = False
+    comments: tuple[str, ...] = ()
+    """Those of a change of rows, since some mean something in a migration."""
+    is_bookkeeping: bool = False
+    """Whether a migration tool notes by it which of its revisions have run."""
 
 
 @functools.lru_cache(maxsize=1024)
 def read(sql: str) -> Statement:
     """Looks at one statement."""
-    if sum(any(token != ";" for token in _tokens(piece)) for piece in split(sql)) > 1:
+    if sum(any(token != ";" for token in tokens(piece)) for piece in split(sql)) > 1:
         return Statement(Kind.SEVERAL, sql)
-    tokens = [token for token in _tokens(sql) if token != ";"]
-    words = [token.upper() for token in tokens]
-    names = tuple(dict.fromkeys(it for it in tokens if it[0] in ":@$" and len(it) > 1))
+    written = [token for token in tokens(sql) if token != ";"]
+    words = [_in_capitals(token) for token in written]
+    parameters = tuple(dict.fromkeys(it for it in written if is_parameter(it) and it[0] != "?"))
     match words:
-        case ["CREATE", "TABLE", "IF", "NOT", "EXISTS", table, *_] | ["CREATE", "TABLE", table, *_]:
-            return Statement(Kind.SCHEMA, sql, table=_unquoted(table), unless_exists=_unless_exists(tokens))
-        case ["CREATE" | "ALTER" | "DROP", *_]:
-            return Statement(Kind.SCHEMA, sql, unless_exists=_unless_exists(tokens))
+        case ["CREATE", what, *_]:
+            copies = what == "TABLE" and "SELECT" in words
+            return Statement(Kind.SCHEMA, sql, unless_exists=_unless_exists(written), only_adds=not copies)
+        case ["ALTER", "TABLE", _, "ADD", *_] | ["ALTER", "TABLE", _, ".", _, "ADD", *_]:
+            return Statement(Kind.SCHEMA, sql, only_adds=True)
+        case ["ALTER" | "DROP", *_]:
+            return Statement(Kind.SCHEMA, sql)
         case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
             return Statement(Kind.BEGIN_IMMEDIATE, sql)
         case ["BEGIN", *_]:
@@ -79,20 +96,18 @@ def read(sql: str) -> Statement:
         case ["ROLLBACK", *rest] if "TO" not in rest:
             return Statement(Kind.ROLLBACK, sql)
         case ["ROLLBACK", *_, name]:
-            return Statement(Kind.ROLLBACK_TO, sql, savepoint=_unquoted(name))
+            return Statement(Kind.ROLLBACK_TO, sql, savepoint=unquoted(name))
         case ["SAVEPOINT", name]:
-            return Statement(Kind.SAVEPOINT, sql, savepoint=_unquoted(name))
+            return Statement(Kind.SAVEPOINT, sql, savepoint=unquoted(name))
         case ["RELEASE", *_, name]:
-            return Statement(Kind.RELEASE, sql, savepoint=_unquoted(name))
+            return Statement(Kind.RELEASE, sql, savepoint=unquoted(name))
         case ["PRAGMA", name, *_] if name in _SETTINGS:
-            return Statement(Kind.READ, f"SELECT {_SETTINGS[name]} AS {name.lower()}")
-        case ["INSERT", "INTO", table, *_] if "SELECT" in words:
-            return Statement(Kind.WRITE, sql, names, _unquoted(table))
-        case [] | ["SELECT" | "VALUES" | "PRAGMA" | "EXPLAIN", *_]:
-            return Statement(Kind.READ, sql, names)
-        case ["WITH", *_] if not _writes(words):
-            return Statement(Kind.READ, sql, names)
-    return Statement(Kind.WRITE, sql, names)
+            return Statement(Kind.READ, f"SELECT {_SETTINGS[name]} AS {name.lower()}", reads_schema=True)
+    if not _writes(words):
+        return Statement(Kind.READ, sql, parameters, reads_schema=any(map(_SCHEMA_WORD.fullmatch, names(sql))))
+    inserts_values = "INTO" in words and {"SELECT", "UPDATE"}.isdisjoint(words)
+    comments = tuple(found[0] for found in _TOKEN.finditer(sql) if found[0].startswith("/*") and found[0].endswith("*/"))
+    return Statement(Kind.WRITE, sql, parameters, _target(words), inserts_values=inserts_values, comments=comments)
 
 
 def split(script: str) -> Iterator[str]:
@@ -102,34 +117,21 @@ def split(script: str) -> Iterator[str]:
         if found["token"] == ";" and complete_statement(script[start : found.end()]):
             yield script[start : found.end()]
             start = found.end()
-    if any(_tokens(script[start:])):
+    if any(tokens(script[start:])):
         yield script[start:]
 
 
-def inserts_before_a_change(script: list[str]) -> dict[int, str]:
-    """The inserts that a change to the schema follows in their transaction: each one's index, and its table in capitals."""
-    found, is_followed = {}, False
-    for index, sql in reversed(list(enumerate(script))):
-        kind = read(sql).kind
-        if kind in (Kind.SCHEMA, Kind.COMMIT, Kind.ROLLBACK):
-            is_followed = kind is Kind.SCHEMA
-        elif is_followed:
-            match _first_words(sql):
-                case ["INSERT" | "REPLACE", "INTO", table, *_] | ["INSERT", "OR", _, "INTO", table]:
-                    found[index] = _unquoted(table)
-    return found
-
-
-def creates_a_trigger(sql: str) -> bool:
-    return _first_words(sql)[:2] == ["CREATE", "TRIGGER"]
-
-
-def _first_words(sql: str) -> list[str]:
-    return [token.upper() for token in itertools.islice(_tokens(sql), 5)]
-
-
-def _tokens(sql: str) -> Iterator[str]:
+def tokens(sql: str) -> Iterator[str]:
     return (found["token"] for found in _TOKEN.finditer(sql) if found["token"])
+
+
+def names(sql: str) -> set[str]:
+    """Every word that could be a name, in capitals."""
+    return {_in_capitals(unquoted(token)) for token in tokens(sql) if token[0] != "'"}
+
+
+def is_parameter(token: str) -> bool:
+    return token[0] == "?" or token[0] in ":@$" and len(token) > 1
 
 
 def _unless_exists(tokens: list[str]) -> tuple[str, str] | None:
@@ -137,14 +139,30 @@ def _unless_exists(tokens: list[str]) -> tuple[str, str] | None:
     start = 2 if words[1:2] == ["UNIQUE"] else 1
     match words[start:]:
         case [kind, "IF", "NOT", "EXISTS", _, following, *_] if following != ".":
-            return kind.lower(), _unquoted(tokens[start + 4])
+            return kind.lower(), unquoted(tokens[start + 4])
     return None
 
 
 def _writes(words: list[str]) -> bool:
-    # `replace` is also a function, so only INTO tells the statement.
-    return not {"INTO", "UPDATE", "DELETE"}.isdisjoint(words)
+    if words[:1] == ["WITH"]:
+        return _target(words) is not None
+    return bool(words) and words[0] not in ("SELECT", "VALUES", "PRAGMA", "EXPLAIN")
 
 
-def _unquoted(name: str) -> str:
+def _target(words: list[str]) -> str | None:
+    for at, word in enumerate(words):
+        # `replace` is also a function, so only INTO tells the statement.
+        if word in ("INTO", "UPDATE", "DELETE"):
+            at += 2 if word == "DELETE" else 3 if words[at + 1 : at + 2] == ["OR"] else 1
+            match words[at : at + 3]:
+                case [_, ".", table] | [table, *_]:
+                    return unquoted(table)
+    return None
+
+
+def _in_capitals(token: str) -> str:
+    return token.translate(_CAPITALS)
+
+
+def unquoted(name: str) -> str:
     return name[1:-1] if name[0] in "\"'`[" else name

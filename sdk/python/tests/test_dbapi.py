@@ -109,6 +109,11 @@ class DbApi(RelayCase):
         syncing.close()
         writer.commit()
 
+    def test_a_statement_with_a_parameter_too_many_does_not_run(self):
+        connection = self.connect()
+        self.assertRaises(dbapi.Error, connection.execute, "INSERT INTO item VALUES (?, ';;;;;;;;;;')", ["gloves", 1])
+        self.assertEqual(connection.execute("SELECT * FROM item").fetchall(), [])
+
     def test_a_failure_in_autocommit_leaves_no_transaction_open(self):
         connection = self.connect(autocommit=True)
         connection.execute(ADD, ["gloves", 1])
@@ -244,24 +249,26 @@ class DbApi(RelayCase):
         subprocess.run([sys.executable, "-c", program, self.folder / "ada"], cwd=PACKAGE, check=True)
         self.assertEqual(self.connect().execute("SELECT * FROM dropped, kept").fetchall(), [])
 
-    def test_a_change_to_the_schema_is_refused_if_it_would_commit_a_write_that_followed_begin(self):
+    def test_a_write_and_a_later_change_to_the_schema_are_kept_or_undone_together(self):
         for autocommit in True, False:
             connection = self.connect(autocommit=autocommit)
-            for end, count in (connection.rollback, 0), (connection.commit, 1):
-                connection.executescript("DELETE FROM item; BEGIN; INSERT INTO item VALUES ('gloves', 1)")
-                with self.assertRaises(dbapi.NotSupportedError) as raised:
-                    connection.execute("ALTER TABLE item ADD other")
-                self.assertEqual((raised.exception.name, connection.in_transaction), ("SqlNotAllowed", True))
+            for end, rows in (connection.rollback, []), (connection.commit, [("gloves", 1, None)]):
+                connection.executescript("DELETE FROM item; BEGIN; INSERT INTO item (name, value) VALUES ('gloves', 1)")
+                connection.execute("ALTER TABLE item ADD other")
+                self.assertTrue(connection.in_transaction)
                 end()
-                self.assertEqual(connection.execute("SELECT * FROM item").fetchall(), [("gloves", 1)] * count)
+                found = connection.execute("SELECT * FROM item")
+                self.assertEqual((found.fetchall(), len(found.description)), (rows, 2 + len(rows)))
+            connection.executescript("ALTER TABLE item DROP other")
 
-    def test_a_rollback_says_so_if_a_change_to_the_schema_has_committed_part_of_its_transaction(self):
+    def test_a_rollback_undoes_a_change_to_the_schema_and_the_write_that_followed_it(self):
         connection = self.connect()
         for sql in "BEGIN", "ALTER TABLE item ADD other", "INSERT INTO item (name) VALUES ('gloves')":
             connection.execute(sql)
-        self.assertRaises(dbapi.NotSupportedError, connection.rollback)
+        connection.rollback()
         self.assertFalse(connection.in_transaction)
-        self.assertEqual(connection.execute("SELECT other FROM item").fetchall(), [])
+        found = connection.execute("SELECT * FROM item")
+        self.assertEqual((found.fetchall(), len(found.description)), ([], 2))
 
     def test_a_transaction_may_read_then_rebuild_a_table_as_django_does_and_then_write(self):
         connection = self.connect(autocommit=True)
@@ -307,5 +314,6 @@ class DbApi(RelayCase):
             COMMIT"""
         connection = self.connect()
         self.assertRaises(dbapi.NotSupportedError, connection.executescript, script)
-        self.assertEqual(connection.execute("SELECT name FROM item").fetchall(), [("east",)])
-        connection.commit()
+        connection.rollback()
+        self.assertEqual(connection.execute("SELECT name FROM item").fetchall(), [])
+        self.assertNotIn("migrate", [item["kind"] for item in connection.device.outbox()])

@@ -1,0 +1,200 @@
+"""A DB-API transaction that changes the schema. All of it is collected, and sent as one migration.
+
+Until then the app's statements run in a rehearsal: a transaction of the device in which the collected statements
+have been applied, and which is never committed.
+"""
+
+import marshal
+import time
+from collections.abc import Sequence
+from datetime import timedelta
+from typing import Any, NamedTuple
+
+from . import statements
+from .blocking import Device
+from .generated.circlestore_uniffi import CirclestoreError
+from .migration_text import RowChange, row_change
+from .statements import Kind, Statement
+from .values import AS_TUPLES
+
+# A sync fails so while some circle waits for help, which need not hold up a migration.
+_WAITS_FOR_A_MEMBER = "BadKey", "BadCheckpoint", "Unconfirmed"
+_PAUSE_AFTER_A_FAILED_SYNC = 0.05
+# A store's migrations may have 4,000 statements and 1 MiB in all, which a loop over rows must not use up.
+_MOST_ROW_CHANGES = 200
+_MOST_ROW_BYTES = 128 << 10
+
+Done = tuple[Sequence[str], list[tuple[Any, ...]], int, int | None]
+"""The columns, the rows, the number of changes and the last rowid."""
+
+
+class Step(NamedTuple):
+    """A statement that has succeeded."""
+
+    statement: Statement
+    values: Sequence[Any] = ()
+    answer: int | None = None
+    """A hash of the rows that it gave, if any."""
+    rowid: int | None = None
+    change: RowChange | None = None
+    """How a migration spells it, if it changes rows."""
+
+    @classmethod
+    def of(cls, statement: Statement, values: Sequence[Any], done: Done) -> "Step":
+        _, rows, _, rowid = done
+        # Later versions of the encoding depend on which values are the same object.
+        return cls(statement, values, hash(marshal.dumps(rows, 2)) if rows else None, rowid)
+
+
+class Migration:
+    steps: list[Step]
+    """The changes so far, and the reads of rows on which later ones may rest."""
+
+    def __init__(self, device: Device, schema: str, idle_timeout: float):
+        """`schema` names the one that the statements are written for."""
+        self.steps = []
+        self.schema = schema
+        self._device = device
+        self._idle_timeout = idle_timeout
+        self._rehearsal: Any = None
+
+    @property
+    def only_adds(self) -> bool:
+        """Whether it changes no row, and takes nothing from the schema."""
+        return all(it.statement.only_adds or it.statement.kind is Kind.READ for it in self.steps)
+
+    def adopt(self, steps: list[Step], transaction: Any) -> None:
+        """Takes over what has run in an ordinary transaction, which is still open."""
+        renumbered: set[str | None] = set()
+        for step in steps:
+            if step.statement.kind is Kind.WRITE:
+                step = _spelt(step, transaction)
+                if step.change and step.change.makes_keys:
+                    renumbered.add(step.statement.table)
+            elif not renumbered.isdisjoint(statements.names(step.statement.sql)):
+                raise _keys_were_seen()
+            self.steps.append(step)
+
+    def change_schema(self, statement: Statement) -> None:
+        """It is not tried yet, since the schema may be invalid in the middle of a rebuild."""
+        self.end_rehearsal()
+        self.steps.append(Step(statement))
+
+    def rehearse(self) -> None:
+        """Applies the steps so far in a rehearsal, unless one is open."""
+        if self._rehearsal is None or not self._rehearsal.is_open():
+            self.end_rehearsal()
+            self._rehearsal = self._device._sql.rehearse(self._script(), self._idle_timeout)
+
+    def run(self, statement: Statement, values: Sequence[Any]) -> Done:
+        """Reads or changes rows."""
+        self.rehearse()
+        try:
+            done: Done = self._rehearsal.execute(statement.sql, values, AS_TUPLES)
+            step = Step.of(statement, values, done)
+            if statement.kind is Kind.WRITE:
+                step = _spelt(step, self._rehearsal)
+        except BaseException:
+            self.end_rehearsal()
+            raise
+        if not statement.reads_schema:
+            self.steps.append(step)
+        if step.change and step.change.makes_keys:
+            self.end_rehearsal()
+        return done
+
+    def end_rehearsal(self) -> None:
+        """Lets go of the device. The next statement begins another."""
+        rehearsal, self._rehearsal = self._rehearsal, None
+        if rehearsal is not None:
+            rehearsal.roll_back()
+
+    def send(self, timeout: float) -> str | None:
+        """Returns its id in the outbox once it has applied."""
+        self.end_rehearsal()
+        if not (script := self._script()):
+            return None
+        deadline = time.monotonic() + timeout
+        # A queued migration cannot be taken back, so this must fail first if there is no relay.
+        failure = self._sync_until(deadline)
+        if failure is not None and failure.name not in _WAITS_FOR_A_MEMBER:
+            raise failure
+        # An addition erases nothing that its author had not seen.
+        if self.only_adds:
+            self.schema = self._device._sql.schema_head()
+        self._require_fresh_reads()
+        write: str = self._device._sql.migrate_from(script, self.schema)
+        while self._sync_until(deadline) is not None and not self._is_decided(write):
+            if time.monotonic() >= deadline:
+                message = f"the migration {write} is still queued, and may yet apply; see its verdict"
+                raise CirclestoreError.WaitTimeout(message)
+            time.sleep(_PAUSE_AFTER_A_FAILED_SYNC)
+        item = self._device.verdict(write)
+        if item.error is not None:
+            raise getattr(CirclestoreError, item.error)(f"the migration was {item.state}, and has changed nothing")
+        return write
+
+    def _script(self) -> str:
+        pieces: list[str | RowChange] = []
+        for statement, *_, change in self.steps:
+            last = pieces[-1] if pieces else None
+            if change and isinstance(last, RowChange) and (merged := last.merged_with(change)):
+                pieces[-1] = merged
+            elif statement.kind is not Kind.READ:
+                pieces.append(change or statement.sql)
+        texts = [it if isinstance(it, str) else " ".join(it.tokens) for it in pieces]
+        sizes = [len(text.encode()) for text, piece in zip(texts, pieces) if isinstance(piece, RowChange)]
+        if len(sizes) > _MOST_ROW_CHANGES or sum(sizes) > _MOST_ROW_BYTES:
+            raise CirclestoreError.SqlNotAllowed(
+                f"this transaction is a migration, and may change rows by at most {_MOST_ROW_CHANGES} statements of "
+                f"{_MOST_ROW_BYTES} bytes in all; change many rows by one statement, or commit first"
+            )
+        script = "".join(f"{text}\n;\n" for text in texts)
+        # `migrate` judges by the text alone whether an insert might count on a deleted row's key being used again.
+        gives_all_keys = sizes and not any(it.change and it.change.makes_keys for it in self.steps)
+        return script + "/* keys: continue */" if gives_all_keys else script
+
+    def _require_fresh_reads(self) -> None:
+        """The app may have computed its changes from what it read, on a device that was behind."""
+        changes = [at for at, it in enumerate(self.steps) if it.change and not it.statement.is_bookkeeping]
+        reads = [at for at in range(max(changes, default=0)) if self.steps[at].statement.kind is Kind.READ]
+        again = Migration(self._device, self.schema, self._idle_timeout)
+        try:
+            for step in self.steps[: max(reads, default=-1) + 1]:
+                if step.statement.kind is Kind.SCHEMA:
+                    again.change_schema(step.statement)
+                elif step.change:
+                    again.run(statements.read(" ".join(step.change.tokens)), ())
+                elif Step.of(step.statement, (), again.run(step.statement, step.values)).answer != step.answer:
+                    raise CirclestoreError.Busy("rows that this migration read have changed since; run it again")
+        finally:
+            again.end_rehearsal()
+
+    def _sync_until(self, deadline: float) -> CirclestoreError | None:
+        try:
+            self._device.sync(timedelta(seconds=max(deadline - time.monotonic(), 0)))
+        except CirclestoreError as failure:
+            return failure
+        return None
+
+    def _is_decided(self, item: str) -> bool:
+        sql = "SELECT 1 FROM circlestore_outbox WHERE id = ? AND state NOT IN ('pending', 'saved')"
+        return bool(self._device.query(sql, [item]))
+
+
+def _spelt(step: Step, transaction: Any) -> Step:
+    def query(sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
+        rows: list[tuple[Any, ...]] = transaction.execute(sql, values, AS_TUPLES)[1]
+        return rows
+
+    change = row_change(step.statement, step.values, step.rowid, query)
+    if change.makes_keys and step.answer is not None:
+        raise _keys_were_seen()
+    return step._replace(change=change)
+
+
+def _keys_were_seen() -> CirclestoreError:
+    return CirclestoreError.SqlNotAllowed(
+        "this transaction is a migration, which would give its new rows other keys than it has read; "
+        "give the keys, insert one row at a time, or commit first"
+    )

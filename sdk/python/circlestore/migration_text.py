@@ -1,0 +1,150 @@
+"""Spells an app's changes of rows as a migration's statements, which take no parameters and return nothing."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+from . import statements
+from .generated.circlestore_uniffi import CirclestoreError
+from .statements import Statement
+
+Query = Callable[[str, Sequence[Any]], list[tuple[Any, ...]]]
+
+# A migration's statement may have 10,000 tokens.
+_MERGED_TOKENS = 9000
+
+_COLUMNS = """SELECT name, pk = 1 AND upper(type) = 'INTEGER' AND max(pk) OVER () = 1 FROM pragma_table_info(?)
+              WHERE name NOT GLOB 'circlestore__*' ORDER BY cid"""
+_AUDIENCE = """SELECT 1 FROM pragma_foreign_key_list(?)
+               WHERE lower("table") IN ('circlestore_circles', 'circlestore_audiences')"""
+
+
+class RowChange(NamedTuple):
+    """An insert, an update or a delete, ready for a migration."""
+
+    tokens: list[str]
+    rows_at: int | None
+    """Where its rows begin, if it inserts a list of values and ends with that."""
+    makes_keys: bool
+    """Whether it leaves integer keys to the migration, which numbers rows otherwise than a device does."""
+
+    def merged_with(self, later: "RowChange") -> "RowChange | None":
+        """One insert for both, since a store's migrations may have only so many statements in all."""
+        at = self.rows_at
+        if at is None or at != later.rows_at or self.tokens[:at] != later.tokens[:at]:
+            return None
+        if len(self.tokens) + len(later.tokens) > _MERGED_TOKENS:
+            return None
+        return self._replace(tokens=[*self.tokens, ",", *later.tokens[at:]])
+
+
+def row_change(statement: Statement, values: Sequence[Any], rowid: int | None, query: Query) -> RowChange:
+    """`statement` has run with these values, and its last insert got `rowid`. `query` sees the schema that it met."""
+    tokens = [it for it in statements.tokens(statement.sql) if it != ";"]
+    if values and query(_AUDIENCE, [statement.table]):
+        _require_only_constants(tokens)
+    tokens = _with_values(tokens, values)
+    tokens = tokens[: _find(tokens, "RETURNING")]
+    values_at = _find(tokens, "VALUES") if statement.inserts_values else None
+    makes_keys = False
+    if rowid is not None:
+        columns = query(_COLUMNS, [statement.table])
+        if key := next((name for name, is_key in columns if is_key), None):
+            makes_keys = not _give_key(tokens, values_at, [name for name, _ in columns], key, rowid)
+    if statement.comments:
+        return RowChange([*statement.comments, *tokens], None, makes_keys)
+    if values_at is None or {tokens[at] for at in _outermost(tokens) if at > values_at} - {","} != {"(", ")"}:
+        return RowChange(tokens, None, makes_keys)
+    return RowChange(tokens, values_at + 1, makes_keys)
+
+
+def _require_only_constants(tokens: list[str]) -> None:
+    """A value that picks a circle's row may have come from that circle, and the whole store reads a migration."""
+    condition = _find(tokens, "WHERE") or len(tokens)
+    for at, token in enumerate(tokens):
+        is_assigned = at < condition and tokens[at - 1] == "=" and tokens[at - 3].upper() in ("SET", ",")
+        if statements.is_parameter(token) and not is_assigned:
+            raise CirclestoreError.SqlNotAllowed(
+                "this transaction is a migration, whose text the whole store reads, so it cannot carry values for "
+                "single rows of circles; compute them in SQL, or commit first"
+            )
+
+
+def _with_values(tokens: list[str], values: Sequence[Any]) -> list[str]:
+    """Numbers the parameters as SQLite does."""
+    spelt: list[str] = []
+    numbers: dict[str, int] = {}
+    highest = 0
+    for token in tokens:
+        if statements.is_parameter(token):
+            number = int(token[1:] or highest + 1) if token[0] == "?" else numbers.setdefault(token, highest + 1)
+            highest, token = max(highest, number), _literal(values[number - 1])
+        spelt.append(token)
+    return spelt
+
+
+def _literal(value: Any) -> str:
+    match value:
+        case None:
+            return "NULL"
+        case int() | float() if value < 0:
+            return f"(-{_literal(-value)})"
+        case int():
+            return str(int(value))
+        case float():
+            return "9e999" if math.isinf(value) else repr(float(value))
+        case str() if "\0" in value:
+            return "(" + " || char(0) || ".join(map(_literal, value.split("\0"))) + ")"
+        case str():
+            return "'" + value.replace("'", "''") + "'"
+    return f"x'{bytes(value).hex()}'"
+
+
+def _give_key(tokens: list[str], values_at: int | None, columns: list[str], key: str, rowid: int) -> bool:
+    """Writes the key that the app was told into an insert of one row. Returns whether the insert gives all its keys."""
+    quoted = '"' + key.replace('"', '""') + '"'
+    if values_at is not None and tokens[values_at - 1].upper() == "DEFAULT":
+        tokens[values_at - 1 : values_at + 1] = [f"({quoted})", "VALUES", f"({rowid})"]
+        return True
+    into, source = _find(tokens, "INTO") or 0, values_at or _find(tokens, "SELECT") or len(tokens)
+    lists = [at for at in _outermost(tokens) if tokens[at] == "("]
+    names_at = next((at for at in lists if into < at < source), None)
+    if names_at is not None:
+        columns = [statements.unquoted(tokens[it.start]) for it in _items(tokens, names_at)]
+    place = next((at for at, name in enumerate(columns) if name.upper() == key.upper()), None)
+    if values_at is None:
+        return place is not None
+    rows = [at for at in lists if values_at < at < (_find(tokens, "ON") or len(tokens))]
+    if len(rows) > 1:
+        return place is not None and all(tokens[_items(tokens, at)[place].start].upper() != "NULL" for at in rows)
+    if place is not None:
+        tokens[_items(tokens, rows[0])[place]] = [_literal(rowid)]
+    elif names_at is not None:
+        # Neither adds a token, so that `values_at` stays right.
+        tokens[rows[0] + 1] = f"{_literal(rowid)}, {tokens[rows[0] + 1]}"
+        tokens[names_at + 1] = f"{quoted}, {tokens[names_at + 1]}"
+    return True
+
+
+def _outermost(tokens: list[str]) -> list[int]:
+    """The places of the tokens that no parentheses enclose."""
+    places, depth = [], 0
+    for at, token in enumerate(tokens):
+        depth -= token == ")"
+        if depth <= 0:
+            places.append(at)
+        if depth < 0:
+            break
+        depth += token == "("
+    return places
+
+
+def _find(tokens: list[str], word: str) -> int | None:
+    return next((at for at in _outermost(tokens) if tokens[at].upper() == word), None)
+
+
+def _items(tokens: list[str], opening: int) -> list[slice]:
+    """The items of the list in parentheses that begins there."""
+    *inside, closing = (opening + 1 + at for at in _outermost(tokens[opening + 1 :]))
+    bounds = [opening, *(at for at in inside if tokens[at] == ","), closing]
+    return [slice(start + 1, end) for start, end in zip(bounds, bounds[1:])]

@@ -1,0 +1,190 @@
+"""A transaction that changes the schema is one migration, or fails by name and changes nothing."""
+
+import random
+import sqlite3
+from contextlib import closing, suppress
+
+from circlestore import Device, dbapi
+
+from .rig import RelayCase
+
+SCHEMA = """
+CREATE TABLE dose (id INTEGER PRIMARY KEY, grams, label TEXT);
+CREATE TABLE given (id INTEGER PRIMARY KEY, dose INTEGER REFERENCES dose DEFERRABLE INITIALLY DEFERRED);
+CREATE TABLE named (name TEXT PRIMARY KEY);
+CREATE TRIGGER no_name BEFORE INSERT ON named WHEN new.name = '' BEGIN SELECT RAISE(ROLLBACK, 'no name'); END;
+"""
+NOTES = "CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id TEXT, body TEXT, PRIMARY KEY (circle, id))"
+REBUILD = [
+    "CREATE TABLE new (id INTEGER PRIMARY KEY, grams NOT NULL, label TEXT)",
+    "INSERT OR IGNORE INTO new SELECT id, grams, label FROM dose",
+    "SELECT count(*) FROM new",
+    "DROP TABLE dose",
+    "ALTER TABLE new RENAME TO dose",
+]
+
+
+class Migrations(RelayCase):
+    """Ada's connection syncs only when it sends a migration, so it is behind whatever Bo has done."""
+
+    def setUp(self):
+        super().setUp()
+        with Device.create(self.folder / "ada", **self.store | {"schema": SCHEMA + NOTES}) as ada:
+            ada.execute("INSERT INTO dose VALUES (1, 2, 'morning')")
+            ada.saved((invitation := ada.invite("Bo", admin=True)).id)
+            ada.sync()
+            self.bo = self.enterContext(Device.join(self.folder / "bo", invitation.code))
+        self.ada = self.enterContext(closing(dbapi.connect(self.folder / "ada", online=False)))
+        device, sync = self.ada.device, self.ada.device.sync
+
+        def sync_once(*timeout):
+            device.set_online(True)
+            sync(*timeout)
+            device.set_online(False)
+
+        device.sync = sync_once
+
+    def commit(self, *statements):
+        with self.ada:
+            for sql in statements:
+                self.ada.execute(sql)
+
+    def bo_writes(self, sql):
+        self.assertEqual(self.bo.verdict(self.bo.execute(sql).write).state, "applied")
+
+    def bo_reads(self, sql):
+        self.bo.set_online(True)
+        self.bo.sync()
+        return self.bo.query_arrays(sql).rows
+
+    def assert_refused(self, name, work, *arguments):
+        before = self.bo_reads("SELECT sql FROM sqlite_schema"), self.bo_reads("SELECT * FROM dose")
+        with self.assertRaises(dbapi.Error) as raised:
+            work(*arguments)
+        self.assertEqual(raised.exception.name, name)
+        self.ada.rollback()
+        self.ada.device.sync()
+        self.assertEqual((self.bo_reads("SELECT sql FROM sqlite_schema"), self.bo_reads("SELECT * FROM dose")), before)
+
+    def test_a_rebuild_does_not_erase_a_column_that_the_connection_had_not_seen(self):
+        self.ada.execute("PRAGMA table_info(dose)")
+        self.bo.verdict(self.bo.migrate("ALTER TABLE dose ADD allergy TEXT"))
+        self.ada.device.sync()
+        self.assert_refused("SchemaChanged", self.ada.executescript, ";".join(REBUILD))
+
+    def test_an_update_before_a_drop_reaches_rows_that_the_device_had_not_read(self):
+        self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
+        self.commit("UPDATE dose SET label = label || grams", "ALTER TABLE dose DROP grams")
+        self.assertEqual(self.bo_reads("SELECT * FROM dose"), [[1, "morning2"], [2, "night5"]])
+
+    def test_a_rebuild_with_a_read_in_the_middle_copies_rows_that_the_device_had_not_read(self):
+        self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
+        self.commit(*REBUILD)
+        self.assertEqual(self.bo_reads("SELECT id FROM dose"), [[1], [2]])
+
+    def test_a_script_rebuilds_as_a_whole_in_autocommit_too(self):
+        self.ada.autocommit = True
+        self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
+        self.ada.executescript(";".join(REBUILD))
+        self.assertEqual(self.bo_reads("SELECT id FROM dose"), [[1], [2]])
+
+    def test_an_offline_write_goes_through_a_rename_and_its_conversion(self):
+        self.bo.set_online(False)
+        self.bo.execute("INSERT INTO dose VALUES (2, 5, 'night')")
+        self.ada.execute("ALTER TABLE dose RENAME grams TO milligrams")
+        self.assertEqual(self.ada.execute("UPDATE dose SET milligrams = milligrams * ?", [1000]).rowcount, 1)
+        self.assertEqual(self.ada.execute("SELECT milligrams FROM dose").fetchall(), [(2000,)])
+        self.ada.commit()
+        self.assertEqual(self.bo_reads("SELECT milligrams FROM dose"), [[2000], [5000]])
+
+    def test_a_backfill_reaches_a_circle_that_its_author_is_not_in(self):
+        self.bo_writes(f"INSERT INTO note VALUES ('{self.bo.create_circle('North')}', 'a', 'Fell')")
+        self.ada.execute("ALTER TABLE note ADD kind TEXT")
+        self.ada.execute("UPDATE note SET kind = ? WHERE kind IS NULL", ["visit"])
+        self.ada.commit()
+        self.assertEqual(self.bo_reads("SELECT kind FROM note"), [["visit"]])
+
+    def test_values_for_single_rows_of_circles_do_not_go_into_a_migration(self):
+        self.ada.execute("ALTER TABLE note ADD kind TEXT")
+        self.assert_refused("SqlNotAllowed", self.ada.execute, "UPDATE note SET kind = ? WHERE id = ?", ["fall", "a"])
+
+    def test_values_that_were_computed_from_a_stale_read_are_refused(self):
+        self.bo_writes("UPDATE dose SET grams = 3")
+        self.ada.execute("BEGIN")
+        for key, grams in self.ada.execute("SELECT id, grams FROM dose").fetchall():
+            self.ada.execute("UPDATE dose SET label = ? WHERE id = ?", [f"{grams} g", key])
+        self.assert_refused("Busy", self.commit, "ALTER TABLE dose DROP grams")
+
+    def test_a_failed_change_of_rows_leaves_nothing_of_the_change_before_it(self):
+        self.assert_refused("InvalidSql", self.commit, "ALTER TABLE dose ADD unit", "UPDATE dose SET units = 'g'")
+
+    def test_a_loop_over_rows_does_not_use_up_the_stores_statements(self):
+        self.ada.execute("ALTER TABLE dose DROP label")
+        self.ada.executemany("INSERT INTO dose (id, grams) VALUES (?, 0)", [[it] for it in range(2, 1000)])
+        self.ada.commit()
+        self.assertEqual(self.bo_reads("SELECT count(*) FROM dose"), [[999]])
+        self.ada.execute("ALTER TABLE dose ADD unit")
+        self.ada.executemany("UPDATE dose SET unit = 'g' WHERE id = ?", [[it] for it in range(1000)])
+        self.assert_refused("SqlNotAllowed", self.ada.commit)
+
+    def test_parameters_and_made_keys_arrive_as_the_app_saw_them(self):
+        values = [None, -(2**63), 2**63 - 1, 0.1, -1e300, float("inf"), "'; --\r\n?", "a\0b", "é", b"\0\xff", b""]
+        self.ada.execute("ALTER TABLE dose DROP label")
+        keys = [self.ada.execute("INSERT INTO dose (grams) VALUES (:it)", {"it": it}).lastrowid for it in values]
+        self.ada.execute("INSERT INTO given VALUES (NULL, ?2 -?1)", [-1, keys[0] - 1])
+        (given,) = self.ada.execute("SELECT * FROM given").fetchall()
+        self.ada.commit()
+        self.assertEqual(self.bo_reads("SELECT * FROM dose WHERE id > 1"), sorted(map(list, zip(keys, values))))
+        self.assertEqual(self.bo_reads("SELECT * FROM given"), [[given[0], keys[0]]])
+
+    def test_no_commit_succeeds_for_a_transaction_that_a_failed_commit_has_undone(self):
+        self.ada.execute("INSERT INTO given VALUES (1, 2)")
+        self.assertRaises(dbapi.IntegrityError, self.ada.commit)
+        self.assertRaises(dbapi.OperationalError, self.ada.execute, "INSERT INTO dose (id) VALUES (2)")
+        self.assert_refused("RolledBack", self.ada.commit)
+        self.commit("INSERT INTO dose (id) VALUES (2)")
+
+    def test_a_script_keeps_its_statements_before_a_missing_parent_and_a_trigger_ends_a_transaction(self):
+        script = "INSERT INTO dose (id) VALUES (2); INSERT INTO given VALUES (1, 9)"
+        self.assertRaises(dbapi.IntegrityError, self.ada.executescript, script)
+        self.assertRaises(dbapi.IntegrityError, self.ada.execute, "INSERT INTO named VALUES ('')")
+        self.assertEqual(self.ada.execute("SELECT id FROM dose").fetchall(), [(1,), (2,)])
+
+    def test_generated_programs_end_as_in_sqlite3(self):
+        plain = sqlite3.connect(":memory:")
+        plain.executescript(SCHEMA + "INSERT INTO dose VALUES (1, 2, 'morning')")
+        dice = random.Random(1)
+        for number in range(300):
+            last = plain.execute("SELECT * FROM dose").description[-1][0]
+            sql, values = dice.choice(
+                [
+                    (f"ALTER TABLE dose ADD c{number} DEFAULT {number}", []),
+                    (f"ALTER TABLE dose RENAME {last} TO r{number}", []),
+                    (f"CREATE INDEX i{number} ON dose ({last})", []),
+                    (f"INSERT INTO dose (id, {last}) VALUES (?, ?)", [number + 2, str(number)]),
+                    (f"UPDATE dose SET {last} = id * ? WHERE id % 3 = ?", [number, number % 3]),
+                    ("DELETE FROM dose WHERE id % 7 = ?", [number % 7]),
+                    ("SELECT * FROM dose ORDER BY id", []),
+                    ("COMMIT", []),
+                    ("ROLLBACK", []),
+                ]
+            )
+            answers = []
+            for connection in plain, self.ada:
+                if not connection.in_transaction:
+                    connection.execute("BEGIN")
+                cursor = connection.execute(sql, values)
+                answers.append((cursor.fetchall(), cursor.rowcount))
+            self.assertEqual(*answers, f"{number}: {sql}")
+        for connection in plain, self.ada:
+            connection.commit()
+        self.ada.device.sync()
+        rows = "SELECT * FROM dose ORDER BY id"
+        self.assertEqual(self.bo_reads(rows), list(map(list, plain.execute(rows))))
+
+    def test_a_dormant_connection_keeps_its_last_rowid(self):
+        self.ada.device.set_on_screen(False)
+        self.commit("INSERT INTO dose (id) VALUES (7)")
+        with suppress(dbapi.IntegrityError):
+            self.commit("INSERT INTO given VALUES (1, last_insert_rowid())")
+        self.assertEqual(self.ada.execute("SELECT dose FROM given").fetchall(), [(7,)])
