@@ -21,6 +21,7 @@ use crate::{CommandFailure, Result};
 /// When a command that stays on is to end: at a signal, or when its time is up.
 ///
 /// The command's thread sleeps in [`Self::wait`], and whoever has something for it unparks it.
+#[derive(Clone)]
 pub struct StopSignal {
     is_signalled: Arc<AtomicBool>,
     deadline: Option<Instant>,
@@ -46,6 +47,12 @@ impl StopSignal {
     pub fn is_due(&self) -> bool {
         self.is_signalled.load(Ordering::SeqCst)
             || self.deadline.is_some_and(|at| at <= Instant::now())
+    }
+
+    /// The same as [`Self::wait`], but no longer than until `end`.
+    pub fn wait_until(&self, end: Instant) {
+        let end = self.deadline.map_or(end, |it| it.min(end));
+        thread::park_timeout(end.saturating_duration_since(Instant::now()));
     }
 
     /// Sleeps until it may be due, or the thread is unparked.

@@ -3,7 +3,7 @@
 use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use circlestore::{Device, Error, Event, Following, Subscription, Watch};
@@ -14,6 +14,9 @@ use crate::{
     output::{printable, to_stderr},
     signals::StopSignal,
 };
+
+/// How long a reader sleeps at most. Its copy may change without any news from the device.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 pub struct FeedFollower {
     stop: StopSignal,
@@ -31,16 +34,8 @@ struct Syncing {
 }
 
 impl FeedFollower {
-    pub fn start(
-        device: &Device,
-        name: &str,
-        timeout: Option<Duration>,
-        output: Output,
-    ) -> Result<Self> {
-        let (stop, syncing) = (
-            StopSignal::after(timeout)?,
-            Arc::<Mutex<Syncing>>::default(),
-        );
+    pub fn start(device: &Device, name: &str, stop: StopSignal, output: Output) -> Result<Self> {
+        let syncing = Arc::<Mutex<Syncing>>::default();
         let (shared, command) = (syncing.clone(), thread::current());
         let revision = "SELECT revision FROM circlestore_feeds WHERE name = ?";
         let watch = device.watch(revision, &[name.into()], move |_| {
@@ -75,8 +70,9 @@ impl FeedFollower {
 
     fn wait(&self) {
         let is_over = |it: &mut Syncing| std::mem::take(&mut it.has_news) || it.has_ended;
-        while !self.stop.is_due() && !is_over(&mut lock(&self.syncing)) {
-            self.stop.wait();
+        let end = Instant::now() + LONGEST_SLEEP;
+        while !self.stop.is_due() && !is_over(&mut lock(&self.syncing)) && Instant::now() < end {
+            self.stop.wait_until(end);
         }
     }
 

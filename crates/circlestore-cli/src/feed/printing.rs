@@ -5,8 +5,9 @@ use serde_json::{Value, json};
 
 use super::following::{FeedFollower, Step};
 use crate::{
-    Output, Result,
+    CommandFailure, Output, Result,
     output::{print_piece, printable},
+    signals::StopSignal,
 };
 
 struct Reader<'a> {
@@ -57,7 +58,18 @@ pub fn list(device: &Device, name: &str, limit: usize, output: Output) -> Result
             false => output.text(describe(batch)),
         }
     };
-    while reader.step(&mut print)? == Step::More {}
+    let mut step = Ok(Step::More);
+    while let Ok(Step::More) = step {
+        step = reader.step(&mut print);
+    }
+    match step {
+        // The value has been begun, so the failure's fields go inside it.
+        Err(failure) if output.json && reader.after.is_some() => {
+            print_piece(format_args!("],{}\n", &failure.to_json().to_string()[1..]))?;
+            return Err(CommandFailure::AfterReply(Box::new(failure)));
+        }
+        step => step?,
+    };
     match reader.after {
         None => output.reply(json!({ "batches": [] }), "No batches."),
         Some(_) if output.json => print_piece("]}\n"),
@@ -82,7 +94,8 @@ pub fn follow(
         true => output.json(&to_json(batch)),
         false => output.text(describe(batch)),
     };
-    FeedFollower::start(device, name, timeout, output)?.run(device, || reader.step(print))
+    let stop = StopSignal::after(timeout)?;
+    FeedFollower::start(device, name, stop, output)?.run(device, || reader.step(print))
 }
 
 fn to_json(batch: &FeedBatch) -> Value {

@@ -1,5 +1,7 @@
 //! `feed --postgres` keeps a real PostgreSQL equal to a device's rows.
 
+mod shared_database;
+
 use std::{fs, process::Command};
 
 use crate::{
@@ -21,18 +23,21 @@ const ALL_ROWS: &str = "SELECT 'store', id, coalesce(body, '') FROM item
 /// It is one test because PostgreSQL takes longer to start than any of its parts takes to run.
 #[test]
 fn postgresql_stays_equal_to_the_device() {
-    let nodes = Nodes::start();
-    let stories: [fn(&Target); 6] = [
+    play(&[
         through_kills,
         through_migrations_and_lost_access,
         through_a_load,
         through_a_recovery_and_a_restored_folder,
         with_odd_names_and_values,
         as_the_guide_says,
-    ];
+    ]);
+}
+
+fn play(stories: &[fn(&Target)]) {
+    let nodes = Nodes::start();
     let primary = nodes.leader("postgres");
     std::thread::scope(|scope| {
-        for (number, story) in stories.into_iter().enumerate() {
+        for (number, story) in stories.iter().enumerate() {
             let target = Target::new(&nodes, &primary, number);
             scope.spawn(move || story(&target));
         }
@@ -160,13 +165,18 @@ fn through_kills(target: &Target) {
         (0..3).for_each(|step| agency.add(round * 3 + step));
         assert!(feed.kill().was_killed());
     }
-    // The second waits for the first, and may take over when PostgreSQL ends their sessions.
+    // Two take turns, and PostgreSQL ends the session of one in the middle of its turn.
     let [mut feed, _second] = [(); 2].map(|()| target.follow(&agency.ben));
     agency.add(30);
     target.await_equal(&mut feed, &agency.ben, ALL_ROWS);
-    let ended = target.rows(&format!(
-        "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND objid = hashtext('\"{}\"')::oid",
+    let holder = format!(
+        "FROM pg_locks WHERE locktype = 'advisory' AND objid = hashtext('\"{}\"')::oid AND pg_backend_pid() = ANY (pg_blocking_pids(pid))",
         target.schema
+    );
+    let ended = target.rows(&format!(
+        "SET statement_timeout = '2min'; LOCK circlestore_feed;
+         DO $$ BEGIN WHILE NOT EXISTS (SELECT {holder}) LOOP PERFORM pg_sleep(0.05); END LOOP; END $$;
+         SELECT pg_terminate_backend(pid) {holder}"
     ));
     assert_eq!(ended, ["t"]);
     agency.add(31);

@@ -1,11 +1,13 @@
 //! The change feed, as `feed` prints it. `tests/cluster/feeds.rs` copies it into PostgreSQL.
 
+use std::{io::Read, process::Stdio};
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
     NOTES, item, many_items, note,
-    rig::{Device, Site, copy_folder},
+    rig::{Device, Site, circlestore, copy_folder},
 };
 
 const CARE: &str = "
@@ -224,7 +226,12 @@ fn a_cursor_that_this_consumer_never_gave_acknowledges_nothing() {
             "UnknownCursor"
         );
     }
-    ben.ok(&["feed", "payroll", "--ack", cursor(first.first())]);
+    assert_eq!(
+        ben.error(&["feed", "payroll", "--ack", cursor(first.first())]),
+        "UnknownCursor",
+        "the batch after it will not come again"
+    );
+    ben.ok(&["feed", "payroll", "--ack", cursor(first.last())]);
     assert_eq!(batches(&ben), later);
 
     copy_folder(&site.path("backup"), &ben.folder);
@@ -277,4 +284,59 @@ fn a_follower_prints_what_another_process_syncs() {
             "write, insert second"
         ]
     );
+}
+
+#[test]
+fn past_its_bound_a_consumer_knows_only_the_cursors_that_it_gave() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    ben.ok(&["feed", "payroll", "--bound", "10000"]);
+    let given = batches(&ben);
+    copy_folder(&ben.folder, &site.path("backup"));
+    ada.write(&note(&ada.circle("team", &["ben"]), "private"));
+    ada.sync();
+    ben.sync();
+    let forgotten = batches(&ben);
+    ada.change(&["circle", "remove", "team", "ben"]);
+    for round in 0..10 {
+        ada.write(&many_items(&format!("round {round}"), 20, 1000));
+    }
+    ada.sync();
+    copy_folder(&site.path("backup"), &ben.folder);
+    ben.sync();
+    let ack = |batches: &[Value]| ben.run(&["feed", "payroll", "--ack", cursor(batches.last())]);
+    assert_eq!(ack(&forgotten).error(), "UnknownCursor");
+    assert_eq!(ack(&given).ok()["batches"][0]["kind"], "schema");
+}
+
+#[test]
+fn a_failure_after_the_first_page_is_part_of_the_one_json_value() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    for name in ["a", "b", "c"] {
+        ada.write(&many_items(name, 600, 1000));
+    }
+    ada.sync();
+    let mut command = circlestore(&["feed", "payroll", "--json", "-C"]);
+    let mut feed = command
+        .arg(&ada.folder)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    // The pipe is too small for a page, so the command is still printing its first.
+    let mut printed = vec![0];
+    feed.stdout
+        .as_mut()
+        .unwrap()
+        .read_exact(&mut printed)
+        .unwrap();
+    ada.ok(&["feed", "payroll", "--drop"]);
+    let ended = feed.wait_with_output().unwrap();
+    printed.extend(ended.stdout);
+    let reply: Value = serde_json::from_slice(&printed).unwrap();
+    assert_eq!(reply["error"], "UnknownCursor");
+    assert_eq!(ended.status.code(), Some(1));
 }

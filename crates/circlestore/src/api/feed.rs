@@ -29,6 +29,8 @@ impl Device {
     /// on the device records every confirmed change for it, in whichever process syncs. To hear of new
     /// batches, [watch](Self::watch) its row of `circlestore_feeds`.
     ///
+    /// A suspended device gives a `hidden` batch for each audience, and after those fails as `Suspended`.
+    ///
     /// ```no_run
     /// # let device = circlestore::Device::open("ada".as_ref(), Default::default())?;
     /// for batch in device.feed("payroll", Default::default())?.batches {
@@ -41,7 +43,9 @@ impl Device {
         check_name(name)?;
         let page = |feed: &Feed<'_>| feed.page(query.after, query.limit.unwrap_or(usize::MAX));
         let ready = self.lock().read(|database| {
-            suspension::require_none(database)?;
+            if suspension::is_suspended(database)? {
+                return Ok(None);
+            }
             Ok(match database.rows().feed(name)? {
                 Some(feed) if feed.is_durable() && due(database, &feed, 1)?.is_empty() => {
                     Some(page(&feed)?)
@@ -55,7 +59,13 @@ impl Device {
         // The fold's commits do not wait for the disk. This one does, so that no power cut can take back a
         // batch that a consumer has seen.
         self.write(|database| {
-            suspension::require_none(database)?;
+            if suspension::is_suspended(database)? {
+                let mut feed = database.rows().feed(name)?.ok_or(Error::Suspended)?;
+                feed.hide_all(database.rows_position()?)?;
+                feed.note_durable()?;
+                let page = Some(page(&feed)?).filter(|it| it.more || !it.batches.is_empty());
+                return page.ok_or(Error::Suspended);
+            }
             // A cursor that is not this consumer's must fail before any long work.
             database
                 .rows_mut()
@@ -71,7 +81,7 @@ impl Device {
     }
 
     /// Says, durably, that the consumer has handled the batch with this cursor and all before it.
-    /// Repeating it does no harm.
+    /// Repeating the latest does no harm. An earlier one fails as `UnknownCursor`, since the batches after it are gone.
     pub fn ack_feed(&self, name: &str, cursor: FeedCursor) -> Result<()> {
         self.write(|database| Ok(existing(database, name)?.acknowledge(cursor)?))
     }

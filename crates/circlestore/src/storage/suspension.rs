@@ -8,13 +8,15 @@ use crate::{Error, Result};
 const SUSPENDED: &str = "suspended";
 
 /// What an app needs in order to start, to sync and to say where it stands. These hold no audience's rows.
-const STILL_READABLE: [&str; 11] = [
+const STILL_READABLE: [&str; 13] = [
+    "circlestore__consumers",
     "circlestore__finished",
     "circlestore__members",
     "circlestore__queue",
     "circlestore_circles",
     "circlestore_codes",
     "circlestore_devices",
+    "circlestore_feeds",
     "circlestore_former_users",
     "circlestore_proposals",
     "circlestore_restart",

@@ -1,75 +1,82 @@
-//! Applying the feed over one connection: transactions, the stored cursor, and starting again.
+//! Applying the feed over one connection: transactions, and starting again.
+//!
+//! Each transaction goes on from the cursor that it finds in PostgreSQL, since a restore can change that at
+//! any time. It commits only at the end of the feed. Before that, the rows may be in a state that the
+//! device never had: audiences are replaced one by one, and waiting batches lack what has been dropped.
 
-use std::{thread, time::Duration};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
-use circlestore::{Device, Error, FeedBatch, FeedCursor, FeedKind, FeedQuery, StoreId};
+use circlestore::{Device, Error, FeedBatch, FeedCursor, FeedKind, FeedQuery, Value};
+use circlestore_rows::Error::UnknownCursor;
 
-use super::{PostgresError, layout::Layout, rows::NetChanges, server::Server};
+use super::{
+    PostgresError,
+    layout::Layout,
+    rows::NetChanges,
+    server::Server,
+    stored::{self, STATE, StoredCopy},
+};
 use crate::{Output, Result, feed::following::Step, output::counted};
 
-/// One row: whose copy this is, how far it has come, and its [`Layout`].
-const STATE: &str = "circlestore_feed";
-const PAUSE_FOR_THE_LOCK: Duration = Duration::from_millis(100);
+const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// A copy is made again only once nobody has changed it for this long. Until then a restore may be under
+/// way, or another device may be keeping it.
+const QUIET_BEFORE_STARTING_AGAIN: Duration = Duration::from_secs(3);
+const PATIENCE_WITH_A_RESTORE: Duration = Duration::from_secs(30);
 
 pub struct PostgresCopy {
     server: Server,
-    phase: Phase,
-    layout: Layout,
-    /// Of the last batch that has been applied, with its position.
-    cursor: Option<FeedCursor>,
-    position: i64,
-    uncommitted: usize,
+    transaction: Option<Transaction>,
+    /// The cursor of its last commit.
+    acknowledged: Option<FeedCursor>,
+    /// A copy from which the device cannot go on, and since when it has been just so.
+    unusable: Option<(StoredCopy, Instant)>,
     committed: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// Another process may be keeping this copy.
-    AwaitingLock,
-    /// One transaction replaces everything, so that no reader finds the tables empty.
-    Starting,
-    BetweenTransactions,
-    InTransaction,
+struct Transaction {
+    layout: Layout,
+    /// Of the last batch that PostgreSQL has.
+    cursor: Option<FeedCursor>,
+    /// Of the last batch that this transaction has applied.
+    position: Option<i64>,
+    changes: usize,
 }
 
 impl PostgresCopy {
     pub fn new(server: Server) -> Self {
         Self {
             server,
-            phase: Phase::AwaitingLock,
-            layout: Layout::default(),
-            cursor: None,
-            position: 0,
-            uncommitted: 0,
+            transaction: None,
+            acknowledged: None,
+            unusable: None,
             committed: 0,
         }
     }
 
     /// Applies one page of the feed. After a failure this must be dropped.
     pub fn step(&mut self, device: &Device, name: &str, output: Output) -> Result<Step> {
-        if self.phase == Phase::AwaitingLock {
-            let lock = "SELECT pg_try_advisory_lock(hashtext($1), hashtext($2))";
-            if !self.server.query(lock, &[&STATE, &self.server.schema()])?[0].get::<_, bool>(0) {
-                thread::sleep(PAUSE_FOR_THE_LOCK);
-                return Ok(Step::More);
-            }
-            self.resume(device, name, output)?;
+        if self.transaction.is_none() {
+            self.server.begin()?;
+            self.transaction = self.resume(device, name, output)?;
         }
+        let Some(mut transaction) = self.transaction.take() else {
+            self.server.script("ROLLBACK")?;
+            thread::sleep(PAUSE_BETWEEN_LOOKS);
+            return Ok(Step::More);
+        };
         let query = FeedQuery {
-            after: self.cursor,
+            after: transaction.cursor,
             limit: None,
         };
         let page = device.feed(name, query)?;
-        let is_partial = page.batches.last().is_some_and(|it| it.kind.is_partial());
-        self.apply(page.batches)?;
-        let is_whole = match self.phase {
-            Phase::Starting => !page.more,
-            Phase::InTransaction => !is_partial,
-            Phase::AwaitingLock | Phase::BetweenTransactions => false,
-        };
-        if let Some(cursor) = self.cursor.filter(|_| is_whole) {
-            self.commit(cursor)?;
-            device.ack_feed(name, cursor)?;
+        transaction.apply(&self.server, page.batches)?;
+        match transaction.cursor.filter(|_| !page.more) {
+            Some(cursor) => self.commit(transaction, cursor, device, name)?,
+            None => self.transaction = Some(transaction),
         }
         Ok(if page.more {
             Step::More
@@ -85,102 +92,132 @@ impl PostgresCopy {
 
     /// What it is busy with, for a person.
     pub fn activity(&self, committed: usize) -> String {
-        match self.phase {
-            Phase::AwaitingLock => "Waiting for another process that keeps this copy.".into(),
-            _ => format!(
-                "{} so far.",
-                counted(committed + self.uncommitted, "change")
-            ),
+        match &self.transaction {
+            None => "Waiting for another process that keeps or restores this copy.".into(),
+            Some(it) => format!("{} so far.", counted(committed + it.changes, "change")),
         }
     }
 
-    /// Goes on from the stored cursor if the device can, and otherwise starts again.
-    fn resume(&mut self, device: &Device, name: &str, output: Output) -> Result<()> {
-        self.server.script("BEGIN")?;
-        if let Some(cursor) = self.load_state(name, device.store())? {
-            let query = FeedQuery {
-                after: Some(cursor),
-                limit: Some(0),
-            };
-            match device.feed(name, query) {
-                Err(Error::Rows(circlestore_rows::Error::UnknownCursor)) => output.hint(
-                    "PostgreSQL is not where this consumer left it, so all rows are copied again.",
-                ),
-                outcome => {
-                    self.cursor = Some(cursor);
-                    self.phase = Phase::InTransaction;
-                    return Ok(outcome.map(drop)?);
+    /// Goes on from the stored cursor if the device can, and otherwise starts again. `None` means that
+    /// someone else may be at work on the copy.
+    fn resume(
+        &mut self,
+        device: &Device,
+        name: &str,
+        output: Output,
+    ) -> Result<Option<Transaction>> {
+        let lock = "SELECT pg_try_advisory_xact_lock(hashtext($1), hashtext($2))";
+        if !self.server.query(lock, &[&STATE, &self.server.schema()])?[0].get::<_, bool>(0) {
+            return Ok(None);
+        }
+        let mut found = StoredCopy::read(&self.server, name, device.store())?;
+        if found.unfinished.is_some() || !can_go_on(device, name, found.cursor)? {
+            let has_seen_a_copy = self.acknowledged.is_some() || self.unusable.is_some();
+            if has_seen_a_copy || found != StoredCopy::default() {
+                if !self.has_settled(&found)? {
+                    return Ok(None);
                 }
+                output.hint(
+                    "PostgreSQL is not where this consumer left it, so all rows are copied again.",
+                );
             }
+            stored::create(&self.server, name, device.store())?;
+            renew_consumer(device, name)?;
+            for table in &found.layout.0 {
+                table.empty(&self.server)?;
+            }
+            found.cursor = None;
         }
-        device.drop_feed(name)?;
-        self.phase = Phase::Starting;
-        let mut paths = self.layout.0.iter().map(|it| it.path(&self.server));
-        paths.try_for_each(|path| self.server.script(&format!("DELETE FROM {path}")))
+        self.unusable = None;
+        Ok(Some(Transaction {
+            layout: found.layout,
+            cursor: found.cursor,
+            position: None,
+            changes: 0,
+        }))
     }
 
-    fn load_state(&mut self, name: &str, store: StoreId) -> Result<Option<FeedCursor>> {
-        let (server, store) = (&self.server, store.to_string());
-        let state = format!("{}.{STATE}", server.schema());
-        server.script(&format!(
-            "CREATE TABLE IF NOT EXISTS {state} (name text PRIMARY KEY, store text NOT NULL, cursor text NOT NULL,
-             position bigint NOT NULL, updated_at timestamptz NOT NULL, layout text NOT NULL)"
-        ))?;
-        let insert = format!(
-            "INSERT INTO {state} SELECT $1, $2, '', 0, now(), '[]' WHERE NOT EXISTS (SELECT FROM {state})"
-        );
-        server.query(&insert, &[&name, &store])?;
-        let select = format!("SELECT name, store, cursor, position, layout FROM {state}");
-        let row = &server.query(&select, &[])?[0];
-        if (row.get(0), row.get(1)) != (name, &*store) {
-            let (name, store) = (row.get(0), row.get(1));
-            return Err(PostgresError::OtherCopy { name, store }.into());
+    fn has_settled(&mut self, found: &StoredCopy) -> Result<bool> {
+        self.unusable.take_if(|(before, _)| before != found);
+        let (_, since) = (self.unusable).get_or_insert_with(|| (found.clone(), Instant::now()));
+        match &found.unfinished {
+            None => Ok(since.elapsed() >= QUIET_BEFORE_STARTING_AGAIN),
+            Some(_) if since.elapsed() < PATIENCE_WITH_A_RESTORE => Ok(false),
+            Some(table) => Err(PostgresError::Refused(format!(
+                "{table} lacks its primary key (let a restore finish, or drop that table)"
+            ))
+            .into()),
         }
-        self.position = row.get(3);
-        self.layout = serde_json::from_str(row.get(4)).map_err(|error| {
-            PostgresError::Refused(format!("{STATE} has been edited ({error})"))
-        })?;
-        let is_whole = self.layout.forget_missing(server)?;
-        Ok(row.get::<_, &str>(2).parse().ok().filter(|_| is_whole))
     }
 
-    fn apply(&mut self, batches: Vec<FeedBatch>) -> Result<()> {
-        if !batches.is_empty() && self.phase == Phase::BetweenTransactions {
-            self.server.script("BEGIN")?;
-            self.phase = Phase::InTransaction;
+    fn commit(
+        &mut self,
+        mut transaction: Transaction,
+        cursor: FeedCursor,
+        device: &Device,
+        name: &str,
+    ) -> Result<()> {
+        match transaction.position {
+            Some(position) => {
+                transaction.layout.finish_conversions(&self.server)?;
+                stored::save(&self.server, cursor, position, &transaction.layout)?;
+            }
+            None => stored::touch(&self.server)?,
         }
+        self.server.script("COMMIT")?;
+        self.committed += transaction.changes;
+        if self.acknowledged.replace(cursor) == Some(cursor) {
+            return Ok(());
+        }
+        match device.ack_feed(name, cursor) {
+            // Another process has gone further since the commit.
+            Err(Error::Rows(UnknownCursor)) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+}
+
+impl Transaction {
+    fn apply(&mut self, server: &Server, batches: Vec<FeedBatch>) -> Result<()> {
         let mut net = NetChanges::default();
         for batch in batches {
             match batch.kind {
                 FeedKind::Schema => {
-                    net.write(&self.server, &mut self.layout)?;
-                    self.layout.follow(&self.server, &batch.tables)?;
+                    net.write(server, &mut self.layout)?;
+                    self.layout.follow(server, &batch.tables)?;
                 }
                 FeedKind::Replace { audience, .. } | FeedKind::Hidden(audience) => {
                     net.clear(audience)
                 }
                 FeedKind::Write { .. } | FeedKind::Continued { .. } => {}
             }
-            self.uncommitted += batch.changes.len();
+            self.changes += batch.changes.len();
             batch.changes.into_iter().for_each(|change| net.add(change));
             self.cursor = Some(batch.cursor);
-            self.position = batch.position.0.cast_signed();
+            self.position = Some(batch.position.0.cast_signed());
         }
-        net.write(&self.server, &mut self.layout)
+        net.write(server, &mut self.layout)
     }
+}
 
-    fn commit(&mut self, cursor: FeedCursor) -> Result<()> {
-        self.layout.finish_conversions(&self.server)?;
-        let update = format!(
-            "UPDATE {}.{STATE} SET cursor = $1, position = $2, updated_at = clock_timestamp(),
-             layout = CASE layout WHEN $3 THEN layout ELSE $3 END",
-            self.server.schema()
-        );
-        let layout = serde_json::json!(self.layout).to_string();
-        (self.server).query(&update, &[&cursor.to_string(), &self.position, &layout])?;
-        self.server.script("COMMIT")?;
-        self.phase = Phase::BetweenTransactions;
-        self.committed += std::mem::take(&mut self.uncommitted);
-        Ok(())
+fn can_go_on(device: &Device, name: &str, after: Option<FeedCursor>) -> Result<bool> {
+    if after.is_none() {
+        return Ok(false);
     }
+    let limit = Some(0);
+    match device.feed(name, FeedQuery { after, limit }) {
+        Err(Error::Rows(UnknownCursor)) => Ok(false),
+        outcome => Ok(outcome.map(|_| true)?),
+    }
+}
+
+/// Has the consumer start with all rows, and keeps its bound.
+fn renew_consumer(device: &Device, name: &str) -> Result<()> {
+    let select = "SELECT bound FROM circlestore_feeds WHERE name = ?";
+    let bound = device.query(select, &[name.into()])?.rows.concat();
+    device.drop_feed(name)?;
+    if let [Value::Integer(bytes)] = bound[..] {
+        device.set_feed_bound(name, bytes.cast_unsigned())?;
+    }
+    Ok(())
 }

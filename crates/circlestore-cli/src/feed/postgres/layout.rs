@@ -1,12 +1,14 @@
 //! The copy's tables, and the statements by which they follow a migration.
 
-use std::sync::Arc;
+use std::{sync::Arc, thread, time::Duration};
 
 pub use circlestore::schema::quote;
 use circlestore::{FeedColumn, FeedTable};
 use serde::{Deserialize, Serialize};
+use tokio_postgres::error::SqlState;
 
 use super::{
+    PostgresError,
     server::Server,
     values::{ColumnType, literal},
 };
@@ -16,21 +18,24 @@ use crate::Result;
 pub const ROW_ID: &str = "circlestore_row";
 /// PostgreSQL cuts a longer name short.
 const NAME_BYTES: usize = 63;
+const PAUSE_FOR_READERS: Duration = Duration::from_millis(200);
 const TAKEN_NAMES: [&str; 7] = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid", ROW_ID];
 
 /// What the copy has in PostgreSQL. It is stored there, beside the cursor.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout(pub Vec<CopiedTable>);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct CopiedTable {
     pub id: String,
     /// Quoted.
     name: String,
     pub columns: Vec<CopiedColumn>,
+    /// PostgreSQL's number for it. A table that is restored from a dump gets another.
+    pub oid: Option<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct CopiedColumn {
     pub id: String,
     /// Quoted.
@@ -45,10 +50,21 @@ pub struct CopiedColumn {
 impl Layout {
     /// Alters the tables, so that the indexes, grants and views that people have added to them stay.
     pub fn follow(&mut self, server: &Server, tables: &[Arc<FeedTable>]) -> Result<()> {
+        // A rebuild with another key makes a new table, which takes the place of the one with its name.
+        for new in tables {
+            let is_replaced = |old: &&mut CopiedTable| {
+                old.name == name_for(&new.name) && tables.iter().all(|it| it.id != old.id)
+            };
+            if self.0.iter().all(|it| it.id != new.id)
+                && let Some(old) = self.0.iter_mut().find(is_replaced)
+            {
+                old.reuse_for(server, new)?;
+            }
+        }
         let mut kept = Vec::new();
         for mut old in std::mem::take(&mut self.0) {
             let Some(new) = tables.iter().find(|it| it.id == old.id) else {
-                server.script(&format!("DROP TABLE {}", old.path(server)))?;
+                old.remove(server)?;
                 continue;
             };
             // Two tables may have swapped their names.
@@ -67,19 +83,6 @@ impl Layout {
             self.0.push(table);
         }
         Ok(())
-    }
-
-    /// Forgets the tables that someone has dropped. Returns whether all were there.
-    pub fn forget_missing(&mut self, server: &Server) -> Result<bool> {
-        let count = self.0.len();
-        for table in std::mem::take(&mut self.0) {
-            let found = server.query(
-                "SELECT WHERE to_regclass($1) IS NOT NULL",
-                &[&table.path(server)],
-            )?;
-            self.0.extend((!found.is_empty()).then_some(table));
-        }
-        Ok(self.0.len() == count)
     }
 
     /// Gives each converted column its declared type, if all its values fit that.
@@ -109,7 +112,8 @@ impl CopiedTable {
 
     /// It fails if the name is taken, so no table of anyone else's is ever changed.
     fn create(server: &Server, new: &FeedTable) -> Result<Self> {
-        let table = Self {
+        let mut table = Self {
+            oid: None,
             id: new.id.clone(),
             name: name_for(&new.name),
             columns: new.columns.iter().map(CopiedColumn::new).collect(),
@@ -117,14 +121,42 @@ impl CopiedTable {
         let columns = table.columns.iter();
         let columns =
             String::from_iter(columns.map(|it| format!("{} {}, ", it.name, it.actual.sql())));
-        let (path, index) = (
-            table.path(server),
-            quote(&format!("circlestore_key_{}", new.id)),
-        );
+        let (path, index) = (table.path(server), key_name(&new.id));
         server.script(&format!(
             "CREATE TABLE {path} ({columns}{ROW_ID} bytea CONSTRAINT {index} PRIMARY KEY)"
         ))?;
+        table.oid = server.find_tables(&[&path])?[0].map(|it| it.oid);
         Ok(table)
+    }
+
+    pub fn empty(&self, server: &Server) -> Result<()> {
+        server.script(&format!("DELETE FROM {}", self.path(server)))
+    }
+
+    fn reuse_for(&mut self, server: &Server, new: &FeedTable) -> Result<()> {
+        self.empty(server)?;
+        let (path, from, to) = (self.path(server), key_name(&self.id), key_name(&new.id));
+        server.script(&format!(
+            "ALTER TABLE {path} RENAME CONSTRAINT {from} TO {to}"
+        ))?;
+        self.id = new.id.clone();
+        // Columns' ids mean nothing in another table, so they are matched by name.
+        self.columns.iter_mut().for_each(|it| it.id.clear());
+        Ok(())
+    }
+
+    /// Its rows may have gone to another table, where its policies would not guard them.
+    fn remove(self, server: &Server) -> Result<()> {
+        let path = self.path(server);
+        let guarded =
+            "SELECT FROM pg_catalog.pg_class WHERE oid = to_regclass($1) AND relrowsecurity";
+        if !server.query(guarded, &[&path])?.is_empty() {
+            return Err(PostgresError::Refused(format!(
+                "a migration drops {path}, which has row security (guard any table that takes its rows, and drop it yourself)"
+            ))
+            .into());
+        }
+        server.script(&format!("DROP TABLE {path}"))
     }
 
     fn rename(&mut self, server: &Server, name: String) -> Result<()> {
@@ -140,6 +172,16 @@ impl CopiedTable {
 
     fn follow(&mut self, server: &Server, columns: &[FeedColumn]) -> Result<()> {
         let (path, mut kept) = (self.path(server), Vec::new());
+        for new in columns {
+            let is_replaced = |old: &&mut CopiedColumn| {
+                old.name == name_for(&new.name) && columns.iter().all(|it| it.id != old.id)
+            };
+            if self.columns.iter().all(|it| it.id != new.id)
+                && let Some(old) = self.columns.iter_mut().find(is_replaced)
+            {
+                old.reuse_for(server, &path, new)?;
+            }
+        }
         for mut old in std::mem::take(&mut self.columns) {
             let Some(new) = columns.iter().find(|it| it.id == old.id) else {
                 server.script(&format!("ALTER TABLE {path} DROP COLUMN {}", old.name))?;
@@ -166,11 +208,7 @@ impl CopiedTable {
             };
             let mut column = kept.swap_remove(place);
             column.rename(server, &path, wanted.name)?;
-            if column.declared != wanted.declared {
-                column.change_type(server, &path, ColumnType::Text)?;
-                column.declared = wanted.declared;
-                column.is_converting = true;
-            }
+            column.declare(server, &path, wanted.declared)?;
             self.columns.push(column);
         }
         Ok(())
@@ -189,8 +227,26 @@ impl CopiedColumn {
         }
     }
 
+    fn reuse_for(&mut self, server: &Server, table: &str, new: &FeedColumn) -> Result<()> {
+        self.id = new.id.clone();
+        self.declare(server, table, ColumnType::declared_as(&new.declared_type))?;
+        self.change_type(server, table, self.actual.widened_for(&new.earlier_value))?;
+        let earlier = literal(new.earlier_value.clone());
+        server.script(&format!("UPDATE {table} SET {} = {earlier}", self.name))
+    }
+
+    fn declare(&mut self, server: &Server, table: &str, declared: ColumnType) -> Result<()> {
+        if self.declared != declared {
+            self.change_type(server, table, ColumnType::Text)?;
+            self.declared = declared;
+            self.is_converting = true;
+        }
+        Ok(())
+    }
+
     pub fn change_type(&mut self, server: &Server, table: &str, to: ColumnType) -> Result<()> {
         if self.actual != to {
+            wait_for_readers(server)?;
             let (name, kind) = (&self.name, to.sql());
             server.script(&format!(
                 "ALTER TABLE {table} ALTER {name} DROP DEFAULT, ALTER {name} TYPE {kind} USING {name}::text::{kind}"
@@ -210,6 +266,35 @@ impl CopiedColumn {
         }
         Ok(())
     }
+}
+
+/// A change of type rewrites its table, which older snapshots then find empty. So it waits for the
+/// transactions that have read any of the copy's tables. It lets go of its locks before a reader that needs
+/// one of them would fail as deadlocked.
+fn wait_for_readers(server: &Server) -> Result<()> {
+    let tables = "SELECT string_agg(conrelid::regclass::text, ', ') FROM pg_catalog.pg_constraint
+        WHERE connamespace = to_regnamespace($1) AND starts_with(conname, 'circlestore_key_')";
+    let Some(tables) = server.query(tables, &[&server.schema()])?[0].get::<_, Option<String>>(0)
+    else {
+        return Ok(());
+    };
+    server.script("SET LOCAL lock_timeout = 500")?;
+    let (lock, busy) = (format!("LOCK {tables}"), [SqlState::LOCK_NOT_AVAILABLE]);
+    while server.attempt(&lock, &[], &busy)?.is_some() {
+        server.check_stop()?;
+        thread::sleep(PAUSE_FOR_READERS);
+        // A reader that waits for an earlier step of this transaction will never finish. Only a wait
+        // with no timeout lets PostgreSQL find that deadlock.
+        server.script(
+            "SELECT set_config('lock_timeout', '0', true) FROM pg_catalog.pg_locks
+             WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))",
+        )?;
+    }
+    server.script("SET LOCAL lock_timeout = 0")
+}
+
+fn key_name(table: &str) -> String {
+    quote(&format!("circlestore_key_{table}"))
 }
 
 /// The same name, quoted. One that PostgreSQL cannot have gets a hash at its end.

@@ -5,7 +5,8 @@
 //!
 //! | module | what it knows |
 //! | --- | --- |
-//! | `copy` | transactions, the cursor, and starting again |
+//! | `copy` | transactions, and starting again |
+//! | `stored` | the cursor and the list of tables, in PostgreSQL |
 //! | `rows` | turning many changes into a few statements |
 //! | `layout` | tables' and columns' names, and following a migration |
 //! | `values` | SQLite's values in PostgreSQL's types |
@@ -15,6 +16,7 @@ mod copy;
 mod layout;
 mod rows;
 mod server;
+mod stored;
 mod values;
 
 use std::{
@@ -22,7 +24,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use circlestore::Device;
+use circlestore::{Device, Error};
 use serde_json::json;
 
 use self::{copy::PostgresCopy, server::Address};
@@ -30,9 +32,11 @@ use super::{
     FeedArguments,
     following::{FeedFollower, Step, warn},
 };
-use crate::{CommandFailure, Output, Result, output::counted, progress};
+use crate::{CommandFailure, Output, Result, output::counted, progress, signals::StopSignal};
 
 const PAUSE_BEFORE_RECONNECTING: Duration = Duration::from_millis(250);
+/// How often in a row the copy may fail on a server that it can connect to.
+const MOST_FAILURES: u32 = 10;
 const TIME_BETWEEN_REPORTS: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +73,8 @@ struct Copier<'a> {
     address: Address,
     output: Output,
     copy: Option<PostgresCopy>,
+    /// Since it was last up to date. A failure to connect does not count.
+    failures: u32,
     changes: usize,
     reported_at: Instant,
 }
@@ -80,17 +86,24 @@ pub fn run(device: &Device, url: &str, arguments: &FeedArguments, output: Output
         address: Address::parse(url, arguments.postgres_ca.clone())?,
         output,
         copy: None,
+        failures: 0,
         changes: 0,
         reported_at: Instant::now(),
     };
+    let stop = (!arguments.once).then(|| StopSignal::after(arguments.timeout));
+    copier.address.stop = stop.transpose()?;
     // A first connection that fails is more likely a mistake than an outage.
     copier.copy = Some(copier.connect()?);
-    if arguments.once {
-        progress::sync(device, None)?;
-        while copier.step()? == Step::More {}
-    } else {
-        let follower = FeedFollower::start(device, &arguments.name, arguments.timeout, output)?;
+    if let Some(stop) = copier.address.stop.clone() {
+        let follower = FeedFollower::start(device, &arguments.name, stop, output)?;
         follower.run(device, || copier.step_or_wait())?;
+    } else {
+        let synced = progress::sync(device, None);
+        // The copy must lose its rows when the device does.
+        if let Ok(()) | Err(Error::Suspended) = synced {
+            while copier.step()? == Step::More {}
+        }
+        synced?;
     }
     let text = format_args!("Copied {}.", counted(copier.changes, "change"));
     output.reply(json!({ "changes": copier.changes }), text)
@@ -104,7 +117,11 @@ impl Copier<'_> {
     /// After a failure the connection is gone, and its transaction with it.
     fn step(&mut self) -> Result<Step> {
         let mut copy = self.copy.take().map_or_else(|| self.connect(), Ok)?;
-        let step = copy.step(self.device, self.name, self.output)?;
+        let step = copy.step(self.device, self.name, self.output);
+        let step = step.inspect_err(|_| self.failures += 1)?;
+        if step == Step::CaughtUp {
+            self.failures = 0;
+        }
         self.changes += copy.take_committed();
         if step == Step::More && self.reported_at.elapsed() >= TIME_BETWEEN_REPORTS {
             self.reported_at = Instant::now();
@@ -117,11 +134,16 @@ impl Copier<'_> {
     fn step_or_wait(&mut self) -> Result<Step> {
         let was_connected = self.copy.is_some();
         match self.step() {
+            Err(CommandFailure::Postgres(PostgresError::Unreachable(why)))
+                if self.failures >= MOST_FAILURES =>
+            {
+                Err(PostgresError::Refused(format!("{why}, {MOST_FAILURES} times in a row")).into())
+            }
             Err(CommandFailure::Postgres(error @ PostgresError::Unreachable(_))) => {
                 if was_connected {
                     warn(error.name(), error, self.output);
                 }
-                thread::sleep(PAUSE_BEFORE_RECONNECTING);
+                thread::sleep(PAUSE_BEFORE_RECONNECTING * self.failures.max(1));
                 Ok(Step::More)
             }
             outcome => outcome,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use circlestore::{Audience, FeedChange, FeedTable, Value};
 use circlestore_protocol::codec::encode;
-use tokio_postgres::types::ToSql;
+use tokio_postgres::{error::SqlState, types::ToSql};
 
 use super::{
     layout::{CopiedTable, Layout, ROW_ID},
@@ -70,10 +70,7 @@ impl NetChanges {
                 }
             }
             if !gone.is_empty() {
-                server.query(
-                    &format!("DELETE FROM {path} WHERE {ROW_ID} = ANY ($1)"),
-                    &[&gone],
-                )?;
+                delete(server, &path, &gone)?;
             }
             if !present.is_empty() {
                 upsert(server, table, present)?;
@@ -117,7 +114,17 @@ fn upsert(
     );
     let mut parameters: Vec<&(dyn ToSql + Sync)> = vec![&ids];
     parameters.extend(arrays.iter().map(|it| it as &(dyn ToSql + Sync)));
-    server.query(&insert, &parameters).map(drop)
+    // A unique index is checked row by row, so a value that passes between two rows must be freed first.
+    if (server.attempt(&insert, &parameters, &[SqlState::UNIQUE_VIOLATION])?).is_some() {
+        delete(server, &path, &ids)?;
+        server.query(&insert, &parameters)?;
+    }
+    Ok(())
+}
+
+fn delete(server: &Server, table: &str, ids: &[Vec<u8>]) -> Result<()> {
+    let delete = format!("DELETE FROM {table} WHERE {ROW_ID} = ANY ($1)");
+    server.query(&delete, &[&ids]).map(drop)
 }
 
 /// A row lacks the columns that a later migration drops, so the others may be before their `place`.

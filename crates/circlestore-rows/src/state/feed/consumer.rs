@@ -12,6 +12,9 @@ use crate::{Error, Result, value::pack};
 /// How many unacknowledged bytes a new consumer may have.
 const DEFAULT_BOUND: i64 = 256 << 20;
 
+/// How many of the cursors that it has given out a consumer still knows after passing its bound.
+const CURSORS_KEPT: i64 = 100_000;
+
 /// What a record says besides its audience and its body.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Head {
@@ -28,8 +31,8 @@ pub(super) struct Marks {
     pub acknowledged: FeedCursor,
     /// No power cut can take back the records up to this one.
     pub durable: i64,
-    /// The records up to this one were given up, for passing the bound.
-    given_up: i64,
+    /// The last record of the latest time that every audience was hidden.
+    all_hidden: i64,
     /// The latest `schema` record, and the hash of the history that it describes.
     schema: Option<(i64, [u8; 32])>,
 }
@@ -75,7 +78,7 @@ impl<'a> Consumer<'a> {
                 recorded: start,
                 acknowledged: start,
                 durable: 0,
-                given_up: 0,
+                all_hidden: -1,
                 schema: None,
             },
             bound: DEFAULT_BOUND,
@@ -181,12 +184,43 @@ impl<'a> Consumer<'a> {
         }
         self.make_all_stale()?;
         self.bytes = 0;
-        self.marks.given_up = self.marks.recorded.number;
         self.marks.schema = None;
+        // Only durable records have been given out. Their heads stay, to tell their cursors from others.
         self.run(
-            "DELETE FROM circlestore__feed_records WHERE consumer = ?",
+            "DELETE FROM circlestore__feed_records WHERE consumer = ?1 AND number NOT IN (
+               SELECT number FROM circlestore__feed_records WHERE consumer = ?1 AND number <= ?2 ORDER BY number DESC LIMIT ?3)",
+            (self.id, self.marks.durable, CURSORS_KEPT),
+        )?;
+        self.run(
+            "UPDATE circlestore__feed_records SET audience = NULL, weight = 0, body = NULL WHERE consumer = ?",
             [self.id],
         )
+    }
+
+    /// Erases all recorded rows, and says once that every audience is hidden. They all stay stale.
+    pub fn hide_all(&mut self, position: Position) -> Result<()> {
+        if self.marks.all_hidden == self.marks.recorded.number {
+            return Ok(());
+        }
+        self.make_all_stale()?;
+        self.run(
+            "UPDATE circlestore__feed_records SET body = NULL WHERE consumer = ? AND audience NOT NULL",
+            [self.id],
+        )?;
+        let select =
+            "SELECT audience FROM circlestore__feed_stale WHERE consumer = ? ORDER BY audience";
+        let mut select = self.connection.prepare_cached(select)?;
+        for audience in select.query_map([self.id], |row| row.get::<_, String>(0))? {
+            let audience = audience?.parse().or(Err(DAMAGED))?;
+            self.append(
+                (FeedKind::Hidden(audience), position),
+                Some(audience),
+                &[],
+                true,
+            )?;
+        }
+        self.marks.all_hidden = self.marks.recorded.number;
+        self.save()
     }
 
     pub fn knows_schema(&self, history: [u8; 32]) -> bool {
@@ -245,20 +279,15 @@ impl<'a> Consumer<'a> {
             cursor == acknowledged
         } else {
             cursor.consumer == acknowledged.consumer
-                && (cursor.number <= self.marks.given_up
-                    || (self.head(cursor.number)?).is_some_and(|it| it.check == cursor.check))
+                && (self.head(cursor.number)?).is_some_and(|it| it.check == cursor.check)
         };
         is_known.then_some(()).ok_or(Error::UnknownCursor)
     }
 
-    /// A cursor that it has passed already changes nothing.
+    /// A cursor that it has passed is refused: whoever holds it lacks batches that will not come again.
     pub fn acknowledge(&mut self, cursor: FeedCursor) -> Result<()> {
-        let acknowledged = self.marks.acknowledged;
-        if cursor.consumer == acknowledged.consumer && cursor.number < acknowledged.number {
-            return Ok(());
-        }
         self.check(cursor)?;
-        if cursor == acknowledged {
+        if cursor == self.marks.acknowledged {
             return Ok(());
         }
         // Later records still need its schema.

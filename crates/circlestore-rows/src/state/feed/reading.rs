@@ -87,6 +87,11 @@ impl<'a> Feed<'a> {
         self.consumer.save()
     }
 
+    /// Records that the device hides every audience for now. Each is replaced once it no longer does.
+    pub fn hide_all(&mut self, position: Position) -> Result<()> {
+        self.consumer.hide_all(position)
+    }
+
     /// Records all the rows of the first of these stale audiences, and of as many more as fill a page.
     /// Their changes are recorded from then on. Tentative writes must be undone.
     pub fn replace(&mut self, audiences: &[Audience], position: Position) -> Result<()> {

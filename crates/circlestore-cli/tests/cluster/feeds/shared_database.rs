@@ -1,0 +1,190 @@
+//! The copy stays true while other people restore, index, guard and read its database.
+
+use super::{ALL_ROWS, Agency, SCHEMA, Target, play};
+use crate::rig::eventually;
+
+#[test]
+fn the_copy_stays_true_in_a_database_that_others_use() {
+    play(&[
+        a_restore_under_an_idle_feed_is_noticed,
+        a_refused_step_leaves_a_state_that_the_rows_had,
+        a_unique_value_passes_between_rows,
+        a_new_key_keeps_indexes_and_policies,
+        a_change_of_type_waits_for_a_report,
+        a_step_outlasts_a_timeout_and_stops_if_it_keeps_failing,
+        a_suspension_empties_the_copy,
+    ]);
+}
+
+#[test]
+fn the_copy_leaves_a_frozen_primary() {
+    play(&[|target| {
+        let agency = Agency::new(SCHEMA, &[]);
+        let mut feed = target.follow(&agency.ben);
+        agency.add(1);
+        target.await_equal(&mut feed, &agency.ben, ALL_ROWS);
+        target.nodes.tell("pause", &[target.node]);
+        agency.add(2);
+        agency.ben.sync();
+        feed.await_text("it does not answer");
+        eventually("a standby leads", || {
+            target.nodes.leader("postgres") != target.node
+        });
+        eventually("the write has been copied", || {
+            agency.ben.rows("SELECT bytes FROM circlestore_feeds") == ["0"]
+        });
+    }]);
+}
+
+fn a_restore_under_an_idle_feed_is_noticed(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    let mut feed = target.start(&agency.ben, &["copy", "--bound", "4000000000"]);
+    agency.add(1);
+    target.await_equal(&mut feed, &agency.ben, ALL_ROWS);
+    target.rows(
+        "CREATE TABLE old_item AS TABLE item; CREATE TABLE old_feed AS TABLE circlestore_feed",
+    );
+    agency.add(2);
+    target.await_equal(&mut feed, &agency.ben, ALL_ROWS);
+    for restore in [
+        "UPDATE circlestore_feed SET cursor = (SELECT cursor FROM old_feed); DELETE FROM item; INSERT INTO item TABLE old_item",
+        "DROP TABLE item; ALTER TABLE old_item RENAME TO item; ALTER TABLE item ADD PRIMARY KEY (circlestore_row), OWNER TO circlestore",
+    ] {
+        target.rows(restore);
+        target.await_equal(&mut feed, &agency.ben, ALL_ROWS);
+    }
+    assert_eq!(
+        agency.ben.rows("SELECT bound FROM circlestore_feeds"),
+        ["4000000000"]
+    );
+}
+
+fn a_refused_step_leaves_a_state_that_the_rows_had(target: &Target) {
+    let agency = Agency::new(
+        "CREATE TABLE shift (id INTEGER PRIMARY KEY, hours INTEGER, remark TEXT)",
+        &[],
+    );
+    agency.write("INSERT INTO shift VALUES (1, 8, '')");
+    target.once(&agency.ben).ok();
+    target.rows("CREATE VIEW total AS SELECT sum(hours) FROM shift");
+    (0..5).for_each(|_| agency.write("UPDATE shift SET remark = hex(randomblob(100000))"));
+    agency.migrate("ALTER TABLE shift DROP COLUMN hours");
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    assert_eq!(target.rows("TABLE total"), ["8"]);
+}
+
+fn a_unique_value_passes_between_rows(target: &Target) {
+    let agency = Agency::new(
+        "CREATE TABLE carer (id INTEGER PRIMARY KEY, locker INTEGER UNIQUE)",
+        &[],
+    );
+    agency.write("INSERT INTO carer VALUES (1, 1), (2, 2)");
+    target.once(&agency.ben).ok();
+    target.rows("CREATE UNIQUE INDEX ON carer (locker)");
+    for (id, locker) in [(1, 3), (2, 1), (1, 2)] {
+        agency.write(&format!(
+            "UPDATE carer SET locker = {locker} WHERE id = {id}"
+        ));
+    }
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows("SELECT locker FROM carer ORDER BY id"),
+        ["2", "1"]
+    );
+}
+
+fn a_new_key_keeps_indexes_and_policies(target: &Target) {
+    let agency = Agency::new(
+        "CREATE TABLE patient (id INTEGER PRIMARY KEY, branch TEXT, spare)",
+        &[],
+    );
+    agency.write("INSERT INTO patient VALUES (1, 'north', 0), (2, 'south', 0)");
+    target.once(&agency.ben).ok();
+    target.rows(
+        "CREATE INDEX by_branch ON patient (branch); ALTER TABLE patient ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY north ON patient USING (branch = 'north')",
+    );
+    agency.migrate(
+        "CREATE TABLE new (branch TEXT, id TEXT PRIMARY KEY); INSERT INTO new SELECT branch, 'p' || id FROM patient;
+         DROP TABLE patient; ALTER TABLE new RENAME TO patient",
+    );
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows("SELECT id, branch FROM patient ORDER BY 1"),
+        ["p1|north", "p2|south"]
+    );
+    assert_eq!(
+        target.rows("SELECT polname, to_regclass('by_branch') FROM pg_policy WHERE polrelid = 'patient'::regclass"),
+        ["north|by_branch"]
+    );
+    agency.migrate("CREATE TABLE client (name TEXT PRIMARY KEY); INSERT INTO client SELECT branch || id FROM patient; DROP TABLE patient");
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+}
+
+fn a_change_of_type_waits_for_a_report(target: &Target) {
+    let agency = Agency::new(
+        "CREATE TABLE carer (id INTEGER PRIMARY KEY); CREATE TABLE shift (id INTEGER PRIMARY KEY, hours INTEGER)",
+        &[],
+    );
+    agency.write("INSERT INTO shift VALUES (1, 8)");
+    target.once(&agency.ben).ok();
+    agency.write("INSERT INTO shift VALUES (2, 7.5)");
+    let locks = "FROM pg_locks WHERE relation = 'carer'::regclass";
+    // It goes on once the copy waits for it, or has rewritten the table.
+    let report = format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ;
+         DO $$ DECLARE file oid = pg_relation_filenode('shift'); BEGIN PERFORM FROM carer;
+           WHILE file = pg_relation_filenode('shift') AND NOT EXISTS (SELECT {locks} AND NOT granted) LOOP PERFORM pg_sleep(0.05); END LOOP;
+         END $$;
+         SELECT sum(hours) FROM shift"
+    );
+    std::thread::scope(|scope| {
+        let report =
+            scope.spawn(|| target.rows(&format!("SET statement_timeout = '2min'; {report}")));
+        eventually("the report has begun", || {
+            !target.rows(&format!("SELECT 1 {locks}")).is_empty()
+        });
+        target.once(&agency.ben).ok();
+        assert_eq!(report.join().unwrap(), ["8"]);
+    });
+    assert_eq!(target.rows("SELECT sum(hours) FROM shift"), ["15.5"]);
+}
+
+fn a_step_outlasts_a_timeout_and_stops_if_it_keeps_failing(target: &Target) {
+    let target = &Target {
+        url: format!("{}%20-cstatement_timeout%3D1000", target.url),
+        schema: target.schema.clone(),
+        authority: target.authority.clone(),
+        ..*target
+    };
+    let on_insert = |body: &str| {
+        target.rows(&format!(
+            "CREATE OR REPLACE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {body}; RETURN new; END';
+             CREATE OR REPLACE TRIGGER act AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION act()"
+        ))
+    };
+    let agency = Agency::new(SCHEMA, &[]);
+    target.once(&agency.ben).ok();
+    on_insert("PERFORM pg_sleep(1.5)");
+    agency.add(1);
+    target.once(&agency.ben).ok();
+    on_insert("RAISE query_canceled");
+    agency.add(2);
+    assert_eq!(
+        target.follow(&agency.ben).wait().error(),
+        "PostgresUnusable"
+    );
+}
+
+fn a_suspension_empties_the_copy(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    agency.add(1);
+    agency.ada.change(&["creators", "add", "ben"]);
+    agency.ben.sync();
+    agency.ben.circle("own", &[]);
+    target.once(&agency.ben).ok();
+    agency.ada.sync();
+    agency.ada.change(&["revoke", "ben"]);
+    assert_eq!(target.once(&agency.ben).error(), "Suspended");
+    assert_eq!(target.rows(ALL_ROWS), [""; 0]);
+}
