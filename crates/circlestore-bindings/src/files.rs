@@ -52,6 +52,9 @@ pub enum FileCommand {
     Evict {
         file: String,
     },
+    Discard {
+        file: String,
+    },
 }
 
 /// The answer to [`FileCommand::Read`].
@@ -144,6 +147,9 @@ impl FileReads {
                 ));
             }
             FileCommand::Pin { file, pinned } => device.pin_file(&parse_file(&file)?, pinned)?,
+            FileCommand::Discard { file } => {
+                return Ok(Reply::Flag(device.discard_file(&parse_file(&file)?)?));
+            }
             FileCommand::Evict { file } => {
                 return Ok(Reply::Flag(device.evict_file(&parse_file(&file)?)?));
             }

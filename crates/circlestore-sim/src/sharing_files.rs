@@ -1,11 +1,15 @@
-//! A story in which devices store files and name them in rows, among crashes, removals, migrations, trimming, and a relay
-//! that goes back to a backup.
+//! A story in which devices store files, name them in rows, copy references, move rows and evict copies. Meanwhile members
+//! leave and are removed, writes are rejected and lost, disks fill up, processes crash and the relay goes back to a backup.
 //!
-//! At the end every reader of a row must get its file's exact bytes, with nobody else online. Nobody else may have any of it.
+//! At the end every reader of a row must get its file's exact bytes, with nobody else online. So some copy must have remained
+//! throughout. Nobody may have any of it but its author, and the audiences that the log has given its reference.
 
 use std::collections::BTreeSet;
 
-use circlestore::{Audience, CircleId, Device, FileReference, Invitation, NewStore};
+use circlestore::{
+    Audience, CircleId, Device, FileReference, Invitation, NewStore, Value, WriteId,
+};
+use circlestore_protocol::WriteKind;
 use fastrand::Rng;
 
 use crate::{
@@ -29,11 +33,14 @@ struct StoredFile {
     author: usize,
 }
 
-/// A row that names a file. Its id is its place in the list.
+/// A write that names a file.
 struct Mention {
+    write: Option<WriteId>,
+    /// The row's id, which is the place in the list of the mention that inserted it. Later ones move it.
+    row: usize,
     file: usize,
     audience: Audience,
-    /// If its writer is not the file's author: who she is, and where she read the reference.
+    /// Unless it is the file's first: who its writer is, and where she read the reference.
     copied: Option<(usize, Audience)>,
 }
 
@@ -43,7 +50,11 @@ struct Story {
     files: Vec<StoredFile>,
     mentions: Vec<Mention>,
     removals: BTreeSet<(usize, Audience)>,
-    evictions: BTreeSet<(usize, usize)>,
+    leavings: BTreeSet<(usize, Audience)>,
+    /// The players who have evicted a file that was listed as unshared, which takes it off the list.
+    dismissals: BTreeSet<(usize, usize)>,
+    /// The writes that have been in the log with their rows.
+    logged: BTreeSet<WriteId>,
     columns: usize,
 }
 
@@ -90,23 +101,26 @@ impl Story {
             circles.push(circle);
         }
         stage.settle()?;
-        let (files, mentions, removals, evictions, columns) = Default::default();
+        stage.keep_appended();
+        let (files, mentions, removals, leavings, dismissals, logged, columns) = Default::default();
         Ok(Self {
             stage,
             circles,
             files,
             mentions,
             removals,
-            evictions,
+            leavings,
+            dismissals,
+            logged,
             columns,
         })
     }
 
     fn step(&mut self) -> Checked {
         let player = self.stage.rng.usize(..PLAYERS);
-        match self.stage.rng.u8(..20) {
+        match self.stage.rng.u8(..26) {
             0..7 => self.store_a_file(player)?,
-            7..13 => self.use_a_file(player)?,
+            7..13 | 20..24 => self.use_a_file(player)?,
             action @ 13..15 if player != ADMIN => self.change_members(player, action == 13)?,
             15 => {
                 self.columns += 1;
@@ -114,6 +128,7 @@ impl Story {
                 self.stage.device(ADMIN).migrate(&ddl)?;
             }
             16 => self.stage.restart_relay(),
+            24 if player != ADMIN => self.leave(player)?,
             _ => (self.stage).set_online(player, !self.stage.players[player].is_online),
         }
         let steps = self.stage.rng.usize(..=LONGEST_PAUSE);
@@ -138,11 +153,13 @@ impl Story {
         let audience = circle.map_or(Audience::Store, Audience::from);
         let (id, reference) = (self.mentions.len(), &self.files[file].reference);
         let row = format!("'{audience}', {id}, 'see {reference}.'");
-        device.execute(
+        let committed = device.execute(
             &format!("INSERT INTO photo (audience, id, body) VALUES ({row})"),
             &[],
         )?;
         self.mentions.push(Mention {
+            write: committed.write,
+            row: id,
             file,
             audience,
             copied: source.map(|it| (player, it)),
@@ -152,18 +169,86 @@ impl Story {
 
     fn use_a_file(&mut self, player: usize) -> Checked {
         let mut originals = self.rows_of(player)?;
-        originals.retain(|it| self.mentions[*it].copied.is_none());
-        let Some(row) = self.stage.rng.choice(originals) else {
+        originals.retain(|&(row, audience)| {
+            let first = &self.mentions[row];
+            first.copied.is_none()
+                && first.audience == audience
+                && !self.leavings.contains(&(player, audience))
+        });
+        let Some((row, audience)) = self.stage.rng.choice(originals) else {
             return Ok(());
         };
-        let (device, Mention { file, audience, .. }) =
-            (self.stage.device(player), &self.mentions[row]);
-        match self.stage.rng.u8(..3) {
-            0 => self.mention(player, *file, Some(*audience)),
-            1 => Ok(device.pin_file(&self.files[*file].reference, true)?),
+        let (device, file) = (self.stage.device(player), self.mentions[row].file);
+        match self.stage.rng.u8(..4) {
+            0 => self.mention(player, file, Some(audience)),
+            1 => self.move_row(player, row),
+            2 => Ok(device.pin_file(&self.files[file].reference, true)?),
             _ => {
-                self.evictions.insert((player, *file));
-                Ok(device.evict_file(&self.files[*file].reference).map(drop)?)
+                if self.is_told(player, file) {
+                    self.dismissals.insert((player, file));
+                }
+                Ok(device.evict_file(&self.files[file].reference).map(drop)?)
+            }
+        }
+    }
+
+    fn move_row(&mut self, player: usize, row: usize) -> Checked {
+        let (
+            device,
+            Mention {
+                file,
+                audience: from,
+                ..
+            },
+        ) = (self.stage.device(player), &self.mentions[row]);
+        let mut others = Vec::from_iter(
+            circles_of(&device)?
+                .into_iter()
+                .map(Audience::from)
+                .chain([Audience::Store]),
+        );
+        others.retain(|it| it != from);
+        let Some(to) = self.stage.rng.choice(others) else {
+            return Ok(());
+        };
+        let write = device.move_row("photo", &[Value::Integer(row as i64)], *from, to)?;
+        self.mentions.push(Mention {
+            write: Some(write),
+            row,
+            file: *file,
+            audience: to,
+            copied: Some((player, *from)),
+        });
+        self.stage.diary.count("files: a row is moved");
+        Ok(())
+    }
+
+    fn leave(&mut self, player: usize) -> Checked {
+        let device = self.stage.device(player);
+        if let Some(circle) = self.stage.rng.choice(circles_of(&device)?)
+            && device.leave_circle(circle).is_ok()
+        {
+            self.leavings.insert((player, circle.into()));
+        }
+        Ok(())
+    }
+
+    fn is_told(&self, writer: usize, file: usize) -> bool {
+        let listed = self.stage.device(writer).files().unwrap_or_default();
+        self.dismissals.contains(&(writer, file))
+            || listed
+                .iter()
+                .any(|it| it.file == self.files[file].reference && it.is_unshared)
+    }
+
+    fn note_logged(&mut self) {
+        for full in self.stage.take_appended() {
+            let entry = &full.record.entry;
+            if entry
+                .write()
+                .is_some_and(|it| it.kind == WriteKind::Changes)
+            {
+                self.logged.insert(entry.stamp.id);
             }
         }
     }
@@ -182,6 +267,7 @@ impl Story {
     fn lose_the_relay(&mut self) -> Checked {
         let backup = self.stage.backup();
         (0..10).try_for_each(|_| self.step())?;
+        self.note_logged();
         self.stage.restore(&backup)?;
         let odds = std::mem::take(&mut self.stage.accident_odds);
         (0..PLAYERS).for_each(|it| self.stage.set_online(it, true));
@@ -197,13 +283,16 @@ impl Story {
         Ok(())
     }
 
-    fn rows_of(&self, player: usize) -> Checked<Vec<usize>> {
-        let ids = self
-            .stage
-            .device(player)
-            .query("SELECT id || '' FROM photo", &[])?;
-        let ids = ids.rows.concat().into_iter();
-        Ok(ids.filter_map(|it| it.as_text()?.parse().ok()).collect())
+    fn rows_of(&self, player: usize) -> Checked<Vec<(usize, Audience)>> {
+        let found =
+            (self.stage.device(player)).query("SELECT id || '', audience FROM photo", &[])?;
+        let read = |row: &Vec<Value>| {
+            Some((
+                row[0].as_text()?.parse().ok()?,
+                row[1].as_text()?.parse().ok()?,
+            ))
+        };
+        Ok(found.rows.iter().filter_map(read).collect())
     }
 
     fn check_everyone(&mut self) -> Checked {
@@ -211,6 +300,7 @@ impl Story {
         (0..PLAYERS).for_each(|it| self.stage.set_online(it, true));
         // After a restore, a copy's claim is taken only once the original's is back.
         (0..2).try_for_each(|_| self.stage.settle())?;
+        self.note_logged();
         (0..PLAYERS).try_for_each(|player| {
             (0..PLAYERS).for_each(|it| self.stage.set_online(it, it == player));
             (0..self.files.len()).try_for_each(|file| self.check(player, file))
@@ -221,27 +311,35 @@ impl Story {
         let device = self.stage.device(player);
         let circles = circles_of(&device)?;
         let is_in_view = |it: &Mention| it.audience.circle().is_none_or(|it| circles.contains(&it));
+        let is_logged = |it: &Mention| it.write.is_some_and(|id| self.logged.contains(&id));
         let may_read = self.files[file].author == player
-            || (self.mentions.iter()).any(|it| it.file == file && is_in_view(it));
+            || (self.mentions.iter()).any(|it| it.file == file && is_in_view(it) && is_logged(it));
         let reference = self.files[file].reference.clone();
         // Whoever copied a reference may have lost the right to share it before a relay heard of that. She must know.
+        // Her own leaving waits for the claim, so it costs her that right only if a restore has lost the claim.
         let is_excused = |copied @ (writer, _): (usize, Audience), audience: Audience| {
-            let theirs = self.stage.device(writer).files().unwrap_or_default();
-            let is_told = theirs
-                .iter()
-                .any(|it| it.file == reference && it.is_unshared);
-            self.removals.contains(&copied)
-                && (is_told
+            (self.removals.contains(&copied)
+                || self.stage.is_restored && self.leavings.contains(&copied))
+                && (self.is_told(writer, file)
                     || self.removals.contains(&(writer, audience))
-                    || self.evictions.contains(&(writer, file)))
+                    || self.leavings.contains(&(writer, audience)))
         };
-        let must_read = self.rows_of(player)?.into_iter().any(|row| {
-            let mention = &self.mentions[row];
-            mention.file == file
-                && !mention
-                    .copied
-                    .is_some_and(|it| is_excused(it, mention.audience))
-        });
+        let rows = self.rows_of(player)?;
+        let must_read = rows
+            .into_iter()
+            .filter(|it| self.mentions[it.0].file == file)
+            .any(|row| {
+                let mut writes = self
+                    .mentions
+                    .iter()
+                    .filter(|it| (it.row, it.audience) == row);
+                !writes.any(|it| {
+                    is_logged(it)
+                        && it
+                            .copied
+                            .is_some_and(|copied| is_excused(copied, it.audience))
+                })
+            });
         let listed = device.files()?.into_iter().find(|it| it.file == reference);
         let is_pending = listed.as_ref().is_some_and(|it| it.is_pending);
         ensure!(!is_pending, Liveness, "file {file} is still pending");

@@ -73,6 +73,12 @@ impl Core {
         let evict = FileCommand::Evict { file };
         self.queue.run(Command::File(evict)).await
     }
+
+    /// The same, but it also gives up a file that was stored here and that no write names.
+    pub async fn discard_file(&self, file: String) -> Result<bool> {
+        let discard = FileCommand::Discard { file };
+        self.queue.run(Command::File(discard)).await
+    }
 }
 
 /// A file's reference and size, whether it is `pending`, `saved` or `unshared`, and about how much of it relays and this device have.

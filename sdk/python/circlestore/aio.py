@@ -304,6 +304,7 @@ class Device:
     files = _as_it_is(core.Core.files)
     pin_file = _as_it_is(core.Core.pin_file)
     evict_file = _as_it_is(core.Core.evict_file)
+    discard_file = _as_it_is(core.Core.discard_file)
     invite = _as_it_is(core.Core.invite)
     link = _as_it_is(core.Core.link)
     devices = _as_it_is(core.Core.devices)

@@ -212,6 +212,7 @@ class Device:
     files = _blocking(aio.Device.files)
     pin_file = _blocking(aio.Device.pin_file)
     evict_file = _blocking(aio.Device.evict_file)
+    discard_file = _blocking(aio.Device.discard_file)
     invite = _blocking(aio.Device.invite)
     link = _blocking(aio.Device.link)
     devices = _blocking(aio.Device.devices)

@@ -191,3 +191,21 @@ fn a_source_claims_the_files_of_the_rows_that_it_brings_back_unless_they_were_un
     assert_reads(&cleo, &file, b"photo");
     assert_fails(&dan, &leaked, "NotAMember");
 }
+
+#[test]
+fn an_imported_reference_to_another_stores_file_is_reported() {
+    let site = Site::new();
+    let relay = site.relay();
+    let file = put(&site, &site.store(&relay.url, WOUNDS), b"photo");
+    let (from, ben) = (site.file("app.db", ""), site.device("ben"));
+    let rows =
+        format!("CREATE TABLE photo (file TEXT PRIMARY KEY); INSERT INTO photo VALUES ('{file}')");
+    rusqlite::Connection::open(&from)
+        .and_then(|it| it.execute_batch(&rows))
+        .unwrap();
+    ben.ok(&[
+        "init", "--relay", &relay.url, "--user", "ben", "--from", &from,
+    ]);
+    ben.sync();
+    assert_eq!(listed(&ben, &file)["state"], "unshared");
+}

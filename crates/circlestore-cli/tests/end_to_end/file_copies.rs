@@ -6,7 +6,7 @@ use crate::{
     file_claims::{WOUNDS, move_wound, record, sync_in_turn},
     files::{CHUNK, DAMAGES, assert_fails, assert_reads, content, damage, listed, put},
     resuming::{restore_and_restart, transfer},
-    rig::{Device, Relay, Site, eventually},
+    rig::{Device, Ran, Relay, Site, circlestore, eventually},
 };
 
 fn evicts(device: &Device, file: &str) -> bool {
@@ -219,4 +219,30 @@ fn a_file_that_goes_to_standard_output_is_all_that_does() {
             .stdout,
         "photo"
     );
+}
+
+#[test]
+fn a_write_that_a_full_store_holds_up_fails_no_read() {
+    let (site, photo) = (Site::new(), content(8 * CHUNK));
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let ben = ada.invite("ben");
+    let file = put(&site, &ada, &photo);
+    record(&ada, "store", &file);
+    ada.sync();
+    let mut quota = circlestore(&[
+        "stores",
+        "quota",
+        &ada.field(&["status"], "store"),
+        "1kB",
+        "--json",
+        "--data",
+    ]);
+    Ran::of(quota.arg(&relay.data)).ok();
+    let _follower = ben.follow();
+    eventually("the store is full", || {
+        ben.write("INSERT INTO wound VALUES ('store', uuid7(), NULL)");
+        ben.run(&["sync"]).json()["error"] == "StoreFull"
+    });
+    assert_reads(&ben, &file, &photo);
 }

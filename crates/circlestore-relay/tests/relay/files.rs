@@ -114,6 +114,8 @@ fn an_outsider_can_add_only_a_files_own_chunks_and_can_claim_it_once_she_has_sen
         );
         assert_eq!(claim(&mut world, ADA, file, STORE), Claims::Ignored);
     }
+    // What she has sent counts in later sessions too.
+    world.reconnect(ADA);
     assert_eq!(send(&mut world, ADA, file, chunks[1]), Ok(()));
     assert_eq!(claim(&mut world, ADA, file, STORE), Claims::Added);
 }

@@ -143,7 +143,7 @@ impl Device {
         require_part(offset, part, part.len() <= FileDraft::PART_BYTES)?;
         let finish = |database: &mut Database| drafts::finish(database, draft.0, offset, part);
         let file = self.change_files(Durability::Durable, finish)?;
-        self.wake_syncer();
+        self.start_transfer();
         Ok(file)
     }
 
@@ -227,7 +227,7 @@ impl Device {
             cache::trim(database, cache::CACHE_BYTES, None)
         })?;
         self.free_erased_files();
-        self.wake_syncer();
+        self.start_transfer();
         Ok(())
     }
 
@@ -277,6 +277,10 @@ impl Device {
 
     /// Syncing tries again what this has to leave.
     pub(crate) fn free_erased_files(&self) {
+        self.0
+            .host
+            .get()
+            .inspect(|host| host.release_spare_room_if_needed());
         if let Err(error) = room::free_erased(self.database(), &|| self.wait_for_log()) {
             tracing::warn!(%error, "the room of erased files could not be freed");
         }
@@ -286,8 +290,12 @@ impl Device {
         self.0.files_being_read.lock().clone()
     }
 
-    fn wake_syncer(&self) {
-        self.0.host.get().inspect(|host| host.wake_syncer());
+    /// Follows a commit that gives the syncer a file to upload or to fetch.
+    fn start_transfer(&self) {
+        if let Some(host) = self.0.host.get() {
+            host.keep_spare_room();
+            host.wake_syncer();
+        }
     }
 }
 
@@ -357,7 +365,7 @@ impl FileFetch {
             })?;
         if is_new {
             self.is_new = true;
-            self.device.wake_syncer();
+            self.device.start_transfer();
         }
         Ok(())
     }

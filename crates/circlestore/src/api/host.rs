@@ -12,6 +12,12 @@ pub(crate) trait Host: Any + Send + Sync {
     /// Returns once no other thread is moving the write-ahead log into the file.
     fn wait_for_log(&self);
 
+    /// Sets aside the room that erasing a file takes.
+    fn keep_spare_room(&self);
+
+    /// Gives that room up if the disk is full.
+    fn release_spare_room_if_needed(&self);
+
     /// Refuses relays that the next sync could not dial.
     fn check_relays(&self, relays: &[String]) -> Result<()>;
 

@@ -319,6 +319,14 @@ impl Host for Folder {
         Folder::wait_for_log(self);
     }
 
+    fn keep_spare_room(&self) {
+        Folder::keep_spare_room(self);
+    }
+
+    fn release_spare_room_if_needed(&self) {
+        Folder::release_spare_room_if_needed(self);
+    }
+
     fn check_relays(&self, relays: &[String]) -> Result<()> {
         Dialer::new(relays, &self.options).map(drop)
     }

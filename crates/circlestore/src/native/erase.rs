@@ -28,5 +28,8 @@ pub(super) fn erase(path: &Path) -> Result<()> {
 }
 
 fn is_own_name(name: &str) -> bool {
-    layout::is_own_name(name) || folder::is_own_name(name) || commit_signal::is_own_name(name)
+    layout::is_own_name(name)
+        || folder::is_own_name(name)
+        || commit_signal::is_own_name(name)
+        || name == super::spare_room::NAME
 }

@@ -150,12 +150,8 @@ impl DatabaseFiles for FolderFiles {
     }
 
     fn room_beside(&self, number: u64, size: u64) -> Option<u64> {
-        // Some file systems report no size at all.
-        let disk = rustix::fs::statvfs(&self.folder)
-            .ok()
-            .filter(|it| it.f_blocks > 0)?;
         let in_the_log = size.saturating_sub(fs::metadata(self.path_of(number)).ok()?.len());
-        Some((disk.f_bavail.saturating_mul(disk.f_frsize)).saturating_sub(in_the_log))
+        Some(super::spare_room::free_bytes(&self.folder)?.saturating_sub(in_the_log))
     }
 
     fn numbers(&self) -> Result<Vec<u64>> {

@@ -20,7 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
-    CommitSignal, Options, commit_watcher::OutboxNews, layout, screen::Screen, tenancy::Tenancy,
+    CommitSignal, Options, commit_watcher::OutboxNews, layout, screen::Screen, spare_room,
+    tenancy::Tenancy,
 };
 use crate::{Device, Error, Result, Storage, api::enrolment::OtherSyncer};
 
@@ -86,6 +87,7 @@ impl Folder {
             root_certificates: root_certificates.transpose().map_err(failed)?,
             ..options
         };
+        spare_room::release_if_needed(path);
         let tenancy = Tenancy::shared(path)?.into();
         let files = layout::Files::open(path, options.key.as_ref())?;
         Ok(Self {
@@ -113,6 +115,14 @@ impl Folder {
     /// Waits until nothing of this handle's is moving the write-ahead log.
     pub fn wait_for_log(&self) {
         self.files.wait_for_logs();
+    }
+
+    pub(super) fn keep_spare_room(&self) {
+        spare_room::keep(&self.path);
+    }
+
+    pub(super) fn release_spare_room_if_needed(&self) {
+        spare_room::release_if_needed(&self.path);
     }
 
     /// Wakes whoever syncs this folder, if anyone does.

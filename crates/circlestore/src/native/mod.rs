@@ -27,6 +27,7 @@ mod rekey;
 mod retry_after;
 mod salvage;
 mod screen;
+mod spare_room;
 mod tenancy;
 
 use self::{commit_signal::CommitSignal, folder::Folder};

@@ -250,7 +250,9 @@ pub(crate) fn conclude(
     cache::forget_if_unused(database, slot)?;
     Ok(match answer.claims {
         Claims::Known => Finding::InOrder,
-        Claims::Ignored if owed_claims || (is_unshared && !was_unshared) => Finding::Unshared,
+        Claims::Ignored if (owed_claims && !owes_claims) || (is_unshared && !was_unshared) => {
+            Finding::Unshared
+        }
         Claims::Added | Claims::Ignored => Finding::LackedClaims,
     })
 }

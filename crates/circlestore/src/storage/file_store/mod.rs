@@ -144,6 +144,12 @@ pub(crate) fn has_work(database: &Database) -> Result<bool> {
         && (checks::are_urgent(database)? || !wants::open(database)?.is_empty()))
 }
 
+/// Whether a process may have left a draft or a want when it ended.
+pub(crate) fn may_have_leftovers(database: &Database) -> Result<bool> {
+    let sql = "SELECT 1 FROM circlestore__files WHERE id IS NULL UNION ALL SELECT 1 FROM circlestore__file_wants LIMIT 1";
+    Ok(!database.select(sql, [], |_| Ok(()))?.is_empty())
+}
+
 fn delete_from(database: &Database, tables: &[&str], slot: Slot) -> Result<()> {
     tables.iter().try_for_each(|table| {
         let sql = format!("DELETE FROM circlestore__{table} WHERE slot = ?");

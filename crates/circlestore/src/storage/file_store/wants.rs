@@ -158,13 +158,15 @@ pub(crate) fn of_pins(database: &Database) -> Result<Vec<Want>> {
     let sql = "SELECT slot, reference FROM circlestore__files WHERE is_pinned AND state = 'cached'";
     let (pins, mut wants): (Vec<(Slot, String)>, _) =
         (database.select(sql, [], |row| row.try_into())?, Vec::new());
+    let mut known_to_fit = 0;
     for (slot, reference) in pins {
         let reference: FileReference = reference.parse()?;
         // An empty file is fetched too, since that tells its audiences.
         let (file, chunks) = (reference.id(), chunks_of(&(0..reference.size().max(1))));
         let want = Want { slot, file, chunks };
         let missing = want.missing_bytes(database)?;
-        if missing > 0 && room::has_room(database, 0, missing)? {
+        if missing > 0 && (missing <= known_to_fit || room::has_room(database, 0, missing)?) {
+            known_to_fit = known_to_fit.max(missing);
             wants.push(want);
         }
     }

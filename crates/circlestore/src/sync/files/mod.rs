@@ -97,7 +97,10 @@ pub(in crate::sync) fn follow_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()
 
 /// Clears away what ended processes have left, and starts the daily checks. On a full disk this is left for a later review.
 fn review(device: &Device, now: i64, is_first: bool) -> Result<()> {
-    let outcome = device.change_files(Durability::Recomputable, |database| {
+    let is_due = |it: &mut Database| {
+        Ok(file_store::may_have_leftovers(it)? || checks::is_cache_due(it, now)?)
+    };
+    let work = |database: &mut Database| {
         drafts::abandon_stale(database)?;
         let age_ms = if is_first { 0 } else { WANTS_LAST_MS };
         wants::drop_abandoned(database, &device.files_being_read(), age_ms)?;
@@ -105,7 +108,12 @@ fn review(device: &Device, now: i64, is_first: bool) -> Result<()> {
             true => checks::make_cache_due(database, now),
             false => Ok(()),
         }
-    });
+    };
+    let is_due = device.lock().read(is_due)?;
+    let outcome = match is_due {
+        true => device.change_files(Durability::Recomputable, work),
+        false => Ok(()),
+    };
     device.free_erased_files();
     match outcome {
         Err(error) if error.name() == "DiskFull" => Ok(()),
