@@ -95,7 +95,7 @@ class HostedStore(DefaultStore):
         for day in range(3):
             wanted = {(name, circle, role) for name, its in staff.items() for circle, role in its.items()}
             path.write_text("id,name,circle,role\n" + "".join(f"{name},{name},{circle},{role}\n" for name, circle, role in sorted(wanted)))
-            words = "directory", "apply", path, "--revoke"
+            words = "directory", "apply", path, "--revoke", "--grace", "0"
             for _ in range(3):
                 ada.call(*words, kill_after=dice.uniform(0.02, 0.6))
             reply = ada.insist(*words)

@@ -766,6 +766,7 @@ impl Composer<'_> {
                     .access(self.identity.id(), circle.into(), Rosters::NOW);
                 access.ok_or(Denial::from(Rejection::AccessLost))?;
                 let (epoch, key) = self.open_key(circle.into())?;
+                let name = self.relabel(circle, &name)?;
                 let name = key.seal_name(self.rosters.store().format(), &name, rng);
                 (
                     circle.into(),

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use crate::{CircleId, Composer, Denial, Rejection, denial::require, limits};
+
 /// Stands between the two.
 const SEPARATOR: &str = "\0id:";
 
@@ -12,8 +14,26 @@ const SEPARATOR: &str = "\0id:";
 pub struct Label {
     /// What apps show.
     pub name: String,
-    /// Set for what a directory has made. A circle's is empty, since a directory knows circles by their names.
+    /// Set for what a directory has made. A circle's says whose directory that is, and what it calls the circle.
     pub directory_id: Option<String>,
+}
+
+impl Composer<'_> {
+    /// The text to seal for a circle's new name. It keeps the present directory id unless it brings its own, so that no
+    /// rename takes a circle out of its directory.
+    pub(crate) fn relabel(&self, circle: CircleId, name: &str) -> Result<String, Denial> {
+        let present = || {
+            let (epoch, sealed) = self.rosters.circle(circle)?.name()?;
+            self.keyring
+                .get(circle.into(), *epoch)?
+                .open_label(sealed)?
+                .directory_id
+        };
+        let mut label = Label::from(name);
+        label.directory_id = label.directory_id.or_else(present);
+        let text = label.to_string();
+        require(text.len() <= limits::NAME_BYTES, Rejection::WriteTooLarge).map(|()| text)
+    }
 }
 
 impl From<&str> for Label {

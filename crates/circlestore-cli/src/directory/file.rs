@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use circlestore::staff::{Listing, Role};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use circlestore::staff::{Listing, Role, name_key};
+use csv::{ReaderBuilder, StringRecord};
 use encoding_rs::Encoding;
 use unicode_normalization::UnicodeNormalization;
 
+use super::placeholders;
 use crate::{CommandFailure, Result};
 
 const COLUMNS: [&str; 4] = ["id", "name", "circle", "role"];
@@ -21,8 +22,15 @@ const LISTED: usize = 10;
 #[derive(Debug, PartialEq)]
 pub struct Content {
     pub listing: Listing,
-    /// The id and the circle of the last row, if the file ends where its role would begin.
-    pub open_role: Option<(String, String)>,
+    pub open_row: Option<OpenRow>,
+}
+
+/// A last row with no line end, whose last cell could be the start of another value.
+#[derive(Debug, PartialEq)]
+pub struct OpenRow {
+    pub id: String,
+    /// The column of that cell.
+    pub column: &'static str,
 }
 
 pub fn read(path: &Path, encoding: &'static Encoding) -> Result<Content> {
@@ -47,14 +55,13 @@ fn parse(text: &str) -> Result<Content, Vec<String>> {
         builder
             .delimiter(delimiter)
             .has_headers(false)
-            .flexible(true)
-            .trim(Trim::All);
+            .flexible(true);
         // Reading text from memory, in rows of any length, cannot fail.
         let mut rows = builder
             .from_reader(text.as_bytes())
             .into_records()
             .flatten();
-        let header = rows.find_map(|it| Header::of(it, delimiter.into()))?;
+        let header = rows.find_map(|it| Header::of(trimmed(&it), delimiter.into()))?;
         Some((header, rows))
     });
     let Some((header, rows)) = table else {
@@ -69,12 +76,22 @@ fn parse(text: &str) -> Result<Content, Vec<String>> {
         line: 1,
     };
     let width = header.row.iter().filter(|it| !it.is_empty()).count();
-    let (mut rows, mut open_role) = (rows.peekable(), None);
-    while let Some(row) = rows.next() {
+    let (mut rows, mut open_row) = (rows.peekable(), None);
+    while let Some(untrimmed) = rows.next() {
+        let row = trimmed(&untrimmed);
         if row == header.row || row.iter().all(str::is_empty) {
             continue;
         }
-        let line = lines.of(&row);
+        let line = lines.of(&untrimmed);
+        let end = (rows.peek().and_then(StringRecord::position))
+            .map_or(text.len(), |it| it.byte() as usize);
+        let source = &text[lines.offset..end];
+        if untrimmed.iter().any(|it| header.swallows_rows(it, source)) {
+            problems.push(format!(
+                "line {line}: a value runs on into the next lines; is a quote left open?"
+            ));
+            continue;
+        }
         let has_no_end = rows.peek().is_none() && !text.ends_with(['\r', '\n']);
         if row.len() < width && has_no_end {
             problems.push(format!(
@@ -83,16 +100,23 @@ fn parse(text: &str) -> Result<Content, Vec<String>> {
             continue;
         }
         match header.cells(&row).and_then(|it| reader.add(line, it)) {
-            Ok(place) => open_role = (has_no_end && header.ends_at_role(&row)).then_some(place),
+            Ok(id) if has_no_end => {
+                open_row = (header.open_column(&row, source)).map(|column| OpenRow { id, column })
+            }
+            Ok(_) => {}
             Err(problem) => problems.push(format!("line {line}: {problem}")),
         }
     }
     if problems.is_empty() {
         let listing = reader.listing;
-        Ok(Content { listing, open_role })
+        Ok(Content { listing, open_row })
     } else {
         Err(problems)
     }
+}
+
+fn trimmed(row: &StringRecord) -> StringRecord {
+    row.iter().map(str::trim).collect()
 }
 
 /// Finds rows' line numbers. A row's own position is before the empty lines above it, and counts only line feeds.
@@ -133,9 +157,26 @@ impl Header {
         })
     }
 
-    fn ends_at_role(&self, row: &StringRecord) -> bool {
-        let [.., role] = self.places;
-        row.len() == role + 1 && row[role].is_empty()
+    /// The column in which a row ends, unless the row would mean the same if it went on.
+    fn open_column(&self, row: &StringRecord, source: &str) -> Option<&'static str> {
+        let last = row.len() - 1;
+        let column = COLUMNS[self.places.iter().position(|it| *it == last)?];
+        // No role's name is the start of another's.
+        let is_whole = column == "role" && !row[last].is_empty()
+            || source.ends_with('"') && source.matches('"').count().is_multiple_of(2);
+        (!is_whole).then_some(column)
+    }
+
+    /// Whether a cell has several lines only by a stray quote. `source` is the text of its row.
+    fn swallows_rows(&self, cell: &str, source: &str) -> bool {
+        let is_closed = || source.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
+        // A second stray quote, some rows further on, closes the first properly.
+        let is_a_row = |line: &str| {
+            let cells = Vec::from_iter(line.split(self.delimiter).map(str::trim));
+            matches!(self.places.map(|it| cells.get(it)), [Some(id), Some(name), Some(_), Some(role)]
+                if !id.is_empty() && !name.is_empty() && parse_role(role).is_ok())
+        };
+        cell.contains(['\r', '\n']) && (!is_closed() || cell.split(['\r', '\n']).any(is_a_row))
     }
 
     fn cells<'a>(&self, row: &'a StringRecord) -> Result<[&'a str; 4], String> {
@@ -144,18 +185,20 @@ impl Header {
                 "{extra:?} is beyond the last column; put quotes around a value that holds the delimiter"
             ));
         }
-        let mut later_lines = row.iter().flat_map(|it| it.split(['\r', '\n']).skip(1));
-        if later_lines.any(|it| it.contains(self.delimiter)) {
-            return Err(
-                "a value runs on into lines that look like rows; is a quote left open?".into(),
-            );
-        }
         let cells = self.places.map(|it| row.get(it).unwrap_or_default());
         for (column, cell) in COLUMNS.into_iter().zip(cells) {
             let most = if column == "id" { ID_BYTES } else { NAME_BYTES };
             if cell.contains(char::is_control) {
                 return Err(format!(
                     "the {column} has a line break or a control character; is a quote left open?"
+                ));
+            } else if placeholders::is_error(cell) {
+                return Err(format!(
+                    "the {column} is {cell:?}, which a spreadsheet or an export writes for a value that it lacks"
+                ));
+            } else if column == "id" && placeholders::is_rounded_number(cell) {
+                return Err(format!(
+                    "the id {cell:?} has lost digits in a spreadsheet; format that column as text"
                 ));
             } else if cell.len() > most {
                 return Err(format!("the {column} has more than {most} bytes"));
@@ -177,12 +220,8 @@ struct Reader {
 }
 
 impl Reader {
-    /// Returns the row's id and circle, as the listing has them.
-    fn add(
-        &mut self,
-        line: usize,
-        [id, name, circle, role]: [&str; 4],
-    ) -> Result<(String, String), String> {
+    /// Returns the row's id, as the listing has it.
+    fn add(&mut self, line: usize, [id, name, circle, role]: [&str; 4]) -> Result<String, String> {
         // A column of numbers may be saved with a decimal point, and pasted text with no-break spaces.
         let id = id
             .strip_suffix(".0")
@@ -206,10 +245,10 @@ impl Reader {
                 "the id {id:?} is {name:?} here, and {known:?} on line {first}"
             ));
         }
-        let (role, place) = (parse_role(role)?, (id.into(), circle.into()));
+        let role = parse_role(role)?;
         if circle.is_empty() {
             return match role {
-                Role::Member => Ok(place),
+                Role::Member => Ok(id.into()),
                 _ => Err(format!("the role {} needs a circle", role.name())),
             };
         }
@@ -221,12 +260,12 @@ impl Reader {
                 other.name(),
                 role.name()
             )),
-            None => Ok(place),
+            None => Ok(id.into()),
         }
     }
 }
 
-/// How each value was first spelled, and on which line, under its lower case.
+/// How each value was first spelled, and on which line, under the form in which names are compared.
 #[derive(Default)]
 struct Spellings(BTreeMap<String, (String, usize)>);
 
@@ -235,7 +274,7 @@ impl Spellings {
     fn first_line(&mut self, value: &str, line: usize) -> Result<usize, String> {
         let (first, at) = self
             .0
-            .entry(value.to_lowercase())
+            .entry(name_key(value))
             .or_insert_with(|| (value.into(), line));
         match first == value {
             true => Ok(*at),
@@ -295,9 +334,29 @@ mod tests {
     }
 
     #[test]
+    fn a_quoted_cell_may_have_several_lines_unless_they_are_rows() {
+        let people = |notes: &str| {
+            let text = format!("id,name,circle,role,notes\r\n7,Dan,north,,{notes}\r\n9,Fay,,,\r\n");
+            parse(&text).map(|it| it.listing.people.len()).ok()
+        };
+        assert_eq!(people("\"Flat 2\n12 Elm Road, Oakby\""), Some(2));
+        assert_eq!(
+            people("\" \"\"Elms\"\"\r\n12, Elm Road, Oakby, Leeds, LS1\n\""),
+            Some(2)
+        );
+        assert_eq!(people("\"away\n8,Eve,north,,5 ft 6\""), None);
+        assert_eq!(people("\"away\n8,\"Eve\""), None);
+    }
+
+    #[test]
     fn a_bad_line_is_named_with_its_cause() {
         for (line, cause) in [
             (",Gus,north,", "id is missing"),
+            ("10,Gus,#N/A,", "a value that it lacks"),
+            ("10,#REF!,north,", "a value that it lacks"),
+            ("\\N,Gus,north,", "a value that it lacks"),
+            ("10,Gus,NULL,", "a value that it lacks"),
+            ("7.70012E+11,Gus,north,", "lost digits"),
             ("Total,3", "has no name"),
             ("8,Gus,south,", "\"Eve\" on line 3"),
             ("10,Gus,North,", "spelled \"north\" on line 2"),

@@ -1,25 +1,24 @@
 //! `directory apply`: making users, circles and members match a file.
 
+mod doubt;
 mod file;
+mod placeholders;
+mod report;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use circlestore::{
     Device, ItemState, WriteId,
-    staff::{Listing, Options, Plan, Remark, Summary},
+    staff::{Options, Plan, Summary},
 };
 use encoding_rs::Encoding;
-use serde_json::json;
 
+use self::{doubt::doubt, report::Report};
 use crate::{
     CommandFailure, Output, Result,
-    arguments::Expiry,
+    arguments::{Expiry, seconds},
     membership::sync_what_it_can,
-    output::{counted, printable},
 };
-
-/// Beyond this many warnings, a person is sent to `--json`.
-const LISTED: usize = 20;
 
 #[derive(clap::Subcommand)]
 pub enum DirectoryCommand {
@@ -34,10 +33,13 @@ pub struct Apply {
     /// Say what would change, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Also revoke the people who are no longer in the file; otherwise they only leave its circles
+    /// Also shut the people who are no longer in the file out of the store; otherwise they only leave its circles
     #[arg(long)]
     revoke: bool,
-    /// Go ahead although the file is empty, much shorter than before, or seems to be another's, and take an id with a new name for the same person
+    /// How long --revoke only suspends a leaver, so that a file which lists her again brings her back; the default is a week
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "604800")]
+    grace: Duration,
+    /// Go ahead although the file looks damaged or another's, take an id with a new name for the same person, and renew revoked invites
     #[arg(long)]
     force: bool,
     /// The file's encoding, if it has no byte order mark
@@ -56,106 +58,85 @@ pub fn run(
     DirectoryCommand::Apply(arguments): DirectoryCommand,
     output: Output,
 ) -> Result<()> {
-    let file::Content { listing, open_role } = file::read(&arguments.file, arguments.encoding)?;
-    // This also sends what an interrupted run has left in the outbox.
+    let content = file::read(&arguments.file, arguments.encoding)?;
+    // The sync also sends what an interrupted run has left in the outbox.
+    if arguments.dry_run {
+        device.require_no_queued_directory()?;
+    }
     sync_what_it_can(device)?;
     let options = Options {
         revokes_leavers: arguments.revoke,
+        grace: arguments.grace,
+        invites_again: arguments.force,
         trusts_new_names: arguments.force,
     };
-    let mut plan = device.plan_directory(&listing, options)?;
+    let make_plan = || Ok(device.plan_directory(&content.listing, options)?);
+    let plan: Plan = device.plan_directory(&content.listing, options)?;
     if let Some(circle) = plan.unmanaged.first() {
         let problem = format!("it has the circle {circle:?}, which you are in but do not manage");
         return Err(CommandFailure::BadDirectory(arguments.file, problem));
     }
-    if let Some(doubt) = doubt(&listing, open_role, &plan).filter(|_| !arguments.force) {
+    if let Some(doubt) = doubt(&content, &plan).filter(|_| !arguments.force) {
         return Err(CommandFailure::DoubtfulDirectory(doubt));
     }
-    let mut report = Report::of(&listing, &plan);
+    let mut report = Report::of(&content.listing, &plan);
     if arguments.dry_run {
-        report.invited = plan
-            .invites
-            .iter()
-            .map(|(id, _)| (id.clone(), None))
-            .collect();
+        report.invited = Vec::from_iter(plan.invites.iter().map(|(id, _)| (id.clone(), None)));
         return report.print("Nothing was changed. The plan", output);
     }
 
-    let carry_out = |plan: Plan| {
-        let items = device.queue_directory(&plan, arguments.expiry.expires_in)?;
-        drop(plan);
-        sync_what_it_can(device)?;
-        require_applied(device, &items).map(|()| items)
-    };
-    if plan.could_have_a_rival() && !arguments.force {
-        carry_out(plan.invites_alone())?;
-        plan = device.plan_directory(&listing, options)?;
-        report.summary = plan.summary;
-        if plan.summary.may_be_anothers {
-            plan = plan.invites_alone();
-            report.summary = Summary::default();
-            report.warnings.push("Another admin began to apply a directory just before you, so you have made no circle. She has the codes of those whom she invited first.".into());
-        }
+    let rest = carry_out(device, plan, make_plan, &arguments, &mut report)?;
+    report.warn_of(&rest);
+    if rest.changes_access() {
+        report.warnings.insert(0, "The store still differs from the file. Someone may have changed it meanwhile, so run the command again.".into());
     }
-    let items = carry_out(plan)?;
-    // The revocation is the first item. One that has long left the outbox is in `consent list` all the same.
-    let revocation = items.first().filter(|_| report.summary.revoked > 0);
-    if revocation.is_some_and(|it| {
-        device
-            .devices_suspended_by(*it)
-            .is_ok_and(|it| !it.is_empty())
-    }) {
-        report.warnings.push("The leavers are only suspended, since one has a circle's last keys. See `circlestore consent list`.".into());
-    }
+    let passes = device.directory_passes(&rest).into_iter();
+    report.passes = passes.map(|(id, pass)| (id, pass.to_string())).collect();
     let codes = device.directory_codes()?;
-    report.invited = (codes
-        .iter()
-        .map(|(id, code)| (id.clone(), Some(code.to_string()))))
-    .collect();
+    report.invited = Vec::from_iter(
+        codes
+            .iter()
+            .map(|(id, code)| (id.clone(), Some(code.to_string()))),
+    );
     report.print("Done", output)?;
     Ok(device.forget_directory_codes(&codes)?)
 }
 
-/// Why the file may not be the one that was meant.
-fn doubt(listing: &Listing, open_role: Option<(String, String)>, plan: &Plan) -> Option<String> {
-    let Summary {
-        dropped,
-        kept,
-        memberships,
-        staffed,
-        emptied,
-        ..
-    } = plan.summary;
-    let is_much = |part: usize, whole: usize| part > 2 + whole / 4;
-    let fewer = plan.summary.removed.saturating_sub(plan.summary.added);
-    let renamed = (plan.remarks.iter())
-        .filter(|(_, it)| matches!(it, Remark::KnownAs(_)))
-        .count();
-    if listing.people.is_empty() {
-        Some("the file lists nobody".into())
-    } else if is_much(dropped, dropped + kept) {
-        Some(format!(
-            "the file lacks {dropped} of {} people",
-            dropped + kept
-        ))
-    } else if is_much(fewer, memberships) {
-        Some(format!(
-            "the file has {fewer} fewer than the present {memberships} memberships"
-        ))
-    } else if is_much(emptied, staffed) {
-        Some(format!("the file lacks {emptied} of {staffed} circles"))
-    } else if is_much(renamed, kept) {
-        Some(format!(
-            "{renamed} of {kept} ids have other names than before, and may be other people's"
-        ))
-    } else if plan.summary.may_be_anothers && plan.summary.created > 0 {
-        Some("its people were invited by another admin, or are in circles that you are not in, so someone else may have made its circles already".into())
-    } else {
-        let (id, circle) = open_role.filter(|it| plan.new_writers.contains(it))?;
-        Some(format!(
-            "the file ends just where the role of {id:?} would be, who is read-only in {circle:?}, and may have been cut short"
-        ))
+/// Sends a plan in stages, and returns the plan for the store as it is afterwards.
+fn carry_out(
+    device: &Device,
+    mut plan: Plan,
+    make_plan: impl Fn() -> Result<Plan>,
+    arguments: &Apply,
+    report: &mut Report<'_>,
+) -> Result<Plan> {
+    let send = |plan: &Plan| {
+        let items = device.queue_directory(plan, arguments.expiry.expires_in)?;
+        sync_what_it_can(device).map(|()| items)
+    };
+    if plan.could_have_a_rival() && !arguments.force {
+        require_applied(device, &send(&plan.invites_alone())?)?;
+        plan = make_plan()?;
+        report.summary = plan.summary;
+        if plan.summary.may_be_anothers {
+            report.summary = Summary::default();
+            report.warnings.push("Another admin began to apply a directory just before you, so you have made no circle. She has the codes of those whom she invited first.".into());
+            return Ok(plan.invites_alone());
+        }
     }
+    if plan.summary.created > 0 || !plan.invites.is_empty() {
+        // Whatever is rejected here is in the next plan again.
+        let items = send(&plan.without_adds())?;
+        plan = make_plan()?;
+        device.discard_twins(&mut plan, &items)?;
+    }
+    let items = send(&plan)?;
+    if items.is_empty() {
+        return Ok(plan);
+    }
+    drop(plan);
+    require_applied(device, &items)?;
+    make_plan()
 }
 
 fn require_applied(device: &Device, items: &[WriteId]) -> Result<()> {
@@ -171,101 +152,4 @@ fn require_applied(device: &Device, items: &[WriteId]) -> Result<()> {
         )),
         None => Ok(()),
     }
-}
-
-struct Report<'a> {
-    listing: &'a Listing,
-    summary: Summary,
-    /// Each person's id. A dry run has no codes.
-    invited: Vec<(String, Option<String>)>,
-    warnings: Vec<String>,
-}
-
-impl<'a> Report<'a> {
-    fn of(listing: &'a Listing, plan: &Plan) -> Self {
-        let warning = |(id, remark): &(String, Remark)| {
-            let what = match remark {
-                Remark::KnownAs(name) => {
-                    format!(
-                        "has the id of {name}, who gains nothing by it without --force. If they are two people, use a new id"
-                    )
-                }
-                Remark::Namesake(user) => format!(
-                    "is invited, although the user {user} has that name. If they are one person, use that as her id"
-                ),
-                Remark::Revoked(user) => format!(
-                    "has no device, and is put in no circle. To bring her back: circlestore invite --replace {user}"
-                ),
-                Remark::Unconfirmed(user) => format!(
-                    "has new keys, and is added to no circle until you have checked them: circlestore circle confirm {user}"
-                ),
-            };
-            format!("{} ({id}) {what}.", listing.people[id])
-        };
-        Self {
-            listing,
-            summary: plan.summary,
-            invited: Vec::new(),
-            warnings: plan.remarks.iter().map(warning).collect(),
-        }
-    }
-
-    fn print(&self, heading: &str, output: Output) -> Result<()> {
-        let Summary {
-            created,
-            added,
-            changed,
-            removed,
-            revoked,
-            leavers,
-            ..
-        } = self.summary;
-        let name = |id| self.listing.people.get(id).map_or("", String::as_str);
-        if output.json {
-            let invited = self
-                .invited
-                .iter()
-                .map(|(id, code)| json!({ "id": id, "name": name(id), "code": code }));
-            return output.json(&json!({
-                "invited": Vec::from_iter(invited), "created": created, "added": added, "changed": changed,
-                "removed": removed, "revoked": revoked, "leavers": leavers, "warnings": self.warnings,
-            }));
-        }
-        if !self.invited.is_empty() {
-            let rows = (self.invited.iter())
-                .map(|(id, code)| [id, name(id), code.as_deref().unwrap_or_default()]);
-            output.text(printable(
-                to_csv([["id", "name", "code"]].into_iter().chain(rows)).trim_end(),
-            ))?;
-        }
-        (self.warnings.iter().take(LISTED)).for_each(|it| output.hint(printable(it)));
-        if self.warnings.len() > LISTED {
-            output.hint(format_args!(
-                "--json has all {} warnings.",
-                self.warnings.len()
-            ));
-        }
-        output.hint(format_args!(
-            "{heading}: {} invited, {} created, {} added, {removed} removed, {} changed, {revoked} revoked.",
-            self.invited.len(),
-            counted(created, "circle"),
-            counted(added, "member"),
-            counted(changed, "role"),
-        ));
-        if leavers > revoked {
-            output.hint(format_args!(
-                "{} can still read the store's own rows. --revoke ends that, except for an admin.",
-                counted(leavers - revoked, "leaver")
-            ));
-        }
-        Ok(())
-    }
-}
-
-fn to_csv<'a>(rows: impl Iterator<Item = [&'a str; 3]>) -> String {
-    let mut writer = csv::Writer::from_writer(Vec::new());
-    for row in rows {
-        writer.write_record(row).expect("memory takes any row");
-    }
-    String::from_utf8_lossy(&writer.into_inner().expect("memory takes any row")).into_owned()
 }

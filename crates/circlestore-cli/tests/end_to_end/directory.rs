@@ -7,18 +7,18 @@ use serde_json::Value;
 use crate::rig::{Device, Relay, Site, eventually};
 
 const SCHEMA: &str = "CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, body TEXT NOT NULL, PRIMARY KEY (circle, body));";
-const PLACES: &str = "SELECT concat_ws(' ', circle.name, place.name, role) FROM circlestore_circles AS circle
+pub const PLACES: &str = "SELECT concat_ws(' ', circle.name, place.name, role) FROM circlestore_circles AS circle
     JOIN (SELECT audience, name, role FROM circlestore_members UNION SELECT circle, name, role FROM circlestore_waiting) AS place
       ON audience = id WHERE place.name <> 'ada' ORDER BY 1";
 
-struct Agency {
-    ada: Device,
+pub struct Agency {
+    pub ada: Device,
     _relay: Relay,
-    site: Site,
+    pub site: Site,
 }
 
 impl Agency {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let site = Site::new();
         let relay = site.relay();
         let ada = site.store(&relay.url, SCHEMA);
@@ -29,22 +29,22 @@ impl Agency {
         }
     }
 
-    fn file(&self, rows: &str) -> String {
+    pub fn file(&self, rows: &str) -> String {
         (self.site).file("staff.csv", format!("id,name,circle,role\n{rows}"))
     }
 
-    fn apply(&self, rows: &str, flags: &[&str]) -> Value {
+    pub fn apply(&self, rows: &str, flags: &[&str]) -> Value {
         (self.ada).ok(&[&["directory", "apply", &self.file(rows)], flags].concat())
     }
 
-    fn join(&self, reply: &Value, id: &str) -> Device {
+    pub fn join(&self, reply: &Value, id: &str) -> Device {
         let device = self.site.device(id);
         device.ok(&["join", &codes(reply)[id]]);
         device
     }
 }
 
-fn codes(reply: &Value) -> BTreeMap<String, String> {
+pub fn codes(reply: &Value) -> BTreeMap<String, String> {
     let pair = |it: &Value| {
         ["id", "code"]
             .map(|key| it[key].as_str().unwrap_or_default().to_owned())
@@ -59,13 +59,13 @@ fn codes(reply: &Value) -> BTreeMap<String, String> {
 }
 
 /// How many were invited, created, added, changed, removed and revoked.
-fn counts(reply: &Value) -> Vec<u64> {
+pub fn counts(reply: &Value) -> Vec<u64> {
     let rest =
         ["created", "added", "changed", "removed", "revoked"].map(|it| reply[it].as_u64().unwrap());
     [&[codes(reply).len() as u64], &rest[..]].concat()
 }
 
-fn staff(people: usize) -> String {
+pub fn staff(people: usize) -> String {
     String::from_iter((0..people).map(|it| format!("{it},Nurse {it},team {},\n", it / 2)))
 }
 
@@ -112,7 +112,7 @@ fn members_and_roles_follow_the_file_and_a_repeat_changes_nothing() {
     assert_eq!(fay.count("note"), 0);
 
     assert_eq!(
-        ada.ok(&["directory", "apply", &tuesday, "--revoke"])["revoked"],
+        ada.ok(&["directory", "apply", &tuesday, "--revoke", "--grace", "0"])["revoked"],
         1
     );
     assert_eq!(

@@ -14,6 +14,7 @@ mod connecting;
 mod demo;
 mod destroying;
 mod directory;
+mod directory_mishaps;
 mod disks;
 mod doctor;
 mod error_names;

@@ -1,8 +1,12 @@
 //! Making a store's users, circles and members match a staff directory. This is behind `circlestore directory apply`.
 //!
-//! The directory's ids are kept in the rosters, beside the names. So a plan follows from the rosters alone, and any
-//! device of the operator's can make the next one. A plan is queued in one transaction, with its codes.
+//! The directory's ids are kept in the rosters, beside the names. So any device of the operator's can make the next
+//! plan. A plan is queued in one transaction, with its codes.
 
+mod circles;
+mod history;
+mod leavers;
+mod names;
 mod plan;
 mod present;
 
@@ -12,10 +16,16 @@ use std::{
 };
 
 pub use circlestore_protocol::Role;
-use circlestore_protocol::{CircleId, Code, Intent, Label, UserId, WriteId};
+use circlestore_protocol::{CircleId, Code, Intent, Pass, UserId, WriteId};
 
-use self::plan::{CirclePlan, Person};
-pub use self::plan::{Plan, Remark, Summary};
+use self::{
+    names::label,
+    plan::{CirclePlan, Person},
+};
+pub use self::{
+    names::name_key,
+    plan::{CircleRemark, Plan, Remark, Summary},
+};
 use super::membership::{self, push_change};
 use crate::{
     Device, Error, Result,
@@ -24,6 +34,8 @@ use crate::{
 
 /// The codes that have been queued and not yet handed out, each with its person's id.
 const CODES: &str = "codes of the directory";
+/// The outbox items of the latest plan that had any.
+const ITEMS: &str = "items of the directory";
 
 /// Who should be in the store and its circles. People go by the directory's own ids.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -35,15 +47,61 @@ pub struct Listing {
 }
 
 /// What a plan may do that it does not by default.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {
-    /// Revoke the people whom the listing lacks.
+    /// Shut the people whom the listing lacks out of the store.
     pub revokes_leavers: bool,
+    /// How long such a leaver is only suspended, so that a listing which has her again brings her back.
+    pub grace: Duration,
+    /// Invite a listed person although someone has revoked her last invite.
+    pub invites_again: bool,
     /// Take an id with another name for the same person. Otherwise she gains nothing, since it may be someone else's now.
     pub trusts_new_names: bool,
 }
 
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            revokes_leavers: false,
+            grace: crate::Invitation::WEEK,
+            invites_again: false,
+            trusts_new_names: false,
+        }
+    }
+}
+
 impl Device {
+    /// Fails with `Busy` if some of a plan's changes are still queued. Any sync would send them.
+    pub fn require_no_queued_directory(&self) -> Result<()> {
+        self.lock_current()?.read(|database| {
+            let items: BTreeSet<WriteId> = database.get(ITEMS)?.unwrap_or_default();
+            match (database.outbox().items().iter()).any(|it| items.contains(&it.id)) {
+                true => Err(Error::ChangesQueued),
+                false => Ok(()),
+            }
+        })
+    }
+
+    /// Has a plan end the circles that the items in `queued` have just created, if another device's came first.
+    /// Any other twin may hold rows, and stays.
+    pub fn discard_twins(&self, plan: &mut Plan, queued: &[WriteId]) -> Result<()> {
+        let creator = self.first_id()?;
+        let made = BTreeSet::from_iter(queued.iter().map(|it| CircleId::created_by(creator, *it)));
+        for twin in plan.circles.iter_mut().filter(|it| it.is_unused_twin) {
+            twin.is_discarded = twin.existing.is_some_and(|(id, _)| made.contains(&id));
+        }
+        Ok(())
+    }
+
+    /// The passes of this device that listed people have yet to use, by their ids.
+    pub fn directory_passes(&self, plan: &Plan) -> BTreeMap<String, Pass> {
+        let passes = plan.passes.iter().filter_map(|(id, user, keys)| {
+            let pass = self.pass_for(*user);
+            (pass.identity().keys() == *keys).then(|| (id.clone(), pass))
+        });
+        passes.collect()
+    }
+
     /// Works out what would make the store match `listing`, as far as this device has synced. It changes nothing.
     ///
     /// It fails with `Busy` while a membership change is queued, since the plan would repeat it.
@@ -53,7 +111,7 @@ impl Device {
                 return Err(Error::ChangesQueued);
             }
             let plan = Plan::new(database, self.store(), listing, options)?;
-            if !plan.invites.is_empty() || !plan.revoked.is_empty() {
+            if !plan.invites.is_empty() || !plan.store_changes.is_empty() {
                 membership::require_admin(database)?;
             }
             if plan.summary.created > 0 {
@@ -73,14 +131,17 @@ impl Device {
                 return Err(Error::ChangesQueued);
             }
             let before = database.outbox().items().len();
-            if !plan.revoked.is_empty() {
-                let (users, devices, keep) = (plan.revoked.clone(), Vec::new(), Vec::new());
-                self.push_next_change(database, Intent::RevokeLineage { users, devices, keep })?;
+            for change in &plan.store_changes {
+                self.push_next_change(database, change.clone())?;
             }
             let invited = self.queue_invites(database, plan, &terms)?;
             self.queue_circles(database, plan, &invited)?;
             let items = database.outbox().items().iter();
-            Ok(items.skip(before).map(|it| it.id).collect())
+            let items = Vec::from_iter(items.skip(before).map(|it| it.id));
+            if !items.is_empty() {
+                database.put(ITEMS, &items)?;
+            }
+            plan.history.save(database).map(|()| items)
         })
     }
 
@@ -133,7 +194,7 @@ impl Device {
         let (mut codes, mut users) = (kept_codes(database)?, Vec::new());
         let known = plan.rosters.knowledge_for_codes(None);
         for (person, name) in &plan.invites {
-            let (name, admin) = (label(name, person), false);
+            let (name, admin) = (label(name, person)?, false);
             let holder = CodeHolder::NewUser { name, admin };
             let draft = self.draft_code_in(database, terms.clone(), holder, &known)?;
             codes.insert(person.clone(), draft.code().to_string());
@@ -185,12 +246,11 @@ impl Device {
 
     /// Queues all of a circle's changes but its adds.
     fn queue_circle(&self, database: &mut Database, plan: &CirclePlan) -> Result<CircleId> {
-        let name = label(&plan.name, "");
         let Some((circle, decided_at)) = plan.existing else {
             let id = self.next_id(database);
-            return self.push_creation(database, id, name);
+            return self.push_creation(database, id, plan.label.clone().ok_or(Error::BadName)?);
         };
-        if plan.is_adopted {
+        if let Some(name) = plan.label.clone() {
             self.push_next_change(
                 database,
                 Intent::Rename {
@@ -200,8 +260,12 @@ impl Device {
                 },
             )?;
         }
-        if !plan.removed.is_empty() {
-            let (users, destroy) = (plan.removed.clone(), false);
+        let destroy = plan.is_discarded;
+        let users = match destroy {
+            true => vec![database.user()?],
+            false => plan.removed.clone(),
+        };
+        if !users.is_empty() {
             self.push_next_change(
                 database,
                 Intent::Remove {
@@ -214,11 +278,6 @@ impl Device {
         }
         Ok(circle)
     }
-}
-
-fn label(name: &str, id: &str) -> String {
-    let (name, directory_id) = (name.to_owned(), Some(id.to_owned()));
-    Label { name, directory_id }.to_string()
 }
 
 fn kept_codes(database: &Database) -> Result<BTreeMap<String, String>> {

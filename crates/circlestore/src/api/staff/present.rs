@@ -6,6 +6,7 @@ use circlestore_protocol::{
     Audience, CircleId, CircleRoster, Invitee, Keyring, PrincipalKind, Role, Rosters, UserId,
 };
 
+use super::{history::DirectoryHistory, names::Mark};
 use crate::{Error, Result};
 
 /// A user or an invited person whom a directory has enrolled.
@@ -21,9 +22,25 @@ pub(super) struct Enrolled {
 pub(super) struct KnownCircle<'a> {
     pub id: CircleId,
     pub roster: &'a CircleRoster,
+    pub name: String,
+    /// The mark that is sealed with its name.
+    pub mark: Option<Mark>,
+    /// The hash of the name under which a directory last listed it, or else of its own.
+    pub listed_as: String,
+    pub owner: Owner,
     pub is_managed: bool,
-    /// A directory has made or adopted it.
-    pub is_marked: bool,
+}
+
+/// Whose directory a circle belongs to. Of two circles with one name, the earlier variant is the one that is meant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Owner {
+    Operator,
+    /// Another's, which the operator takes over by listing it: she is an admin, or its owner has left it.
+    Predecessor,
+    /// It was made by hand.
+    Nobody,
+    /// Another's, which may only happen to have the name of one of the operator's teams.
+    Other,
 }
 
 /// Users and then invited people, in the log's order. If two admins have enrolled one id at once, only the first counts.
@@ -69,38 +86,87 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
     Ok(people)
 }
 
-/// Under their names in lower case. Only circles that the operator or an admin has created count. Otherwise anyone who may create
-/// one could give it a team's name, and be sent that team's staff.
+/// The people whose latest invite was revoked before its time ran out, by their ids.
+pub(super) fn uninvited(
+    rosters: &Rosters,
+    keyring: &Keyring,
+    now_ms: u64,
+) -> BTreeMap<String, UserId> {
+    let store = rosters.store();
+    let mut codes = Vec::from_iter(store.principals().map(|(_, it)| it));
+    codes.retain(|it| it.span.until.is_some() && store.user(it.user).is_none());
+    codes.sort_by_key(|it| it.span.from);
+    let mut people = BTreeMap::new();
+    for code in codes {
+        if let PrincipalKind::Invite { invitee, maker, .. } = &code.kind
+            && let Invitee::NewUser { epoch, name, .. } = &**invitee
+            && let Some(key) = keyring.get(Audience::Store, *epoch)
+            && let Some(id) = key.open_label(name).and_then(|it| it.directory_id)
+            && let Some(end) = code.span.until
+        {
+            // An invite also ends with the device that made it, and with its maker's time as an admin.
+            let ended_with_maker = (store.principal(*maker))
+                .is_some_and(|it| it.span.until == Some(end) || !store.is_admin_at(it.user, end));
+            match ended_with_maker || code.has_expired(now_ms) {
+                true => people.remove(&id),
+                false => people.insert(id, code.user),
+            };
+        }
+    }
+    people
+}
+
+/// The operator's circles, in the order of their owners and then of the log.
 pub(super) fn circles<'a>(
     rosters: &'a Rosters,
     keyring: &Keyring,
     operator: UserId,
-) -> BTreeMap<String, Vec<KnownCircle<'a>>> {
-    let mut circles = BTreeMap::<_, Vec<_>>::new();
-    let is_trusted = |it: &UserId| *it == operator || rosters.store().was_ever_admin(*it);
-    for id in rosters.circles_of(operator, Rosters::NOW) {
-        if let Some(roster) = rosters.circle(id)
-            && let Some((epoch, sealed)) = roster.name()
-            && let Some(label) = keyring
-                .get(id.into(), *epoch)
-                .and_then(|it| it.open_label(sealed))
-        {
-            // A roster forgets a creator who has long left, and who can then read nothing of it.
-            let mut creators = (roster.named())
-                .filter(|it| roster.began_with(*it) && rosters.store().custodian() != Some(*it));
-            if creators.all(|it| is_trusted(&it)) {
-                circles
-                    .entry(label.name.to_lowercase())
-                    .or_default()
-                    .push(KnownCircle {
-                        id,
-                        roster,
-                        is_managed: rosters.role(operator, id.into(), Rosters::NOW)
-                            == Some(Role::Manager),
-                        is_marked: label.directory_id.is_some(),
-                    });
+    history: &DirectoryHistory,
+) -> Vec<KnownCircle<'a>> {
+    let store = rosters.store();
+    let known = rosters.circles_of(operator, Rosters::NOW).filter_map(|id| {
+        let roster = rosters.circle(id)?;
+        let (epoch, sealed) = roster.name()?;
+        let label = keyring.get(id.into(), *epoch)?.open_label(sealed)?;
+        let mark = label.directory_id.map(Mark);
+        let remembered = history.circles.get(&id).cloned().map(Mark);
+        // A roster forgets a creator who has long left, and who can then read nothing of it.
+        let creator =
+            (roster.named()).find(|it| roster.began_with(*it) && store.custodian() != Some(*it));
+        // Otherwise anyone who may create a circle could give it a team's name, and be sent that team's staff.
+        let is_trusted = remembered.is_some()
+            || creator.is_none_or(|it| it == operator || store.was_ever_admin(it));
+        // An app from before format 8 drops the mark when it renames a circle.
+        let lasting = mark.as_ref().or(remembered.as_ref());
+        let owner = match lasting {
+            None if is_trusted => Owner::Nobody,
+            None => return None,
+            Some(_) if !is_trusted => Owner::Other,
+            Some(mark) => {
+                // An empty mark names nobody. It is its creator's while she is in the circle.
+                let is_empty = mark.listed_as().is_none();
+                let owns = |it: &UserId| mark.is_of(*it) || is_empty && creator == Some(*it);
+                match roster.members(store, Rosters::NOW).find(owns) {
+                    Some(user) if user == operator => Owner::Operator,
+                    None if is_empty => Owner::Operator,
+                    Some(_) if !store.is_admin(operator) => Owner::Other,
+                    Some(_) | None => Owner::Predecessor,
+                }
             }
-        }
-    }
-    circles
+        };
+        let listed_as = (lasting.and_then(Mark::listed_as))
+            .map_or_else(|| Mark::hash_of_name(&label.name), str::to_owned);
+        Some(KnownCircle {
+            id,
+            roster,
+            name: label.name,
+            mark,
+            listed_as,
+            owner,
+            is_managed: rosters.role(operator, id.into(), Rosters::NOW) == Some(Role::Manager),
+        })
+    });
+    let mut known = Vec::from_iter(known);
+    known.sort_by_cached_key(|it| (it.owner, rosters.created_at(it.id.into())));
+    known
 }

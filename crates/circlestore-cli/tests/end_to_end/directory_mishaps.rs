@@ -1,0 +1,293 @@
+//! Neither a damaged file nor what people do between runs leaves the wrong people in a directory's circles.
+
+use serde_json::Value;
+
+use crate::{
+    directory::{Agency, PLACES, codes, counts, staff},
+    rig::Device,
+};
+
+const TEAMS: &str = "1,Dan,north,manager\n2,Eve,north,\n3,Fay,south,\n";
+const CIRCLES: &str = "SELECT name FROM circlestore_circles ORDER BY 1";
+
+#[track_caller]
+fn assert_warns(reply: &Value, text: &str) {
+    assert!(reply["warnings"].to_string().contains(text), "{reply}");
+}
+
+impl Agency {
+    #[track_caller]
+    fn assert_doubts(&self, file: &str) {
+        assert_eq!(
+            self.ada.error(&["directory", "apply", file]),
+            "DoubtfulDirectory"
+        );
+    }
+
+    /// Dan, who has joined and may create circles.
+    fn branch_manager(&self, rows: &str) -> (Device, Value) {
+        let reply = self.apply(rows, &[]);
+        let dan = self.join(&reply, "1");
+        self.ada.sync();
+        self.ada.change(&["creators", "add", "Dan"]);
+        dan.sync();
+        (dan, reply)
+    }
+}
+
+#[test]
+fn a_circle_that_its_manager_renames_still_follows_the_file_on_any_device() {
+    let agency = Agency::new();
+    let dan = agency.join(&agency.apply(TEAMS, &[]), "1");
+    dan.change(&["circle", "rename", "north", "ours"]);
+    let file = agency.file("1,Dan,north,manager\n3,Fay,south,\n");
+    let reply = agency.ada.link("laptop").ok(&["directory", "apply", &file]);
+    assert_eq!(counts(&reply), [0, 0, 0, 0, 1, 0]);
+
+    dan.change(&["circle", "rename", "ours", "south"]);
+    let reply = agency.ada.ok(&["directory", "apply", &file]);
+    assert_eq!(counts(&reply), [0; 6]);
+    assert_warns(&reply, "shares its name");
+    assert_eq!(agency.apply("3,Fay,south,\n", &[])["removed"], 1);
+    assert_eq!(agency.ada.rows(PLACES), ["south Fay member"]);
+}
+
+#[test]
+fn a_renamed_circle_takes_its_new_name_in_any_spelling_and_frees_its_old_one() {
+    let agency = Agency::new();
+    agency.apply(TEAMS, &[]);
+    let name = "E\u{301}quipe\u{a0}:  nord";
+    agency.ada.change(&["circle", "rename", "north", name]);
+    let rows = TEAMS.replace("north", name) + "4,Gus,north,\n";
+    assert_eq!(counts(&agency.apply(&rows, &[])), [1, 1, 1, 0, 0, 0]);
+    assert_eq!(counts(&agency.apply(&rows, &[])), [0; 6]);
+}
+
+#[test]
+fn a_circle_that_has_removed_the_operator_is_reported_each_time_and_not_made_again() {
+    let agency = Agency::new();
+    let dan = agency.join(&agency.apply(TEAMS, &[]), "1");
+    dan.change(&["circle", "remove", "north", "ada"]);
+    for _ in 0..2 {
+        let reply = agency.apply(TEAMS, &[]);
+        assert_eq!(counts(&reply), [0; 6]);
+        assert_warns(&reply, "no longer manage");
+    }
+    let dry_run = ["directory", "apply", &agency.file(TEAMS), "--dry-run"];
+    assert_warns(&agency.ada.link("laptop").ok(&dry_run), "no longer manage");
+}
+
+#[test]
+fn a_branchs_file_leaves_head_offices_circle_alone() {
+    let agency = Agency::new();
+    let (dan, _) = agency.branch_manager(TEAMS);
+    let reply = dan.ok(&["directory", "apply", &agency.file("2,Eve,west,\n")]);
+    assert_eq!(counts(&reply), [0, 1, 1, 0, 0, 0]);
+    assert_eq!(
+        dan.error(&["directory", "apply", &agency.file("2,Eve,north,\n")]),
+        "DoubtfulDirectory"
+    );
+    assert_eq!(counts(&agency.apply(TEAMS, &[])), [0; 6]);
+}
+
+#[test]
+fn an_admin_takes_over_the_circles_that_she_lists_and_is_told_of_the_rest() {
+    let agency = Agency::new();
+    let ben = agency.ada.enrol(&["invite", "ben", "--admin"], "ben");
+    let id = &ben.rows("SELECT id FROM circlestore_users WHERE name = 'ben'")[0];
+    agency.apply(
+        &format!("{TEAMS}{id},ben,north,manager\n{id},ben,south,manager\n"),
+        &[],
+    );
+    agency.ada.change(&["circle", "leave", "south"]);
+    let reply = ben.ok(&["directory", "apply", &agency.file("1,Dan,north,manager\n")]);
+    assert_eq!(counts(&reply), [0, 0, 0, 0, 2, 0]);
+    assert_warns(&reply, "keeps its members");
+}
+
+#[test]
+fn a_branchs_new_hire_gets_her_pass() {
+    let agency = Agency::new();
+    let (dan, first) = agency.branch_manager("1,Dan,,\n2,Eve,,\n");
+    let apply = ["directory", "apply", &agency.file("2,Eve,west,\n")];
+    let reply = dan.ok(&apply);
+    let eve = agency.join(&first, "2");
+    assert_warns(&dan.ok(&apply), "her pass");
+    eve.change(&[
+        "circle",
+        "enter",
+        reply["passes"][0]["pass"].as_str().unwrap(),
+    ]);
+    assert_eq!(eve.rows(CIRCLES), ["west"]);
+    assert_eq!(dan.ok(&apply)["passes"], serde_json::json!([]));
+}
+
+#[test]
+fn a_file_is_doubted_for_what_it_lacks_whatever_it_adds() {
+    let agency = Agency::new();
+    agency.apply(&staff(12), &[]);
+    let sorted = (0..12).map(|it| format!("{it},Nurse {it},team {},\n", 5 - it / 2));
+    for rows in [
+        String::from_iter(sorted),
+        staff(12).replace(",\n", ",manager\n"),
+        staff(12).replace("11,Nurse", "011,Nurse"),
+        staff(12).replace("team 5", "n/a"),
+    ] {
+        agency.assert_doubts(&agency.file(&rows));
+    }
+}
+
+#[test]
+fn a_file_with_no_circles_is_doubted_once_for_the_people_that_it_lacks() {
+    let agency = Agency::new();
+    let people =
+        |ids: std::ops::Range<u8>| String::from_iter(ids.map(|it| format!("{it},Nurse {it},,\n")));
+    agency.apply(&people(0..8), &[]);
+    agency.assert_doubts(&agency.file(&people(8..16)));
+    agency.apply(&people(8..16), &["--force"]);
+    assert_eq!(counts(&agency.apply(&people(8..17), &[]))[0], 1);
+}
+
+#[test]
+fn a_cut_in_the_last_cell_changes_nothing_in_any_order_of_columns() {
+    let agency = Agency::new();
+    agency.apply("1,Dan,north,\n22,Eve,north-east,\n", &[]);
+    for (whole, lost) in [
+        (
+            "id,name,role,circle\n1,Dan,,north\n22,Eve,,north-east",
+            "-east",
+        ),
+        (
+            "id,name,role,circle\n1,Dan,,north\n22,Eve,,\"north-east\"",
+            "-east\"",
+        ),
+        ("name,circle,role,id\nDan,north,,1\nEve,north-east,,22", "2"),
+    ] {
+        agency.assert_doubts(
+            &agency
+                .site
+                .file("cut.csv", whole.strip_suffix(lost).unwrap()),
+        );
+        let reply = agency
+            .ada
+            .ok(&["directory", "apply", &agency.site.file("whole.csv", whole)]);
+        assert_eq!(counts(&reply), [0; 6]);
+    }
+}
+
+#[test]
+fn new_keys_stay_unchecked_once_their_user_has_left_her_only_circle() {
+    let agency = Agency::new();
+    agency.join(&agency.apply(TEAMS, &[]), "2");
+    agency.ada.sync();
+    let unchecked = agency.ada.enrol(&["invite", "--replace", "Eve"], "new");
+    for _ in 0..2 {
+        assert_warns(
+            &agency.apply(&TEAMS.replace("Eve,north", "Eve,south"), &[]),
+            "new keys",
+        );
+    }
+    unchecked.sync();
+    assert_eq!(unchecked.rows(CIRCLES), [""; 0]);
+    agency.ada.change(&["circle", "add", "south", "Eve"]);
+    assert_eq!(agency.apply(TEAMS, &[])["added"], 1);
+}
+
+#[test]
+fn a_leaver_with_only_a_replacement_code_loses_it_and_her_place() {
+    let agency = Agency::new();
+    let eve = agency.join(&agency.apply(TEAMS, &[]), "2");
+    let user = &eve.rows("SELECT id FROM circlestore_users WHERE name = 'Eve'")[0];
+    agency.ada.sync();
+    agency.ada.change(&["revoke", "Eve"]);
+    agency.ada.ok(&["invite", "--replace", user]);
+    let reply = agency.apply(&TEAMS.replace("2,Eve,north,\n", ""), &["--revoke"]);
+    assert_eq!(counts(&reply), [0, 0, 0, 0, 1, 1]);
+    assert_eq!(
+        agency
+            .ada
+            .rows("SELECT DISTINCT kind FROM circlestore_codes"),
+        ["invite"]
+    );
+}
+
+#[test]
+fn the_whole_file_brings_back_those_whom_a_cut_one_has_shut_out() {
+    let agency = Agency::new();
+    let first = agency.apply(&staff(12), &[]);
+    let [back, gone] = ["10", "11"].map(|id| agency.join(&first, id));
+    assert_eq!(agency.apply(&staff(9), &["--revoke"])["revoked"], 3);
+    assert_eq!(back.error(&["sync"]), "Suspended");
+    assert_eq!(counts(&agency.apply(&staff(9), &["--revoke"])), [0; 6]);
+
+    let mended = agency.apply(&staff(11), &["--revoke"]);
+    assert_eq!(
+        (counts(&mended), &mended["reinstated"]),
+        (vec![1, 0, 2, 0, 0, 0], &1.into())
+    );
+    back.sync();
+    assert_eq!(back.rows(CIRCLES), ["team 5"]);
+    assert_eq!(gone.error(&["sync"]), "Suspended");
+    agency.apply(&staff(11), &["--revoke", "--grace", "0"]);
+    assert_eq!(gone.sync()["revoked"], true);
+}
+
+#[test]
+fn a_run_takes_back_no_revocation_or_suspension_of_a_persons() {
+    let agency = Agency::new();
+    let (dan, _) = agency.branch_manager(TEAMS);
+    dan.change(&["circle", "create", "own"]);
+    agency.ada.sync();
+    agency.ada.change(&["revoke", "Dan"]);
+    agency.ada.change(&["revoke", "Eve"]);
+    let reply = agency.apply(&format!("{TEAMS}1,Dan,south,\n"), &["--revoke"]);
+    assert_eq!(counts(&reply), [0; 6]);
+    assert_warns(&reply, "Dan (1) is suspended");
+    assert_warns(&reply, "Eve (2) gets no code");
+    assert_eq!(dan.error(&["sync"]), "Suspended");
+    assert!(codes(&agency.apply(TEAMS, &["--force"])).contains_key("2"));
+}
+
+#[test]
+fn two_devices_of_one_admin_at_once_make_each_circle_once() {
+    let agency = Agency::new();
+    let laptop = agency.ada.link("laptop");
+    for people in [4, 8] {
+        let apply = ["directory", "apply", &agency.file(&staff(people))];
+        for run in [&agency.ada, &laptop].map(|it| it.spawn(&apply)) {
+            run.wait();
+        }
+        assert_eq!(counts(&agency.ada.ok(&apply)), [0; 6]);
+        assert_eq!(agency.ada.rows(CIRCLES).len(), people / 2);
+        assert_eq!(agency.ada.rows(PLACES).len(), people);
+    }
+}
+
+#[test]
+fn a_dry_run_does_not_send_what_a_killed_run_has_queued() {
+    let agency = Agency::new();
+    {
+        let device = circlestore::Device::open(&agency.ada.folder, Default::default()).unwrap();
+        let mut listing = circlestore::staff::Listing::default();
+        listing.people.insert("9".into(), "Mallory".into());
+        let plan = device.plan_directory(&listing, Default::default()).unwrap();
+        (device.queue_directory(&plan, circlestore::Invitation::WEEK)).unwrap();
+    }
+    let dry_run = ["directory", "apply", &agency.file(TEAMS), "--dry-run"];
+    assert_eq!(agency.ada.error(&dry_run), "Busy");
+    assert_eq!(agency.ada.count("circlestore_codes"), 0);
+}
+
+#[test]
+fn leavers_who_share_a_circle_of_their_own_stay_suspended_and_hold_up_nobody() {
+    let agency = Agency::new();
+    let (dan, first) = agency.branch_manager(TEAMS);
+    let [eve, fay] = ["2", "3"].map(|id| agency.join(&first, id));
+    dan.sync();
+    dan.circle("own", &["Eve"]);
+    agency.apply("4,Gus,,\n", &["--revoke", "--force"]);
+    let reply = agency.apply("4,Gus,,\n", &["--revoke", "--grace", "0"]);
+    assert_warns(&reply, "(2) is only suspended");
+    assert_eq!([&dan, &eve].map(|it| it.error(&["sync"])), ["Suspended"; 2]);
+    assert_eq!(fay.sync()["revoked"], true);
+}

@@ -1,0 +1,39 @@
+//! What this device remembers of its earlier runs, because the rosters cannot tell it.
+//!
+//! A device without it still makes a sound plan. It only undoes less: it reinstates nobody, and invites nobody whose
+//! invite was cancelled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{CircleId, UserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Result,
+    storage::{Database, Sql},
+};
+
+const KEY: &str = "history of the directory";
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct DirectoryHistory {
+    /// The ids in the last listing.
+    pub listed: BTreeSet<String>,
+    /// The directory's circles with their marks. The operator cannot read the mark of one that she was removed from.
+    pub circles: BTreeMap<CircleId, String>,
+    /// The leavers whom a run has suspended, or whose invites it has cancelled, with the time in Unix milliseconds.
+    /// A run takes back only that, and never what a person has decided.
+    pub shut_out: BTreeMap<UserId, u64>,
+    /// The people whose invites a person has revoked, by their ids. Later the roster shows only an expired invite.
+    pub uninvited: BTreeMap<String, UserId>,
+}
+
+impl DirectoryHistory {
+    pub fn load(database: &Database) -> Result<Self> {
+        Ok(database.get(KEY)?.unwrap_or_default())
+    }
+
+    pub fn save(&self, database: &Database) -> Result<()> {
+        database.put(KEY, self)
+    }
+}

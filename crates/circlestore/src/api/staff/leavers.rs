@@ -1,0 +1,168 @@
+//! Shutting out the people whom a listing lacks, in a way that the next listing can take back.
+//!
+//! A revoked device erases itself, and a file that was cut short looks like one whose last people have left. So a
+//! leaver is suspended first, and is revoked only once the listings have lacked her for a while.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{CircleId, Intent, Motion, Position, Role, Rosters, UserId};
+
+use super::{
+    names::name_key,
+    plan::{Planner, Remark},
+    present::Enrolled,
+};
+
+impl Planner<'_> {
+    /// Ends this device's suspensions of people who are listed again.
+    pub fn reinstate_listed(&mut self) {
+        let (rosters, store) = (self.rosters, self.rosters.store());
+        let proposals = proposals_of(rosters, self.operator);
+        // Once a suspension has ended, the next one of that user may be a person's.
+        let named = BTreeSet::from_iter(proposals.iter().flat_map(|(_, users)| *users));
+        (self.plan.history.shut_out).retain(|user, _| {
+            named.contains(user) || store.user(*user).is_none() && !rosters.is_invited(*user)
+        });
+
+        let mut returning = BTreeSet::new();
+        for (proposal, users) in proposals {
+            let present = users.iter().copied().filter(|it| self.is_present(*it));
+            let (back, still_out): (Vec<_>, Vec<_>) =
+                present.partition(|it| self.ids.contains_key(it) && !self.renamed.contains(it));
+            if back.is_empty()
+                || !(users.iter()).all(|it| self.plan.history.shut_out.contains_key(it))
+            {
+                continue;
+            }
+            // A proposal ends as a whole, so the others are suspended again first.
+            self.plan.store_changes.extend(suspension(still_out));
+            self.plan.store_changes.push(Intent::Retract(proposal));
+            returning.extend(back);
+        }
+        self.suspended.retain(|it| !returning.contains(it));
+        self.plan.summary.reinstated = returning.len();
+        (self.plan.affected).extend(returning.iter().map(|it| self.ids[it].to_owned()));
+        let suspended = self.suspended.iter().filter_map(|it| self.ids.get(it));
+        (self.plan.remarks).extend(suspended.map(|id| ((*id).to_owned(), Remark::Suspended)));
+    }
+
+    pub fn match_leavers(&mut self, enrolled: &[Enrolled], now_ms: u64) {
+        let being_replaced = self.rosters.store().being_replaced();
+        let has_a_way_in = |user| self.is_present(user) || being_replaced.contains(&user);
+        let leavers = Vec::from_iter(enrolled.iter().filter(|it| {
+            !self.ids.contains_key(&it.user) && !self.is_fixed(it.user) && has_a_way_in(it.user)
+        }));
+        let is_still_in = |it: &&Enrolled| !self.suspended.contains(&it.user);
+        let still_in = Vec::from_iter(leavers.iter().copied().filter(is_still_in));
+        let mut losers = match self.options.revokes_leavers {
+            true => self.shut_out(&leavers, now_ms),
+            false => BTreeSet::new(),
+        };
+        self.plan.summary.leavers = still_in.len();
+        self.plan.summary.revoked = losers.len();
+
+        // Without `revokes_leavers`, those who left long ago are still in the store, and say nothing about this listing.
+        losers.extend(self.plan.circles.iter().flat_map(|it| &it.removed));
+        let last = &self.plan.history.listed;
+        let is_recent = |it: &Enrolled| losers.contains(&it.user) || last.contains(&it.id);
+        self.plan.summary.dropped = still_in.iter().filter(|it| is_recent(it)).count();
+        let suspects = still_in
+            .iter()
+            .filter(|it| is_recent(it) || last.is_empty());
+        let by_name = BTreeMap::from_iter(suspects.map(|it| (name_key(&it.name), &it.id)));
+        let renumbered = |(id, name): &(String, String)| {
+            Some(((*by_name.get(&name_key(name))?).clone(), id.clone()))
+        };
+        self.plan.renumbered = self.plan.invites.iter().filter_map(renumbered).collect();
+    }
+
+    /// Returns those who lose their access by it.
+    fn shut_out(&mut self, leavers: &[&Enrolled], now_ms: u64) -> BTreeSet<UserId> {
+        let (rosters, store) = (self.rosters, self.rosters.store());
+        let proposals = proposals_of(rosters, self.operator);
+        let proposed = BTreeSet::from_iter(proposals.iter().flat_map(|(_, users)| *users));
+        let (mut losers, mut to_suspend, mut to_revoke) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let mut due = Vec::new();
+        // Revoking an admin may need consent, which would hold up all the others.
+        for &&Enrolled { user, ref id, .. } in leavers.iter().filter(|it| !store.is_admin(it.user))
+        {
+            let is_suspended = self.suspended.contains(&user);
+            if is_suspended || proposed.contains(&user) {
+                let since = self.plan.history.shut_out.get(&user);
+                let is_due = since.map(|it| {
+                    u128::from(now_ms.saturating_sub(*it)) >= self.options.grace.as_millis()
+                });
+                match is_due {
+                    Some(false) if is_suspended => {}
+                    Some(true) if is_suspended => due.push((user, id.as_str())),
+                    _ => self.remark(id, Remark::AwaitsConsent { is_suspended }),
+                }
+                continue;
+            }
+            losers.insert(user);
+            self.plan.history.shut_out.insert(user, now_ms);
+            // Ending a code erases nothing, and another can be made.
+            let has_only_a_code = rosters.is_invited(user) || !self.is_present(user);
+            match has_only_a_code || self.options.grace.is_zero() && !rosters.relies_on(user) {
+                true => to_revoke.push(user),
+                false => to_suspend.push(user),
+            }
+        }
+        self.plan.store_changes.extend(suspension(to_suspend));
+        if !to_revoke.is_empty() {
+            self.plan.store_changes.push(Intent::RevokeLineage {
+                users: to_revoke,
+                devices: Vec::new(),
+                keep: Vec::new(),
+            });
+        }
+        self.make_final(&due);
+        losers
+    }
+
+    /// Revokes suspended leavers for good, unless that needs consent, erases a circle or hands one to the operator.
+    fn make_final(&mut self, due: &[(UserId, &str)]) {
+        let (rosters, store) = (self.rosters, self.rosters.store());
+        let holders = due.iter().flat_map(|(user, _)| store.principals_of(*user));
+        let endangered = rosters.circles_endangered_by(&holders.map(|(id, _)| id).collect());
+        let operator = self.operator;
+        let is_at_stake = |circle: CircleId| {
+            endangered.contains(&circle)
+                || rosters.role(operator, circle.into(), Rosters::NOW) == Some(Role::ReadOnly)
+        };
+        let mut users = Vec::new();
+        for &(user, id) in due {
+            match store.binds_to_consent(operator) || rosters.circles_listing(user).any(is_at_stake)
+            {
+                true => self.remark(id, Remark::AwaitsConsent { is_suspended: true }),
+                false => users.push(user),
+            }
+        }
+        if !users.is_empty() {
+            let (devices, keep) = (Vec::new(), Vec::new());
+            (self.plan.store_changes).push(Intent::RevokeForGood {
+                users,
+                devices,
+                keep,
+            });
+        }
+    }
+}
+
+/// An admin's open proposals to revoke whole users.
+fn proposals_of(rosters: &Rosters, admin: UserId) -> Vec<(Position, &[UserId])> {
+    let proposals = rosters.store().consent().proposals().iter();
+    let revocations = proposals.filter_map(|it| match &it.motion {
+        Motion::Revoke { users, devices } if it.user == admin && devices.is_empty() => {
+            Some((it.position, &users[..]))
+        }
+        _ => None,
+    });
+    revocations.collect()
+}
+
+fn suspension(mut users: Vec<UserId>) -> Option<Intent> {
+    users.sort();
+    let devices = Vec::new();
+    (!users.is_empty()).then_some(Intent::Propose(Motion::Revoke { users, devices }))
+}
