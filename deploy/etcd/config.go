@@ -66,13 +66,13 @@ func (m *Member) configureNetwork(config *embed.Config) {
 func (m *Member) refuseUntilAnswering() []grpc.ServerOption {
 	refusal := status.Error(codes.Unavailable, "this member is catching up")
 	unary := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-		if !m.answering.Load() {
+		if !m.answering.Load() || m.hasLossToAnnounce.Load() {
 			return nil, refusal
 		}
 		return next(ctx, request)
 	}
 	stream := func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, next grpc.StreamHandler) error {
-		if !m.answering.Load() {
+		if !m.answering.Load() || m.hasLossToAnnounce.Load() {
 			return refusal
 		}
 		return next(server, stream)

@@ -25,6 +25,7 @@ const commitTimeout = 3 * time.Second
 type Member struct {
 	identity *topology.Identity
 	self     topology.Node
+	disk     *gate.Disk
 	dir      string
 	logger   *zap.Logger
 	gates    *gate.Client
@@ -34,6 +35,8 @@ type Member struct {
 
 	server    atomic.Pointer[etcdserver.EtcdServer]
 	answering atomic.Bool
+	// hasLossToAnnounce keeps clients out: see AnnounceLoss.
+	hasLossToAnnounce atomic.Bool
 	// comparing is the revision at which this member is comparing its keys with the others', or 0.
 	comparing atomic.Int64
 }
@@ -41,7 +44,7 @@ type Member struct {
 // New prepares a member. It calls crash, which must not return, when etcd cannot go on.
 func New(identity *topology.Identity, self topology.Node, disk *gate.Disk, crash func()) *Member {
 	return &Member{
-		identity: identity, self: self, dir: disk.EngineDir(),
+		identity: identity, self: self, disk: disk, dir: disk.EngineDir(),
 		logger: newLogger(crash), gates: gate.NewClient(identity),
 		history: 30 * time.Second, newHash: sha256.New,
 	}
@@ -64,6 +67,9 @@ func (m *Member) Run(ctx context.Context, founding bool, caughtUp func()) error 
 			return err
 		}
 	}
+	if _, found := m.unannouncedLoss(); found {
+		m.hasLossToAnnounce.Store(true)
+	}
 	running, err := embed.StartEtcd(m.config(founding))
 	if err != nil {
 		return err
@@ -74,6 +80,7 @@ func (m *Member) Run(ctx context.Context, founding bool, caughtUp func()) error 
 	defer stop(nil)
 	go func() { stop(errors.Join(errors.New("etcd stopped"), awaitFailure(running))) }()
 	go m.keepSmall(ctx)
+	go m.announceLosses(ctx)
 	patience := m.history
 	if err := m.awaitAgreement(ctx, &patience); err != nil {
 		return err

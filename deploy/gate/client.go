@@ -50,9 +50,14 @@ func (c *Client) Reports(ctx context.Context, nodes []topology.Node) []Report {
 
 // Give hands a node an operator's order.
 func (c *Client) Give(ctx context.Context, node topology.Node, order Order) error {
+	return c.give(ctx, node, order, History(0).next())
+}
+
+// give names the history that an order to found begins.
+func (c *Client) give(ctx context.Context, node topology.Node, order Order, history History) error {
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
-	return c.call(ctx, node, http.MethodPost, "/order/"+string(order), nil, new(any))
+	return c.call(ctx, node, http.MethodPost, "/order/"+string(order), fmt.Append(nil, history), new(any))
 }
 
 // Found starts a new cluster on these nodes, once all have shown that their disks are empty. If the order reaches only
@@ -62,11 +67,17 @@ func (c *Client) Found(ctx context.Context, nodes []topology.Node) error {
 	if err := AllBlank(reports); err != nil {
 		return err
 	}
+	history := History(0).next()
+	for _, report := range reports {
+		if report.Founding {
+			history = report.History
+		}
+	}
 	for i, node := range nodes {
 		if reports[i].Founding {
 			continue
 		}
-		if err := c.Give(ctx, node, Found); err != nil {
+		if err := c.give(ctx, node, Found, history); err != nil {
 			return err
 		}
 	}
@@ -86,6 +97,13 @@ func (c *Client) vouch(ctx context.Context, leader topology.Node, self Report) e
 		return err
 	}
 	return c.call(ctx, leader, http.MethodPost, "/vouch", body, new(any))
+}
+
+func (c *Client) beginHistory(ctx context.Context, survivor topology.Node) (history History, err error) {
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	err = c.call(ctx, survivor, http.MethodPost, "/history", nil, &history)
+	return history, err
 }
 
 func (c *Client) call(ctx context.Context, node topology.Node, method, path string, body []byte, answer any) error {

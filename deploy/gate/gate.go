@@ -37,6 +37,8 @@ type Engine interface {
 	Observe(ctx context.Context) Replication
 	// Vouch, on the leader, commits a write on two disks and readies the engine for a node's return.
 	Vouch(ctx context.Context, newcomer Report) error
+	// AnnounceLoss sees to it that LossKey is set, once for a history, before the engine commits a relay's write in that.
+	AnnounceLoss(ctx context.Context, history History) error
 }
 
 // Gate starts one engine safely, and answers the other nodes' gates.
@@ -51,16 +53,27 @@ type Gate struct {
 	report     Report
 	order      Order
 	aloneUntil time.Time
+	// isAbandoned is set while a waiting node reports an empty disk, because its log is of an abandoned History.
+	isAbandoned bool
 	// withholdsLog is set while a superseded node reports an empty disk, so that it cannot win an election.
 	withholdsLog atomic.Bool
+
+	history atomic.Uint64
+	// hasBegunHistory is set once this node, with an empty disk, has had the last one with a log begin a history.
+	hasBegunHistory bool
+	// isRebuilding is set on that last node, until another serves.
+	isRebuilding atomic.Bool
+	beginning    sync.Mutex
 }
 
 // New puts an engine behind a gate.
 func New(identity *topology.Identity, self topology.Node, disk *Disk, engine Engine) *Gate {
-	return &Gate{
+	g := &Gate{
 		identity: identity, self: self, disk: disk, engine: engine, client: NewClient(identity),
 		report: Report{Name: self.Name, State: Inspecting},
 	}
+	g.history.Store(uint64(disk.History()))
+	return g
 }
 
 // Run waits at the gate and then runs the engine, until ctx ends or the engine fails.
@@ -79,6 +92,7 @@ func (g *Gate) Run(ctx context.Context) error {
 		return err
 	}
 	g.enter(CatchingUp, Position{})
+	go g.watchRebuilding(ctx)
 	err = g.engine.Run(ctx, g.currentOrder() == Found, sync.OnceFunc(func() {
 		g.disk.noteCaughtUp()
 		g.enter(Serving, Position{})
@@ -129,10 +143,14 @@ func (g *Gate) prepare(ctx context.Context) (ready bool, err error) {
 		return false, g.disk.condemn()
 	case err != nil:
 		return false, err
-	case damaged || vouched && (isUnconfirmed || g.disk.keepsFailing()):
+	case damaged || vouched && (isUnconfirmed || g.isAbandoned || g.disk.keepsFailing()):
 		g.enter(Inspecting, Position{})
 		return false, g.disk.setAside()
 	case position.IsBlank() && g.currentOrder() != Found:
+		if err := g.joinHistory(ctx); err != nil {
+			g.blame(err.Error())
+			return false, Sleep(ctx, time.Second)
+		}
 		copied, err := g.engine.Copy(ctx)
 		return !copied, err
 	}
@@ -156,7 +174,9 @@ func (g *Gate) inspect(ctx context.Context) (Position, error) {
 func (g *Gate) awaitAdmission(ctx context.Context) (vouched bool, err error) {
 	var earlier []Report
 	for g.currentOrder() == "" {
-		self, peers := g.Report(ctx), g.client.Reports(ctx, g.identity.Peers(g.self))
+		peers := g.client.Reports(ctx, g.identity.Peers(g.self))
+		g.compareHistories(peers)
+		self := g.Report(ctx)
 		if IsSuperseded(self, peers) {
 			return false, ErrSuperseded
 		}
@@ -169,6 +189,9 @@ func (g *Gate) awaitAdmission(ctx context.Context) (vouched bool, err error) {
 		}
 		// The two reports are not read at one instant, but two equal readings held at one between them.
 		obstacle := obstacleToColdStart(self, peers)
+		if g.isAbandoned {
+			obstacle = "this disk is from before the cluster was founded or rebuilt, so the other two must run first"
+		}
 		if obstacle == "" && slices.EqualFunc(earlier, peers, standsStill) {
 			slog.Info("admitted: this node has the best log of those waiting")
 			return false, nil
@@ -207,6 +230,10 @@ func (g *Gate) Report(ctx context.Context) Report {
 	report := g.report
 	report.Alone = time.Now().Before(g.aloneUntil)
 	report.Founding = g.order == Found && report.State != Serving
+	report.History = History(g.history.Load())
+	if g.isAbandoned {
+		report.Position = Position{}
+	}
 	g.mutex.Unlock()
 	if report.State.IsRunning() {
 		report.Replication = g.engine.Observe(ctx)
@@ -219,6 +246,7 @@ func (g *Gate) enter(state State, position Position) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.report = Report{Name: g.self.Name, State: state, Replication: Replication{Position: position}}
+	g.isAbandoned = false
 	slog.Info("gate", "state", state, "position", position.String())
 }
 

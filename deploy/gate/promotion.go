@@ -26,7 +26,7 @@ func (d *Disk) NotePromotion(at Position) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(d.promotionFile(), content, 0o600), d.sync())
+	return errors.Join(renameio.WriteFile(d.promotionFile(), content, 0o600), d.Sync())
 }
 
 // PromotedAt is where an unconfirmed promotion led to the term that the node is in now. It is blank if none did.
@@ -49,10 +49,11 @@ func (d *Disk) ForgetPromotion() error {
 	if !d.HasPromotionNote() {
 		return nil
 	}
-	return errors.Join(os.Remove(d.promotionFile()), d.sync())
+	return errors.Join(os.Remove(d.promotionFile()), d.Sync())
 }
 
-func (d *Disk) sync() error {
+// Sync makes the names of the folder's files durable.
+func (d *Disk) Sync() error {
 	dir, err := os.Open(d.Dir)
 	if err != nil {
 		return err

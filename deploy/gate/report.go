@@ -57,6 +57,8 @@ type Report struct {
 	Name  string `json:"name"`
 	State State  `json:"state"`
 	Replication
+	// History is that of the node's log. Positions compare only within one.
+	History History `json:"history,omitempty"`
 	// PromotedAt is where the node's own promotion began its term, until it has committed a write in that term.
 	PromotedAt Position `json:"promoted_at,omitzero"`
 	// Alone is set when an operator has said that this node holds the only copy left.

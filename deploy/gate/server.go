@@ -54,6 +54,7 @@ func (g *Gate) serve() (*http.Server, error) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /report", onlyFor(slices.Concat(peers, operator), g.answerReport))
 	mux.Handle("POST /vouch", onlyFor(peers, g.answerVouch))
+	mux.Handle("POST /history", onlyFor(peers, g.answerBeginHistory))
 	mux.Handle("POST /order/{order}", onlyFor(operator, g.answerOrder))
 	if questioner, ok := g.engine.(Questioner); ok {
 		for pattern, handler := range questioner.Questions() {
@@ -102,7 +103,18 @@ func (g *Gate) answerOrder(r *http.Request) (any, error) {
 	defer g.mutex.Unlock()
 	order, waiting := Order(r.PathValue("order")), g.report.State == Waiting
 	switch {
-	case order == Found && waiting && g.report.Position.IsBlank(), order == Override && waiting:
+	case order == Found && waiting && g.report.Position.IsBlank():
+		var history History
+		if err := json.NewDecoder(r.Body).Decode(&history); err != nil {
+			return nil, fmt.Errorf("the order names no history, so it may be an earlier version's: %w", err)
+		}
+		if err := g.enterHistory(history); err != nil {
+			return nil, err
+		}
+		g.order = order
+	case order == Override && g.isAbandoned:
+		return nil, errors.New("this disk is from before the cluster was founded or rebuilt: start the node on an empty folder")
+	case order == Override && waiting:
 		g.order = order
 	case order == Alone && (g.report.State.IsRunning() || g.withholdsLog.Load()):
 		g.aloneUntil = time.Now().Add(aloneFor)

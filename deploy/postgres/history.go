@@ -44,6 +44,14 @@ func (n *Node) changeAsLeader(ctx context.Context, changes ...clientv3.Op) error
 	return err
 }
 
+// AnnounceLoss sets the key at once. Nothing is committed until a second node has a copy.
+func (n *Node) AnnounceLoss(ctx context.Context, history gate.History) error {
+	isNew := clientv3.Compare(clientv3.Version(history.Key()), "=", 0)
+	puts := []clientv3.Op{clientv3.OpPut(gate.LossKey, ""), clientv3.OpPut(history.Key(), "")}
+	_, err := n.insist(ctx, clientv3.OpTxn([]clientv3.Cmp{isNew}, puts, nil))
+	return err
+}
+
 // insist repeats a request until etcd answers it.
 func (n *Node) insist(ctx context.Context, request clientv3.Op) (response clientv3.OpResponse, err error) {
 	client, err := connectToEtcd(n.identity)
