@@ -37,6 +37,13 @@ pub enum CommandFailure {
     )]
     UnfinishedBackup(usize),
     #[error(
+        "the backup's file `contents` is damaged, so nothing shows whether it lacks a store; a restore has copied those that it has"
+    )]
+    UnlistedBackup,
+    /// At least one store's failure, and the number of stores that had none.
+    #[error("{} of {} failed:{}", .0.len(), crate::output::counted(.0.len() + .1, "store"), a_line_each(.0))]
+    SomeStores(Vec<(circlestore::StoreId, CommandFailure)>, usize),
+    #[error(
         "the store {0} is in PostgreSQL and not in etcd, so it was not copied; if etcd has lost data, run `circlestore restore --from-archive` first"
     )]
     OnlyInArchive(circlestore::StoreId),
@@ -85,6 +92,11 @@ pub enum CommandFailure {
     ClosedPipe,
 }
 
+fn a_line_each(failures: &[(circlestore::StoreId, CommandFailure)]) -> String {
+    let line = |(store, failure): &(_, _)| format!("\n{store}: {failure}");
+    failures.iter().map(line).collect()
+}
+
 impl CommandFailure {
     pub fn name(&self) -> &str {
         match self {
@@ -94,12 +106,13 @@ impl CommandFailure {
             Self::Cluster(error) => error.name(),
             Self::Logs(error) => error.name(),
             Self::Mirror(error) => error.name(),
-            Self::Copy(TransferError::Damaged(_)) => "LogDamaged",
+            Self::SomeStores(failures, _) => failures[0].1.name(),
+            Self::Copy(TransferError::Damaged(_) | TransferError::DamagedCopy(_)) => "LogDamaged",
             Self::Copy(TransferError::Deleted(_)) => "StoreDeleted",
             Self::Copy(TransferError::Diverged) => "LogsDiffer",
-            Self::Copy(TransferError::Incomplete(_)) | Self::UnfinishedBackup(_) => {
-                "CopyIncomplete"
-            }
+            Self::Copy(TransferError::Incomplete(_))
+            | Self::UnfinishedBackup(_)
+            | Self::UnlistedBackup => "CopyIncomplete",
             Self::Copy(TransferError::LostChunk(..)) => "ChunkLost",
             Self::Copy(_) | Self::OnlyInArchive(_) => "CopyFailed",
             Self::Engine(_) => "ClusterUnavailable",

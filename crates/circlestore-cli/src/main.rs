@@ -17,7 +17,6 @@ mod feed;
 mod file;
 mod folder;
 mod follow;
-mod from_mirror;
 mod input;
 mod inspect;
 mod keeper;

@@ -2,11 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use circlestore_protocol::codec::{decode, encode};
+use circlestore_protocol::{
+    StoreId,
+    codec::{decode, encode},
+};
 use circlestore_relay::engine::MARK;
 use etcd_client::{
-    Client, Compare, CompareOp, ConnectOptions, KeyValue, KvClient, MaintenanceClient,
-    StatusResponse, Txn, TxnOp, TxnOpResponse, TxnResponse, WatchClient,
+    AlarmAction, AlarmOptions, AlarmType, Client, Compare, CompareOp, ConnectOptions, KeyValue,
+    KvClient, MaintenanceClient, StatusResponse, Txn, TxnOp, TxnOpResponse, TxnResponse,
+    WatchClient,
 };
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -23,6 +27,8 @@ use crate::{
 
 /// Every version must be able to read this key, so neither its name nor its form may change.
 pub(crate) const FORMAT_KEY: &str = "/circlestore/format";
+/// There while the logs may lack saved writes. The gates in `deploy/` set it too.
+pub(crate) const LOSS_KEY: &str = "/circlestore/lost";
 pub(crate) const HEADS: &str = "/circlestore/head/";
 const MESSAGE_BYTES: usize = 64 << 20;
 const CHECK_BYTES: usize = 8;
@@ -62,6 +68,8 @@ pub(crate) struct Survey {
     pub bytes_in_use: Option<u64>,
     /// The smallest of the members' quotas. Before version 3.6 they do not tell.
     pub quota: Option<u64>,
+    /// Whether a member has reached its quota. etcd then refuses every put until someone lifts its alarm.
+    pub is_out_of_space: bool,
 }
 
 /// A transaction's outcome: whether its condition held, and what each of its reads found.
@@ -216,7 +224,16 @@ impl Etcd {
     /// Marks an etcd that has no store yet as this version's.
     pub async fn check_format(&self) -> Result<(), Fault> {
         let is_absent = |key| Compare::version(key, CompareOp::Equal, 0);
+        let read = |found: TxnResponse| {
+            let found = TransactionOutcome::from(found);
+            found.read(0).first().map(unpack).transpose()
+        };
         let mark = async {
+            // An etcd that is over its quota refuses any transaction that might put something.
+            let txn = Txn::new().and_then([TxnOp::get(FORMAT_KEY, None)]);
+            if let Some(mark) = self.ask(txn, 0, read).await? {
+                return Ok(Some(mark));
+            }
             let txn = Txn::new()
                 .when([is_absent(FORMAT_KEY), is_absent(HEADS).with_prefix()])
                 .and_then([
@@ -224,14 +241,7 @@ impl Etcd {
                     TxnOp::get(FORMAT_KEY, None),
                 ])
                 .or_else([TxnOp::get(FORMAT_KEY, None)]);
-            self.ask(txn, 0, |found| {
-                TransactionOutcome::from(found)
-                    .read(0)
-                    .first()
-                    .map(unpack)
-                    .transpose()
-            })
-            .await
+            self.ask(txn, 0, read).await
         };
         self.format.pass(mark).await
     }
@@ -302,8 +312,49 @@ impl Etcd {
             quota: quotas.filter(|it| *it > 0).min().map(i64::unsigned_abs),
             answering: answers().count(),
             bytes_in_use,
+            is_out_of_space: answers()
+                .any(|(_, it)| it.errors().iter().any(|it| it.contains("NOSPACE"))),
         }
     }
+
+    /// Shrinks the members' files, one at a time, and lifts their alarms for space.
+    pub async fn reclaim_space(&self) -> Result<(), Fault> {
+        for member in self.members.nodes() {
+            let is_sparse = |it: StatusResponse| it.raft_used_db_size() < it.db_size() / 8 * 7;
+            if member.clients().status().await.is_some_and(is_sparse) {
+                member.clients().maintenance.clone().defragment().await?;
+            }
+        }
+        let lift = async |member: &EtcdMember| {
+            let mut maintenance = member.clients().maintenance.clone();
+            let raised = maintenance
+                .alarm(AlarmAction::Get, AlarmType::Nospace, None)
+                .await?;
+            for alarm in raised.alarms() {
+                let mut whose = AlarmOptions::new();
+                whose.with_member(alarm.member_id());
+                maintenance
+                    .alarm(AlarmAction::Deactivate, AlarmType::Nospace, Some(whose))
+                    .await?;
+            }
+            Ok(())
+        };
+        self.members.ask(PACE, lift).await
+    }
+
+    /// Fails until the cluster has this version's format. An earlier relay may yet have to read whatever is stored.
+    pub async fn check_is_converted(&self) -> Result<(), Fault> {
+        self.check_format().await?;
+        match self.format.in_use() < MARK {
+            true => Err(Fault::NotConverted),
+            false => Ok(()),
+        }
+    }
+}
+
+/// As [`LOSS_KEY`], for one store.
+pub(crate) fn loss_key(store: StoreId) -> String {
+    format!("{LOSS_KEY}/{store}")
 }
 
 /// Sets the mark to the format in use, unless there is one.

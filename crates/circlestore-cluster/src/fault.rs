@@ -40,6 +40,24 @@ pub(crate) enum Fault {
         "a file is in object storage, and was not found there; give the --files that the cluster's relays have"
     )]
     NoObject,
+    #[error(
+        "the place for files lacks the cluster's `identity`; mount it or correct --files, or if the files are lost for good, put an empty object of that name there"
+    )]
+    WrongFiles,
+    #[error(
+        "the cluster may have lost saved writes; stop all relays, run `circlestore restore --from-archive` to its end, and start them"
+    )]
+    MayHaveLostWrites,
+    #[error(
+        "PostgreSQL has lost changes that it had confirmed; stop all relays, run `circlestore restore --from-archive`, and start them"
+    )]
+    LostChanges,
+    #[error("a restore or a move of the store has not ended")]
+    BeingCopied,
+    #[error("the cluster has yet to be converted to this version's format")]
+    NotConverted,
+    #[error("the store may no longer be deleted")]
+    NotDeleted,
     #[error("the tail has reached its bound")]
     Full,
     /// A transaction that several requests were part of has failed.
@@ -78,7 +96,10 @@ impl From<etcd_client::Error> for Fault {
 impl From<Fault> for EngineError {
     fn from(fault: Fault) -> Self {
         match fault {
-            Fault::Damaged | Fault::RolledBack { .. } => Self::corrupt(fault),
+            Fault::Damaged
+            | Fault::RolledBack { .. }
+            | Fault::MayHaveLostWrites
+            | Fault::LostChanges => Self::corrupt(fault),
             Fault::Full => Self::Full,
             _ => Self::unavailable(fault),
         }

@@ -23,6 +23,7 @@
 //! ```
 
 mod archive;
+mod archive_reach;
 mod config;
 mod conversion;
 mod engine;

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use crate::{
-    ClusterStorage, Clustered, JoinClusterError, Peering,
+    ClusterStorage, Clustered, JoinClusterError, Peering, archive_reach,
     conversion::convert_when_ready,
     engine::OpenLogs,
     mirroring::{self, Mirroring},
@@ -43,6 +43,7 @@ impl ClusteredRelay {
     ) -> Result<Self, JoinClusterError> {
         let engine = Clustered::connect(storage).await?;
         let place = (config.mirror.place(&config.data)).map_err(StartError::from)?;
+        let mirror_name = config.mirror.place.clone().unwrap_or_default();
         let tls = Credentials::load(storage)?;
         if tls.is_none() && !peering.peer_listen.ip().is_loopback() {
             return Err(JoinClusterError::Unprotected(peering.peer_listen));
@@ -62,6 +63,7 @@ impl ClusteredRelay {
             logs.etcd.clone(),
             logs.metrics.clone(),
         ));
+        let heeding_losses = engine.heed_losses();
         let router = Arc::new(ByLease::new(holder.clone()));
         let relay = Relay::start_with(config, Arc::new(engine.clone()), router.clone()).await?;
         let (hub, renewing) = (relay.hub().clone(), holder.clone());
@@ -74,6 +76,8 @@ impl ClusteredRelay {
             readiness: holder.readiness.clone(),
         };
         tasks.spawn(server.run(port));
+        tasks.spawn(heeding_losses);
+        tasks.spawn(archive_reach::compare(logs.clone(), holder.clone()));
         tasks.spawn(router.follow_peers(tls));
         let (sweeps, heads) = watch::channel(Default::default());
         tasks
@@ -84,6 +88,7 @@ impl ClusteredRelay {
             Some(mirror) => {
                 let mirroring = Mirroring {
                     mirror,
+                    name: mirror_name,
                     engine,
                     holder: holder.clone(),
                     heads,

@@ -106,7 +106,9 @@ impl Hub {
             .context
             .host()
             .within(READY_WITHIN, self.context.engine().head(StoreId::default()));
-        !self.context.is_draining() && matches!(head.await, Some(Ok(_)))
+        !self.context.is_draining()
+            && self.context.router().is_ready()
+            && matches!(head.await, Some(Ok(_)))
     }
 
     /// The stores that it has stopped, and why.

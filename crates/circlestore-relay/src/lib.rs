@@ -54,4 +54,7 @@ pub use host::Host;
 pub use hub::Hub;
 pub use limits::Limits;
 pub use server::{AllowCreate, BadRelayName, Config, Relay, RelayName, Renewable, StartError};
-pub use transfer::{TransferError, mark_as_restored, restore, transfer};
+pub use transfer::{
+    TransferError, check_checkpoints, is_partly_copied, is_within_a_copy, mark_as_restored,
+    read_back, restore, transfer,
+};

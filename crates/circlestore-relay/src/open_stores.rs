@@ -62,6 +62,7 @@ impl OpenStores {
         if let Some(store) = slot.as_ref().and_then(|slot| slot.store.get()) {
             store.log.dismiss();
         }
+        self.context.pages().forget(id);
         self.context.clear_alarm(id);
     }
 
@@ -74,8 +75,11 @@ impl OpenStores {
             return Ok(None);
         }
         let is_open = self.slots.lock().contains_key(&id);
-        let is_empty =
-            async || Ok::<_, Unserved>(self.context.engine().head(id).await?.position.0 == 0);
+        let is_empty = async || match self.context.engine().head(id).await {
+            // Opening it raises the alarm.
+            Err(EngineError::Corrupt(_)) => Ok(false),
+            head => head.map(|it| it.position.0 == 0),
+        };
         if !is_open && is_empty().await? && !self.has_left_traces(id).await? {
             return Ok(None);
         }

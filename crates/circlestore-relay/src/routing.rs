@@ -127,6 +127,11 @@ pub trait Router: Send + Sync + 'static {
         true
     }
 
+    /// False while devices are better served by another relay, whatever their store.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
     /// Ends once [`Self::is_in_touch`] is false.
     fn until_out_of_touch(&self, _store: StoreId) -> BoxFuture<'_, ()> {
         Box::pin(std::future::pending())

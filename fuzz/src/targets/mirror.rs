@@ -22,6 +22,7 @@ const SETTINGS: Settings = Settings {
     patience: Duration::from_secs(120),
     batches_in_a_pack: usize::MAX,
     least_growth_bytes: u64::MAX,
+    count_damaged_stores: None,
 };
 
 /// The objects of a mirror whose relay has started and stopped.

@@ -147,10 +147,6 @@ fn a_device_brings_back_what_was_lost_with_two_disks() {
         agency.tell("start", &agency.names(kind));
     }
     agency.follow("Two disks are lost");
-    eventually("all serve", || {
-        agency.operate(&["status", "config/operator"])
-    });
-    agency.copy_logs(&["restore", "--from-archive"]);
     agency.restart_the_store();
     agency.goes_on_with(2);
 }

@@ -18,6 +18,7 @@ mod feeds;
 mod files;
 mod load;
 mod mirror;
+mod operators;
 mod stores;
 
 const SCHEMA: &str = "CREATE TABLE item (id TEXT PRIMARY KEY, body);";

@@ -37,6 +37,7 @@ mod membership;
 mod mirror;
 mod monitoring;
 mod outbox;
+mod relay_copies;
 mod restoring;
 mod resuming;
 mod resuming_devices;

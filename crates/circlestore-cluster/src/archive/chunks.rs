@@ -5,7 +5,7 @@ use circlestore_protocol::{Chunk, DeviceId, Hash, StoreId};
 use circlestore_relay::engine::Upload;
 use tokio_postgres::Row;
 
-use super::{Archive, ArchiveConnection, AtLeast, Edition, array_in, bytes_in};
+use super::{Archive, ArchiveConnection, AtLeast, BULK_PACE, Edition, array_in, bytes_in};
 use crate::fault::Fault;
 
 const PUT: &str =
@@ -20,8 +20,22 @@ const LIST: &str = "SELECT publisher, hash, length, at_ms, held_for FROM chunks
 const DROP: &str = "DELETE FROM chunks WHERE store = $1 AND (publisher, hash, at_ms, held_for)
     IN (SELECT * FROM unnest($2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[]))
     RETURNING publisher, hash, length, at_ms, held_for";
+/// A row that stands for an object has the identity of that object's storage in place of its bytes.
+const IDENTITY: &str = "SELECT bytes FROM chunks
+    WHERE store BETWEEN $1 AND $2 AND octet_length(bytes) = 16 AND length > 16
+    GROUP BY bytes ORDER BY count(*) DESC LIMIT 1";
 
 impl Archive {
+    /// The identity of the storage that holds most files of one store, or of all.
+    pub async fn identity_of_files(&self, only: Option<StoreId>) -> Result<Option<Bytes>, Fault> {
+        let [first, last] = only.map_or([[0; 16], [u8::MAX; 16]], |store| [store.0; 2]);
+        let work = |node: ArchiveConnection| async move {
+            node.query(IDENTITY, &[&&first[..], &&last[..]]).await
+        };
+        let rows = self.on_primary(BULK_PACE, work).await?;
+        rows.first().map(|row| bytes_in(row, 0)).transpose()
+    }
+
     pub async fn put_chunk(
         &self,
         store: StoreId,

@@ -16,9 +16,10 @@ use crate::{ClusterStorage, JoinClusterError, fault::Fault, tls};
 const CONNECTIONS: usize = 12;
 /// A frozen relay must not keep a store's row locked. A young table's statistics favour scans that
 /// cost dearly once it has grown, and every query here has an index.
+/// A commit must be on two disks when it returns, whatever the server's own default is.
 /// They are statements, since a pooler such as PgBouncer refuses them as options of the connection.
 const SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s'; SET enable_seqscan = off;
-    SET enable_bitmapscan = off; SET client_min_messages = warning";
+    SET enable_bitmapscan = off; SET client_min_messages = warning; SET synchronous_commit = on";
 /// A host's name can move to another node, which only a new connection finds.
 const LIFETIME: Duration = Duration::from_secs(300);
 

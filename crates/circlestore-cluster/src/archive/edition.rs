@@ -7,14 +7,15 @@
 use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::record::Tip;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use tokio_postgres::Row;
 
-use super::{Archive, ArchiveConnection, BULK_PACE, tip_in};
+use super::{Archive, ArchiveConnection, BULK_PACE, PACE, tip_in};
 use crate::fault::Fault;
 
 /// It locks the store's row, so changes take turns, and it always writes, so the commit waits for a
 /// standby.
-const RAISE: &str = "INSERT INTO editions VALUES ($1, 1, 0) ON CONFLICT (store) DO UPDATE SET edits = editions.edits + 1";
+pub(super) const RAISE: &str = "INSERT INTO editions VALUES ($1, 1, 0) ON CONFLICT (store) DO UPDATE SET edits = editions.edits + 1";
 const EDITION: &str = "SELECT edits, trim_points FROM editions WHERE store = $1";
 const FRESHNESS: &str = "
     SELECT coalesce(position, 0), coalesce(link, $2), coalesce(edits, 0)
@@ -75,6 +76,20 @@ impl Archive {
     /// An edition that has every change so far on two disks.
     pub async fn confirm_edition(&self, store: StoreId) -> Result<((), Edition), Fault> {
         self.edit(store, |_| async { Ok(()) }).await
+    }
+
+    /// Whether the primary is known to lack an edition. It must commit something, since one that has been deposed may
+    /// merely be behind.
+    pub async fn has_lost(&self, at_least: AtLeast) -> bool {
+        let is_stale = |node: ArchiveConnection| async move {
+            match at_least.check(&node).await {
+                Err(Fault::Stale) => Ok(true),
+                checked => checked.map(|_| false),
+            }
+        };
+        // An edit of the store itself would raise its edition, and hide the loss.
+        let asked = timeout(PACE.limit, self.edit(StoreId::default(), is_stale));
+        matches!(asked.await, Ok(Ok((true, _))))
     }
 
     /// The rows of one query, on a node that is fresh enough.

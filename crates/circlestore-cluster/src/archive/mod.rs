@@ -7,6 +7,7 @@
 mod chunks;
 pub(crate) mod connection;
 mod edition;
+mod erasing;
 mod pieces;
 mod reading;
 mod streams;

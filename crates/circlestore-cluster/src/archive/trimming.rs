@@ -15,18 +15,6 @@ use crate::fault::Fault;
 
 const TRIM_POINTS: &str = "SELECT editions.trim_points, trim_points.trim_points FROM editions JOIN trim_points USING (store) WHERE store = $1";
 const NEXT_VERSION: &str = "UPDATE editions SET trim_points = trim_points + 1 WHERE store = $1 AND trim_points = $2 RETURNING 1";
-const NO_VERSION: &str = "UPDATE editions SET trim_points = 0 WHERE store = $1";
-const TABLES: [&str; 9] = [
-    "archived",
-    "records",
-    "streams",
-    "wraps",
-    "snapshots",
-    "pieces",
-    "trim_points",
-    "receipts",
-    "chunks",
-];
 const RAISE: &str = "INSERT INTO trim_points VALUES ($1, $2)
     ON CONFLICT (store) DO UPDATE SET trim_points = $2";
 const FILE: &str =
@@ -156,21 +144,6 @@ impl Archive {
             node.query(TRIM_STREAMS, &[&&store.0[..], streams, in_streams])
                 .await
                 .map(drop)
-        };
-        self.edit(store, change).await
-    }
-
-    /// Deletes all of a store but its count of edits, which only ever rises.
-    pub async fn forget(&self, store: StoreId) -> Result<((), Edition), Fault> {
-        let change = |node: ArchiveConnection| async move {
-            for table in TABLES {
-                node.query(
-                    &format!("DELETE FROM {table} WHERE store = $1"),
-                    &[&&store.0[..]],
-                )
-                .await?;
-            }
-            node.query(NO_VERSION, &[&&store.0[..]]).await.map(drop)
         };
         self.edit(store, change).await
     }

@@ -7,21 +7,26 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use etcd_client::{Txn, TxnOp};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::OpenLogs;
-use crate::etcd::TransactionOutcome;
+use crate::etcd::{Survey, TransactionOutcome};
 
 const MARK: &str = "/circlestore/full";
 /// Without the mark each relay still keeps the limit, so no survey waits long for it.
 const MARK_WITHIN: Duration = Duration::from_secs(1);
+/// The members that `circlestore-node` runs lift their own alarm sooner than this.
+const RECLAIM_EVERY: Duration = Duration::from_secs(10);
+const RECLAIM_WITHIN: Duration = Duration::from_secs(120);
 
 impl OpenLogs {
     /// Takes in the bytes that etcd says are in use.
-    pub(super) async fn weigh(&self, bytes: u64, quota: Option<u64>) {
-        let (limit, was_full) = (limit_under(self.tail_limit, quota), self.is_full());
+    pub(super) async fn weigh(&self, bytes: u64, survey: &Survey) {
+        let (limit, was_full) = (limit_under(self.tail_limit, survey.quota), self.is_full());
         let is_near = bytes >= limit - limit / 8;
-        let is_full = bytes >= limit || (is_near && (was_full || self.is_marked_full().await));
+        let is_full = survey.is_out_of_space
+            || bytes >= limit
+            || (is_near && (was_full || self.is_marked_full().await));
         self.is_full.store(is_full, Ordering::Relaxed);
         self.metrics.etcd_bytes.set(bytes as i64);
         self.metrics.writes_wait.set(is_full.into());
@@ -38,6 +43,24 @@ impl OpenLogs {
                 TxnOp::delete(MARK, None)
             })
             .await;
+        }
+    }
+
+    /// A stock etcd that has reached its quota stays so, however much has been deleted since.
+    pub(super) async fn reclaim_space_if_due(&self, survey: &Survey, tried_at: &mut Instant) {
+        let limit = limit_under(self.tail_limit, survey.quota);
+        if !survey.is_out_of_space || survey.bytes_in_use >= Some(limit - limit / 8) {
+            *tried_at = Instant::now();
+        } else if tried_at.elapsed() >= RECLAIM_EVERY {
+            match timeout(RECLAIM_WITHIN, self.etcd.reclaim_space()).await {
+                Ok(Ok(())) => tracing::warn!(
+                    "lifted etcd's alarm for space; set --etcd-limit-bytes to half of its quota"
+                ),
+                failure => {
+                    tracing::warn!(?failure, "etcd has reached its quota, and cannot be shrunk")
+                }
+            }
+            *tried_at = Instant::now();
         }
     }
 

@@ -45,10 +45,12 @@ impl OpenLogs {
         store: StoreId,
         position: Position,
     ) -> Result<(), Fault> {
-        let position = position.min(self.tail.head(store).await?.position);
+        let mut position = position.min(self.tail.head(store).await?.position);
         let mut archiver = Archiver::new(store);
         while archiver.archived().unwrap_or_default().position < position {
             archiver.round(self).await?;
+            // The store may have been erased meanwhile.
+            position = position.min(self.tail.head(store).await?.position);
         }
         Ok(())
     }
@@ -57,7 +59,7 @@ impl OpenLogs {
     /// retention.
     async fn drop_tail(&self, store: StoreId, through: Position) -> Result<(), Fault> {
         let mut archiver = Archiver::new(store);
-        while self.tail.start(store).await? < through {
+        while self.tail.start(store).await? < through.min(self.tail.head(store).await?.position) {
             archiver.round(self).await?;
             self.tail
                 .trim(store, archiver.archived().unwrap_or_default())
@@ -75,9 +77,12 @@ impl Chunks for Clustered {
         upload: Upload,
         bytes: Bytes,
     ) -> Result<(), EngineError> {
+        self.logs.etcd.check_is_converted().await?;
         let in_its_row = match &self.logs.files {
             Some(files) if FileObjects::is_for(&upload) => {
-                files.put(store, &upload, bytes.clone()).await?
+                let identity = self.logs.checked_identity(files).await?;
+                files.put(store, &upload, bytes.clone()).await?;
+                identity
             }
             _ => bytes.clone(),
         };
@@ -158,6 +163,7 @@ impl Chunks for Clustered {
     }
 
     async fn drop_chunks(&self, store: StoreId, uploads: &[Upload]) -> Result<(), EngineError> {
+        self.logs.etcd.check_is_converted().await?;
         let dropped = self.logs.archive.drop_chunks(store, uploads).await?;
         let mut dropped = self.logs.announce(store, dropped).await?;
         dropped.retain(FileObjects::is_for);
@@ -179,7 +185,8 @@ impl Trimming for Clustered {
         if latest.edition.trim_points <= known {
             Ok(None)
         } else {
-            Ok(self.logs.archive.trim_points(latest).await?)
+            let read = self.logs.archive.trim_points(latest).await;
+            Ok(self.logs.unless_lost(store, read).await?)
         }
     }
 
@@ -191,6 +198,7 @@ impl Trimming for Clustered {
         trim_points: Bytes,
         anchor: Option<Bytes>,
     ) -> Result<(), EngineError> {
+        self.logs.etcd.check_is_converted().await?;
         if anchor.is_some() {
             self.logs.archive_through(store, Position(u64::MAX)).await?;
         }
@@ -220,6 +228,7 @@ impl Trimming for Clustered {
         store: StoreId,
         receipts: &[(DeviceId, EntryReceipt)],
     ) -> Result<(), EngineError> {
+        self.logs.etcd.check_is_converted().await?;
         self.logs
             .announce(
                 store,
@@ -247,6 +256,7 @@ impl Trimming for Clustered {
     }
 
     async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError> {
+        self.logs.etcd.check_is_converted().await?;
         let Some(last) = records.iter().map(Record::position).max() else {
             return Ok(());
         };
@@ -269,6 +279,7 @@ impl Trimming for Clustered {
         position: Position,
         recipients: &[DeviceId],
     ) -> Result<(), EngineError> {
+        self.logs.etcd.check_is_converted().await?;
         self.logs
             .drop_tail(
                 store,

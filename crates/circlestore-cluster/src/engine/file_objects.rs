@@ -5,7 +5,8 @@
 //! a later upload of the same chunk.
 //!
 //! In place of the bytes, the row has the storage's **identity**: random bytes that the storage keeps in an object. A
-//! missing object is lost only if that identity is there. Otherwise this is the wrong bucket, or an unmounted folder.
+//! missing object is lost only if that identity is there. Otherwise this is the wrong bucket, or an unmounted folder,
+//! and nothing is stored in it either.
 
 use std::{path::Path, sync::Arc};
 
@@ -15,22 +16,30 @@ use circlestore_relay::engine::{
     EngineError, Upload,
     mirror::{MirrorError, Objects, Place},
 };
-use futures_util::future::join;
+use tokio::sync::OnceCell;
 
-use crate::JoinClusterError;
+use super::OpenLogs;
+use crate::{JoinClusterError, fault::Fault};
 
 /// Claims and the indexes of small files are shorter than this. They stay in their rows.
 const LEAST_BYTES: u32 = 1 << 10;
-const IDENTITY: &str = "identity";
+const KEY: &str = "/circlestore/files";
 
 type Identity = [u8; 16];
 
-pub(super) struct FileObjects(Arc<dyn Objects>);
+pub(super) struct FileObjects {
+    objects: Arc<dyn Objects>,
+    /// The identity that the storage must have, which never changes.
+    expected: OnceCell<Bytes>,
+}
 
 impl FileObjects {
     pub fn at(place: &str) -> Result<Self, JoinClusterError> {
         match Place::named(place, Path::new("")) {
-            Ok(place) => Ok(Self(place.objects().clone())),
+            Ok(place) => Ok(Self {
+                objects: place.objects().clone(),
+                expected: OnceCell::new(),
+            }),
             Err(error) => Err(JoinClusterError::Files(match error {
                 MirrorError::BadPlace(_, problem) => problem.into(),
                 MirrorError::Unavailable(_, cause) => cause.into(),
@@ -48,63 +57,99 @@ impl FileObjects {
         Self::is_for(upload) && in_its_row.len() <= size_of::<Identity>()
     }
 
-    /// Returns the storage's identity.
     pub async fn put(
         &self,
         store: StoreId,
         upload: &Upload,
         bytes: Bytes,
-    ) -> Result<Bytes, EngineError> {
-        let name = name_of(store, upload);
-        let (put, identity) = join(self.0.replace(&name, bytes), self.identify()).await;
-        put.map_err(EngineError::Unavailable).and(identity)
+    ) -> Result<(), EngineError> {
+        let put = self.objects.replace(&name_of(store, upload), bytes).await;
+        put.map_err(EngineError::Unavailable)
     }
 
     pub async fn identity(&self) -> Result<Option<Bytes>, EngineError> {
-        let found = self.0.get(IDENTITY).await;
-        let found = found.map_err(EngineError::Unavailable)?;
-        Ok(found.filter(|it| it.len() == size_of::<Identity>()))
-    }
-
-    /// Gives the storage an identity if it has none. If that is damaged this returns no bytes, which match no storage.
-    async fn identify(&self) -> Result<Bytes, EngineError> {
-        if let Some(identity) = self.identity().await? {
-            return Ok(identity);
-        }
-        let fresh = rand::random::<Identity>().to_vec();
-        let created = self.0.create(IDENTITY, fresh.into()).await;
-        created.map_err(EngineError::Unavailable)?;
-        Ok(self.identity().await?.unwrap_or_default())
+        (self.objects.get(Place::IDENTITY).await).map_err(EngineError::Unavailable)
     }
 
     pub async fn get(&self, store: StoreId, upload: &Upload) -> Result<Option<Bytes>, EngineError> {
-        let found = self.0.get(&name_of(store, upload)).await;
+        let found = self.objects.get(&name_of(store, upload)).await;
         found.map_err(EngineError::Unavailable)
     }
 
     /// Deletes the object of a row that is gone, and those of the chunk's earlier uploads.
     pub async fn delete(&self, store: StoreId, upload: &Upload) -> Result<(), EngineError> {
         let last = name_of(store, upload);
-        self.delete_in(&folder_of(store, upload), |name| *name <= last)
-            .await
+        let mut names = self.names_in(&folder_of(store, upload)).await?;
+        names.retain(|name| *name <= last);
+        self.delete_named(names).await
     }
 
-    pub async fn delete_store(&self, store: StoreId) -> Result<(), EngineError> {
-        self.delete_in(&format!("files/{store}"), |_| true).await
+    pub async fn names_of(&self, store: StoreId) -> Result<Vec<String>, EngineError> {
+        self.names_in(&format!("files/{store}")).await
     }
 
-    async fn delete_in(
-        &self,
-        folder: &str,
-        is_unused: impl Fn(&String) -> bool,
-    ) -> Result<(), EngineError> {
+    pub async fn delete_named(&self, names: Vec<String>) -> Result<(), EngineError> {
+        (self.objects.delete(names).await).map_err(EngineError::Unavailable)
+    }
+
+    async fn names_in(&self, folder: &str) -> Result<Vec<String>, EngineError> {
         let listed = self
-            .0
+            .objects
             .list(folder)
             .await
             .map_err(EngineError::Unavailable)?;
-        let names = Vec::from_iter(listed.into_iter().map(|it| it.0).filter(is_unused));
-        self.0.delete(names).await.map_err(EngineError::Unavailable)
+        Ok(listed.into_iter().map(|it| it.0).collect())
+    }
+}
+
+impl OpenLogs {
+    /// The identity of the cluster's storage for files. It fails unless this relay's storage has that now.
+    pub(super) async fn checked_identity(&self, files: &FileObjects) -> Result<Bytes, EngineError> {
+        let expected = files
+            .expected
+            .get_or_try_init(|| self.expected_identity(files));
+        let expected = expected.await?.clone();
+        match files.identity().await? {
+            Some(found) if found == expected => {}
+            // The operator's word that the files are here, or else lost.
+            Some(found) if found.is_empty() => {
+                let filled = files
+                    .objects
+                    .replace(Place::IDENTITY, expected.clone())
+                    .await;
+                filled.map_err(EngineError::Unavailable)?;
+            }
+            _ => {
+                tracing::error!("{}", Fault::WrongFiles);
+                return Err(Fault::WrongFiles.into());
+            }
+        }
+        Ok(expected)
+    }
+
+    /// etcd has it, unless that is new or of format 7. Then any file's row has. Only a cluster with no such file
+    /// adopts a storage.
+    async fn expected_identity(&self, files: &FileObjects) -> Result<Bytes, EngineError> {
+        if let Some(noted) = self
+            .etcd
+            .change(KEY, |it: &mut Option<Bytes>| it.clone())
+            .await?
+        {
+            return Ok(noted);
+        }
+        let identity = match self.archive.identity_of_files(None).await? {
+            Some(in_use) => in_use,
+            None => {
+                let fresh = Bytes::from(rand::random::<Identity>().to_vec());
+                let created = files.objects.create(Place::IDENTITY, fresh.clone()).await;
+                created.map_err(EngineError::Unavailable)?;
+                (files.identity().await?)
+                    .filter(|it| it.len() == fresh.len())
+                    .unwrap_or(fresh)
+            }
+        };
+        let note = |it: &mut Option<Bytes>| it.get_or_insert_with(|| identity.clone()).clone();
+        Ok(self.etcd.change(KEY, note).await?)
     }
 }
 

@@ -5,6 +5,7 @@ mod bound;
 mod chunk_store;
 mod file_objects;
 mod follow;
+mod losses;
 mod merge;
 mod operating;
 
@@ -76,6 +77,8 @@ pub(crate) struct OpenLogs {
     tail_limit: u64,
     retention: Duration,
     is_full: AtomicBool,
+    heeds_losses: AtomicBool,
+    has_seen_a_loss: AtomicBool,
     archive_heard_at: Mutex<Instant>,
     /// The stores whose archive their log does not lead to, and where each then ended.
     stopped: Mutex<BTreeMap<StoreId, (Position, Position)>>,
@@ -97,6 +100,8 @@ impl Clustered {
             tail_limit: storage.etcd_limit_bytes,
             retention: Duration::from_millis(storage.etcd_retention_ms),
             is_full: AtomicBool::new(false),
+            heeds_losses: AtomicBool::new(false),
+            has_seen_a_loss: AtomicBool::new(false),
             archive_heard_at: Mutex::new(Instant::now()),
             stopped: Mutex::default(),
         });
@@ -202,6 +207,11 @@ impl OpenLogs {
         self.is_full.load(Ordering::Relaxed)
     }
 
+    /// Whether no PostgreSQL node has answered for some time.
+    pub fn lacks_archive(&self) -> bool {
+        self.archive_heard_at.lock().elapsed() >= SILENT_ARCHIVE
+    }
+
     /// Ends once no PostgreSQL node has answered for some time.
     async fn archive_is_silent(&self) {
         let given_up_at = || *self.archive_heard_at.lock() + SILENT_ARCHIVE;
@@ -220,6 +230,9 @@ impl OpenLogs {
 
     /// Stops a store whose log does not lead to the end of its archive.
     async fn stop(&self, store: StoreId, archived: Tip) -> Fault {
+        if let Ok(true) = self.is_being_copied(store, archived.position).await {
+            return Fault::BeingCopied;
+        }
         let (archived, head) = (
             archived.position,
             self.tail.head(store).await.unwrap_or_default().position,
@@ -229,6 +242,10 @@ impl OpenLogs {
     }
 
     fn check_not_stopped(&self, store: StoreId) -> Result<(), Fault> {
+        // Readiness asks about no store in particular, and stopped stores have their own alarm.
+        if self.has_seen_a_loss.load(Ordering::Relaxed) && store != StoreId::default() {
+            return Err(Fault::MayHaveLostWrites);
+        }
         self.stopped
             .lock()
             .get(&store)
@@ -238,12 +255,14 @@ impl OpenLogs {
     }
 
     async fn survey_etcd(&self) {
+        let mut had_space_at = Instant::now();
         loop {
             let survey = self.etcd.survey().await;
             self.metrics.etcd_members.set(survey.answering as i64);
             if let Some(bytes) = survey.bytes_in_use {
-                self.weigh(bytes, survey.quota).await;
+                self.weigh(bytes, &survey).await;
             }
+            self.reclaim_space_if_due(&survey, &mut had_space_at).await;
             sleep(SURVEY_EVERY).await;
         }
     }
@@ -271,7 +290,8 @@ impl OpenLogs {
     /// A store is opened from its snapshot, which makes this the moment to compare its archive with
     /// its head.
     async fn checked_snapshot(&self, store: StoreId) -> Result<Option<Bytes>, Fault> {
-        let (archived, snapshot) = self.archive.snapshot(self.latest(store).await?).await?;
+        let read = self.archive.snapshot(self.latest(store).await?).await;
+        let (archived, snapshot) = self.unless_lost(store, read).await?;
         let head = self.tail.head(store).await?;
         if head.position <= archived.position && head != archived {
             return Err(self.stop(store, archived).await);
@@ -301,10 +321,7 @@ impl Engine for Clustered {
     }
 
     async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
-        if let Some(files) = &self.logs.files {
-            files.delete_store(store).await?;
-        }
-        Ok(self.logs.forget(store).await?)
+        self.logs.forget(store).await
     }
 
     async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {
@@ -404,6 +421,7 @@ impl Engine for Clustered {
     }
 
     async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
+        self.logs.check_no_loss(store).await?;
         // Without the archive, a store can still be opened if its whole log is in the tail.
         let needs_none =
             || async { Ok::<_, Fault>(self.logs.tail.start(store).await? == Position::START) };
@@ -412,7 +430,7 @@ impl Engine for Clustered {
             Ok(true) = async { self.logs.archive_is_silent().await; needs_none().await } => Ok(None),
         };
         match outcome {
-            Err(fault @ Fault::RolledBack { .. }) => Err(fault.into()),
+            Err(fault @ (Fault::RolledBack { .. } | Fault::LostChanges)) => Err(fault.into()),
             Err(_) if needs_none().await? => Ok(None),
             outcome => Ok(outcome?),
         }
@@ -424,6 +442,7 @@ impl Engine for Clustered {
         at: Position,
         snapshot: Bytes,
     ) -> Result<(), EngineError> {
+        self.logs.etcd.check_is_converted().await?;
         self.logs.archive_through(store, at).await?;
         self.logs
             .announce(

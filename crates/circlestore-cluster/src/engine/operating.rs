@@ -4,11 +4,17 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::{EngineError, Restriction, Restrictions, StoreSize};
+use etcd_client::{Compare, CompareOp, Txn, TxnOp};
 
 use super::{Clustered, OpenLogs};
-use crate::fault::Fault;
+use crate::{
+    archive::AtLeast,
+    etcd::{TransactionOutcome, unpack},
+    fault::Fault,
+};
 
 const KEY: &str = "/circlestore/restrictions";
+const OBJECTS_AT_ONCE: usize = 1000;
 
 impl Clustered {
     /// What each store takes in the archive, which lacks the last moments of its log.
@@ -16,7 +22,15 @@ impl Clustered {
         let mut sizes = BTreeMap::new();
         for store in self.logs.tail.stores().await? {
             let latest = self.logs.latest(store).await?;
-            sizes.insert(store, self.logs.archive.size(latest).await?);
+            let size = match self.logs.archive.size(latest).await {
+                // A store whose last changes are lost must not hide the others.
+                Err(Fault::Stale) => {
+                    let edition = Default::default();
+                    self.logs.archive.size(AtLeast { edition, ..latest }).await
+                }
+                size => size,
+            };
+            sizes.insert(store, size?);
         }
         Ok(sizes)
     }
@@ -33,12 +47,62 @@ impl Clustered {
 }
 
 impl OpenLogs {
-    /// The tail goes first, so that nothing is archived again, and the head last, since it lists the store.
-    pub(super) async fn forget(&self, store: StoreId) -> Result<(), Fault> {
-        self.tail.trim(store, self.tail.head(store).await?).await?;
-        let ((), edition) = self.archive.forget(store).await?;
+    /// Erases a deleted store without reading it. The tail goes first, so that nothing is archived again, and the head
+    /// last, since it lists the store.
+    ///
+    /// While this relay is held up, another may finish, and the store be reinstated and restored. So each step in etcd
+    /// and PostgreSQL is conditional on something that was read before the deletion was last seen.
+    pub(super) async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
+        self.tail
+            .forget_batches(store, self.still_deleted(store).await?)
+            .await?;
+        self.forget_files(store).await?;
+        let edition = loop {
+            let edits = self.archive.edits(store).await?;
+            self.still_deleted(store).await?;
+            if let Some(edition) = self.archive.forget_some(store, edits).await? {
+                break edition;
+            }
+        };
         self.tail.announce(store, edition).await?;
-        self.tail.forget_head(store).await
+        Ok(self
+            .tail
+            .forget_head(store, self.still_deleted(store).await?)
+            .await?)
+    }
+
+    async fn forget_files(&self, store: StoreId) -> Result<(), EngineError> {
+        // Only its rows say that the store has objects, so they stay until a relay that can see those has deleted them.
+        if self.archive.identity_of_files(Some(store)).await?.is_some() {
+            self.checked_identity(self.files.as_ref().ok_or(Fault::NoObject)?)
+                .await?;
+        }
+        if let Some(files) = &self.files {
+            for some in files.names_of(store).await?.chunks(OBJECTS_AT_ONCE) {
+                self.still_deleted(store).await?;
+                files.delete_named(some.into()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the store is deleted. Returns a condition that holds for as long as no restriction has changed.
+    async fn still_deleted(&self, store: StoreId) -> Result<Compare, Fault> {
+        let read = |found: TransactionOutcome| {
+            let kept = found.read(0).first();
+            kept.map(|it| Ok((unpack::<Restrictions>(it)?, it.mod_revision())))
+                .transpose()
+        };
+        match self
+            .etcd
+            .run(Txn::new().and_then([TxnOp::get(KEY, None)]), 0, read)
+            .await?
+        {
+            Some((all, revision)) if all.of(store).is_deleted => {
+                Ok(Compare::mod_revision(KEY, CompareOp::Equal, revision))
+            }
+            _ => Err(Fault::NotDeleted),
+        }
     }
 
     pub async fn restrictions(&self) -> Result<Restrictions, Fault> {

@@ -65,6 +65,32 @@ impl Enrolment {
     }
 }
 
+/// The names under which relays have found the present mirror. Each machine may mount it elsewhere.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct PlaceNames {
+    place: u64,
+    names: BTreeSet<String>,
+}
+
+impl PlaceNames {
+    const KEY: &str = "/circlestore/mirror-names";
+
+    pub async fn include(etcd: &Etcd, name: &str) -> Result<bool, Fault> {
+        etcd.change(Self::KEY, |it: &mut Self| it.names.contains(name))
+            .await
+    }
+
+    pub async fn add(etcd: &Etcd, owner: MirrorOwner, name: &str) -> Result<(), Fault> {
+        let add = |it: &mut Self| {
+            if std::mem::replace(&mut it.place, owner.place) != owner.place {
+                it.names.clear();
+            }
+            it.names.insert(name.into());
+        };
+        etcd.change(Self::KEY, add).await
+    }
+}
+
 impl Shift {
     /// Keeps the sharers up to date.
     pub(super) async fn follow_enrolment(

@@ -15,7 +15,7 @@ use circlestore_relay::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, mpsc},
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -27,6 +27,10 @@ const LONGEST_ROUND: Duration = Duration::from_secs(300);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// How far a deleted store is filed once the mirror no longer has it.
 const ERASED: Position = Position(u64::MAX);
+/// A store that keeps changing is filed for at most one part in so many of the time.
+const REST_FACTOR: u32 = 20;
+/// A relay that is restarted daily still reads its stores back, and one that is restarted in a hurry does not.
+const FIRST_READING_AFTER: Duration = Duration::from_secs(3600);
 const FILINGS_AT_ONCE: usize = 4;
 const READS_AT_ONCE: usize = 8;
 
@@ -35,6 +39,7 @@ const READS_AT_ONCE: usize = 8;
 pub(super) struct Filings {
     state: Mutex<State>,
     has_news: Notify,
+    wants_a_round: Notify,
 }
 
 #[derive(Default)]
@@ -45,6 +50,11 @@ struct State {
     filed: BTreeMap<StoreId, (Position, Instant)>,
     /// When each may be tried again, and how long that pause is.
     failed: BTreeMap<StoreId, (Instant, Duration)>,
+    /// When each has rested from its last filing.
+    rested_at: BTreeMap<StoreId, Instant>,
+    /// When each is next to be read back.
+    read_back_at: BTreeMap<StoreId, Instant>,
+    has_new_stores: bool,
 }
 
 impl Filings {
@@ -52,6 +62,41 @@ impl Filings {
     pub fn ask_for(&self, store: StoreId) {
         self.state.lock().wanted.insert(store);
         self.has_news.notify_one();
+    }
+
+    /// Asks for a filing unless the last one has only just ended, and returns whether it did.
+    pub fn ask_if_rested(&self, store: StoreId) -> bool {
+        let mut state = self.state.lock();
+        let is_resting = (state.rested_at.get(&store)).is_some_and(|at| *at > Instant::now());
+        if is_resting || state.under_way.contains(&store) {
+            return false;
+        }
+        // The change may be what the last try lacked, such as the end of a restore.
+        (state.failed.entry(store)).and_modify(|(retry_at, _)| *retry_at = Instant::now());
+        drop(state);
+        self.ask_for(store);
+        true
+    }
+
+    pub fn ask_for_a_round(&self) {
+        self.wants_a_round.notify_one();
+    }
+
+    /// Whether any store has been filed for the first time, or erased, since the last call.
+    pub fn take_news_of_stores(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_new_stores)
+    }
+
+    /// True for a store once in each period.
+    fn take_turn_to_read_back(&self, store: StoreId, period: Duration) -> bool {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let due =
+            (state.read_back_at.entry(store)).or_insert(now + period.min(FIRST_READING_AFTER));
+        let is_due = *due <= now;
+        if is_due {
+            *due = now + period;
+        }
+        is_due
     }
 
     /// When it was last filed, if that went as far as `end`.
@@ -72,12 +117,22 @@ impl Filings {
     }
 
     /// Returns how many stores have failed their last filing.
-    fn finish(&self, store: StoreId, outcome: Result<Position, MirrorCopyError>) -> usize {
+    fn finish(
+        &self,
+        store: StoreId,
+        took: Duration,
+        outcome: Result<Position, MirrorCopyError>,
+    ) -> usize {
         let state = &mut *self.state.lock();
         state.under_way.remove(&store);
+        let rest = LONGEST_ROUND.min(took * REST_FACTOR);
+        state.rested_at.insert(store, Instant::now() + rest);
         let last_pause = state.failed.remove(&store).map(|(_, pause)| pause);
         match outcome {
-            Ok(end) => drop(state.filed.insert(store, (end, Instant::now()))),
+            Ok(end) => {
+                let before = state.filed.insert(store, (end, Instant::now()));
+                state.has_new_stores |= before.is_none_or(|it| (it.0 == ERASED) != (end == ERASED));
+            }
             Err(error) => {
                 tracing::warn!(%store, %error, "cannot file the store in the mirror");
                 let pause = last_pause.map_or(RETRY_AFTER, |last| LONGEST_ROUND.min(2 * last));
@@ -100,8 +155,10 @@ impl Shift {
         self: &Arc<Self>,
         owner: MirrorOwner,
     ) -> Result<Infallible, Interruption> {
+        let (to_read_back, due) = mpsc::unbounded_channel();
         tokio::select! {
-            never = self.file_wanted_stores() => Ok(never),
+            never = self.file_wanted_stores(to_read_back) => Ok(never),
+            never = self.read_back(due) => Ok(never),
             ended = self.make_rounds(owner) => ended,
         }
     }
@@ -110,24 +167,46 @@ impl Shift {
         self.relay.retention.clamp(RETRY_AFTER, DAY)
     }
 
-    async fn file_wanted_stores(self: &Arc<Self>) -> Infallible {
+    /// One store at a time, and apart from the filings, which a large store would hold up for hours.
+    async fn read_back(&self, mut stores: mpsc::UnboundedReceiver<StoreId>) -> Infallible {
+        while let Some(store) = stores.recv().await {
+            match self.relay.mirror.weed(store).await {
+                Ok(0) => continue,
+                Ok(_) => {}
+                Err(error) => {
+                    tracing::warn!(%store, %error, "cannot read the store back from the mirror")
+                }
+            }
+            self.relay.engine.logs.metrics.mirror_failures.inc();
+            self.filings.ask_for(store);
+        }
+        std::future::pending().await
+    }
+
+    async fn file_wanted_stores(
+        self: &Arc<Self>,
+        to_read_back: mpsc::UnboundedSender<StoreId>,
+    ) -> Infallible {
         let mut under_way = JoinSet::new();
         loop {
             while under_way.len() < FILINGS_AT_ONCE
                 && let Some(store) = self.filings.start_next()
             {
                 let (relay, keep_deleted) = (self.relay.clone(), self.keep_deleted());
+                let reads_back = self.filings.take_turn_to_read_back(store, keep_deleted);
                 under_way.spawn(async move {
-                    (
-                        store,
-                        relay.mirror.file(store, &relay.engine, keep_deleted).await,
-                    )
+                    let began = Instant::now();
+                    let outcome = relay.mirror.file(store, &relay.engine, keep_deleted).await;
+                    (store, began.elapsed(), outcome)
                 });
+                if reads_back {
+                    let _ = to_read_back.send(store);
+                }
             }
             tokio::select! {
                 _ = timeout(RETRY_AFTER, self.filings.has_news.notified()) => {}
-                Some(Ok((store, outcome))) = under_way.join_next() => {
-                    let failing = self.filings.finish(store, outcome);
+                Some(Ok((store, took, outcome))) = under_way.join_next() => {
+                    let failing = self.filings.finish(store, took, outcome);
                     (self.relay.engine.logs.metrics.unfiled).set(failing as i64);
                 }
             }
@@ -157,7 +236,11 @@ impl Shift {
             let filed = recent.extract_if(.., |_, ends| ends.iter().all(is_filed));
             let filed = Vec::from_iter(filed.map(|(name, _)| name));
             self.relay.mirror.delete_recent(filed).await?;
-            let _ = timeout_at(next_at, sharers.changed()).await;
+            self.relay.mirror.catalogue().await?;
+            tokio::select! {
+                _ = timeout_at(next_at, sharers.changed()) => {}
+                () = self.filings.wants_a_round.notified() => {}
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! at once, and *files* them every few minutes. A relay that takes over a store assumes nothing: it ships all
 //! that etcd still holds, and files the store. That one way also recovers from a restart or an outage.
 
+mod changes;
 mod enrolment;
 mod filing;
 mod shipping;
@@ -26,7 +27,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::{enrolment::Enrolment, filing::Filings};
+use self::{
+    enrolment::{Enrolment, PlaceNames},
+    filing::Filings,
+};
 use crate::{
     Clustered,
     fault::Fault,
@@ -49,11 +53,17 @@ enum Interruption {
         "the cluster's mirror is now in another place, or was emptied; give every relay the same --mirror"
     )]
     Moved,
+    #[error(
+        "the mirror was in this place, which is now empty; mount its disk, or if it is lost give every relay another --mirror"
+    )]
+    Gone,
 }
 
 /// What a relay needs to mirror.
 pub(crate) struct Mirroring {
     pub mirror: ClusterMirror,
+    /// The mirror's place, as the operator gave it.
+    pub name: String,
     pub engine: Clustered,
     pub holder: Arc<LeaseHolder>,
     pub heads: watch::Receiver<Heads>,
@@ -102,6 +112,12 @@ impl Mirroring {
         while self.holder.log_format() < MARK {
             sleep(RETRY_AFTER).await;
         }
+        // Only a place with a new name is the operator's word that the mirror is to move.
+        if PlaceNames::include(&logs.etcd, &self.name).await?
+            && self.mirror.owner().await?.is_none()
+        {
+            return Err(Interruption::Gone);
+        }
         let owner = self.mirror.claim(cluster).await?;
         // A relay makes a place the cluster's only once, or two with different places would take turns for ever.
         let is_new = used.replace(owner) != Some(owner);
@@ -110,6 +126,7 @@ impl Mirroring {
             *used = None;
         }
         enrolled?;
+        PlaceNames::add(&logs.etcd, owner, &self.name).await?;
         let shift = Arc::new(Shift {
             relay: self.clone(),
             sharers: watch::Sender::default(),
@@ -121,6 +138,7 @@ impl Mirroring {
         let ended = tokio::select! {
             ended = shift.follow_enrolment(owner) => ended,
             ended = shift.ship() => ended,
+            ended = shift.follow_changes() => ended,
             ended = shift.file(owner) => ended,
         };
         *logs.mirroring.lock() = Weak::new();

@@ -7,7 +7,7 @@ use circlestore_relay::{
     cluster_mirror::NewRecords,
     engine::{Batch, Engine, EngineError},
 };
-use futures_util::{TryFutureExt, TryStreamExt};
+use futures_util::TryStreamExt;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -129,11 +129,30 @@ impl Shift {
         mut arrived: mpsc::Receiver<Arrival>,
     ) -> Result<Infallible, Interruption> {
         let (mirror, own) = (&self.relay.mirror, number_of(&self.relay.holder.address));
-        while let Some((store, batch, since)) = arrived.recv().await {
-            let (mut records, mut bytes, started) = (NewRecords::new(), 0, Instant::now());
+        let put = async |records: &NewRecords| match mirror.put_recent(own, records).await {
+            Err(_) => mirror.put_recent(own, records).await,
+            stored => stored,
+        };
+        // Each store's last record goes into the next object too, so that the loss of any one object shows as a gap.
+        let mut lasts = NewRecords::new();
+        loop {
+            let first = match timeout(GATHER_FOR, arrived.recv()).await {
+                Ok(first) => first,
+                Err(_) => {
+                    if !lasts.is_empty() {
+                        put(&std::mem::take(&mut lasts)).await?;
+                    }
+                    arrived.recv().await
+                }
+            };
+            let Some((store, batch, since)) = first else {
+                return std::future::pending().await;
+            };
+            let (mut records, mut bytes, started) = (std::mem::take(&mut lasts), 0, Instant::now());
             let mut next = Some((store, batch, since));
             while let Some((store, batch, _)) = next.take() {
                 bytes += batch.iter().map(|it| it.bytes()).sum::<usize>();
+                lasts.insert(store, Batch::from_iter(batch.last().cloned()));
                 records.entry(store).or_default().extend(batch);
                 if bytes < OBJECT_BYTES {
                     // After a slow put, those that have waited for room need a moment to come in.
@@ -141,12 +160,10 @@ impl Shift {
                     next = timeout_at(until, arrived.recv()).await.unwrap_or_default();
                 }
             }
-            let put = || mirror.put_recent(own, &records);
-            put().or_else(|_| put()).await?;
+            put(&records).await?;
             let lag = &self.relay.engine.logs.metrics.mirror_lag.0;
             lag.observe(since.elapsed().as_secs_f64());
         }
-        std::future::pending().await
     }
 }
 

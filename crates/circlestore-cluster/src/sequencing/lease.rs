@@ -52,6 +52,7 @@ pub(crate) struct LeaseHolder {
     complaints: Mutex<BTreeMap<Address, Instant>>,
     renewed_at: Mutex<Instant>,
     is_draining: AtomicBool,
+    is_cut_off_from_archive: AtomicBool,
     has_news: Notify,
 }
 
@@ -77,6 +78,7 @@ impl LeaseHolder {
             complaints,
             renewed_at,
             is_draining,
+            is_cut_off_from_archive: false.into(),
             has_news,
         }
     }
@@ -93,6 +95,16 @@ impl LeaseHolder {
 
     pub fn is_in_touch(&self) -> bool {
         self.renewed_at.lock().elapsed() < OUT_OF_TOUCH
+    }
+
+    /// Whether other relays can reach PostgreSQL, and this one cannot.
+    pub fn is_cut_off_from_archive(&self) -> bool {
+        self.is_cut_off_from_archive.load(Ordering::Relaxed)
+    }
+
+    pub fn set_is_cut_off_from_archive(&self, is_cut_off: bool) {
+        self.is_cut_off_from_archive
+            .store(is_cut_off, Ordering::Relaxed);
     }
 
     pub fn complain_of(&self, sequencer: &Address) {
@@ -218,11 +230,9 @@ impl LeaseHolder {
     fn publish(&self, roll: Roll) {
         self.metrics.log_format.set(self.log_format());
         self.metrics.relays.set(roll.leases.len() as i64);
-        let settled = roll
-            .leases
-            .values()
-            .filter(|lease| lease.standing == SequencerRank::Settled);
-        self.metrics.settled_relays.set(settled.count() as i64);
+        self.metrics
+            .settled_relays
+            .set(roll.settled().count() as i64);
         self.roll.send_replace(roll);
     }
 

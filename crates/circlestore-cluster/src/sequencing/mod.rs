@@ -64,7 +64,12 @@ impl Router for ByLease {
     fn is_in_touch(&self, store: StoreId) -> bool {
         self.holder.log_format() == MARK
             && self.holder.is_in_touch()
+            && self.is_ready()
             && !self.peers.borrow().is_cut_off(store)
+    }
+
+    fn is_ready(&self) -> bool {
+        !self.holder.is_cut_off_from_archive()
     }
 
     fn until_out_of_touch(&self, store: StoreId) -> BoxFuture<'_, ()> {

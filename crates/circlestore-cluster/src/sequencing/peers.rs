@@ -32,6 +32,7 @@ pub(super) struct Peers {
     pub links: BTreeMap<Address, Arc<Link>>,
     cut_off: BTreeSet<Address>,
     has_lost_etcd: bool,
+    has_lost_archive: bool,
 }
 
 struct Peer {
@@ -58,6 +59,7 @@ impl Peers {
         self.roll.leases != other.roll.leases
             || self.cut_off != other.cut_off
             || self.has_lost_etcd != other.has_lost_etcd
+            || self.has_lost_archive != other.has_lost_archive
     }
 }
 
@@ -93,6 +95,7 @@ pub(super) async fn follow_peers(
             links: links.collect(),
             cut_off: cut_off.map(|(relay, _)| relay.clone()).collect(),
             has_lost_etcd: !holder.is_in_touch(),
+            has_lost_archive: holder.is_cut_off_from_archive(),
         };
         let is_news =
             peers.send_if_modified(|known| std::mem::replace(known, next).differs_from(known));

@@ -47,6 +47,15 @@ pub(crate) struct Roll {
 }
 
 impl Roll {
+    /// The relays that are neither new nor leaving.
+    pub fn settled(&self) -> impl Iterator<Item = &Address> {
+        let settled = self
+            .leases
+            .iter()
+            .filter(|(_, it)| it.standing == SequencerRank::Settled);
+        settled.map(|(relay, _)| relay)
+    }
+
     pub fn sequencer(&self, store: StoreId) -> Option<&Address> {
         self.best_of(store, |lease| !lease.declined.contains(&store))
     }

@@ -16,7 +16,7 @@ pub(crate) use self::watch::Subscription;
 use self::{combining::Combiner, watch::SharedWatch};
 use crate::{
     archive::Edition,
-    etcd::{Etcd, HEADS, TransactionOutcome, pack, restore_mark, unpack},
+    etcd::{Etcd, HEADS, LOSS_KEY, TransactionOutcome, loss_key, pack, restore_mark, unpack},
     fault::Fault,
     metrics::ClusterMetrics,
 };
@@ -130,6 +130,7 @@ impl EtcdTail {
             .when([
                 head_is(store, first.record.previous),
                 halts::are_at_most(store, known_halts),
+                Compare::version(LOSS_KEY, CompareOp::Equal, 0),
             ])
             .and_then(puts)
             .or_else([TxnOp::get(keys::head(store), None), ending_here]);
@@ -268,16 +269,33 @@ impl EtcdTail {
             .await
     }
 
-    /// Deletes the head of a log that has no batch here.
-    pub async fn forget_head(&self, store: StoreId) -> Result<(), Fault> {
-        let deletes = [
+    /// Deletes all of a deleted store's batches.
+    pub async fn forget_batches(&self, store: StoreId, is_deleted: Compare) -> Result<(), Fault> {
+        let deletes = vec![
+            TxnOp::delete(
+                keys::batches(store),
+                Some(DeleteOptions::new().with_prefix()),
+            ),
+            TxnOp::delete(keys::recent(store), None),
+        ];
+        self.delete_if(is_deleted, deletes).await
+    }
+
+    /// Deletes the head of a deleted store that has no batch here.
+    pub async fn forget_head(&self, store: StoreId, is_deleted: Compare) -> Result<(), Fault> {
+        let deletes = vec![
             TxnOp::delete(keys::head(store), None),
             TxnOp::delete(keys::recent(store), None),
+            TxnOp::delete(loss_key(store), None),
             halts::forget(store),
         ];
-        self.etcd
-            .run(Txn::new().and_then(deletes), 0, |_| Ok(()))
-            .await
+        self.delete_if(is_deleted, deletes).await
+    }
+
+    async fn delete_if(&self, is_deleted: Compare, deletes: Vec<TxnOp>) -> Result<(), Fault> {
+        let txn = Txn::new().when([is_deleted]).and_then(deletes);
+        let held = self.etcd.run(txn, 0, |outcome| Ok(outcome.held)).await?;
+        held.then_some(()).ok_or(Fault::NotDeleted)
     }
 
     /// The latest edition of the archive that has been announced.

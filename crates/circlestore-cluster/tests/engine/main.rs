@@ -4,6 +4,7 @@ mod authorities;
 mod contract;
 mod fixtures;
 mod log;
+mod losses;
 mod nodes;
 mod outages;
 mod paging;

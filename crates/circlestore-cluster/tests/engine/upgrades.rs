@@ -97,6 +97,29 @@ async fn append(nodes: &Nodes, client: &mut Client, log: &mut Log) -> bool {
     batches.kvs().last().unwrap().value()[0] == 0
 }
 
+#[tokio::test]
+async fn nothing_that_an_earlier_relay_must_read_is_changed_before_the_conversion() {
+    use engine::Trimming;
+    let nodes = Nodes::start();
+    load(&nodes, 5).await;
+    let engine = Clustered::connect_checked(&nodes.storage()).await.unwrap();
+    let editions = || nodes.sql(&nodes.leader("postgres"), "TABLE editions");
+    let (before, state) = (editions(), bytes::Bytes::from("state"));
+    assert!(
+        engine
+            .keep_snapshot(STORE, Position(1), state.clone())
+            .await
+            .is_err()
+    );
+    assert!(
+        engine
+            .raise_trim_points(STORE, 0, state.clone(), Some(state))
+            .await
+            .is_err()
+    );
+    assert_eq!(editions(), before);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_keeps_the_old_format_while_an_old_relay_holds_a_lease_and_then_converts() {
     let nodes = Nodes::start();

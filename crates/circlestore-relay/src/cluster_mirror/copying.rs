@@ -7,10 +7,13 @@ use circlestore_protocol::{Hash, Position, codec::digest};
 use super::{
     ClusterMirror, MirrorCopyError,
     filing::next_object,
-    layout::{self, FullCopy, Piece, StoreObjects},
+    layout::{self, Contents, FullCopy, Piece, StoreObjects},
 };
 use crate::{
-    TransferError::Source, engine::mirror::pack_up, record::Tip, state::TrimPoints,
+    TransferError::Source,
+    engine::{Restriction, mirror::pack_up},
+    record::Tip,
+    state::TrimPoints,
     transfer::Original,
 };
 
@@ -21,6 +24,7 @@ impl ClusterMirror {
         original: Original<'_>,
         number: u64,
         mut replaced: Vec<String>,
+        restriction: Restriction,
     ) -> Result<Position, MirrorCopyError> {
         let store = original.store;
         let mut copy = FullCopy {
@@ -33,7 +37,7 @@ impl ClusterMirror {
             trimming: trimming_of(&TrimPoints::default()),
         };
         self.put(&layout::index_entry(store), &()).await?;
-        if let Err(error) = self.put_pieces(original, &mut copy).await {
+        if let Err(error) = self.put_pieces(original, &mut copy, restriction).await {
             let pieces = (0..=copy.pieces).map(|index| layout::piece(store, &copy, index));
             // If this fails too, the next copy deletes them.
             let _ = self.0.delete(pieces.collect()).await;
@@ -48,7 +52,6 @@ impl ClusterMirror {
             return Err(self.0.unavailable(problem).into());
         }
         replaced.extend(objects.replaced_by(&copy));
-        replaced.extend((number == 1).then(|| layout::deletion(store)));
         self.0.delete(replaced).await?;
         tracing::debug!(%store, bytes = copy.bytes, "the mirror has a new copy of the store");
         Ok(copy.end.position)
@@ -58,8 +61,10 @@ impl ClusterMirror {
         &self,
         original: Original<'_>,
         copy: &mut FullCopy,
+        restriction: Restriction,
     ) -> Result<(), MirrorCopyError> {
         let Original { store, engine } = original;
+        self.put_piece(original, copy, Piece::HasContents).await?;
         let mut log = original.log_after(Tip::default());
         // The trim points must explain every gap, and the log must reach their anchor. If they change, only the
         // records since then are read, so a store that takes long to copy is still finished.
@@ -76,7 +81,13 @@ impl ClusterMirror {
             }
         };
         let objects = StoreObjects::list(self, store).await?;
-        self.add_chunks(original, &objects).await?;
+        let (chunks, _) = self.add_chunks(original, &objects).await?;
+        let contents = Contents {
+            end: log.tip().position,
+            restriction,
+            ..chunks
+        };
+        self.put(&layout::contents(store, copy), &contents).await?;
         let mut receipts = original.receipts(&trim_points);
         while let Some(some) = receipts.next().await? {
             self.put_piece(original, copy, Piece::Receipts(some))

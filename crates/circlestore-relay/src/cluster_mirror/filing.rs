@@ -4,18 +4,21 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use circlestore_protocol::{Chunk, Position, StoreId};
+use circlestore_protocol::{Position, StoreId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{
     ClusterMirror, MirrorCopyError,
     copying::{trimming_of, unix_seconds},
     is_mirrored,
-    layout::{self, FullCopy, StoreObjects},
+    layout::{self, Contents, FullCopy, StoreObjects},
 };
 use crate::{
-    TransferError::{Diverged, Source},
-    engine::{Batch, Engine, EngineError, Upload, mirror::MirrorError},
+    TransferError::{self, Diverged, Source},
+    engine::{
+        Batch, Engine, EngineError, Restriction, Upload,
+        mirror::{MirrorError, passes_its_hash},
+    },
     record::Tip,
     transfer::{LogReader, Original},
 };
@@ -41,25 +44,64 @@ impl ClusterMirror {
         engine: &dyn Engine,
         keep_deleted: Duration,
     ) -> Result<Position, MirrorCopyError> {
-        let original = Original { store, engine };
-        // In this order, a chunk counts as dropped only if no later copy can need it.
-        let objects = StoreObjects::list(self, store).await?;
-        if engine
-            .restrictions()
-            .await
-            .map_err(Source)?
-            .of(store)
-            .is_deleted
-        {
-            self.put(&layout::deletion(store), &()).await?;
-            self.0.delete(objects.all()).await?;
-            return Ok(Position(u64::MAX));
+        let restriction =
+            async || Ok::<_, TransferError>(engine.restrictions().await.map_err(Source)?.of(store));
+        loop {
+            // In this order, an object counts as dropped only if no later copy can need it.
+            let (objects, before) = (StoreObjects::list(self, store).await?, restriction().await?);
+            let filed = match before.is_deleted {
+                true => self.erase(store, objects).await,
+                false => {
+                    self.file_live(Original { store, engine }, objects, before, keep_deleted)
+                        .await
+                }
+            };
+            // While this relay was held up, another may have filed the store after it was deleted or restored.
+            if restriction().await?.is_deleted == before.is_deleted {
+                return filed;
+            }
         }
-        let dropped_chunks = self.add_chunks(original, &objects).await?;
+    }
+
+    async fn erase(
+        &self,
+        store: StoreId,
+        objects: StoreObjects,
+    ) -> Result<Position, MirrorCopyError> {
+        self.put(&layout::deletion(store), &()).await?;
+        self.0.delete(objects.all()).await?;
+        Ok(Position(u64::MAX))
+    }
+
+    async fn file_live(
+        &self,
+        original: Original<'_>,
+        objects: StoreObjects,
+        restriction: Restriction,
+        keep_deleted: Duration,
+    ) -> Result<Position, MirrorCopyError> {
+        let Original { store, engine } = original;
         let trimming = trimming_of(&original.trim_points().await?);
+        // The head comes first, so that the mirror gets every chunk that its records name.
         let head = engine.head(store).await.map_err(Source)?;
+        // Whatever is left from before a deletion may be of a longer log than the one that was restored.
+        let was_deleted = self.0.get(&layout::deletion(store)).await?.is_some();
+        // It has been reinstated, or given a quota, and has yet to be restored.
+        if head == Tip::default() && (was_deleted || objects.latest_number().is_none()) {
+            return Ok(head.position);
+        }
+        let (chunks, dropped_chunks) = self.add_chunks(original, &objects).await?;
 
         let copy = match objects.latest_copy(self).await {
+            _ if was_deleted => None,
+            Err(MirrorError::Damaged(..))
+                if objects
+                    .segments()
+                    .iter()
+                    .any(|it| it.end.position > head.position) =>
+            {
+                return Err(MirrorError::Ahead(self.0.name(), store).into());
+            }
             Err(MirrorError::Damaged(..)) => None,
             copy => copy?,
         };
@@ -70,13 +112,45 @@ impl ClusterMirror {
             let holds_deleted = copy.trimming != trimming || !dropped_chunks.is_empty();
             let is_old = unix_seconds().abs_diff(copy.made_at) >= keep_deleted.as_secs();
             if growth < LEAST_GROWTH_BYTES.max(copy.bytes / 2) && !(holds_deleted && is_old) {
+                let contents = Contents {
+                    end: head.position,
+                    restriction,
+                    ..chunks
+                };
+                self.put(&layout::contents(store, &copy), &contents).await?;
+                if self.0.get(&layout::index_entry(store)).await?.is_none() {
+                    self.put(&layout::index_entry(store), &()).await?;
+                }
                 return Ok(head.position);
             }
         }
         let segments = objects.segments().into_iter().map(|it| it.name);
         let replaced = segments.chain(dropped_chunks.into_keys()).collect();
         let number = objects.latest_number().map_or(1, |latest| latest + 1);
-        self.copy_in_full(original, number, replaced).await
+        let end = self
+            .copy_in_full(original, number, replaced, restriction)
+            .await?;
+        if was_deleted {
+            self.0.delete(vec![layout::deletion(store)]).await?;
+        }
+        Ok(end)
+    }
+
+    /// Reads a store's objects, and deletes those that fail their hashes, so that its next filing stores them again.
+    /// Returns how many those were.
+    pub async fn weed(&self, store: StoreId) -> Result<u64, MirrorError> {
+        let mut damaged = 0;
+        for name in StoreObjects::list(self, store).await?.replaceable() {
+            if (self.0.get(&name).await?).is_some_and(|bytes| !passes_its_hash(&bytes)) {
+                tracing::error!(
+                    name,
+                    "an object of the mirror is damaged, and is stored again"
+                );
+                self.0.delete(vec![name]).await?;
+                damaged += 1;
+            }
+        }
+        Ok(damaged)
     }
 
     /// Stores the records up to `head` that the mirror lacks, and returns the weight of all the store's segments.
@@ -117,30 +191,39 @@ impl ClusterMirror {
         Ok(Some(weight))
     }
 
-    /// Stores the chunks that the listing lacks. Returns the names and sizes of those that the engine has dropped.
+    /// Stores the chunks that the listing lacks. Returns their part of the contents, and the names and sizes of the
+    /// chunks that the engine has dropped.
     pub(super) async fn add_chunks(
         &self,
         Original { store, engine }: Original<'_>,
         objects: &StoreObjects,
-    ) -> Result<BTreeMap<String, u64>, MirrorCopyError> {
+    ) -> Result<(Contents, BTreeMap<String, u64>), MirrorCopyError> {
         let mut unmatched = objects.chunks();
-        let mut missing = engine.uploads(store, None).await.map_err(Source)?;
-        missing
-            .retain(|it| is_mirrored(it) && unmatched.remove(&layout::chunk(store, it)).is_none());
+        let uploads = engine.uploads(store, None).await.map_err(Source)?;
+        let (chunks, missing): (_, Vec<_>) = (uploads.into_iter().filter(is_mirrored))
+            .partition(|it| unmatched.remove(&layout::chunk(store, it)).is_some());
         let add = |upload: Upload| async move {
-            let bytes = engine.chunk(store, upload.publisher, upload.chunk.hash);
-            match bytes.await.map_err(Source)? {
-                Some(bytes) if Chunk::of(&bytes) == upload.chunk => {
-                    self.put_chunk(store, upload, bytes).await?
-                }
-                Some(_) => tracing::error!(%store, "a damaged chunk was not mirrored"),
-                None => {}
-            }
-            Ok::<_, MirrorCopyError>(())
+            let bytes = engine.sound_chunk(store, upload.publisher, upload.chunk.hash);
+            let Some(bytes) = bytes.await.map_err(Source)? else {
+                return Ok((upload, false));
+            };
+            self.put_chunk(store, upload, bytes).await?;
+            Ok::<_, MirrorCopyError>((upload, true))
         };
-        let adding = stream::iter(missing).map(add);
-        (adding.buffer_unordered(CHUNKS_AT_ONCE).try_collect::<()>()).await?;
-        Ok(unmatched)
+        let mut contents = Contents {
+            chunks,
+            ..Contents::default()
+        };
+        let mut adding = stream::iter(missing)
+            .map(add)
+            .buffer_unordered(CHUNKS_AT_ONCE);
+        while let Some((upload, is_added)) = adding.try_next().await? {
+            match is_added {
+                true => contents.chunks.push(upload),
+                false => contents.lost_chunks.push(upload),
+            }
+        }
+        Ok((contents, unmatched))
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! ```text
 //! cluster                                 whose mirror it is
+//! catalogue                               the stores that the index must have
 //! recent/RELAY-NONCE                      new records of many stores
 //! index/STORE                             says that the store has objects of its own
 //! deleted/STORE                           says that what recent objects hold of it does not count
 //! stores/STORE/copy-NUMBER                completes a full copy
 //! stores/STORE/piece-NUMBER-NONCE-INDEX   part of one
+//! stores/STORE/contents-NUMBER-NONCE      what must be there beside that copy, as of the last filing
 //! stores/STORE/log-AFTER-LAST-LINK        a segment: the records between two positions
 //! stores/STORE/chunk-PUBLISHER-HASH       one chunk
 //! ```
@@ -22,13 +24,15 @@ use serde::{Deserialize, Serialize};
 use super::ClusterMirror;
 pub(super) use crate::engine::mirror::CLUSTER as OWNER;
 use crate::{
-    engine::{Batch, Upload, mirror::MirrorError},
+    engine::{Batch, Restriction, Upload, mirror::MirrorError},
     record::Tip,
 };
 
 pub(super) const RECENT: &str = "recent";
 pub(super) const DELETED: &str = "deleted";
 pub(super) const INDEX: &str = "index";
+pub(super) const STORES: &str = "stores";
+pub(super) const CATALOGUE: &str = "catalogue";
 
 /// A store as its engine had it, but for its chunks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +55,20 @@ pub(super) enum Piece {
     Receipts(Vec<(DeviceId, EntryReceipt)>),
     /// With the anchor.
     TrimPoints(Bytes, Option<Bytes>),
+    /// Says that the copy has [`Contents`]. One from before format 8 gets them with its next filing.
+    HasContents,
+}
+
+/// What a filing has left of a store beside its full copy. A listing cannot show what is missing, and this does.
+///
+/// It belongs to one copy, because only the next copy deletes anything that it names.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Contents {
+    pub end: Position,
+    pub chunks: Vec<Upload>,
+    /// Chunks that were already damaged or missing in the engine.
+    pub lost_chunks: Vec<Upload>,
+    pub restriction: Restriction,
 }
 
 pub(super) struct Segment {
@@ -68,16 +86,24 @@ pub(super) struct StoreObjects {
 
 impl StoreObjects {
     pub async fn list(mirror: &ClusterMirror, store: StoreId) -> Result<Self, MirrorError> {
-        let listed = mirror.0.list(&format!("stores/{store}")).await?;
+        let listed = mirror.0.list(&format!("{STORES}/{store}")).await?;
         let sizes = listed.into_iter().collect();
         Ok(Self { store, sizes })
     }
 
     /// With its entry in the index.
     pub fn all(self) -> Vec<String> {
-        self.sizes
-            .into_keys()
-            .chain([index_entry(self.store)])
+        let index_entry = std::iter::once(index_entry(self.store));
+        index_entry.chain(self.sizes.into_keys()).collect()
+    }
+
+    /// Those that a filing stores again, or replaces by a new copy, if they are missing.
+    pub fn replaceable(&self) -> Vec<String> {
+        let pieces = self.of_kind::<3>("piece").map(|it| it.1.clone());
+        let segments = self.segments().into_iter().map(|it| it.name);
+        pieces
+            .chain(segments)
+            .chain(self.chunks().into_keys())
             .collect()
     }
 
@@ -107,10 +133,13 @@ impl StoreObjects {
     pub fn replaced_by(&self, latest: &FullCopy) -> Vec<String> {
         let (number, nonce) = (u128::from(latest.number), u128::from(latest.nonce));
         let copies = self.of_kind("copy").filter(|([its], ..)| *its < number);
-        let pieces = (self.of_kind("piece"))
-            .filter(|([its, tried, _], ..)| *its < number || *its == number && *tried != nonce);
+        let is_beaten = |its, tried| its < number || its == number && tried != nonce;
+        let pieces =
+            (self.of_kind("piece")).filter(|([its, tried, _], ..)| is_beaten(*its, *tried));
+        let contents =
+            (self.of_kind("contents")).filter(|([its, tried], ..)| is_beaten(*its, *tried));
         let names = copies.map(|it| it.1).chain(pieces.map(|it| it.1));
-        names.cloned().collect()
+        names.chain(contents.map(|it| it.1)).cloned().collect()
     }
 
     /// In order. They may overlap.
@@ -170,6 +199,16 @@ pub(super) fn copy(store: StoreId, number: u64) -> String {
 pub(super) fn piece(store: StoreId, copy: &FullCopy, index: u64) -> String {
     let FullCopy { number, nonce, .. } = copy;
     format!("stores/{store}/piece-{number}-{nonce}-{index}")
+}
+
+pub(super) fn contents(store: StoreId, copy: &FullCopy) -> String {
+    format!("stores/{store}/contents-{}-{}", copy.number, copy.nonce)
+}
+
+/// The store whose full copy or segment has this name.
+pub(super) fn store_with_records_in(name: &str) -> Option<StoreId> {
+    let (_, store, object) = name.split('/').collect_tuple()?;
+    (object.starts_with("copy-") || object.starts_with("log-")).then(|| store.parse().ok())?
 }
 
 pub(super) fn segment(store: StoreId, after: Position, end: Tip) -> String {

@@ -16,13 +16,13 @@ mod filing;
 mod layout;
 mod unpacking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use circlestore_protocol::StoreId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use self::layout::{OWNER, RECENT};
+use self::layout::{CATALOGUE, DELETED, INDEX, OWNER, RECENT};
 pub use self::unpacking::MirrorReader;
 use crate::{
     TransferError,
@@ -123,6 +123,26 @@ impl ClusterMirror {
             self.put(&name, &(upload, bytes)).await?;
         }
         Ok(())
+    }
+
+    /// Brings the list of all stores up to date. It shows the loss of a store that has no object left.
+    pub async fn catalogue(&self) -> Result<(), MirrorError> {
+        let listed: Option<BTreeSet<StoreId>> = match self.get(CATALOGUE).await {
+            Err(MirrorError::Damaged(..)) => None,
+            listed => listed?,
+        };
+        let mut stores = self.stores_in(INDEX).await?;
+        stores.extend(listed.iter().flatten());
+        let stores = &stores - &self.stores_in(DELETED).await?;
+        if listed.as_ref() != Some(&stores) {
+            self.put(CATALOGUE, &stores).await?;
+        }
+        Ok(())
+    }
+
+    async fn stores_in(&self, folder: &str) -> Result<BTreeSet<StoreId>, MirrorError> {
+        let store = |(name, _): (String, u64)| name.rsplit('/').next()?.parse().ok();
+        Ok((self.0.list(folder).await?.into_iter().filter_map(store)).collect())
     }
 
     /// Returns the object's size.

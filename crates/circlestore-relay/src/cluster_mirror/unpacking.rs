@@ -12,15 +12,17 @@ use serde::de::DeserializeOwned;
 
 use super::{
     ClusterMirror, MirrorCopyError,
-    layout::{self, DELETED, INDEX, Piece, StoreObjects},
+    layout::{self, CATALOGUE, Contents, DELETED, INDEX, Piece, STORES, StoreObjects},
 };
 use crate::{
     TransferError::Destination,
-    engine::{Batch, Engine, EngineError, Upload, mirror::MirrorError},
+    engine::{Batch, Engine, EngineError, Restriction, Upload, mirror::MirrorError},
     record::{FullRecord, LogHash},
 };
 
 const READS_AT_ONCE: usize = 16;
+/// The log has them all.
+const LOSSES_IN_AN_ERROR: usize = 5;
 
 /// Records, each under the link of the one before it.
 type Successors = BTreeMap<LogHash, Arc<FullRecord>>;
@@ -33,7 +35,8 @@ pub struct MirrorReader {
     /// How far recent objects show that each store must go, unless the mirror has a gap.
     reached: BTreeMap<StoreId, Position>,
     stores: BTreeSet<StoreId>,
-    damage: Option<MirrorError>,
+    /// What has turned out to be missing or damaged, without keeping the rest from being read.
+    losses: Vec<String>,
 }
 
 impl MirrorReader {
@@ -49,7 +52,7 @@ impl MirrorReader {
             recent: BTreeMap::new(),
             reached: BTreeMap::new(),
             stores: BTreeSet::new(),
-            damage: None,
+            losses: Vec::new(),
         };
         // Recent objects are read before all else, because whichever is deleted meanwhile has been filed.
         let first = reader.read_recent(&BTreeSet::new()).await?;
@@ -60,11 +63,37 @@ impl MirrorReader {
         // A listing may show an object that was stored meanwhile, and miss an earlier one.
         reader.read_recent(&first).await?;
 
-        let mut stores = stores_in(&reader.mirror, INDEX).await?;
-        let deleted = stores_in(&reader.mirror, DELETED).await?;
-        stores.extend(reader.reached.keys());
-        stores.retain(|store| reader.is_wanted(*store) && !deleted.contains(store));
-        Ok(Self { stores, ..reader })
+        reader.find_stores().await?;
+        Ok(reader)
+    }
+
+    /// Any trace of a store counts, so that no one object's loss hides it.
+    async fn find_stores(&mut self) -> Result<(), MirrorError> {
+        let mirror = &self.mirror;
+        let catalogue = mirror.get::<BTreeSet<StoreId>>(CATALOGUE).await;
+        let mut stores = (unless_lost(catalogue, &mut self.losses)?.flatten()).unwrap_or_default();
+        stores.extend(mirror.stores_in(INDEX).await?);
+        stores.extend(self.reached.keys());
+        let folder = (self.only).map_or(STORES.into(), |store| format!("{STORES}/{store}"));
+        let objects = mirror.0.list(&folder).await?;
+        let filed = objects
+            .iter()
+            .filter_map(|(name, _)| layout::store_with_records_in(name));
+        let filed = BTreeSet::from_iter(filed);
+        stores.extend(&filed);
+        for store in mirror.stores_in(DELETED).await? {
+            match (filed.contains(&store), self.only) {
+                (true, Some(_)) => continue,
+                (true, None) => {
+                    tracing::warn!(%store, "the store is marked as deleted, and is left out; --store reads what is left of it")
+                }
+                (false, _) => {}
+            }
+            stores.remove(&store);
+        }
+        stores.retain(|store| self.is_wanted(*store));
+        self.stores = stores;
+        Ok(())
     }
 
     fn is_wanted(&self, store: StoreId) -> bool {
@@ -81,11 +110,7 @@ impl MirrorReader {
         let reads = stream::iter(names.difference(known)).map(|name| mirror.recent(name));
         let mut reads = reads.buffered(READS_AT_ONCE);
         while let Some(read) = reads.next().await {
-            if let Err(error @ MirrorError::Damaged(..)) = read {
-                self.damage = Some(error);
-                continue;
-            }
-            for (store, records) in read? {
+            for (store, records) in unless_lost(read, &mut self.losses)?.unwrap_or_default() {
                 if self.is_wanted(store) {
                     add(self.recent.entry(store).or_default(), records);
                 }
@@ -100,72 +125,178 @@ impl MirrorReader {
         self.stores.iter().copied().collect()
     }
 
-    /// Puts a store into an engine that does not have it, as far as its log goes without a gap. Only
-    /// [`restore`](crate::restore) checks the result.
+    /// Whether a store has been deleted and erased by now.
+    pub async fn is_deleted(&self, store: StoreId) -> Result<bool, MirrorError> {
+        let is_marked = self.mirror.0.get(&layout::deletion(store)).await?.is_some();
+        Ok(is_marked && self.only.is_none())
+    }
+
+    /// Fails if the whole storage is down, and not just one of its objects.
+    pub async fn check_is_reachable(&self) -> Result<(), MirrorError> {
+        self.mirror.owner().await.map(drop)
+    }
+
+    /// Puts all that is sound of a store into an engine that does not have it, and returns its suspension and quota.
+    /// Only [`restore`](crate::restore) checks the result, and [`Self::finish`] names what was left out.
     ///
     /// It fails as damaged if a relay replaces the store's copy meanwhile, and may then be tried again.
     pub async fn unpack(
         &mut self,
         store: StoreId,
         into: &dyn Engine,
-    ) -> Result<(), MirrorCopyError> {
+    ) -> Result<Restriction, MirrorCopyError> {
         let mirror = &self.mirror;
+        let mut unpacking = Unpacking {
+            mirror,
+            store,
+            into,
+            losses: Vec::new(),
+        };
+        let first_listing = StoreObjects::list(mirror, store).await?;
+        let contents = unpacking.full_copy(&first_listing).await?;
+        // Listed after the contents were read, so it has all that they name.
         let objects = StoreObjects::list(mirror, store).await?;
-        if let Some(copy) = objects.latest_copy(mirror).await? {
-            let names = (0..copy.pieces).map(|index| layout::piece(store, &copy, index));
-            let mut pieces = read_each(mirror, names);
-            while let Some(piece) = pieces.try_next().await? {
-                apply(store, piece, into).await.map_err(Destination)?;
-            }
+        let reached = (self.reached.get(&store)).map_or(contents.end, |it| contents.end.max(*it));
+        let recent = self.recent.entry(store).or_default();
+        unpacking.later_records(&objects, recent, reached).await?;
+        unpacking.chunks(&objects, &contents).await?;
+
+        let is_replaced = |now: &StoreObjects| now.latest_number() != first_listing.latest_number();
+        if is_replaced(&objects)
+            || !unpacking.losses.is_empty()
+                && is_replaced(&StoreObjects::list(mirror, store).await?)
+        {
+            let problem = format!("the copy of the store {store} was replaced while it was read");
+            return Err(mirror.0.damaged(problem).into());
         }
+        for file in BTreeSet::from_iter(contents.lost_chunks.iter().filter_map(Upload::file)) {
+            tracing::error!(%store, %file, "the copy lacks part of a file, which is damaged or missing in the source");
+        }
+        self.losses.append(&mut unpacking.losses);
+        Ok(contents.restriction)
+    }
+
+    /// Fails if some store that was unpacked may lack anything that the mirror once had.
+    pub fn finish(mut self) -> Result<(), MirrorError> {
+        self.losses
+            .iter()
+            .for_each(|loss| tracing::error!("{loss}"));
+        self.losses.truncate(LOSSES_IN_AN_ERROR);
+        match self.losses.is_empty() {
+            true => Ok(()),
+            false => Err(self.mirror.0.damaged(self.losses.join("; "))),
+        }
+    }
+}
+
+/// One try to read one store.
+struct Unpacking<'a> {
+    mirror: &'a ClusterMirror,
+    store: StoreId,
+    into: &'a dyn Engine,
+    losses: Vec<String>,
+}
+
+impl Unpacking<'_> {
+    /// Returns what must be there beside the copy.
+    async fn full_copy(&mut self, objects: &StoreObjects) -> Result<Contents, MirrorCopyError> {
+        let Self {
+            mirror,
+            store,
+            into,
+            ..
+        } = *self;
+        let Some(copy) = objects.latest_copy(mirror).await? else {
+            return Ok(Contents::default());
+        };
+        let names = (0..copy.pieces).map(|index| layout::piece(store, &copy, index));
+        let (mut pieces, mut has_contents) = (read_each(mirror, names), false);
+        while let Some(piece) = pieces.try_next().await? {
+            has_contents |= matches!(piece, Piece::HasContents);
+            apply(store, piece, into).await.map_err(Destination)?;
+        }
+        let name = layout::contents(store, &copy);
+        let contents = match mirror.get(&name).await {
+            Ok(None) if has_contents => Err(mirror.0.damaged(format!("{name} is missing"))),
+            read => read,
+        };
+        Ok((unless_lost(contents, &mut self.losses)?.flatten()).unwrap_or_default())
+    }
+
+    /// Continues the log as far as it goes without a gap. It is known to have `reached` a position.
+    async fn later_records(
+        &mut self,
+        objects: &StoreObjects,
+        recent: &Successors,
+        reached: Position,
+    ) -> Result<(), MirrorCopyError> {
+        let Self {
+            mirror,
+            store,
+            into,
+            ..
+        } = *self;
         let segments = objects.segments();
         let mut batches = read_each::<Batch>(mirror, segments.iter().map(|it| it.name.clone()));
-        while let Some(records) = batches.try_next().await? {
+        while let Some(read) = batches.next().await {
             let mut successors = Successors::new();
-            add(&mut successors, records);
+            add(
+                &mut successors,
+                unless_lost(read, &mut self.losses)?.unwrap_or_default(),
+            );
             extend(store, &successors, into)
                 .await
                 .map_err(Destination)?;
         }
-        let recent = self.recent.entry(store).or_default();
         let end = extend(store, recent, into).await.map_err(Destination)?;
         if end == Position::START {
             let problem = format!("it lacks the start of the store {store}");
             return Err(mirror.0.damaged(problem).into());
         }
-        let mut chunks = read_each::<(Upload, Bytes)>(mirror, objects.chunks().into_keys());
-        while let Some((upload, bytes)) = chunks.try_next().await? {
-            let put = into.put_chunk(store, upload, bytes);
-            put.await.map_err(Destination)?;
-        }
-
-        let ends = segments.iter().map(|it| it.end.position);
-        let furthest = ends.chain(self.reached.get(&store).copied());
-        if let Some(furthest) = furthest.max().filter(|it| *it > end) {
-            let problem = format!(
+        let furthest = (segments.iter().map(|it| it.end.position)).fold(reached, Position::max);
+        if furthest > end {
+            self.losses.push(format!(
                 "the store {store} reached position {furthest}, but has a gap after {end}, and ends there"
-            );
-            tracing::error!("{problem}");
-            self.damage = Some(mirror.0.damaged(problem));
+            ));
         }
         Ok(())
     }
 
-    /// Fails if some store that was unpacked may end earlier than the mirror once did.
-    pub fn finish(self) -> Result<(), MirrorError> {
-        self.damage.map_or(Ok(()), Err)
+    async fn chunks(
+        &mut self,
+        objects: &StoreObjects,
+        contents: &Contents,
+    ) -> Result<(), MirrorCopyError> {
+        let mut names = BTreeSet::from_iter(objects.chunks().into_keys());
+        names.extend(
+            contents
+                .chunks
+                .iter()
+                .map(|it| layout::chunk(self.store, it)),
+        );
+        let mut chunks = read_each::<(Upload, Bytes)>(self.mirror, names.into_iter());
+        while let Some(read) = chunks.next().await {
+            if let Some((upload, bytes)) = unless_lost(read, &mut self.losses)? {
+                let put = self.into.put_chunk(self.store, upload, bytes);
+                put.await.map_err(Destination)?;
+            }
+        }
+        Ok(())
     }
 }
 
-async fn stores_in(mirror: &ClusterMirror, folder: &str) -> Result<BTreeSet<StoreId>, MirrorError> {
-    let store = |(name, _): (String, u64)| name.rsplit('/').next()?.parse().ok();
-    Ok(mirror
-        .0
-        .list(folder)
-        .await?
-        .into_iter()
-        .filter_map(store)
-        .collect())
+/// Notes an object that is missing or damaged, and goes on without it.
+fn unless_lost<T>(
+    read: Result<T, MirrorError>,
+    losses: &mut Vec<String>,
+) -> Result<Option<T>, MirrorError> {
+    match read {
+        Err(MirrorError::Damaged(_, problem)) => {
+            losses.push(problem);
+            Ok(None)
+        }
+        read => read.map(Some),
+    }
 }
 
 fn read_each<'a, T: DeserializeOwned + 'a>(
@@ -213,5 +344,6 @@ async fn apply(store: StoreId, piece: Piece, into: &dyn Engine) -> Result<(), En
         Piece::Records(records) => into.import(store, records).await,
         Piece::Receipts(receipts) => into.keep_receipts(store, &receipts).await,
         Piece::TrimPoints(points, anchor) => into.raise_trim_points(store, 0, points, anchor).await,
+        Piece::HasContents => Ok(()),
     }
 }

@@ -7,9 +7,21 @@ use crate::record::RecordStream;
 
 const CHUNKS_AT_ONCE: usize = 16;
 
-/// Deletes all that an engine holds of a store, in steps so small that other stores hardly wait. The store is
-/// listed until the last step, so a call that was cut short can be made again.
-pub async fn erase(engine: &dyn Engine, store: StoreId) -> Result<(), EngineError> {
+/// Deletes most of a store, in steps so small that other stores hardly wait. It only spares [`Engine::forget`] work,
+/// and leaves to that whatever is damaged.
+pub(super) async fn thin_out(engine: &dyn Engine, store: StoreId) -> Result<(), EngineError> {
+    for outcome in [
+        drop_records(engine, store).await,
+        drop_chunks(engine, store).await,
+    ] {
+        if !matches!(outcome, Err(EngineError::Corrupt(_))) {
+            outcome?;
+        }
+    }
+    Ok(())
+}
+
+async fn drop_records(engine: &dyn Engine, store: StoreId) -> Result<(), EngineError> {
     let head = engine.head(store).await?.position;
     let mut rest = LogRange {
         stream: RecordStream::Log,
@@ -17,25 +29,19 @@ pub async fn erase(engine: &dyn Engine, store: StoreId) -> Result<(), EngineErro
         through: Position(head.0.saturating_sub(1)),
     };
     while rest.after < rest.through {
-        let page = engine
+        let mut page = engine
             .read(store, &[rest], engine.bytes_in_a_trim())
             .await?;
-        rest.after = page.reach(rest.through);
-        check_is_deleted(engine, store).await?;
+        rest.after = page.reach(rest.through).max(rest.after.next());
+        page.items.retain(|record| record.is_intact(store));
         engine.trim(store, &page.items).await?;
     }
-    for some in engine.uploads(store, None).await?.chunks(CHUNKS_AT_ONCE) {
-        check_is_deleted(engine, store).await?;
-        engine.drop_chunks(store, some).await?;
-    }
-    check_is_deleted(engine, store).await?;
-    engine.forget(store).await
+    Ok(())
 }
 
-/// While this relay was held up, another may have finished, and the store have been reinstated and restored.
-async fn check_is_deleted(engine: &dyn Engine, store: StoreId) -> Result<(), EngineError> {
-    match engine.restrictions().await?.of(store).is_deleted {
-        true => Ok(()),
-        false => Err(EngineError::unavailable("the store is no longer deleted")),
+async fn drop_chunks(engine: &dyn Engine, store: StoreId) -> Result<(), EngineError> {
+    for some in engine.uploads(store, None).await?.chunks(CHUNKS_AT_ONCE) {
+        engine.drop_chunks(store, some).await?;
     }
+    Ok(())
 }

@@ -22,7 +22,6 @@ pub(crate) use self::embedded::Provenance;
 pub use self::{
     chunks::{Chunks, Upload},
     embedded::{Embedded, OpenError, OperatedFolder, is_a_url},
-    erasing::erase,
     page::{LogRange, Page},
     restrictions::{Restriction, Restrictions, StoreSize},
     trimming::{RECEIPTS, Trimming},
@@ -130,7 +129,8 @@ pub trait Engine: Chunks + Trimming {
         Err(EngineError::unavailable("it has no quotas"))
     }
 
-    /// The last step of [`erase`]: deletes the log's last record, and all else that is left of the store.
+    /// Erases all of a store that has been deleted, however damaged it is. The store is listed until the last step, so
+    /// a call that was cut short can be made again.
     async fn forget(&self, _store: StoreId) -> Result<(), EngineError> {
         Err(EngineError::unavailable("it deletes no store"))
     }

@@ -144,8 +144,12 @@ impl KeptFile<'_> {
     }
 
     pub async fn put_chunk(self, bytes: Bytes) -> Result<(), EngineError> {
+        let size = bytes.len() as u64;
         let kept = self.put(self.publisher, bytes).await;
         self.log.file_activity.note_upload();
+        self.log
+            .grown_bytes
+            .fetch_add(size, std::sync::atomic::Ordering::Relaxed);
         kept
     }
 

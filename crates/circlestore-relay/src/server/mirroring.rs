@@ -8,9 +8,10 @@ use super::stopping::stop_stores;
 use crate::{
     Hub,
     engine::{
-        Embedded,
-        mirror::{MirrorError, Mirrored, Place, Settings},
+        Embedded, Engine, EngineError,
+        mirror::{MirrorConfig, MirrorError, Mirrored, Place, Settings},
     },
+    transfer::first_damage,
 };
 
 impl Mirrored {
@@ -25,6 +26,25 @@ impl Mirrored {
     ) -> Result<Self, MirrorError> {
         open(Embedded::open_any(folder)?, place, settings).await
     }
+}
+
+/// A relay lets no full copy replace another unless it could restore as many stores from it.
+pub(super) fn settings(config: &MirrorConfig) -> Settings {
+    Settings {
+        count_damaged_stores: Some(|copy| count_damaged_stores(copy).boxed()),
+        ..config.settings()
+    }
+}
+
+async fn count_damaged_stores(copy: Embedded) -> Result<u64, EngineError> {
+    let mut damaged = 0;
+    for store in copy.stores().await? {
+        if let Some(damage) = first_damage(store, &copy).await? {
+            tracing::error!(%store, damage, "the store is damaged in the relay's folder");
+            damaged += 1;
+        }
+    }
+    Ok(damaged)
 }
 
 pub(super) async fn open(

@@ -96,6 +96,7 @@ pub struct Relay {
 impl Relay {
     /// Starts a relay that keeps its stores in `config.data`, and in its mirror if it has one.
     pub async fn start(config: Config) -> Result<Self, StartError> {
+        config.mirror.check_is_mounted(&config.data)?;
         let place = config.mirror.place(&config.data)?;
         let mut embedded = open_when_free(&config.data).await?;
         // Every write would wait for restrictions that cannot be read.
@@ -106,11 +107,16 @@ impl Relay {
             config.tls().and(config.creation())?;
         }
         stopping::stop_if_copied(&embedded, &config).await?;
+        embedded.cease_to_be_a_backup();
         if let Some(id) = &config.mirror.leave {
             embedded = mirroring::leave(embedded, id, place.as_ref(), config.nothing_lost).await?;
         }
         if let Some(place) = place {
-            let mirrored = mirroring::open(embedded, place, config.mirror.settings()).await?;
+            let mirrored =
+                mirroring::open(embedded, place, mirroring::settings(&config.mirror)).await?;
+            if let Some(id) = &config.mirror.leave {
+                mirrored.close_unless_it_has_left(id).await?;
+            }
             return Self::start_mirrored(config, mirrored).await;
         }
         embedded.require_no_mirror()?;

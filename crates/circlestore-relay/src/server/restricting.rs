@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Hub,
-    engine::{Engine, EngineError, erase},
+    engine::{Engine, EngineError},
     store::Store,
 };
 
@@ -76,9 +76,12 @@ async fn erase_deleted_stores(hub: &Hub) {
 async fn erase_each(engine: &dyn Engine, deleted: &[StoreId]) -> Result<(), EngineError> {
     let mut outcome = Ok(());
     for store in engine.stores().await? {
-        if deleted.binary_search(&store).is_ok() {
+        // It may have been erased, reinstated and restored since that list was read.
+        if deleted.binary_search(&store).is_ok()
+            && engine.restrictions().await?.of(store).is_deleted
+        {
             tracing::info!(%store, "erasing a deleted store");
-            outcome = outcome.and(erase(engine, store).await);
+            outcome = outcome.and(engine.forget(store).await);
         }
     }
     outcome
@@ -117,6 +120,6 @@ impl Measurement {
         let (was_full, is_old) = (self.bytes >= quota, self.at.elapsed() >= MEASURE_EVERY);
         self.opening.as_ptr() != Arc::as_ptr(store)
             || (!was_full && self.bytes + growth >= quota)
-            || (is_old && (was_full || growth > 0))
+            || is_old
     }
 }

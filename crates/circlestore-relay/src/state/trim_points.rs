@@ -115,20 +115,22 @@ impl TrimPoints {
         store: StoreId,
         known: u64,
     ) -> Result<Option<Self>, EngineError> {
-        let Some((version, bytes)) = engine.trim_points(store, known).await? else {
-            return Ok(None);
-        };
-        let gated = || checked::decode::<(_, Option<RestoreGate>)>(GATED_CONTEXT, &bytes);
-        let (trim_points, halts) = (checked::decode(CONTEXT, &bytes)
+        let later = engine.trim_points(store, known).await?;
+        (later.map(|(version, bytes)| Self::decode(version, &bytes))).transpose()
+    }
+
+    pub fn decode(version: u64, bytes: &[u8]) -> Result<Self, EngineError> {
+        let gated = || checked::decode::<(_, Option<RestoreGate>)>(GATED_CONTEXT, bytes);
+        let (trim_points, halts) = (checked::decode(CONTEXT, bytes)
             .map(|it| (it, Halts::default())))
-        .or_else(|| checked::decode(HALTED_CONTEXT, &bytes))
+        .or_else(|| checked::decode(HALTED_CONTEXT, bytes))
         .or_else(|| gated().map(|(it, gate)| (it, gate.map(Halts::from).unwrap_or_default())))
         .ok_or(EngineError::corrupt("its trim points fail their hash"))?;
-        Ok(Some(Self {
+        Ok(Self {
             version,
             halts,
             ..trim_points
-        }))
+        })
     }
 
     pub fn copy_mark(&self) -> Option<CopyMark> {

@@ -1,13 +1,18 @@
 //! Moving a store from one engine to another.
 
 mod original;
+mod reading_back;
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, Position, StoreId};
 
-pub(crate) use self::original::{LogReader, Original};
+pub use self::reading_back::{check_checkpoints, is_partly_copied, is_within_a_copy, read_back};
+pub(crate) use self::{
+    original::{LogReader, Original},
+    reading_back::first_damage,
+};
 use crate::{
     Alarm, Unserved,
     engine::{Engine, EngineError, Upload},
@@ -32,6 +37,9 @@ pub enum TransferError {
     /// A record in the source fails its hash, or is missing.
     #[error("the source is damaged at position {0}")]
     Damaged(Position),
+    /// What an earlier call copied has been damaged since.
+    #[error("the earlier copy is damaged ({0}); make a new one in an empty folder")]
+    DamagedCopy(String),
     /// The destination holds something other than the start of the source's log, ends where that
     /// has been trimmed, or has itself been trimmed further.
     #[error(

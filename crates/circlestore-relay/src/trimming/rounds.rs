@@ -72,10 +72,13 @@ async fn visit(
     id: StoreId,
     all: &mut BTreeMap<StoreId, Seen>,
 ) -> Result<(), Unserved> {
-    let (context, known) = (&stores.context(), all.get(&id).map(|seen| seen.version));
-    let changed = TrimPoints::read(context.engine(), id, known.unwrap_or_default()).await?;
-    let Some(seen) = all.get_mut(&id).filter(|_| changed.is_none()) else {
-        all.insert(id, Seen::now(context, &changed.unwrap_or_default()));
+    let context = &stores.context();
+    // Whatever their version is, since that starts again if the store is deleted and restored.
+    let present = (TrimPoints::read(context.engine(), id, 0).await?).unwrap_or_default();
+    let is_unchanged =
+        |seen: &&mut Seen| (seen.version, seen.copy_mark) == (present.version, present.copy_mark());
+    let Some(seen) = all.get_mut(&id).filter(is_unchanged) else {
+        all.insert(id, Seen::now(context, &present));
         return match stores.opened(id) {
             Some(store) => store.log.refresh_trim_points().await.map(drop),
             None => Ok(()),

@@ -5,6 +5,7 @@ mod audits;
 mod checkpoints;
 mod churn;
 mod cluster_mirror;
+mod cluster_mirror_losses;
 mod copies;
 mod device;
 mod durability;

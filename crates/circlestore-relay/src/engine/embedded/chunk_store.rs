@@ -35,6 +35,7 @@ const TABLES: &str = "
         store BLOB, device BLOB, number INTEGER, position INTEGER NOT NULL, receipt BLOB NOT NULL,
         PRIMARY KEY (store, device, number)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS mirrored_restrictions (one INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count;";
 
 pub(super) struct ChunkStore {
@@ -71,7 +72,7 @@ impl ChunkStore {
 }
 
 impl Embedded {
-    async fn look<T: Send + 'static>(
+    pub(super) async fn look<T: Send + 'static>(
         &self,
         query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, EngineError> {
@@ -142,7 +143,7 @@ impl Embedded {
     }
 
     /// Changes wait their turn before they take a thread, so that they leave the others to readers.
-    async fn change<T: Send + 'static>(
+    pub(super) async fn change<T: Send + 'static>(
         &self,
         change: impl FnOnce(&Connection) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {

@@ -12,6 +12,14 @@ use super::{
 use crate::engine::EngineError;
 
 impl Embedded {
+    /// The file in which a backup lists what it holds.
+    pub const BACKUP_CONTENTS: &str = "contents";
+
+    /// A relay trims and deletes, so the list would not stay true of a backup that it serves.
+    pub(crate) fn cease_to_be_a_backup(&self) {
+        let _ = fs::remove_file(self.path().join(Self::BACKUP_CONTENTS));
+    }
+
     /// Opens a folder in order to read it. A mistyped path does not pass for a folder with no stores.
     pub fn open_existing(path: &Path) -> Result<Self, OpenError> {
         require_log(path).and_then(|()| Self::open_any(path))

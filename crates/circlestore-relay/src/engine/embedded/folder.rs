@@ -8,6 +8,7 @@
 //! restrictions   the operator's quotas and suspensions, if there are any
 //! retired        there once the stores have moved to a cluster
 //! unfinished     there in a backup until one `backup` into it has succeeded
+//! contents       in a backup, its stores and how much it has of each
 //! mirror-copy/   there while a full copy is on its way to or from the mirror
 //! snapshots/ID   each store's latest snapshot
 //! ```

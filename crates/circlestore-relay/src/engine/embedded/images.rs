@@ -8,21 +8,19 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use circlestore_protocol::{Chunk, StoreId, codec::decode};
+use circlestore_protocol::StoreId;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::{
     Embedded, OpenError,
+    damage::count_damage,
     folder::{CHUNK_STORE, Counted, DATABASE, DataFolder},
     mirroring::MirrorRow,
     tables,
 };
-use crate::{
-    engine::EngineError,
-    record::{FiledWrap, Record},
-};
+use crate::engine::EngineError;
 
 /// One file of an image.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +44,7 @@ impl FolderFile {
 pub(in crate::engine) struct Image {
     pub files: Vec<FolderFile>,
     pub row: MirrorRow,
-    /// How many records, wraps and chunks fail their hashes.
+    /// How many of its rows and indexes are damaged.
     pub damaged: u64,
 }
 
@@ -86,6 +84,17 @@ impl Embedded {
                 row,
                 damaged: count_damage(&log, &chunks)?,
             })
+        })
+        .await
+    }
+
+    /// Opens the image as a relay that heals from it would.
+    pub(in crate::engine) async fn open_image(&self) -> Result<Self, EngineError> {
+        let image = self.image_folder();
+        self.blocking(move |_| {
+            // A folder with no witness would lose its snapshots.
+            fs::write(image.join(super::folder::WITNESS), [0; 16])?;
+            Self::open_any(&image).map_err(EngineError::unavailable)
         })
         .await
     }
@@ -142,35 +151,6 @@ fn compact(
         [copy.as_os_str().as_encoded_bytes()],
     )?;
     stoppable(Connection::open(copy)?)
-}
-
-fn count_damage(log: &Connection, chunk_store: &Connection) -> Result<u64, EngineError> {
-    let records = "SELECT record, id FROM stores JOIN records ON key > number << 40 AND key < number + 1 << 40";
-    let chunks = "SELECT bytes, hash FROM uploads JOIN chunks USING (id)";
-    let records = count_unless(log, records, |bytes, row| {
-        let store = StoreId(row.get(1)?);
-        Ok(decode(bytes).is_ok_and(|record: Record| record.is_intact(store)))
-    });
-    let wraps = count_unless(log, "SELECT wrap FROM wraps", |bytes, _| {
-        Ok(decode(bytes).is_ok_and(|filed: FiledWrap| filed.is_intact()))
-    });
-    let chunks = count_unless(chunk_store, chunks, |bytes, row| {
-        Ok(Chunk::of(bytes).hash.0 == row.get::<_, [u8; 32]>(1)?)
-    });
-    Ok(records? + wraps? + chunks?)
-}
-
-/// Counts the rows whose first column is not intact.
-fn count_unless(
-    connection: &Connection,
-    query: &str,
-    is_intact: impl Fn(&[u8], &rusqlite::Row<'_>) -> rusqlite::Result<bool>,
-) -> rusqlite::Result<u64> {
-    connection
-        .prepare(query)?
-        .query_map([], |row| is_intact(row.get_ref(0)?.as_blob()?, row))?
-        .map(|is_intact| is_intact.map(|it| u64::from(!it)))
-        .sum()
 }
 
 /// The log goes first and comes last. A crash in between leaves a folder with no stores, which is

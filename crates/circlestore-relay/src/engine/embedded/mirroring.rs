@@ -80,11 +80,26 @@ impl Embedded {
     /// Makes the folder one that never had a mirror, if its mirror has this id.
     pub(in crate::engine) async fn leave_mirror(&self, id: &str) -> Result<(), OpenError> {
         if self.mirror_row()?.is_some_and(|row| row.id == id) {
-            let forgotten = self.commit_with(Vec::new(), |log| log.execute_batch(FORGET));
+            let left = id.to_owned();
+            let forgotten = self.commit_with(Vec::new(), |log| {
+                log.execute_batch(FORGET)?;
+                log.execute_batch("CREATE TABLE IF NOT EXISTS left_mirrors (id TEXT NOT NULL)")?;
+                log.execute("INSERT INTO left_mirrors VALUES (?)", [left])
+                    .map(drop)
+            });
             forgotten.await.map_err(|error| self.unusable(error))?;
             tracing::warn!(mirror = id, "the folder has left its mirror");
         }
         Ok(())
+    }
+
+    pub(in crate::engine) async fn has_left_mirror(&self, id: &str) -> Result<bool, OpenError> {
+        let id = id.to_owned();
+        let found = self.query(move |log| {
+            Ok(log.table_exists(None, "left_mirrors")?
+                && (log.prepare("SELECT 1 FROM left_mirrors WHERE id = ?")?).exists([id])?)
+        });
+        found.await.map_err(|error| self.unusable(error))
     }
 
     /// Records where the mirror is, so that it can be told when the folder leaves it.

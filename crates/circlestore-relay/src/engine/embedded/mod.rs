@@ -5,6 +5,7 @@
 
 mod chunk_store;
 mod copying;
+mod damage;
 mod folder;
 mod images;
 mod mirroring;
@@ -229,6 +230,7 @@ impl Engine for Embedded {
     }
 
     async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
+        super::erasing::thin_out(self, store).await?;
         self.forget_all_but_the_log(store).await?;
         self.edit(store, DatabaseEdit::Forget).await
     }

@@ -10,9 +10,10 @@ use std::{
 };
 
 use circlestore_protocol::StoreId;
+use rusqlite::OptionalExtension;
 
 use super::{
-    OpenError,
+    Embedded, OpenError,
     copying::require_log,
     folder::{CHUNK_STORE, DATABASE, RETIRED},
     tables,
@@ -58,29 +59,78 @@ impl OperatedFolder {
         store: StoreId,
         change: impl Fn(&mut Restriction),
     ) -> Result<Restriction, OpenError> {
-        let file = self.0.join(RESTRICTIONS);
-        let replace = || {
-            let turn = File::create(file.with_extension("lock"))?;
-            turn.lock()?;
-            let mut all = restrictions(&self.0)?;
-            let changed = all.change(store, change);
-            let mut draft = File::create(file.with_extension("draft"))?;
-            // The relay may run as another user than its operator, and there is no secret in it.
-            #[cfg(unix)]
-            draft.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
-            draft.write_all(&checked::encode(CONTEXT, &all))?;
-            draft.sync_all()?;
-            fs::rename(file.with_extension("draft"), &file)?;
-            #[cfg(unix)]
-            File::open(&self.0)?.sync_all()?;
-            Ok(changed)
-        };
-        self.explain(replace())
+        self.explain(change_restrictions(&self.0, |all| {
+            all.change(store, change)
+        }))
     }
 
     fn explain<T>(&self, outcome: Result<T, EngineError>) -> Result<T, OpenError> {
         outcome.map_err(|error| OpenError::Unusable(self.0.clone(), error))
     }
+}
+
+impl Embedded {
+    /// Whether any store has ever been restricted here.
+    pub fn has_a_file_of_restrictions(&self) -> bool {
+        self.path().join(RESTRICTIONS).exists()
+    }
+
+    /// The restrictions as the folder's mirror has them, if it has been given any.
+    pub(in crate::engine) async fn mirrored_restrictions(
+        &self,
+    ) -> Result<Option<Restrictions>, EngineError> {
+        let query = "SELECT bytes FROM mirrored_restrictions";
+        let kept = self.look(move |it| {
+            it.query_one(query, [], |row| row.get::<_, Vec<u8>>(0))
+                .optional()
+        });
+        Ok(kept
+            .await?
+            .and_then(|bytes| checked::decode(CONTEXT, &bytes)))
+    }
+
+    pub(in crate::engine) async fn note_mirrored_restrictions(
+        &self,
+        all: &Restrictions,
+    ) -> Result<(), EngineError> {
+        let (note, bytes) = (
+            "REPLACE INTO mirrored_restrictions VALUES (1, ?)",
+            checked::encode(CONTEXT, all),
+        );
+        self.change(move |it| Ok(it.execute(note, [&bytes[..]]).map(drop)?))
+            .await
+    }
+
+    /// For a folder that has healed, and whose own restrictions are therefore old or gone.
+    pub(in crate::engine) async fn adopt_mirrored_restrictions(&self) -> Result<(), EngineError> {
+        let Some(mirrored) = self.mirrored_restrictions().await? else {
+            return Ok(());
+        };
+        self.blocking(|shared| change_restrictions(&shared.folder.path, |all| *all = mirrored))
+            .await
+    }
+}
+
+fn change_restrictions<T>(
+    folder: &Path,
+    change: impl FnOnce(&mut Restrictions) -> T,
+) -> Result<T, EngineError> {
+    let file = folder.join(RESTRICTIONS);
+    // The relay may run as another user than its operator, who may have made these files. There is no secret in them.
+    let lock = file.with_extension("lock");
+    let turn = File::create(&lock).or_else(|error| File::open(&lock).or(Err(error)))?;
+    turn.lock()?;
+    let mut all = restrictions(folder)?;
+    let outcome = change(&mut all);
+    let mut draft = File::create(file.with_extension("draft"))?;
+    #[cfg(unix)]
+    draft.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+    draft.write_all(&checked::encode(CONTEXT, &all))?;
+    draft.sync_all()?;
+    fs::rename(file.with_extension("draft"), &file)?;
+    #[cfg(unix)]
+    File::open(folder)?.sync_all()?;
+    Ok(outcome)
 }
 
 pub(super) fn restrictions(folder: &Path) -> Result<Restrictions, EngineError> {

@@ -284,16 +284,36 @@ pub(super) fn delete(
     Ok(())
 }
 
-/// Deletes a store that has few records left. Its number may then be given to another.
-pub(super) fn forget(connection: &Connection, kept: StoreRow) -> Result<(), EngineError> {
-    let keys = [kept.key(Position::START), kept.key(kept.tip.position)];
-    let records: Vec<Record> = connection
-        .prepare("SELECT record FROM records WHERE key BETWEEN ? AND ?")?
-        .query_and_then(keys, |row| {
-            decode(&row.get::<_, Vec<u8>>(0)?).map_err(EngineError::corrupt)
-        })?
-        .collect::<Result<_, _>>()?;
-    delete(connection, kept, &records)?;
+/// Deletes a store, whatever its rows hold. Its number may then be given to another.
+pub(super) fn forget(
+    connection: &Connection,
+    store: StoreId,
+    kept: StoreRow,
+) -> Result<(), EngineError> {
+    let keys = [kept.number, kept.number + 1].map(|number| number << POSITION_BITS);
+    let mut left =
+        connection.prepare("SELECT record FROM records WHERE key >= ? AND key < ? LIMIT 2")?;
+    let sound = |row: &rusqlite::Row<'_>| {
+        let record =
+            (row.get::<_, Vec<u8>>(0).ok()).and_then(|bytes| decode::<Record>(&bytes).ok());
+        Ok(record.filter(|it| it.is_intact(store)))
+    };
+    let left: Vec<_> = left.query_map(keys, sound)?.collect::<Result<_, _>>()?;
+    // A record names its rows of `streams`. Finding them without it reads those of every store.
+    let mut tables = vec!["records", "wraps"];
+    match &left[..] {
+        [] => {}
+        [Some(last)] if last.tip() == kept.tip => {
+            delete(connection, kept, std::slice::from_ref(last))?
+        }
+        _ => tables.push("streams"),
+    }
+    for table in tables {
+        connection.execute(
+            &format!("DELETE FROM {table} WHERE key >= ? AND key < ?"),
+            keys,
+        )?;
+    }
     connection.execute("DELETE FROM sizes WHERE number = ?", [kept.number])?;
     connection.execute("DELETE FROM stores WHERE number = ?", [kept.number])?;
     Ok(())

@@ -171,7 +171,7 @@ impl DatabaseWriter {
                 DatabaseEdit::Append(batch) | DatabaseEdit::Import(batch) => {
                     *kept = tables::insert(&transaction, *store, *kept, batch)?;
                 }
-                DatabaseEdit::Forget => tables::forget(&transaction, std::mem::take(kept))?,
+                DatabaseEdit::Forget => tables::forget(&transaction, *store, std::mem::take(kept))?,
                 DatabaseEdit::Trim(records) => tables::delete(&transaction, *kept, records)?,
                 DatabaseEdit::DropWraps(position, recipients) => {
                     tables::delete_wraps(&transaction, kept.key(*position), recipients)?

@@ -74,6 +74,7 @@ async fn edit_chunk_store(
         Edit::PutChunk(upload, bytes) => local.put_chunk(store, *upload, bytes.clone()).await,
         Edit::DropChunks(uploads) => local.drop_chunks(store, uploads).await,
         Edit::KeepReceipts(receipts) => local.keep_receipts(store, receipts).await,
+        Edit::NoteRestrictions(all) => local.note_mirrored_restrictions(all).await,
         Edit::RaiseTrimPoints(known, trim_points, anchor) => {
             local
                 .swap_trim_points(store, *known, trim_points.clone(), anchor.clone())

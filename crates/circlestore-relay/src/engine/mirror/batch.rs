@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::{self, BATCHES, ObjectHash};
 use crate::{
     engine::{
-        Batch, EngineError, Upload,
+        Batch, EngineError, Restrictions, Upload,
         embedded::{DatabaseEdit, MirrorRow},
     },
     record::{Tip, encoded_len},
@@ -29,6 +29,8 @@ pub(super) enum Edit {
     DropChunks(Vec<Upload>),
     RaiseTrimPoints(u64, Bytes, Option<Bytes>),
     KeepReceipts(Vec<(DeviceId, EntryReceipt)>),
+    /// Those of every store, so it is filed under none.
+    NoteRestrictions(Restrictions),
 }
 
 impl Edit {

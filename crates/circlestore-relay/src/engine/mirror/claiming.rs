@@ -7,7 +7,7 @@ use circlestore_protocol::StoreId;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    MirrorError, Place,
+    MirrorError, Place, Settings,
     applier::apply,
     batch::{Content, Cursor, Link, MirrorBatch, Promise},
     catching_up::{CatchingUp, Reading},
@@ -39,7 +39,11 @@ pub(super) struct Claimed {
     pub growth: Option<u64>,
 }
 
-pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed, MirrorError> {
+pub(super) async fn claim(
+    local: &mut Embedded,
+    place: &Place,
+    settings: &Settings,
+) -> Result<Claimed, MirrorError> {
     place.check().await?;
     if place.get(layout::CLUSTER).await?.is_some() {
         return Err(MirrorError::Foreign(place.name()));
@@ -57,7 +61,7 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
         {
             head_off(place, &survey, mirror, tries).await?;
         }
-        let (cursor, copy, floor) = match catch_up(local, place, &survey).await {
+        let (cursor, copy, floor) = match catch_up(local, place, &survey, settings).await {
             Ok(Some(level)) => level,
             // A busy relay may replace its copy faster than this one fetches it.
             Ok(None) => {
@@ -110,6 +114,9 @@ pub(super) async fn claim(local: &mut Embedded, place: &Place) -> Result<Claimed
         apply(local, &[], cursor, &|_| false)
             .await
             .map_err(unusable)?;
+        if cursor.has_healed {
+            (local.adopt_mirrored_restrictions().await).map_err(unusable)?;
+        }
         if let Some(address) = place.address.clone() {
             local.note_mirror_address(address).await.map_err(unusable)?;
         }
@@ -157,6 +164,7 @@ async fn catch_up(
     local: &mut Embedded,
     place: &Place,
     survey: &Survey,
+    settings: &Settings,
 ) -> Result<Option<(Cursor, FullCopy, Option<u64>)>, MirrorError> {
     let (cursor, folder) = (cursor_of(local)?, local.path().to_owned());
     let not_its_mirror = |cursor: Cursor, problem| MirrorError::NotItsMirror {
@@ -173,7 +181,7 @@ async fn catch_up(
             }
             // It may be a mistyped place, and the folder an old one.
             Some(cursor) => Err(not_its_mirror(cursor, "it is empty")),
-            None => create(local, place).await.map(|()| None),
+            None => create(local, place, settings).await.map(|()| None),
         };
     };
     let Some(mut cursor) = cursor.filter(|cursor| cursor.link.mirror == copy.link.mirror) else {
@@ -211,7 +219,7 @@ async fn catch_up(
 }
 
 /// Makes an empty place the folder's mirror. If another relay is quicker, the next survey shows that.
-async fn create(local: &Embedded, place: &Place) -> Result<(), MirrorError> {
+async fn create(local: &Embedded, place: &Place, settings: &Settings) -> Result<(), MirrorError> {
     let cursor = Cursor {
         link: Link::first(),
         own_tenure: 0,
@@ -220,7 +228,7 @@ async fn create(local: &Embedded, place: &Place) -> Result<(), MirrorError> {
     tracing::info!(mirror = cursor.link.id(), "making a new mirror");
     let marked = apply(local, &[], cursor, &|_| false).await;
     marked.map_err(|error| local.unusable(error))?;
-    let copy = FullCopy::upload(local, place, u64::MAX).await?;
+    let copy = FullCopy::upload(local, place, settings, u64::MAX).await?;
     copy.publish(place).await.map(drop)
 }
 

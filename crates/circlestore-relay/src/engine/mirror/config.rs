@@ -1,8 +1,16 @@
 //! What an operator says about a mirror, and the settings that follow from it.
 
-use std::{path::Path, time::Duration};
+use std::{
+    io,
+    path::{self, Path},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::future::BoxFuture;
 
 use super::{MirrorError, Place};
+use crate::engine::{Embedded, EngineError, is_a_url};
 
 const LONGEST_LAG_MS: u64 = 1000;
 
@@ -51,6 +59,29 @@ impl MirrorConfig {
         }
     }
 
+    /// Fails if the place is a folder that would have to be made inside an empty one, which is how a disk that is not
+    /// mounted looks. A relay whose own disk is new has no other way to tell that it has a mirror.
+    pub(crate) fn check_is_mounted(&self, data: &Path) -> Result<(), MirrorError> {
+        let Some(name) = self.place.as_ref().filter(|it| !is_a_url(it.as_ref())) else {
+            return Ok(());
+        };
+        let [folder, data] = [name.as_ref(), data].map(|it| path::absolute(it).unwrap_or_default());
+        let is_empty = |it: &Path| it.read_dir().is_ok_and(|mut names| names.next().is_none());
+        match folder.ancestors().find(|it| it.exists()) {
+            Some(above) if above != folder && is_empty(above) && !data.starts_with(above) => {
+                let problem = format!(
+                    "it does not exist, and {} is empty; mount its disk, or create the folder if the mirror is to be new",
+                    above.display()
+                );
+                Err(MirrorError::Unavailable(
+                    name.clone(),
+                    Arc::new(io::Error::other(problem)),
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn settings(&self) -> Settings {
         Settings {
             lag: Duration::from_millis(self.lag_ms),
@@ -74,7 +105,13 @@ pub struct Settings {
     pub batches_in_a_pack: usize,
     /// No full copy is made for less growth than this.
     pub least_growth_bytes: u64,
+    /// Run on each full copy before it is stored. An engine alone cannot tell whether trim points are sound, or
+    /// whether they explain a log's gaps.
+    pub count_damaged_stores: Option<CountDamagedStores>,
 }
+
+/// Counts the stores that could not be restored from a folder.
+pub type CountDamagedStores = fn(Embedded) -> BoxFuture<'static, Result<u64, EngineError>>;
 
 impl Default for Settings {
     fn default() -> Self {
@@ -84,6 +121,7 @@ impl Default for Settings {
             patience: Duration::from_secs(20),
             batches_in_a_pack: 1024,
             least_growth_bytes: 4 << 20,
+            count_damaged_stores: None,
         }
     }
 }

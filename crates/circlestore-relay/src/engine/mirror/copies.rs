@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{
-    MirrorError, Place, Shared,
+    MirrorError, Place, Settings, Shared,
     batch::{Cursor, Link},
     layout::{self, COPIES, Listed, ObjectHash, PIECES, Survey},
     reading_back::until_damaged,
@@ -45,7 +45,7 @@ pub(super) struct FullCopy {
     /// Keeps its pieces apart from those of any other try.
     nonce: u64,
     pieces: Vec<Piece>,
-    /// How many records, wraps and chunks in it fail their hashes.
+    /// How many rows, indexes and stores in it are damaged.
     damaged: u64,
 }
 
@@ -101,6 +101,7 @@ impl FullCopy {
     pub async fn upload(
         local: &Embedded,
         place: &Place,
+        settings: &Settings,
         known_damage: u64,
     ) -> Result<Self, MirrorError> {
         // Whoever opens the image is not the relay that wrote it.
@@ -111,12 +112,19 @@ impl FullCopy {
             };
             Ok(cursor.row())
         };
-        let uploaded = match local.take_image(mark).await {
+        let checked_image = async {
+            let mut image = local.take_image(mark).await?;
+            if let Some(count_damaged_stores) = settings.count_damaged_stores {
+                let opened = local.open_image().await?;
+                let damaged = count_damaged_stores(opened.clone()).await;
+                opened.close().await;
+                image.damaged += damaged?;
+            }
+            Ok(image)
+        };
+        let uploaded = match checked_image.await {
             Ok(image) if image.damaged > known_damage => {
-                let problem = format!(
-                    "{} records, keys or chunks fail their hashes",
-                    image.damaged
-                );
+                let problem = format!("{} rows, indexes or stores are damaged", image.damaged);
                 Err(local.unusable(EngineError::corrupt(problem)).into())
             }
             Ok(image) => Self::upload_image(local, place, image).await,
@@ -372,7 +380,7 @@ impl Copier {
             metrics,
             ..
         } = &*self.shared;
-        let copy = FullCopy::upload(local, place, self.copy.damaged).await?;
+        let copy = FullCopy::upload(local, place, &self.shared.settings, self.copy.damaged).await?;
         // The image may have writes that were ahead of the mirror, and that a successor would lack.
         let flushed = self.shared.ask_patiently(Task::Flush).await;
         flushed.map_err(|error| place.unavailable(error))?;

@@ -9,7 +9,7 @@ use super::{Mirrored, batch::Edit, sender::Task};
 use crate::{
     engine::{
         Batch, Chunks, Embedded, Engine, EngineError, LogRange, Page, Restrictions, StoreSize,
-        Trimming, Upload, embedded::DatabaseEdit,
+        Trimming, Upload, embedded::DatabaseEdit, erasing::thin_out,
     },
     record::{FiledWrap, Record, Tip},
 };
@@ -37,8 +37,20 @@ impl Engine for Mirrored {
         self.local().stores().await
     }
 
+    /// An operator changes them in the folder. Like any change, they count once the mirror has them.
     async fn restrictions(&self) -> Result<Restrictions, EngineError> {
-        self.local().restrictions().await
+        let all = self.local().restrictions().await?;
+        if self
+            .local()
+            .mirrored_restrictions()
+            .await?
+            .unwrap_or_default()
+            != all
+        {
+            let edit = Edit::NoteRestrictions(all.clone());
+            self.edit(StoreId::default(), edit).await?;
+        }
+        Ok(all)
     }
 
     async fn size(&self, store: StoreId) -> Result<StoreSize, EngineError> {
@@ -46,6 +58,7 @@ impl Engine for Mirrored {
     }
 
     async fn forget(&self, store: StoreId) -> Result<(), EngineError> {
+        thin_out(self, store).await?;
         self.edit_log(store, DatabaseEdit::Forget).await
     }
 
@@ -125,7 +138,10 @@ impl Chunks for Mirrored {
         upload: Upload,
         bytes: Bytes,
     ) -> Result<(), EngineError> {
-        self.edit(store, Edit::PutChunk(upload, bytes)).await
+        let (size, put) = (bytes.len(), self.edit(store, Edit::PutChunk(upload, bytes)));
+        let admitted = self.shared.chunk_window.admit(size, put);
+        let patience = self.shared.settings.patience;
+        self.shared.status.within(patience, admitted).await?
     }
 
     async fn chunk(

@@ -49,6 +49,12 @@ pub enum MirrorError {
         "the mirror at {0} was left with --leave-mirror, so it lacks what came later; give the relay's new mirror"
     )]
     Left(String),
+    /// A folder was told to leave the mirror with this id, and has nothing from it.
+    #[error(
+        "{1} has no record of the mirror {0}, so keep that mirror; if the folder is new, first start the relay with the old \
+         --mirror alone, and otherwise correct or remove --leave-mirror"
+    )]
+    NeverHad(String, PathBuf),
     /// It was to take the place of a folder's mirror, and holds one already.
     #[error("{0} holds a mirror already; with --leave-mirror, give an empty place")]
     NotEmpty(String),
@@ -89,6 +95,7 @@ impl MirrorError {
             | Self::NotItsMirror { .. }
             | Self::RolledBack(..)
             | Self::Left(_)
+            | Self::NeverHad(..)
             | Self::Foreign(_)
             | Self::Ahead(..)
             | Self::NotEmpty(_) => "MirrorMismatch",

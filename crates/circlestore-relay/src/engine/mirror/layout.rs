@@ -55,6 +55,13 @@ pub(crate) fn pack_up(value: &impl Serialize) -> (Bytes, ObjectHash) {
     (bytes.into(), hash)
 }
 
+/// Whether an object is as it was stored, whatever it holds.
+pub(crate) fn passes_its_hash(bytes: &[u8]) -> bool {
+    bytes.len() >= HEADER_BYTES
+        && bytes[..8] == *MAGIC
+        && blake3::hash(&bytes[40..]) == bytes[8..40]
+}
+
 /// Checks and decodes an object.
 pub(crate) fn unpack<T: DeserializeOwned>(
     place: &Place,
@@ -64,11 +71,9 @@ pub(crate) fn unpack<T: DeserializeOwned>(
     let damaged = || place.damaged(format!("{name} fails its hash"));
     let (header, body) = bytes
         .split_first_chunk::<HEADER_BYTES>()
+        .filter(|_| passes_its_hash(bytes))
         .ok_or_else(damaged)?;
-    let hash = *blake3::hash(&bytes[40..]).as_bytes();
-    if header[..8] != *MAGIC || header[8..40] != hash {
-        return Err(damaged());
-    }
+    let hash = std::array::from_fn(|index| header[8 + index]);
     match i64::from_le_bytes(std::array::from_fn(|index| header[40 + index])) {
         mark if is_readable(mark) => decode(body)
             .map(|value| (value, hash))

@@ -23,7 +23,17 @@ impl Mirrored {
         stop_stores: StopStores,
     ) -> Result<Embedded, MirrorError> {
         let Some(before) = cursor_of(&local)?.filter(|it| it.link.id() == id) else {
-            return Ok(local);
+            return match next {
+                // The flag may be left over from an earlier start. The folder will know once it has healed.
+                Some(next) if cursor_of(&local)?.is_none() && next.is_a_relays().await? => {
+                    Ok(local)
+                }
+                Some(_) => check_has_left(&local, id).await.map(|()| local),
+                None => {
+                    local.require_no_mirror()?;
+                    check_has_left(&local, id).await.map(|()| local)
+                }
+            };
         };
         if let Some(next) = next
             && Survey::take(next).await?.end().is_some()
@@ -61,6 +71,22 @@ impl Mirrored {
         local.mark_as_original();
         local.leave_mirror(id).await?;
         Ok(local)
+    }
+
+    pub(crate) async fn close_unless_it_has_left(&self, id: &str) -> Result<(), MirrorError> {
+        let checked = check_has_left(&self.shared.local, id).await;
+        if checked.is_err() {
+            self.close().await;
+        }
+        checked
+    }
+}
+
+/// An operator deletes the old mirror once the relay runs, so the folder must be one that has taken what that held.
+async fn check_has_left(local: &Embedded, id: &str) -> Result<(), MirrorError> {
+    match local.has_left_mirror(id).await? {
+        true => Ok(()),
+        false => Err(MirrorError::NeverHad(id.into(), local.path().into())),
     }
 }
 

@@ -15,6 +15,7 @@
 mod applier;
 mod batch;
 mod catching_up;
+mod chunk_window;
 mod claiming;
 mod config;
 mod copies;
@@ -31,6 +32,7 @@ mod place;
 mod reading_back;
 mod s3;
 mod sender;
+mod stalls;
 mod status;
 
 use std::{sync::Arc, time::Duration};
@@ -42,7 +44,7 @@ use tokio::{
     time::{sleep_until, timeout},
 };
 
-pub(crate) use self::layout::{CLUSTER, pack_up, unpack};
+pub(crate) use self::layout::{CLUSTER, pack_up, passes_its_hash, unpack};
 use self::{
     applier::Applier,
     claiming::{Claimed, claim},
@@ -52,7 +54,7 @@ use self::{
     status::Status,
 };
 pub use self::{
-    config::{MirrorConfig, Settings},
+    config::{CountDamagedStores, MirrorConfig, Settings},
     error::MirrorError,
     place::{Objects, Place},
 };
@@ -72,6 +74,7 @@ struct Shared {
     floor: layout::Floor,
     settings: Settings,
     status: Status,
+    chunk_window: chunk_window::ChunkWindow,
     metrics: MirrorMetrics,
     requests: mpsc::Sender<Request>,
 }
@@ -115,7 +118,7 @@ impl Mirrored {
         settings: Settings,
         stop_stores: StopStores,
     ) -> Result<Self, MirrorError> {
-        let mut claimed = match claim(&mut local, &place).await {
+        let mut claimed = match claim(&mut local, &place, &settings).await {
             Ok(claimed) => claimed,
             Err(error) => {
                 local.close().await;
@@ -151,6 +154,7 @@ impl Mirrored {
         let shared = Arc::new(Shared {
             floor: layout::Floor::new(place.clone(), claimed.cursor.link.mirror, claimed.floor),
             status: Status::new(claimed.at + settings.lease),
+            chunk_window: Default::default(),
             metrics: MirrorMetrics::default(),
             local,
             place,

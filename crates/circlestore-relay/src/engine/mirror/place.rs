@@ -110,6 +110,9 @@ pub struct Place {
 }
 
 impl Place {
+    /// The object whose random bytes tell one storage from another. Unlike a device's number, they outlast a remount.
+    pub const IDENTITY: &str = "identity";
+
     /// Any storage.
     pub fn new(name: impl Into<String>, objects: Arc<dyn Objects>) -> Self {
         Self {
@@ -145,7 +148,7 @@ impl Place {
         let files = files.map_err(|error| bad(&error.to_string()))?;
         Ok(Self {
             address: folder.to_str().map(String::from),
-            ..Self::new(name, Arc::new(Folder::new(files)))
+            ..Self::new(name, Arc::new(Folder::new(files, folder.clone())))
         })
     }
 

@@ -22,12 +22,12 @@ use object_store::{
 };
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 
-use super::Objects;
+use super::{
+    Objects,
+    stalls::{ANSWER_WITHIN, SharedLink},
+};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(5);
-/// A request that hangs holds up every write behind it, so a small one is soon given up.
-const ANSWER_WITHIN: Duration = Duration::from_secs(10);
-const SLOWEST_BYTES_PER_SECOND: f64 = 100_000.0;
 
 /// Any of these says where keys come from. With none, `object_store` would ask the address at which
 /// clouds serve a machine's role, and a forgotten key would be reported as a timeout there.
@@ -91,7 +91,10 @@ fn check_environment(builder: &AmazonS3Builder) -> Result<(), String> {
 
 /// An HTTP client that trusts the system's certificates.
 #[derive(Debug, Clone)]
-struct Http(Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>);
+struct Http(
+    Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>,
+    Arc<SharedLink>,
+);
 
 impl Http {
     fn new() -> Result<Self, tokio_rustls::rustls::Error> {
@@ -111,7 +114,8 @@ impl Http {
             .enable_http1()
             .wrap_connector(tcp);
         let mut client = Client::builder(TokioExecutor::new());
-        Ok(Self(client.pool_timer(TokioTimer::new()).build(connector)))
+        let client = client.pool_timer(TokioTimer::new()).build(connector);
+        Ok(Self(client, Arc::default()))
     }
 }
 
@@ -124,28 +128,29 @@ impl HttpConnector for Http {
 #[async_trait]
 impl HttpService for Http {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let sent = request.body().content_length() as u64;
-        let (head, body) = within(sent, self.0.request(request)).await?.into_parts();
-        let coming = hyper::body::Body::size_hint(&body).lower();
-        let body = within(coming, body.collect()).await?.to_bytes();
-        Ok(HttpResponse::from_parts(head, body.into()))
+        let sent = request.body().content_length();
+        let answer = self.1.await_answer(sent, self.0.request(request)).await;
+        let (head, mut body) = to_be_retried(answer)?.into_parts();
+        let (coming, mut bytes) = (hyper::body::Body::size_hint(&body).lower(), Vec::new());
+        loop {
+            let next = self.1.await_bytes(coming as usize, body.frame()).await;
+            match to_be_retried(next.map(Option::transpose))? {
+                Some(frame) => bytes.extend_from_slice(&frame.into_data().unwrap_or_default()),
+                None => return Ok(HttpResponse::from_parts(head, bytes.into())),
+            }
+        }
     }
 }
 
-/// Bounds a transfer of so many bytes. Every request of a mirror may be repeated, so every failure is of
-/// a kind that `object_store` tries again.
-async fn within<T, E: Error + 'static>(
-    bytes: u64,
-    transfer: impl Future<Output = Result<T, E>>,
-) -> Result<T, HttpError> {
-    let limit = ANSWER_WITHIN + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
-    let problem = match tokio::time::timeout(limit, transfer).await {
-        Ok(Ok(done)) => return Ok(done),
+/// Every request of a mirror may be repeated, so every failure is of a kind that `object_store` tries again.
+fn to_be_retried<T, E: Error + 'static>(outcome: Option<Result<T, E>>) -> Result<T, HttpError> {
+    let problem = match outcome {
+        Some(Ok(done)) => return Ok(done),
         // Only the innermost cause says what went wrong.
-        Ok(Err(error)) => {
+        Some(Err(error)) => {
             std::iter::successors(Some(&error as &dyn Error), |&it| it.source()).join(": ")
         }
-        Err(_) => format!("no answer within {} s", limit.as_secs()),
+        None => "no answer in time".into(),
     };
     Err(HttpError::new_boxed(HttpErrorKind::Request, problem.into()))
 }

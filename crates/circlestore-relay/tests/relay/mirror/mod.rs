@@ -37,6 +37,7 @@ const BRISK: Settings = Settings {
     patience: PATIENCE,
     batches_in_a_pack: 4,
     least_growth_bytes: 1,
+    count_damaged_stores: None,
 };
 
 /// The mirror keeps its first copy, and every batch.

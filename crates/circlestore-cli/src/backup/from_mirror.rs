@@ -4,7 +4,6 @@ use std::path::Path;
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::{
-    TransferError,
     cluster_mirror::{ClusterMirror, MirrorCopyError, MirrorReader},
     engine::{
         Embedded, Engine, is_a_url,
@@ -14,6 +13,7 @@ use circlestore_relay::{
 };
 use tempfile::TempDir;
 
+use super::copying::{Destination, Outcomes};
 use crate::{CommandFailure, Result};
 
 /// What looks like damage may be a running relay's deleting what a new copy has replaced.
@@ -32,19 +32,18 @@ pub async fn open(place: &str, only: Option<StoreId>) -> Result<MirrorReader> {
     }
 }
 
-pub async fn restore(mirror: MirrorReader, to: &dyn Engine) -> Result<Vec<(StoreId, Tip)>> {
-    each_store(mirror, async |mirror, store| {
-        restore_one(mirror, store, to).await
-    })
-    .await
+pub(super) async fn restore(mirror: MirrorReader, to: &Destination) -> Result<Vec<(StoreId, Tip)>> {
+    let restore = async |mirror: &mut MirrorReader, store| restore_one(mirror, store, to).await;
+    each_store(mirror, &[to.engine()], restore).await
 }
 
 /// Restores each store and throws the result away, so it finds exactly what a restore would.
 pub async fn verify(mirror: MirrorReader) -> Result<Vec<(StoreId, Tip)>> {
-    each_store(mirror, async |mirror, store| {
+    each_store(mirror, &[], async |mirror, store| {
         let scratch = scratch()?;
         let discarded = Embedded::open(scratch.path())?;
-        let restored = restore_one(mirror, store, &discarded).await;
+        let to = Destination::Folder(discarded.clone(), scratch.path().into());
+        let restored = restore_one(mirror, store, &to).await;
         discarded.close().await;
         restored
     })
@@ -53,35 +52,38 @@ pub async fn verify(mirror: MirrorReader) -> Result<Vec<(StoreId, Tip)>> {
 
 async fn each_store(
     mut mirror: MirrorReader,
+    engines: &[&dyn Engine],
     read: impl AsyncFn(&mut MirrorReader, StoreId) -> Result<Tip>,
 ) -> Result<Vec<(StoreId, Tip)>> {
-    let mut outcomes = Vec::new();
+    let mut outcomes = Outcomes::default();
     for store in mirror.stores() {
         let mut tries = 1;
-        // What is wrong with one store must not keep the others from being restored.
-        outcomes.push(loop {
+        let outcome = loop {
             match read(&mut mirror, store).await {
                 Err(CommandFailure::Mirror(MirrorError::Damaged(..))) if tries < TRIES => {
                     tries += 1
                 }
-                Err(
-                    error @ (CommandFailure::Mirror(MirrorError::Unavailable(..))
-                    | CommandFailure::Copy(TransferError::Destination(_))),
-                ) => return Err(error),
-                outcome => break outcome.map(|tip| (store, tip)),
+                Err(error @ CommandFailure::Mirror(MirrorError::Unavailable(..))) => {
+                    mirror.check_is_reachable().await?;
+                    break Err(error);
+                }
+                outcome => break outcome,
             }
-        });
+        };
+        if outcome.is_ok() || !mirror.is_deleted(store).await? {
+            outcomes.add_unless_down(store, outcome, engines).await?;
+        }
     }
-    let restored = outcomes.into_iter().collect::<Result<_>>()?;
-    mirror.finish()?;
-    Ok(restored)
+    let is_whole = mirror.finish();
+    let restored = outcomes.finish()?;
+    Ok(is_whole.map(|()| restored)?)
 }
 
-async fn restore_one(mirror: &mut MirrorReader, store: StoreId, to: &dyn Engine) -> Result<Tip> {
+async fn restore_one(mirror: &mut MirrorReader, store: StoreId, to: &Destination) -> Result<Tip> {
     let scratch = scratch()?;
     let unpacked = Embedded::open(scratch.path())?;
     let restored = match mirror.unpack(store, &unpacked).await {
-        Ok(()) => (circlestore_relay::restore(store, &unpacked, to).await).map_err(Into::into),
+        Ok(restriction) => to.take(store, &unpacked, restriction, true).await,
         Err(MirrorCopyError::Mirror(error)) => Err(error.into()),
         Err(MirrorCopyError::Store(error)) => Err(error.into()),
     };

@@ -1,0 +1,248 @@
+//! `backup`, `restore` and `move`: checked copies of logs, between folders and clusters.
+//!
+//! A backup is a relay's folder. Each copy carries on from where the last one ended.
+
+mod contents;
+mod copying;
+mod from_mirror;
+mod making;
+
+use std::path::{Path, PathBuf};
+
+use circlestore_cluster::{ClusterStorage, Clustered};
+use circlestore_protocol::StoreId;
+use circlestore_relay::{
+    TransferError, check_checkpoints,
+    engine::{Embedded, Engine, is_a_url},
+    mark_as_restored,
+    record::Tip,
+};
+use clap::{
+    ArgGroup,
+    builder::{PathBufValueParser, TypedValueParser},
+};
+use serde_json::json;
+
+use self::{
+    contents::Contents,
+    copying::{Destination, Outcomes, live_stores},
+};
+use crate::{CommandFailure, Output, Result, output::counted};
+
+/// Where relays keep their logs.
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("logs").required(true).args(["data", "etcd"])))]
+pub struct LogLocation {
+    /// An embedded relay's folder
+    #[arg(long, value_name = "DIR", value_parser = folder())]
+    data: Option<PathBuf>,
+    /// Only this store
+    #[arg(long, value_name = "ID")]
+    store: Option<StoreId>,
+    #[command(flatten)]
+    storage: ClusterStorage,
+}
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// The backup's folder; an earlier backup in it is brought up to date
+    #[arg(value_parser = folder())]
+    to: PathBuf,
+    #[command(flatten)]
+    logs: LogLocation,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The backup's folder
+    #[arg(required_unless_present_any = ["from_archive", "from_mirror"], value_parser = folder())]
+    from: Option<PathBuf>,
+    /// After etcd or PostgreSQL has lost data, go on from what PostgreSQL holds; stop the relays
+    /// first
+    #[arg(long, conflicts_with_all = ["from", "data", "store"])]
+    from_archive: bool,
+    /// Restore from a cluster's mirror, in this folder or at s3://BUCKET/PREFIX; the folder for
+    /// temporary files needs room for the largest store
+    #[arg(long, value_name = "PLACE", conflicts_with_all = ["from", "from_archive", "nothing_lost"])]
+    from_mirror: Option<String>,
+    /// Nothing was saved after the backup, so take writes at once; otherwise they wait until an
+    /// admin runs `restart`, or every device has connected
+    #[arg(long)]
+    nothing_lost: bool,
+    #[command(flatten)]
+    logs: LogLocation,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyMirror {
+    /// A folder, or s3://BUCKET/PREFIX; the folder for temporary files needs room for the largest store twice
+    place: String,
+    /// Only this store
+    #[arg(long, value_name = "ID")]
+    store: Option<StoreId>,
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("etcd", |etcd| etcd.required(true)))]
+pub struct BackupArguments {
+    /// The folder of an embedded relay that has been stopped
+    #[arg(value_parser = folder())]
+    from: PathBuf,
+    #[command(flatten)]
+    storage: ClusterStorage,
+}
+
+/// A URL would otherwise name a folder such as `./s3:/bucket`, and its backup would be on this machine.
+fn folder() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| match is_a_url(&path) {
+        true => Err("that is a URL, and only a folder will do; for a copy in S3, run the relay with --mirror"),
+        false => Ok(path),
+    })
+}
+
+pub fn backup(Backup { to, logs }: Backup, output: Output) -> Result<()> {
+    report(output, "Backed up", making::back_up(&logs, &to))
+}
+
+pub fn restore(arguments: Restore, output: Output) -> Result<()> {
+    let stops = !arguments.nothing_lost;
+    copy_back(arguments, output)?;
+    if stops {
+        output.hint(
+            "The stores take no writes yet. Start the relay, let devices connect for a few minutes, and then run \
+             `circlestore restart` on an admin's device.",
+        );
+    }
+    Ok(())
+}
+
+fn copy_back(arguments: Restore, output: Output) -> Result<()> {
+    let (logs, is_gated) = (&arguments.logs, !arguments.nothing_lost);
+    report(output, "Restored", async {
+        match (&arguments.from_mirror, &arguments.from) {
+            (Some(place), _) => {
+                let mirror = from_mirror::open(place, logs.store).await?;
+                Destination::with(logs, async |to| from_mirror::restore(mirror, to).await).await
+            }
+            (None, Some(backup)) => restore_backup(backup, logs, is_gated).await,
+            (None, None) => restore_from_archive(&logs.storage, is_gated).await,
+        }
+    })
+}
+
+/// The stores that a backup has whole may be all that the operator has left, so they are restored whatever it lacks.
+async fn restore_backup(
+    folder: &Path,
+    logs: &LogLocation,
+    is_gated: bool,
+) -> Result<Vec<(StoreId, Tip)>> {
+    let backup = Embedded::open_existing(folder)?;
+    let stores = live_stores(&backup, logs.store).await?;
+    let restore = async |to: &Destination| to.take_each(&backup, &stores, is_gated).await;
+    let mut outcomes = Destination::with(logs, restore).await?;
+    let contents = Contents::read(folder)?;
+    for store in contents.lacking_in(&backup, logs.store).await? {
+        outcomes.add(store, Err(TransferError::Incomplete(store).into()));
+    }
+    let restored = outcomes.finish()?;
+    if logs.store.is_none() && making::is_unfinished(folder)? {
+        return Err(CommandFailure::UnfinishedBackup(restored.len()));
+    }
+    Ok(restored)
+}
+
+async fn restore_from_archive(
+    storage: &ClusterStorage,
+    is_gated: bool,
+) -> Result<Vec<(StoreId, Tip)>> {
+    let cluster = Clustered::connect_as_destination(storage).await?;
+    let (mut outcomes, failed) = (Outcomes::default(), TransferError::Destination);
+    cluster.announce_loss().await.map_err(failed)?;
+    for (store, head) in cluster.resume_from_archive().await.map_err(failed)? {
+        if cluster
+            .restrictions()
+            .await
+            .map_err(failed)?
+            .of(store)
+            .is_deleted
+        {
+            continue;
+        }
+        let mut outcome = match is_gated {
+            true => mark_as_restored(store, &cluster).await,
+            false => Ok(()),
+        };
+        (cluster.settle_loss(store, outcome.is_ok()).await).map_err(failed)?;
+        if outcome.is_ok() {
+            outcome = check_checkpoints(store, &cluster).await;
+        }
+        let outcome = outcome.map(|()| head).map_err(Into::into);
+        outcomes
+            .add_unless_down(store, outcome, &[&cluster])
+            .await?;
+    }
+    cluster.end_loss().await.map_err(failed)?;
+    outcomes.finish()
+}
+
+pub fn verify_mirror(VerifyMirror { place, store }: VerifyMirror, output: Output) -> Result<()> {
+    report(output, "Verified", async {
+        from_mirror::verify(from_mirror::open(&place, store).await?).await
+    })
+}
+
+pub fn move_to_cluster(
+    BackupArguments { from, storage }: BackupArguments,
+    output: Output,
+) -> Result<()> {
+    report(output, "Moved", async {
+        let source = Embedded::open_existing(&from)?;
+        // It may be behind its mirror, from which another relay could go on serving.
+        source.require_no_mirror()?;
+        let cluster = Clustered::connect_as_destination(&storage).await?;
+        let (destination, stores) = (
+            Destination::Cluster(cluster.clone()),
+            live_stores(&source, None).await?,
+        );
+        let moved = destination
+            .take_each(&source, &stores, false)
+            .await?
+            .finish()?;
+        move_deletions(&source, &cluster).await?;
+        source.retire().await?;
+        Ok(moved)
+    })
+}
+
+/// A deletion is of the log that its operator saw. If the cluster has the store, that is another log.
+async fn move_deletions(source: &Embedded, cluster: &Clustered) -> Result<()> {
+    let restrictions = (source.restrictions().await).map_err(TransferError::Source)?;
+    let archived = cluster.archived_stores().await?;
+    for (store, restriction) in restrictions.all().filter(|(_, it)| it.is_deleted) {
+        if archived.contains(&store) || cluster.head(store).await? != Tip::default() {
+            tracing::warn!(%store, "the store was deleted on the old relay, and stays as it is in the cluster");
+        } else {
+            cluster.restrict(store, |it| *it = restriction).await?;
+        }
+    }
+    Ok(())
+}
+
+fn report(
+    output: Output,
+    done: &str,
+    work: impl Future<Output = Result<Vec<(StoreId, Tip)>>>,
+) -> Result<()> {
+    let runtime =
+        tokio::runtime::Runtime::new().map_err(CommandFailure::system("start threads"))?;
+    let copied = runtime.block_on(work)?;
+    let stores = copied
+        .iter()
+        .map(|(store, tip)| json!({ "store": store.to_string(), "position": tip.position.0 }));
+    let lines: String = copied
+        .iter()
+        .map(|(store, tip)| format!("\n{store} to position {}", tip.position))
+        .collect();
+    let text = format_args!("{done} {}.{lines}", counted(copied.len(), "store"));
+    output.reply(json!({ "stores": stores.collect::<Vec<_>>() }), text)
+}

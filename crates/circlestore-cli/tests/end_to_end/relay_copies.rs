@@ -1,0 +1,292 @@
+//! One relay's backups and its mirror, when the relay's folder or the copy is damaged, incomplete or absent.
+
+use std::{fs, path::Path};
+
+use crate::{
+    NOTES,
+    rig::{Device, Ran, Relay, Site, circlestore, copy_folder, eventually, metric},
+};
+
+/// A relay with two stores, the first of which has a file.
+struct Host {
+    site: Site,
+    relay: Relay,
+    admins: [Device; 2],
+    stores: [String; 2],
+    _other_site: Site,
+}
+
+impl Host {
+    fn new(has_mirror: bool) -> Self {
+        let (site, _other_site) = (Site::new(), Site::new());
+        let mut relay = Relay::new(site.path("relay"));
+        relay
+            .flags
+            .extend(has_mirror.then(|| format!("--mirror={}", site.path("disk/mirror").display())));
+        relay.start();
+        let admins = [&site, &_other_site].map(|it| it.store(&relay.url, NOTES));
+        let file = admins[0].field(&["file", "put", &site.file("photo", [7; 50_000])], "file");
+        admins[0].write(&format!("INSERT INTO item (id) VALUES ('{file}')"));
+        admins[0].sync();
+        let stores = admins.each_ref().map(|it| it.field(&["status"], "store"));
+        Self {
+            site,
+            relay,
+            admins,
+            stores,
+            _other_site,
+        }
+    }
+
+    fn run(&self, words: &[&str]) -> Ran {
+        Ran::of(
+            circlestore(words)
+                .arg("--json")
+                .current_dir(self.site.path("")),
+        )
+    }
+
+    fn back_up(&self) -> Ran {
+        self.run(&["backup", "backup", "--data=relay"])
+    }
+
+    fn restore(&self, backup: &str) -> Ran {
+        let _ = fs::remove_dir_all(self.site.path("restored"));
+        self.run(&["restore", backup, "--data=restored"])
+    }
+
+    fn list(&self, folder: &str) -> Vec<serde_json::Value> {
+        let listed = self.run(&["stores", "list", "--data", folder]).ok();
+        listed["stores"].as_array().unwrap().clone()
+    }
+
+    fn restrict_the_first(&self) {
+        self.run(&["stores", "suspend", &self.stores[0], "--data=relay"])
+            .ok();
+        self.run(&["stores", "quota", &self.stores[0], "20GB", "--data=relay"])
+            .ok();
+    }
+
+    fn lose_the_disk(&mut self) {
+        self.relay.kill();
+        fs::remove_dir_all(&self.relay.data).unwrap();
+    }
+}
+
+fn spoil(file: &Path, sql: &str) {
+    assert!(
+        rusqlite::Connection::open(file)
+            .unwrap()
+            .execute(sql, [])
+            .unwrap()
+            > 0,
+        "{sql}"
+    );
+}
+
+const SPOIL_A_RECORD: &str = "UPDATE records SET record = x'ffff' WHERE key = (1 << 40) + 1";
+
+#[test]
+fn a_damaged_store_leaves_the_other_its_backup_and_can_be_deleted_and_restored() {
+    for damaged in 0..2 {
+        let mut host = Host::new(false);
+        let (id, other) = (&host.stores[damaged], &host.stores[1 - damaged]);
+        host.run(&["backup", "earlier", "--data=relay"]).ok();
+        let whole = host.list("relay");
+        host.relay.stop();
+        let sql = SPOIL_A_RECORD.replace("(1 <<", &format!("({} <<", damaged + 1));
+        spoil(&host.site.path("relay/log.sqlite"), &sql);
+        assert!(
+            host.back_up().json()["message"]
+                .as_str()
+                .unwrap()
+                .contains(id)
+        );
+        assert_eq!(host.restore("backup").error(), "CopyIncomplete");
+        assert_eq!(host.list("restored")[0]["store"], **other);
+
+        host.relay.start();
+        host.run(&["stores", "suspend", id, "--data=relay"]).ok();
+        host.run(&["stores", "delete", id, "--yes", "--data=relay"])
+            .ok();
+        eventually("it is erased", || host.list("relay").len() == 1);
+        host.relay.stop();
+        host.run(&["stores", "reinstate", id, "--data=relay"]).ok();
+        host.run(&["restore", "earlier", "--store", id, "--data=relay"])
+            .ok();
+        assert_eq!(host.list("relay"), whole);
+    }
+}
+
+#[test]
+fn a_backup_that_failed_passes_neither_for_a_relays_folder_nor_for_a_finished_one() {
+    let mut host = Host::new(false);
+    host.admins[1].invite("ben");
+    host.relay.stop();
+    spoil(&host.site.path("relay/log.sqlite"), SPOIL_A_RECORD);
+    assert!(!host.back_up().status.success());
+    copy_folder(&host.site.path("backup"), &host.site.path("copied-back"));
+    host.run(&[
+        "backup",
+        "backup",
+        "--store",
+        &host.stores[1],
+        "--data=relay",
+    ])
+    .ok();
+    assert!(host.site.path("backup/unfinished").exists());
+
+    host.relay.data = host.site.path("copied-back");
+    host.relay.start();
+    host.admins[1].write("INSERT INTO item (id) VALUES ('on a short log')");
+    assert_eq!(host.admins[1].error(&["sync"]), "RelayRestored");
+}
+
+#[test]
+fn updating_a_backup_mends_its_chunks_and_fails_for_its_records() {
+    let host = Host::new(false);
+    host.back_up().ok();
+    spoil(
+        &host.site.path("backup/chunk_store.sqlite"),
+        "UPDATE chunks SET bytes = zeroblob(length(bytes))",
+    );
+    host.back_up().ok();
+    host.restore("backup").ok();
+    assert_eq!(host.list("restored"), host.list("relay"));
+
+    spoil(
+        &host.site.path("backup/log.sqlite"),
+        "UPDATE wraps SET wrap = x'ffff'",
+    );
+    assert_eq!(host.back_up().error(), "LogDamaged");
+}
+
+#[test]
+fn a_backup_that_has_lost_any_part_is_restored_whole_or_fails_by_name() {
+    let host = Host::new(false);
+    host.restrict_the_first();
+    host.back_up().ok();
+    let (backup, spoilt) = (host.site.path("backup"), host.site.path("spoilt"));
+    let check = |what: &str, harm: &dyn Fn()| {
+        copy_folder(&backup, &spoilt);
+        harm();
+        let restored = host.restore("spoilt");
+        assert!(
+            restored.json()["error"].is_string() || host.list("restored") == host.list("relay"),
+            "{what}"
+        );
+    };
+    for entry in fs::read_dir(&backup).unwrap().map(Result::unwrap) {
+        let (name, file) = (entry.file_name(), spoilt.join(entry.file_name()));
+        if entry.path().is_file() {
+            check(&format!("no {name:?}"), &|| fs::remove_file(&file).unwrap());
+            check(&format!("bad {name:?}"), &|| {
+                fs::write(&file, "damage").unwrap()
+            });
+        }
+    }
+    for (file, sql) in [
+        ("log.sqlite", "DELETE FROM stores WHERE number = 2"),
+        (
+            "log.sqlite",
+            "DELETE FROM records WHERE key % (1 << 40) = 2",
+        ),
+        ("chunk_store.sqlite", "DELETE FROM uploads WHERE id = 1"),
+    ] {
+        check(sql, &|| spoil(&spoilt.join(file), sql));
+    }
+    host.restore("backup").ok();
+    assert_eq!(host.list("restored"), host.list("relay"));
+}
+
+#[test]
+fn a_relay_that_heals_keeps_its_suspensions_and_quotas() {
+    let mut host = Host::new(true);
+    host.restrict_the_first();
+    host.relay.stop();
+    host.relay.start();
+    host.admins[0].write("INSERT INTO item (id) VALUES ('refused')");
+    assert_eq!(host.admins[0].error(&["sync"]), "StoreSuspended");
+    let before = host.list("relay");
+    host.lose_the_disk();
+    host.relay.start();
+    assert_eq!(host.admins[0].error(&["sync"]), "StoreSuspended");
+    assert_eq!(host.list("relay"), before);
+}
+
+#[test]
+fn an_empty_folder_neither_leaves_a_mirror_nor_founds_one_beneath_a_mount_point() {
+    let mut host = Host::new(true);
+    host.lose_the_disk();
+    let mut leaving =
+        Relay::new(host.site.path("new-relay")).with(&["--leave-mirror=0123456789abcdef"]);
+    assert_eq!(leaving.try_start(), Err("MirrorMismatch".into()));
+    leaving.flags.push(format!(
+        "--mirror={}",
+        host.site.path("new-mirror").display()
+    ));
+    assert_eq!(leaving.try_start(), Err("MirrorMismatch".into()));
+
+    let (mounted, away) = (host.site.path("disk/mirror"), host.site.path("away"));
+    fs::rename(&mounted, &away).unwrap();
+    assert_eq!(host.relay.try_start(), Err("MirrorUnavailable".into()));
+    fs::rename(&away, &mounted).unwrap();
+    host.relay.start();
+    assert_eq!(host.list("relay").len(), 2);
+}
+
+#[test]
+fn no_damage_that_would_stop_a_store_is_copied_over_its_mirror() {
+    for (file, sql) in [
+        (
+            "chunk_store.sqlite",
+            "REPLACE INTO trim_points VALUES (x'STORE', 1, x'00')",
+        ),
+        (
+            "log.sqlite",
+            "UPDATE stores SET link = zeroblob(16) WHERE number = 1",
+        ),
+        (
+            "log.sqlite",
+            "DELETE FROM records WHERE key = (1 << 40) + 2",
+        ),
+        (
+            "log.sqlite",
+            "DELETE FROM streams WHERE key = (1 << 40) + 1",
+        ),
+    ] {
+        let mut host = Host::new(true);
+        host.relay.stop();
+        spoil(
+            &host.relay.data.join(file),
+            &sql.replace("STORE", &host.stores[0]),
+        );
+        host.relay.start();
+        for _ in 0..5 {
+            host.admins[1]
+                .write("INSERT INTO item (id, body) VALUES (random(), randomblob(1000000))");
+        }
+        host.admins[1].sync();
+        let count = |name| metric(host.relay.address, name);
+        eventually("a full copy is tried", || {
+            count("mirror_copies_total") + count("mirror_failed_compactions_total") > 0
+        });
+        assert_eq!(count("mirror_copies_total"), 0, "{sql}");
+        host.lose_the_disk();
+        host.relay.start();
+        assert_eq!(host.admins[0].invite("ben").count("item"), 1, "{sql}");
+    }
+}
+
+#[test]
+fn files_alone_fill_a_store() {
+    let host = Host::new(false);
+    let ada = &host.admins[1];
+    host.run(&["stores", "quota", &host.stores[1], "3MB", "--data=relay"])
+        .ok();
+    let photo = host.site.file("photo", [7; 100_000]);
+    eventually("a file is refused", || {
+        ada.ok(&["file", "put", &photo]);
+        ada.run(&["sync"]).json()["error"] == "StoreFull"
+    });
+}
