@@ -23,10 +23,13 @@ An announcement has at most 384 claims, about 20 kB, so that it does not keep a 
 ## After a restore
 
 The first design refused to let readers claim, because an outsider with a leaked reference could then have a member's device share the file. A source must, or rows come back without their files.
-So the relay notes each claim that it ignores, and a source's claim passes over those. Only a claim that was ignored after the backup is missed.
+The first attempt had the relay note each claim that it ignores, and let a source claim any other file that it can fetch or that has no claim at all.
+Testing broke it both ways. The backup can be older than the note, and the source then shared an unshared file. Or the backup has the old circle's claim and not that of a move, and the source was refused.
 
-A file that has lost all its claims can be fetched by nobody, so no source would be entitled. A source may therefore claim a file that has none. The first idea stopped there.
-But the source of a second circle would then find the file claimed, and be refused. The relay now notes that the file was without claims.
+Both guessed, for want of evidence. Now every device notes who wrote each reference and at which position, and the relay asks the rosters whether that user could share the file then.
+Asking a relay about each new reference would also be evidence, but would cost a request from every reader of every such row. The first rule remains for rows that came in a checkpoint.
+
+The writer is the source's word. A source with an altered program, who has a file's reference, can therefore get the file.
 
 ## Keys and chunks go separately
 
@@ -36,6 +39,8 @@ A purge must remove the key at once, and must not destroy a last copy. Sealed ch
 
 Freeing in small steps is not enough. Once the write-ahead log holds more than the disk has free, it cannot be moved into the database, and no transaction fits at all. So files must stop early, and the log's content counts as spent.
 Freed pages must also be given back before a purge's scrub, which rewrites all free pages in one transaction.
+
+With those, eviction and purges worked with 1 MB free, freed nothing with 0.3 MB, and failed with none. So a device with files also keeps a spare file of 1 MiB, which it deletes when the disk is full.
 
 ## A reader's upload
 

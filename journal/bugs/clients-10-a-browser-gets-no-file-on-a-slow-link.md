@@ -8,6 +8,6 @@
 
 **Fix.** A download counts as load, and no failure is forgotten while one is under way.
 
-**Test.** `a_download_counts_as_load_until_its_chunks_have_come`.
+**Test.** `the_wait_for_a_download_grows_with_each_connection_that_it_has_outlasted`.
 
 **Cost.** A dead relay is left later during a download.

@@ -10,4 +10,4 @@
 
 **Test.** `a_source_claims_the_files_of_the_rows_that_it_brings_back_unless_they_were_unshared`.
 
-**Cost.** A source sends one check for each file. If the backup is older than a write whose claim was ignored, the source can share that file.
+**Cost.** A source sends one check for each file.

@@ -14,7 +14,7 @@ use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, AudienceKey, Chunk, DeviceId, Hash, UserId, WriteId,
+    Audience, AudienceKey, Chunk, DeviceId, Hash, Position, UserId, WriteId,
     codec::{decode, digest, encode, prefix},
     message::Refusal,
 };
@@ -33,6 +33,8 @@ pub const IN_FLIGHT_CHUNKS: usize = 16;
 pub const CHECKED_FILES: usize = 64;
 /// The most claims in one [`FileRequest::Announce`].
 pub const ANNOUNCED_CLAIMS: usize = 384;
+/// The most writers of a [`CheckPurpose::Reclaim`] that a relay considers.
+pub const NAMED_WRITERS: usize = 16;
 /// The most audiences that one request may name for one file, and that one answer does.
 pub const NAMED_AUDIENCES: usize = 256;
 
@@ -205,14 +207,15 @@ pub struct FileCheck {
 }
 
 /// What a [`FileCheck`] is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CheckPurpose {
     /// A list of the chunks will do.
     List,
     /// The device has a copy that it may give up, so the relay lists only chunks that it has lately found sound.
     ReadBack,
-    /// The audiences have resumed from this device's rows, which name the file. The claims may have been lost with the log.
-    Reclaim,
+    /// The one audience has resumed from this device's rows, which name the file. The claim may have been lost with the log.
+    /// These are the users whom the device has seen write the reference there, each with the position of her write.
+    Reclaim(Vec<(UserId, Position)>),
 }
 
 /// A relay's answer to a [`FileRequest`].

@@ -467,6 +467,11 @@ export class Device {
     return this.#fileCall("evict", { file });
   }
 
+  /** The same, but it also gives up a file that was stored here and that no write names. */
+  discardFile(file: string): Promise<boolean> {
+    return this.#fileCall("discard", { file });
+  }
+
   /** Not in browsers: writes all that the device shows to a new SQLite file, not encrypted. Returns its position. */
   export(file: string): Promise<number> {
     return this.#run("export", { file });

@@ -84,9 +84,11 @@ export class FileTransfers {
     const reader = `${Date.now()} ${Math.random()}`;
     let pauseMs = PAUSES_MS.shortest;
     let syncing: Promise<void> | undefined;
+    let failure: unknown;
     try {
       do {
         if (options.signal?.aborted) throw options.signal.reason;
+        const failureBefore: unknown = failure;
         const part = await this.#call<{ bytes: string; left: number }>("read", {
           reader,
           file,
@@ -99,8 +101,13 @@ export class FileTransfers {
         if (bytes.length > 0) {
           await onBytes(bytes, length);
           pauseMs = PAUSES_MS.shortest;
+          failure = undefined;
         } else if (length > 0) {
-          if (await endsWithin((syncing ??= this.#sharedSync()), pauseMs)) syncing = undefined;
+          // A sync can bring the bytes and then fail for another reason, so its failure counts only after one more look.
+          if (failure && failure === failureBefore) throw failure;
+          if (failure) continue;
+          syncing ??= this.#sharedSync().catch((error) => void (failure = error));
+          if (await endsWithin(syncing, pauseMs)) syncing = undefined;
           pauseMs = Math.min(pauseMs * 1.5, PAUSES_MS.longest);
         }
       } while (length > 0);

@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::{
     NOTES,
     files::{assert_fails, assert_reads, content, listed, name_in, put},
-    resuming::{restore_and_restart, transfer},
+    resuming::{restore, restore_and_restart, transfer},
     rig::{Device, Relay, Site, eventually},
 };
 
@@ -208,4 +208,72 @@ fn an_imported_reference_to_another_stores_file_is_reported() {
     ]);
     ben.sync();
     assert_eq!(listed(&ben, &file)["state"], "unshared");
+}
+
+#[test]
+fn a_restore_brings_a_claim_back_only_if_its_writer_could_share_the_file() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.change(&["creators", "everyone"]);
+    let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+    let (team, other) = (
+        cleo.circle("team", &["ben"]),
+        ada.circle("other", &["ben", "cleo"]),
+    );
+    let shared = put(&site, &cleo, b"photo");
+    name_in(&cleo, &team, &shared);
+    let unshared = put(&site, &cleo, b"photo");
+    cleo.sync();
+    transfer("backup", &site, &relay);
+    name_in(&cleo, &team, &unshared);
+    sync_in_turn(&[&cleo, &ben]);
+    name_in(&ben, &other, &shared);
+    ben.sync();
+    cleo.change(&["circle", "remove", "team", "ben"]);
+    name_in(&ben, &other, &unshared);
+    sync_in_turn(&[&ben, &ada]);
+
+    // Ada, who can fetch neither file, is the source of the other circle. Cleo returns the removal.
+    restore(&site, &mut relay);
+    for device in [&cleo, &ada] {
+        assert_eq!(device.error(&["sync"]), "RelayRolledBack");
+    }
+    ada.change(&["restart"]);
+    cleo.run(&["sync", "--timeout", "60"]);
+    ada.change(&["restart", "--end"]);
+    sync_in_turn(&[&cleo, &ada]);
+    assert_reads(&ada, &shared, b"photo");
+    assert_fails(&ada, &unshared, "NotAMember");
+}
+
+#[test]
+fn a_refused_upload_holds_up_no_other_devices_revocation_and_its_only_copy_stays() {
+    let site = Site::new();
+    let flags = ["--user-write-bytes-per-day", "400000"];
+    let relay = Relay::new(site.path("relay")).with(&flags).started();
+    let ben = site.store(&relay.url, WOUNDS).invite("ben");
+    let (tablet, video) = (ben.link("tablet"), put(&site, &ben, &content(4 << 20)));
+    record(&ben, "store", &video);
+    let [own, lost] = [&ben, &tablet].map(|it| it.field(&["status"], "device"));
+    ben.change(&["revoke", "--device", &own, "--device", &lost]);
+    assert_eq!(tablet.sync()["revoked"], true);
+    assert_eq!(ben.ok(&["file", "discard", &video])["discarded"], false);
+}
+
+#[test]
+fn a_lost_write_claims_a_new_file_that_only_a_rejected_one_has_named_before() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let ben = ada.invite("ben");
+    let (team, file) = (ada.circle("team", &["ben"]), put(&site, &ben, b"photo"));
+    ben.sync();
+    record(&ben, &team, &file);
+    let lost = record(&ben, "store", &file);
+    record(&ada, "store", "another");
+    ada.change(&["circle", "remove", "team", "ben"]);
+    ben.sync();
+    assert!(ben.outcome(&lost).starts_with("lost"));
+    assert_reads(&ada, &file, b"photo");
 }

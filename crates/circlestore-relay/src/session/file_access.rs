@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chunk, DeviceId, Hash, Rosters,
+    Audience, Chunk, DeviceId, Hash, Position, Rosters, UserId,
     file::{self, CheckPurpose, CheckedFile, Claims, FileCheck, FileId, NoChunk, short_hash},
     message::{Budget, Refusal},
 };
@@ -59,18 +59,24 @@ impl Caller {
         // The device need not be in these audiences: it may have been removed since its write was saved.
         new.retain(|audience| !notes.is_claimed_for(*audience));
         let mut is_entitled = (names_some && new.is_empty()) || self.may_fetch(id, &notes, own);
-        if purpose == CheckPurpose::Reclaim {
-            // A row can name a file that its writer could not share, and a restore must not share that.
-            new.retain(|it| self.is_source_of(*it) && !notes.has(Note::refused(*it)));
-            is_entitled |= !new.is_empty() && self.is_orphan(id, &notes).await?;
+        let is_reclaim = matches!(purpose, CheckPurpose::Reclaim(_));
+        if let CheckPurpose::Reclaim(writers) = &purpose {
+            match new[..] {
+                [audience]
+                    if self
+                        .may_reclaim(id, &notes, audience, writers, is_entitled)
+                        .await? =>
+                {
+                    is_entitled = true
+                }
+                _ => new.clear(),
+            }
         }
         if !is_entitled {
             let shown = self.chunks_shown(id, &notes).await?;
             if !(own.contains(&Audience::Store) && self.is_whole(id, &shown).await?) {
                 let refused = new.into_iter().map(Note::refused);
-                let is_news = |it: &Note| {
-                    purpose != CheckPurpose::Reclaim && notes.is_claimed() && !notes.has(*it)
-                };
+                let is_news = |it: &Note| !is_reclaim && notes.is_claimed() && !notes.has(*it);
                 self.add_notes(id, refused.filter(is_news).collect())
                     .await?;
                 return Ok(CheckedFile {
@@ -171,12 +177,43 @@ impl Caller {
             || own.iter().any(|it| notes.is_claimed_for(*it))
     }
 
-    fn is_source_of(&self, audience: Audience) -> bool {
-        let view = self.log.view();
-        let rosters = view.state.rosters();
-        rosters.may_fetch(self.device, audience)
-            && (rosters.latest_resume(audience))
-                .is_some_and(|it| it.resume.source == Some(self.device))
+    /// Whether the device may make a claim again that a restore may have lost. A row can name a file that its writer could
+    /// not share, and a restore must not share that.
+    async fn may_reclaim(
+        &self,
+        id: FileId,
+        notes: &FileNotes,
+        audience: Audience,
+        writers: &[(UserId, Position)],
+        may_fetch: bool,
+    ) -> Result<bool, Refusal> {
+        let had_the_uploader = {
+            let view = self.log.view();
+            let rosters = view.state.rosters();
+            let source = rosters
+                .latest_resume(audience)
+                .and_then(|it| it.resume.source);
+            if source != Some(self.device) || !rosters.may_fetch(self.device, audience) {
+                return Ok(false);
+            }
+            let could_share = |&(user, position): &(UserId, Position)| {
+                user == id.uploader
+                    || notes.is_claimed_for(Audience::Store)
+                    || rosters
+                        .circles_between(user, position, position)
+                        .any(|it| notes.is_claimed_for(it.into()))
+            };
+            if !writers.is_empty() {
+                return Ok(writers.iter().take(file::NAMED_WRITERS).any(could_share));
+            }
+            let mut uploaders = rosters.circles_between(id.uploader, Position::START, Rosters::NOW);
+            audience
+                .circle()
+                .is_none_or(|circle| uploaders.any(|it| it == circle))
+        };
+        // The row came in a checkpoint, which does not say who wrote it.
+        Ok(!notes.has(Note::refused(audience))
+            && (may_fetch || had_the_uploader && self.is_orphan(id, notes).await?))
     }
 
     /// Whether a restore may have lost all of the file's claims. It notes that, for the sources of other audiences.

@@ -95,6 +95,11 @@ impl Rows {
             .chain(self.fold.feed.has_consumers().then(|| feed::RECORDS.into()))
     }
 
+    /// Whether this is a [staging copy](Self::set_staging_copy).
+    pub fn is_staging_copy(&self) -> bool {
+        self.is_staging_copy
+    }
+
     /// Writes a table and its indexes again, with the same rows, if it still exists.
     pub fn scrub(&mut self, table: &str) -> Result<()> {
         if table == digest::DIGESTS {

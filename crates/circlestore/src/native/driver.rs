@@ -296,6 +296,8 @@ impl<'a> Driver<'a> {
             self.dialer.relays[self.rotation.relay()].clone(),
             self.rotation.greeting_patience(),
         );
+        // A full disk may be what has ended the last one, before it could purge anything.
+        self.folder.release_spare_room_if_needed();
         self.syncer.connected(url.as_str())?;
         if self.once.is_some() || self.requests.is_waiting() {
             self.syncer.confirm();

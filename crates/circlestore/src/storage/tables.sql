@@ -286,6 +286,21 @@ CREATE TABLE circlestore__file_mentions (
   PRIMARY KEY (seq, slot, audience)
 ) WITHOUT ROWID;
 CREATE INDEX circlestore__mentions_by_file ON circlestore__file_mentions (slot);
+CREATE TABLE circlestore__file_writers (
+  id       INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  file     BLOB NOT NULL,
+  writer   BLOB NOT NULL -- a user, and the position of her write
+);
+CREATE INDEX circlestore__writers_by_file ON circlestore__file_writers (audience, file);
+CREATE TABLE circlestore__file_reclaims (
+  id       INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  file     BLOB NOT NULL,
+  due_at   INTEGER NOT NULL,
+  tries    INTEGER NOT NULL
+);
+CREATE INDEX circlestore__reclaims_due ON circlestore__file_reclaims (due_at);
 CREATE TABLE circlestore__erased_files (slot INTEGER PRIMARY KEY);
 CREATE TABLE circlestore__file_wants (
   slot    INTEGER NOT NULL,

@@ -11,11 +11,30 @@ CREATE TABLE circlestore__file_mentions (
   PRIMARY KEY (seq, slot, audience)
 ) WITHOUT ROWID;
 CREATE INDEX circlestore__mentions_by_file ON circlestore__file_mentions (slot);
+CREATE TABLE circlestore__file_writers (
+  id       INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  file     BLOB NOT NULL,
+  writer   BLOB NOT NULL -- a user, and the position of her write
+);
+CREATE INDEX circlestore__writers_by_file ON circlestore__file_writers (audience, file);
+CREATE TABLE circlestore__file_reclaims (
+  id       INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  file     BLOB NOT NULL,
+  due_at   INTEGER NOT NULL,
+  tries    INTEGER NOT NULL
+);
+CREATE INDEX circlestore__reclaims_due ON circlestore__file_reclaims (due_at);
 CREATE TABLE circlestore__erased_files (slot INTEGER PRIMARY KEY);
 INSERT INTO circlestore__file_mentions
   SELECT seq, slot, audience, FALSE FROM circlestore__file_audiences JOIN circlestore__files USING (slot)
   JOIN circlestore__queue ON instr(content, reference) AND (kind = 'migrate' OR instr(content, audience)) WHERE claim = 'owed';
 DELETE FROM circlestore__file_audiences WHERE (slot, audience) IN (SELECT slot, audience FROM circlestore__file_mentions);
+UPDATE circlestore__file_mentions AS mention SET survives_loss = TRUE
+  WHERE seq = (SELECT min(seq) FROM circlestore__file_mentions WHERE slot = mention.slot)
+    AND seq IN (SELECT seq FROM circlestore__queue WHERE kind = 'write')
+    AND slot IN (SELECT slot FROM circlestore__files WHERE state <> 'cached' EXCEPT SELECT slot FROM circlestore__file_audiences);
 UPDATE circlestore__files AS file SET unsent = iif(coalesce(check_at, 2) > 1 AND
     (SELECT count(*) FROM circlestore__file_chunks WHERE slot = file.slot) =
     (SELECT length(bytes) / 32 + 1 FROM circlestore__file_chunks WHERE slot = file.slot AND number = 0), 0, NULL),

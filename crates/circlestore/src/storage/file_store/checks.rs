@@ -14,6 +14,7 @@ use circlestore_protocol::{
         CheckPurpose, CheckedFile, Claims, FileCheck, FileReference, NAMED_AUDIENCES, chunks_of,
         hashes_in, short_hash,
     },
+    message::Refusal,
 };
 
 use super::{Slot, cache, chunk, hashes, is, is_whole, note_news, slots};
@@ -38,8 +39,6 @@ pub(crate) const OWES_CLAIMS: &str =
     "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'owed')";
 pub(crate) const IS_UNSHARED: &str = "(reference IS NOT NULL
     AND EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim = 'ignored'))";
-
-const IS_TO_BE_RECLAIMED: &str = "EXISTS (SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot AND claim GLOB 'restored*')";
 
 /// A check that is due.
 #[derive(PartialEq)]
@@ -138,20 +137,14 @@ pub(crate) fn prepare(database: &Database, slot: Slot) -> Result<Check> {
         "check_at > {UNHEARD_CLAIM} AND (state = 'kept' OR {})",
         is_whole()
     );
-    let purpose = if is(database, slot, IS_TO_BE_RECLAIMED)? {
-        CheckPurpose::Reclaim
-    } else if is(database, slot, &has_a_copy)? {
+    let purpose = if is(database, slot, &has_a_copy)? {
         CheckPurpose::ReadBack
     } else {
         CheckPurpose::List
     };
-    let sql = "SELECT audience FROM circlestore__file_audiences WHERE slot = ? AND (? OR claim GLOB 'restored*')
+    let sql = "SELECT audience FROM circlestore__file_audiences WHERE slot = ?
                ORDER BY claim IS NOT 'owed', claim IS NOT 'ignored', claim IS NULL LIMIT ?";
-    let wanted = (
-        slot,
-        purpose != CheckPurpose::Reclaim,
-        NAMED_AUDIENCES as i64,
-    );
+    let wanted = [slot, NAMED_AUDIENCES as i64];
     let (file, claims) = (
         decode(&id)?,
         database.select(sql, wanted, |row| parsed(row, 0))?,
@@ -173,6 +166,9 @@ pub(crate) fn conclude(
     answer: &CheckedFile,
     now: i64,
 ) -> Result<Finding> {
+    if let CheckPurpose::Reclaim(_) = check.request.purpose {
+        return super::reclaims::conclude(database, check, answer, now).map(|()| Finding::InOrder);
+    }
     let sql = "SELECT state, kept_until, is_pinned FROM circlestore__files WHERE slot = ?";
     let mut rows = database.select(sql, [check.slot], |row| row.try_into())?;
     let Some((state, kept_until, is_pinned)): Option<(String, Option<i64>, bool)> = rows.pop()
@@ -180,15 +176,12 @@ pub(crate) fn conclude(
         return Ok(Finding::InOrder);
     };
     let (slot, was_pending) = (check.slot, state == "pending");
-    if check.request.purpose == CheckPurpose::Reclaim {
-        return end_reclaim(database, check, answer).map(|()| Finding::InOrder);
-    }
     let (was_unshared, owed_claims) = (
         is(database, slot, IS_UNSHARED)?,
         is(database, slot, OWES_CLAIMS)?,
     );
     note_claims(database, check, answer)?;
-    let owes_claims = is(database, slot, OWES_CLAIMS)? || is(database, slot, IS_TO_BE_RECLAIMED)?;
+    let owes_claims = is(database, slot, OWES_CLAIMS)?;
     let next = |at: i64| if owes_claims { UNHEARD_CLAIM } else { at };
     let unsent = count_unsent(database, check, answer)?;
     database.run(
@@ -265,7 +258,7 @@ fn note_claims(database: &Database, check: &Check, answer: &CheckedFile) -> Resu
     };
     for audience in &check.request.claims {
         let sql = "UPDATE circlestore__file_audiences SET claim = ?1
-                   WHERE slot = ?2 AND audience = ?3 AND claim <> ?1 AND claim NOT GLOB 'restored*'";
+                   WHERE slot = ?2 AND audience = ?3 AND claim <> ?1";
         database.run(sql, (claim, check.slot, audience.to_string()))?;
     }
     note_audiences(database, check.slot, &answer.audiences)
@@ -279,26 +272,6 @@ pub(super) fn note_audiences(
 ) -> Result<()> {
     let sql = "INSERT OR IGNORE INTO circlestore__file_audiences VALUES (?, ?, NULL)";
     (audiences.iter()).try_for_each(|it| database.run(sql, (slot, it.to_string())).map(drop))
-}
-
-/// A [reclaim](super::restores::reclaim) is tried once. If the device has any other business with the file, an ordinary
-/// check stays due.
-fn end_reclaim(database: &Database, check: &Check, answer: &CheckedFile) -> Result<()> {
-    for audience in &check.request.claims {
-        let row = (check.slot, &audience.to_string());
-        database.run("DELETE FROM circlestore__file_audiences WHERE slot = ? AND audience = ? AND claim = 'restored'", row)?;
-        let sql = "UPDATE circlestore__file_audiences SET claim = NULL WHERE slot = ? AND audience = ? AND claim = 'restored and served'";
-        database.run(sql, row)?;
-    }
-    note_audiences(database, check.slot, &answer.audiences)?;
-    match is(
-        database,
-        check.slot,
-        &format!("{} OR {HAS_OWN_CLAIMS}", cache::is_in_use()),
-    )? {
-        true => Ok(()),
-        false => cache::release(database, check.slot, None),
-    }
 }
 
 /// How many of the file's chunks the relay lacks, if its answer tells.
@@ -344,17 +317,21 @@ pub(crate) fn note_unsent(database: &Database, slot: Slot, chunks: usize) -> Res
     database.run(sql, [chunks as i64, slot]).map(drop)
 }
 
-/// The name of the record that says that a relay's latest answer to an upload was that the user's budget is spent.
-const OVER_BUDGET: &str = "files are over budget";
+/// The name of the record that is there while a relay refuses checks or uploads. It says whether a budget is the reason.
+const REFUSED: &str = "files are refused";
 
-pub(crate) fn note_budget(database: &Database, is_spent: bool) -> Result<()> {
-    match is_spent {
-        true => database.put(OVER_BUDGET, &true),
-        false => database.forget(OVER_BUDGET),
+pub(crate) fn note_refusal(database: &Database, refusal: Option<Refusal>) -> Result<()> {
+    match refusal {
+        Some(refusal) => database.put(REFUSED, &matches!(refusal, Refusal::OverBudget(_))),
+        None => database.forget(REFUSED),
     }
+}
+
+pub(super) fn is_refused(database: &Database) -> Result<bool> {
+    Ok(database.get::<bool>(REFUSED)?.is_some())
 }
 
 /// Whether a file is pending because of the user's budget.
 pub(crate) fn is_over_budget(database: &Database) -> Result<bool> {
-    Ok(database.get::<bool>(OVER_BUDGET)?.is_some() && are_urgent(database)?)
+    Ok(database.get(REFUSED)? == Some(true) && are_urgent(database)?)
 }

@@ -14,7 +14,7 @@ use circlestore_protocol::{
     codec::decode,
     file::{ANNOUNCED_CLAIMS, FileId, FileReference},
 };
-use circlestore_rows::{Draft, RowChange, Value};
+use circlestore_rows::Draft;
 
 use super::{
     Slot, cache,
@@ -38,26 +38,10 @@ pub(in crate::storage) fn note_write(
     draft: &Draft,
 ) -> Result<()> {
     for (audience, part) in &draft.parts {
-        let mention = |value: &Value| {
-            let bytes = match value {
-                Value::Text(text) => text.as_bytes(),
-                Value::Blob(bytes) => bytes,
-                Value::Null | Value::Integer(_) | Value::Real(_) => return Ok(()),
-            };
-            naming_rows::references_in(bytes).try_for_each(|file| {
-                let slot = keep_reference(database, &file)?;
-                let survives_loss = !task.copies_rows() && is_unnamed_before(database, slot, seq)?;
-                add(database, (seq, slot), *audience, survives_loss)
-            })
-        };
-        for change in &part.changes {
-            match change {
-                RowChange::Insert { values, .. } => values.iter().try_for_each(mention)?,
-                RowChange::Update { values, .. } => {
-                    values.iter().try_for_each(|it| mention(&it.1))?
-                }
-                RowChange::Delete { .. } => {}
-            }
+        for file in naming_rows::references_written(part) {
+            let slot = keep_reference(database, &file)?;
+            let survives_loss = !task.copies_rows() && is_unnamed_before(database, slot, seq)?;
+            add(database, (seq, slot), *audience, survives_loss)?;
         }
     }
     Ok(())
@@ -175,9 +159,35 @@ pub(in crate::storage) fn settle(database: &Database, item: &Item, state: ItemSt
         };
         if is_owed {
             checks::owe_claim(database, slot, audience)?;
+        } else if survives_loss {
+            make_next_write_first(database, slot)?;
         }
     }
     (mentions.iter()).try_for_each(|(slot, ..)| cache::forget_if_unused(database, *slot))
+}
+
+/// Follows the rejection of the first write that named a file.
+fn make_next_write_first(database: &Database, slot: Slot) -> Result<()> {
+    let sql = "SELECT seq FROM circlestore__file_mentions WHERE slot = ? ORDER BY seq";
+    let seqs = database.select(sql, [slot], |row| row.get(0))?;
+    let mut items = seqs
+        .into_iter()
+        .filter_map(|it| database.outbox().item_at(it));
+    let next = items.find(|it| it.task.is_write() && !it.task.copies_rows());
+    let sql =
+        "UPDATE circlestore__file_mentions SET survives_loss = TRUE WHERE seq = ? AND slot = ?";
+    database.run(sql, (next.map(|it| it.seq), slot)).map(drop)
+}
+
+/// Whether a revocation of this device ends another too. That one may have been stolen.
+fn revokes_others(database: &Database, task: &Task) -> Result<bool> {
+    let Task::Change(intent) = task else {
+        return Ok(false);
+    };
+    let (users, devices) = intent.revocation().unwrap_or_default();
+    let sql = "SELECT 1 FROM circlestore_devices WHERE user = ?";
+    let own = database.select(sql, [database.user()?.to_string()], |_| Ok(()))?;
+    Ok(users.len() + devices.len() > 1 || (!users.is_empty() && own.len() > 1))
 }
 
 /// Whether an item must wait for the sake of files. The device `is_current` if it has read all the log that it knows of.
@@ -194,6 +204,12 @@ pub(crate) fn holds_back(database: &Database, item: &Item, is_current: bool) -> 
         Task::Write(_) => Ok(!is_current && any("seq = ? AND NOT survives_loss")?),
         // What is urgent shuts out only others.
         _ if item.turn.lane == Lane::Urgent => Ok(false),
+        task if task.shuts_out_of() == Some(Audience::Store)
+            && checks::is_refused(database)?
+            && revokes_others(database, task)? =>
+        {
+            Ok(false)
+        }
         // A device that has signed out can neither claim nor upload.
         task if task.shuts_out_of() == Some(Audience::Store) => Ok(any("seq < ?")?
             || any_file(&format!("check_at <= {SOON} AND {}", cache::HAS_AUDIENCES))?),
@@ -203,5 +219,36 @@ pub(crate) fn holds_back(database: &Database, item: &Item, is_current: bool) -> 
             Ok(any("seq < ? AND NOT survives_loss")? || any_file(&owes)?)
         }
         Task::Change(_) | Task::Migrate(_) | Task::Code(_) => Ok(false),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::Connection;
+
+    use crate::storage::Sql;
+
+    #[test]
+    fn a_queued_writes_new_file_keeps_its_claim_through_the_conversion_and_a_loss() {
+        let connection = Connection::open_in_memory().unwrap();
+        let run_those_about_files = |conversion: &str| {
+            let statements = conversion
+                .split_inclusive(";\n")
+                .filter(|it| it.contains("circlestore__file"));
+            connection
+                .execute_batch(&String::from_iter(statements))
+                .unwrap();
+        };
+        run_those_about_files(include_str!("../conversions/to_7.sql"));
+        let queued = "CREATE TABLE circlestore__queue (seq, kind, content);
+            INSERT INTO circlestore__queue VALUES (1, 'write', 'team new copied'), (2, 'write', 'other new');
+            INSERT INTO circlestore__files (slot, state, reference) VALUES (1, 'pending', 'new'), (2, 'cached', 'copied');
+            INSERT INTO circlestore__file_audiences VALUES (1, 'team', 'owed'), (1, 'other', 'owed'), (2, 'team', 'owed');";
+        connection.execute_batch(queued).unwrap();
+        run_those_about_files(include_str!("../conversions/to_8.sql"));
+        let sql = "SELECT seq, slot, survives_loss FROM circlestore__file_mentions ORDER BY 1, 2";
+        let mentions: Vec<(u8, u8, bool)> =
+            connection.select(sql, [], |row| row.try_into()).unwrap();
+        assert_eq!(mentions, [(1, 1, true), (1, 2, false), (2, 1, false)]);
     }
 }

@@ -1,7 +1,7 @@
 //! Finding references in values, and in the rows that are in view.
 
 use circlestore_protocol::{Audience, file::FileReference};
-use circlestore_rows::schema::quote;
+use circlestore_rows::{OpenedPart, RowChange, Value, schema::quote};
 
 use crate::{
     Result,
@@ -9,12 +9,31 @@ use crate::{
 };
 
 /// The references in a text or a blob. JSONB holds its strings as they are.
-pub(super) fn references_in(value: &[u8]) -> impl Iterator<Item = FileReference> {
+fn references_in(value: &[u8]) -> impl Iterator<Item = FileReference> {
     // Every value of every write comes here, and few have a reference.
     let start = memchr::memmem::find(value, FileReference::PREFIX.as_bytes());
     let rest = &value[start.unwrap_or(value.len())..];
     rest.utf8_chunks()
         .flat_map(|it| FileReference::all_in(it.valid()))
+}
+
+/// The references in the values that a write's part inserts or sets.
+pub(super) fn references_written(part: &OpenedPart) -> impl Iterator<Item = FileReference> {
+    let values = part.changes.iter().flat_map(|change| {
+        let (inserted, set) = match change {
+            RowChange::Insert { values, .. } => (&values[..], &[][..]),
+            RowChange::Update { values, .. } => (&[][..], &values[..]),
+            RowChange::Delete { .. } => Default::default(),
+        };
+        inserted.iter().chain(set.iter().map(|it| &it.1))
+    });
+    values.flat_map(|value| {
+        references_in(match value {
+            Value::Text(text) => text.as_bytes(),
+            Value::Blob(bytes) => bytes,
+            Value::Null | Value::Integer(_) | Value::Real(_) => &[],
+        })
+    })
 }
 
 /// Gives each reference in the synced rows, or in those of one audience, with the audience of its row. It reads them all.

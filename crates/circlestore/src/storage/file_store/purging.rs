@@ -32,6 +32,7 @@ pub(in crate::storage) fn note_purge(database: &mut Database, audience: Audience
     } else if audience == Audience::Store {
         return Ok(());
     }
+    super::reclaims::forget(database, audience)?;
     let sql =
         "UPDATE circlestore__files SET cut_off = 'purge' WHERE cut_off IS NULL AND id IS NOT NULL";
     database.run(sql, [])?;
@@ -53,7 +54,14 @@ fn give_up_duties(database: &Database) -> Result<()> {
     let sql = "UPDATE circlestore__files SET state = 'cached' WHERE state = 'kept' AND unsent = 0
                AND slot IN (SELECT slot FROM circlestore__file_audiences WHERE coalesce(claim, 'made') = 'made')";
     database.run(sql, [])?;
-    database.clear(&["_file_mentions", "_file_audiences"])
+    database.run(
+        "UPDATE circlestore__file_audiences SET claim = 'unanswered' WHERE claim = 'owed'",
+        [],
+    )?;
+    // The audiences of a file that stays show that a row names it.
+    let sql = "DELETE FROM circlestore__file_audiences WHERE slot IN (SELECT slot FROM circlestore__files WHERE state = 'cached')";
+    database.run(sql, [])?;
+    database.clear(&["_file_mentions"])
 }
 
 /// Decides the files that were left cut off, if any could go. Returns whether a key has gone, so that a scrub is owed.
@@ -71,7 +79,9 @@ fn decide(database: &mut Database) -> Result<bool> {
         "UPDATE circlestore__files AS file SET cut_off = NULL WHERE cut_off = 'purge' AND EXISTS (
         SELECT 1 FROM circlestore__file_audiences WHERE slot = file.slot
         AND (audience = 'store' OR audience IN (SELECT id FROM circlestore_circles)))";
-    database.run(in_view, [])?;
+    if !database.progress().revoked {
+        database.run(in_view, [])?;
+    }
     let unused = unused_keys(database)?;
     for &slot in &unused {
         // Whoever is waiting for a file of no known audience asks again, and a relay decides.

@@ -2,7 +2,7 @@
 
 use circlestore_protocol::{Audience, DeviceId, Rosters, codec::digest};
 
-use super::{cache::HAS_AUDIENCES, checks::SOON, find_or_add, naming_rows, news, note_news};
+use super::{cache::HAS_AUDIENCES, checks::SOON, news, note_news};
 use crate::{
     Result,
     storage::{Database, Sql},
@@ -22,7 +22,7 @@ pub(crate) fn doubt_all(database: &Database) -> Result<()> {
 }
 
 /// Takes in the resumes that are new in the rosters. Returns the audiences that have resumed from this device's rows, for
-/// each of which [`reclaim`] must follow.
+/// each of which [`super::reclaims::begin`] must follow.
 ///
 /// An upload does not move the log, so a device that has read none of the lost entries may still have a lost file.
 pub(crate) fn note_resumes(
@@ -55,18 +55,4 @@ pub(crate) fn note_resumes(
         resumed_from_here.extend(is_source.then_some(audience));
     }
     Ok(resumed_from_here)
-}
-
-/// Has the files that an audience's rows name claimed again, since their writers may never come back. Only confirmed rows
-/// may be in view.
-pub(crate) fn reclaim(database: &Database, audience: Audience) -> Result<()> {
-    naming_rows::for_each(database, Some(audience), |file, _| {
-        let slot = find_or_add(database, file.id())?;
-        let sql = "INSERT INTO circlestore__file_audiences VALUES (?, ?, 'restored')
-                   ON CONFLICT DO UPDATE SET claim = 'restored and served' WHERE claim IS NULL";
-        database.run(sql, (slot, audience.to_string()))?;
-        let sql = "UPDATE circlestore__files SET check_at = min(coalesce(check_at, ?1), ?1) WHERE slot = ?2";
-        database.run(sql, [SOON, slot])?;
-        note_news(database)
-    })
 }

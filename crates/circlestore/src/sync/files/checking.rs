@@ -15,7 +15,7 @@ use crate::{
         file_store::{
             Slot, cache,
             checks::{self, Check, Finding},
-            restores,
+            reclaims, restores,
         },
     },
 };
@@ -82,7 +82,16 @@ impl Checking {
             slots.extend(due.into_iter().filter(is_idle).take(room));
         }
         let prepared = slots.into_iter().map(|it| checks::prepare(database, it));
-        Ok(self.ask(prepared.collect::<Result<_>>()?, uploading))
+        let mut requests = self.ask(prepared.collect::<Result<_>>()?, uploading);
+        let (asked, room) = (
+            BTreeSet::from_iter(self.asked().map(|it| it.slot)),
+            self.room(REQUESTS_ON_THEIR_WAY),
+        );
+        let mut reclaims = reclaims::due(database, unix_ms as i64, asked.len() + room)?;
+        reclaims.retain(|it| !asked.contains(&it.slot));
+        reclaims.truncate(room);
+        requests.extend(self.ask(reclaims, uploading));
+        Ok(requests)
     }
 
     /// The oldest request was refused. Its checks are still due.

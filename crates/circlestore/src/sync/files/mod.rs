@@ -10,13 +10,16 @@ mod uploading;
 mod window;
 
 use circlestore_protocol::{
-    Audience, WriteKind,
+    Audience, DeviceId, Position, WriteKind,
     file::{FileReply, FileRequest},
     message::{Refusal, ToRelay},
 };
 
 use self::{backoff::Backoff, checking::Checking, fetching::Fetching, uploading::Uploading};
-use super::{connection::outgoing::Outgoing, receive::batch::ReceiveBatch, sync_state::SyncState};
+use super::{
+    body::PartBody, connection::outgoing::Outgoing, receive::batch::ReceiveBatch,
+    sync_state::SyncState,
+};
 use crate::{
     Device, Error, Result,
     storage::{
@@ -90,9 +93,33 @@ pub(in crate::sync) fn follow_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()
         batch.identity.id(),
     )? {
         batch.take_writes_off()?;
-        restores::reclaim(batch.database, audience)?;
+        file_store::reclaims::begin(batch.database, audience)?;
     }
     Ok(())
+}
+
+/// Notes who has written the references in a write that is being folded.
+pub(in crate::sync) fn note_write(
+    batch: &ReceiveBatch<'_>,
+    (author, position): (DeviceId, Position),
+    parts: &[(Audience, PartBody)],
+) -> Result<()> {
+    // A load may change only the synced rows of its copy.
+    if batch.database.rows().is_staging_copy() {
+        return Ok(());
+    }
+    let writer = || {
+        Some((
+            batch.sync_state.rosters.store().principal(author)?.user,
+            position,
+        ))
+    };
+    parts.iter().try_for_each(|(audience, body)| match body {
+        PartBody::Changes(part) => {
+            file_store::reclaims::note_writer(batch.database, (*audience, part), writer)
+        }
+        _ => Ok(()),
+    })
 }
 
 /// Clears away what ended processes have left, and starts the daily checks. On a full disk this is left for a later review.
@@ -162,16 +189,19 @@ impl FileTransfers {
 
     /// What keeps a file from being saved until the operator helps, or a budget is renewed.
     pub fn obstacle(&self) -> Option<Error> {
-        let refusal = self
-            .refused_checks
+        match self
             .refusal()
-            .or(self.refused_uploads.refusal());
-        match refusal.filter(|_| !self.fetching.is_busy() && !self.checking.is_busy())? {
+            .filter(|_| !self.fetching.is_busy() && !self.checking.is_busy())?
+        {
             Refusal::OverBudget(_) => Some(Error::OverBudget),
             Refusal::StoreSuspended => Some(Error::StoreSuspended),
             Refusal::StoreFull => Some(Error::StoreFull),
             _ => None,
         }
+    }
+
+    fn refusal(&self) -> Option<Refusal> {
+        (self.refused_checks.refusal()).or(self.refused_uploads.refusal())
     }
 
     pub fn note_sync_wanted(&mut self) {
@@ -303,11 +333,12 @@ impl FileTransfers {
                     }
                     FileReply::Checked(Err(refusal)) => {
                         self.checking.note_refused();
+                        self.has_had_answers = true;
                         self.refused_checks.note_refusal(refusal, context.now_ms);
                     }
                     FileReply::Kept(kept) => {
                         self.uploading.note_answer(database, kept.is_ok())?;
-                        checks::note_budget(database, matches!(kept, Err(Refusal::OverBudget(_))))?;
+                        self.has_had_answers |= kept.is_err();
                         match kept {
                             Ok(()) => self.refused_uploads.note_kept(),
                             Err(refusal) => {
@@ -322,11 +353,11 @@ impl FileTransfers {
             if self.has_had_answers {
                 purging::sweep(database)?;
             }
-            Ok(())
+            if self.uploading.count() == 0 {
+                self.refused_uploads = Backoff::default();
+            }
+            checks::note_refusal(database, self.refusal())
         })?;
-        if self.uploading.count() == 0 {
-            self.refused_uploads = Backoff::default();
-        }
         events.extend(self.uploading.take_progress());
         if !events.is_empty() {
             context.device.announce(locked, events);

@@ -232,6 +232,7 @@ fn fold(
         });
     }
 
+    crate::sync::files::note_write(batch, (entry.author, position), &opened)?;
     if opened.is_empty() && own_entries::await_unseen(batch, position, entry, write)? {
         return Ok(());
     }

@@ -339,6 +339,9 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Removes a file from this device. Returns false if it was stored here, and this copy is still needed. */
     suspend fun evictFile(file: String): Boolean = dispatched { core.evictFile(file) }
 
+    /** The same, but it also gives up a file that was stored here and that no write names. */
+    suspend fun discardFile(file: String): Boolean = dispatched { core.discardFile(file) }
+
     /** Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position. */
     suspend fun export(file: File): ULong = dispatched { core.exportTo(file.path) }
 

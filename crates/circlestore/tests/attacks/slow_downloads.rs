@@ -1,0 +1,43 @@
+//! A link so slow that a piece of a file looks like silence.
+
+use std::time::Duration;
+
+use circlestore::{Rotation, Syncer};
+use circlestore_protocol::{
+    codec::{decode, encode},
+    message::ToRelay,
+};
+
+use crate::stage::Stage;
+
+#[test]
+fn the_wait_for_a_download_grows_with_each_connection_that_it_has_outlasted() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let (tablet, file) = (stage.link(&ada), ada.put_file(&b"photo"[..]).unwrap());
+    stage.sync(&[&ada, &tablet]);
+    let _fetch = tablet.fetch_file(&file, ..).unwrap();
+    let (mut syncer, mut rotation) = (Syncer::new(&tablet).unwrap(), Rotation::new(&tablet, 1));
+    let first_wait = rotation.greeting_patience();
+    for _ in 0..3 {
+        let connection = stage.relay.connect();
+        syncer.connected("").unwrap();
+        for now in 0..20 {
+            stage.relay.advance(Duration::from_millis(10));
+            let frames = std::iter::from_fn(|| stage.relay.receive(connection));
+            syncer
+                .handle(now, frames.map(|it| decode(&it).unwrap()).collect())
+                .unwrap();
+            let mut requests = syncer.poll(now).unwrap();
+            requests.retain(|it| !matches!(it, ToRelay::File(_)));
+            requests
+                .iter()
+                .for_each(|it| stage.relay.send(connection, encode(it)));
+            rotation.observe(&syncer);
+        }
+        assert!(syncer.is_level());
+        stage.relay.disconnect(connection);
+        rotation.move_on();
+    }
+    assert_eq!(rotation.greeting_patience(), 8 * first_wait);
+}
