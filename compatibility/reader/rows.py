@@ -24,6 +24,8 @@ def read_body(body, is_of_store, format):
             content["terms"] = cursor.read("PartConditions")
         if cursor.has_more():
             content["additions"] = cursor.read("Additions")
+        if cursor.has_more():
+            content["handovers"] = cursor.read("Handovers")
     assert not cursor.has_more()
     return kind, content
 

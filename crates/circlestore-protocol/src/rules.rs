@@ -122,10 +122,24 @@ rules! {
     /// A column may give up a name that an earlier migration gave to a circle table's column. Only the statements whose
     /// meaning that changes are refused.
     columns_give_up_shared_names: SEVEN,
+    /// A migration is read for just what each statement draws on and where that goes, and generated columns are followed.
+    /// Late writes and erasures go by that. It must also leave no rule behind with a former name, and its `ALTER TABLE`s
+    /// count against no later migration.
+    reads_migrations_closely: EIGHT,
 
     // Deletes and undos.
     /// The fold files deleted rows, and an undo names them.
     deleted_rows_are_state: SEVEN,
+    /// Any writer of a circle may set again a reference that a delete in the store has nulled in an append-only row.
+    anyone_relinks_appended_rows: EIGHT,
+    /// A cleared reference is filed only if its write deletes a row. Before, updating the keys of very many rows counted too.
+    only_deletes_cut_references: EIGHT,
+    /// A part says which keys it passes to other rows. The fold checks their children, and files the rows that make way.
+    key_updates_carry_identity: EIGHT,
+    /// A write supersedes a nulled reference by setting it, even to the value that it has.
+    setting_supersedes: EIGHT,
+    /// The rows that a write's deletes in the store reach in a circle do not count against its part there.
+    store_deletes_cost_no_reach: EIGHT,
 }
 
 impl Rules {

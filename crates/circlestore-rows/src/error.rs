@@ -19,7 +19,8 @@ pub enum Error {
     /// The write changes an audience, a hidden key, a key that circles may reference, or another referenced column.
     #[error(
         "{table}.{column} cannot change, since rows on other devices may depend on it; \
-         insert a row under a new key and delete the old one"
+         insert a row under a new key and delete the old one. To respell a key, as from gauze to Gauze under NOCASE, \
+         give it another value in one write and the new spelling in the next"
     )]
     KeyIsImmutable {
         /// The table.

@@ -45,9 +45,9 @@ pub use capture::{
     Retrier, RetryTerms,
 };
 pub use capture::{
-    ConflictResolver, Dependencies, Draft, FirstRows, GuardRules, InsertedRows, LateWrites,
-    LogDescriber, LoggedChange, MissedWrites, RestorePlanner, RestoreStep, ResultSet, RowFilter,
-    TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
+    ConflictResolver, Dependencies, Draft, EarlierEdits, FirstRows, GuardRules, InsertedRows,
+    LateWrites, LogDescriber, LoggedChange, MissedWrites, RestorePlanner, RestoreStep, ResultSet,
+    RowFilter, TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
 };
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;
@@ -56,8 +56,8 @@ pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};
 pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative, Undo};
 pub use key::ReplacedParents;
 pub use part::{
-    Additions, BadPart, Correction, LossesSeen, OpenedPart, PartConditions, Read, ReadThrough,
-    Restored, RowChange, Undisputed, Undone, WritePurpose,
+    Additions, BadPart, Correction, Handover, Handovers, LossesSeen, OpenedPart, PartConditions,
+    Read, ReadThrough, Restored, RowChange, Undisputed, Undone, WritePurpose,
 };
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;

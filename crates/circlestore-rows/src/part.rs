@@ -1,12 +1,13 @@
 //! One audience's share of a write, as it travels.
 
-use std::{borrow::Cow, ops::Range};
+use std::{borrow::Cow, collections::BTreeSet, ops::Range};
 
 use circlestore_protocol::{Position, UserId, WriteId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Loss, Value,
+    key::Key,
     schema::{ColumnId, TableId},
     value::pack,
 };
@@ -97,6 +98,29 @@ pub struct Additions {
     /// For each row whose key it updates, the indexes of the changes to the old key and to the new one. That row has not
     /// been deleted, so no undo brings it back.
     pub rekeyed: Vec<(u32, u32)>,
+    /// From format 8. It travels after the rest, and only if there are any.
+    #[serde(skip)]
+    pub handovers: Handovers,
+}
+
+/// The updates of keys that a part's net changes do not show, because a key names one row before it and another after it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handovers {
+    /// Each row that leaves or takes such a key.
+    pub rows: Vec<Handover>,
+    /// The rows that its author saw reference such a key, and that the part does not change. Any other makes it lose.
+    pub(crate) children_seen: Vec<Key>,
+}
+
+/// One row's old and new primary keys.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// Its table.
+    pub table: TableId,
+    /// The key that it leaves.
+    pub from: Vec<Value>,
+    /// The key that it takes.
+    pub to: Vec<Value>,
 }
 
 /// What no new write has touched, of all that a lost part writes. Only the order can have changed that.
@@ -366,7 +390,19 @@ impl OpenedPart {
         if self.has_additions() {
             bytes = pack(bytes, &self.terms.additions);
         }
+        if self.has_handovers() {
+            bytes = pack(bytes, &self.terms.additions.handovers);
+        }
         bytes
+    }
+
+    /// Whether it says that it gives some row another primary key.
+    pub fn updates_keys(&self) -> bool {
+        !self.terms.additions.rekeyed.is_empty() || self.has_handovers()
+    }
+
+    pub(crate) fn has_handovers(&self) -> bool {
+        self.terms.additions.handovers != Handovers::default()
     }
 
     pub(crate) fn has_additions(&self) -> bool {
@@ -405,6 +441,9 @@ impl OpenedPart {
         }
         if !bytes.is_empty() {
             part.terms.additions = take(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            part.terms.additions.handovers = take(&mut bytes)?;
         }
         if bytes.is_empty() {
             Ok(part)
@@ -483,6 +522,19 @@ impl OpenedPart {
     pub(crate) fn refiled_changes(&self) -> impl Iterator<Item = &RowChange> {
         let refiled = self.terms.correction.iter().flat_map(|it| &it.refiled);
         refiled.flat_map(|it| &it.conflicts).map(|it| &it.0)
+    }
+
+    /// Those of its changes that its conflicts keep as they are.
+    pub(crate) fn own_changes(&self) -> impl Iterator<Item = (&RowChange, &Read)> {
+        let implied = BTreeSet::from_iter(&self.terms.additions.implied);
+        let all = (0..).zip(self.changes_and_reads());
+        all.filter(move |(index, _)| !implied.contains(index))
+            .map(|it| it.1)
+    }
+
+    /// What they keep in the place of the others.
+    pub(crate) fn meant_changes(&self) -> impl Iterator<Item = (&RowChange, &Read)> {
+        self.terms.additions.meant.iter().map(|it| (&it.0, &it.1))
     }
 
     /// Each change, with what its author read of its row.

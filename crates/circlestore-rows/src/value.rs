@@ -205,9 +205,11 @@ pub(crate) fn bytes_in<'v>(values: impl IntoIterator<Item = &'v Value>) -> u64 {
     long.map(|it| it.size() as u64).sum()
 }
 
-/// Roughly the memory that a row takes.
+/// Roughly the memory that a row takes on a 64-bit machine. It is the same on every platform, and must stay as it is:
+/// the fold of format 7 depends on it.
 pub(crate) fn memory_of(row: &Row) -> usize {
-    row.iter().map(|it| size_of::<Value>() + it.size()).sum()
+    const BESIDE_A_VALUE: usize = 32;
+    row.iter().map(|it| BESIDE_A_VALUE + it.size()).sum()
 }
 
 /// Appends postcard's encoding, which cannot fail for this crate's types.

@@ -354,15 +354,18 @@ impl DeleteActions {
     ///
     /// The rows that cascades have taken may be very many. So each is only a key until its turn comes, and `read`
     /// then gives its edit. That is added to the others if the fold would not derive it.
+    ///
+    /// Returns whether an action for a parent that stays deleted is left among the edits. The write must then be strict, or
+    /// that action would reach a child which has been given another parent meanwhile.
     pub(super) fn leave_out(
         &self,
         catalog: &Catalog,
         edits: &mut Vec<RowEdit>,
         (mut cascaded, read): (Vec<Key>, impl Fn(&Key) -> Result<RowEdit>),
         mut gone: BTreeSet<Key>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         if cascaded.is_empty() && edits.iter().all(|edit| edit.new.is_some()) {
-            return Ok(());
+            return Ok(false);
         }
         let key = |edit: &RowEdit| {
             edit.row()
@@ -403,8 +406,25 @@ impl DeleteActions {
             edits.extend(sent);
             edits.sort_by_cached_key(key);
         }
-        Ok(())
+        Ok(edits
+            .iter()
+            .any(|it| cuts_a_link(catalog, it, &gone) && history(it).changed_by_action))
     }
+}
+
+/// Whether an update changes a reference to one of the values that are `gone` from its own audience.
+fn cuts_a_link(catalog: &Catalog, edit: &RowEdit, gone: &BTreeSet<Key>) -> bool {
+    let (table, Some(old), Some(_)) = (&catalog.schema()[edit.table], &edit.old, &edit.new) else {
+        return false;
+    };
+    let audience = table.audience_of(old);
+    table.references.iter().any(|it| {
+        has_action(it)
+            && (it.sets_default || shares_a_column(table, it))
+            && edit.changes_any(&it.columns)
+            && audience.and_then(|own| it.parent_audience(old, own)) == audience
+            && (it.values(old)).is_some_and(|values| gone.contains(&Key::referenced(it, &values)))
+    })
 }
 
 /// Takes out of one edit what the fold will derive from the values that are `gone`, and adds its own to those.

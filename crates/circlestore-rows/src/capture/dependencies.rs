@@ -42,6 +42,11 @@ impl Fingerprint {
         ))
     }
 
+    /// The same for a store row's [having lost](Self::of_emptied) a descendant in a circle.
+    pub(super) fn within_a_circle(self) -> Self {
+        Self::from(blake3::keyed_hash(&[1; 32], &self.0))
+    }
+
     fn from(hash: blake3::Hash) -> Self {
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
@@ -88,6 +93,13 @@ impl Dependencies {
         for &row in &inserted.0 {
             self.0.entry(row).or_default().push(id);
         }
+    }
+
+    /// The writes that have taken circles' rows from under the store's rows which the draft deletes.
+    pub fn movers_in_circles(&self, draft: &Draft) -> BTreeSet<WriteId> {
+        let deleted = draft.deleted.iter().filter(|it| it.0 == Audience::Store);
+        let movers = deleted.filter_map(|(_, row)| self.0.get(&row.within_a_circle()));
+        movers.flatten().copied().collect()
     }
 
     /// Sets each part's `after`. A store part uses only store rows, so it gives no circle's secret
@@ -177,15 +189,17 @@ pub(crate) fn note_losses_seen(tables: Tables<'_>, draft: &mut Draft) -> Result<
         .iter_mut()
         .filter(|(_, part)| !part.after.is_empty())
     {
-        let circle = if audience == Audience::Store {
-            0
-        } else {
-            Losses::new(tables).losses_seen(audience)?
-        };
-        part.losses_seen = LossesSeen {
-            store: Losses::new(tables).losses_seen(Audience::Store)?,
-            circle,
-        };
+        part.losses_seen = losses_seen(tables, audience)?;
     }
     Ok(())
+}
+
+pub(super) fn losses_seen(tables: Tables<'_>, audience: Audience) -> Result<LossesSeen> {
+    Ok(LossesSeen {
+        store: Losses::new(tables).losses_seen(Audience::Store)?,
+        circle: match audience {
+            Audience::Store => 0,
+            Audience::Circle(_) => Losses::new(tables).losses_seen(audience)?,
+        },
+    })
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -39,6 +39,10 @@ pub struct Draft {
     /// Needed only until it is queued.
     #[serde(skip)]
     pub(super) assumptions: Assumptions,
+    /// The undecided writes that have taken circles' rows from under the store's rows which it deletes, each with its
+    /// circle. The store's readers must not learn of those, so its device waits for their verdicts. Needed only until it is queued.
+    #[serde(skip)]
+    pub awaited: Vec<(Audience, WriteId)>,
     /// `None` until it meets a migration that rewrites a table.
     #[serde(skip)]
     pub(super) passage: Option<Passage>,
@@ -74,7 +78,11 @@ impl Draft {
             return bytes;
         }
         let additions = self.parts.values().map(|part| &part.terms.additions);
-        pack(additions.fold(bytes, pack), &self.passage)
+        let bytes = pack(additions.clone().fold(bytes, pack), &self.passage);
+        match self.parts.values().any(OpenedPart::has_handovers) {
+            true => additions.map(|it| &it.handovers).fold(bytes, pack),
+            false => bytes,
+        }
     }
 
     /// The reverse of [`Self::encode`].
@@ -89,7 +97,12 @@ impl Draft {
         for part in draft.parts.values_mut() {
             (part.terms.additions, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         }
-        draft.passage = postcard::from_bytes(rest).map_err(damaged)?;
+        (draft.passage, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+        if !rest.is_empty() {
+            for additions in draft.parts.values_mut().map(|it| &mut it.terms.additions) {
+                (additions.handovers, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            }
+        }
         Ok(draft)
     }
 
@@ -138,10 +151,10 @@ impl Draft {
             .filter_map(key_of);
         let deleted = deleted.filter(|it| !cascaded.contains(it)).collect();
         let edits = cascades::spell_out(tables, edits)?;
-        let Meaning { implied, meant } = Meaning::of(catalog, &edits, &deleted, rekeyed);
+        let Meaning { implied, meant } = Meaning::of(tables, &edits, &deleted, rekeyed)?;
 
         let mut draft = Self::of_edits(tables, edits, minted, true)?;
-        rekeyed.mark(tables, &mut draft);
+        rekeyed.mark(tables, &mut draft)?;
         for (&audience, part) in draft.parts.iter_mut().filter(|_| !implied.is_empty()) {
             let is_implied = |(_, change): &(u32, &RowChange)| {
                 implied.contains(&restore::key_of(tables, audience, change))
@@ -316,7 +329,7 @@ fn existing_parents(
     Ok(parents)
 }
 
-/// Notes each row of the same audience whose delete would have taken the edited row before the edit, by a
+/// Notes each row whose delete would have taken the edited row before the edit, by a
 /// reference that the edit changes.
 fn note_former_parents(
     tables: Tables<'_>,
@@ -330,17 +343,16 @@ fn note_former_parents(
     let Some(audience) = schema[edit.table].audience_of(old) else {
         return Ok(());
     };
-    let parent_by = |id, reference: &Reference, row: &Row| {
-        let is_followed = reference.holds_at(LATEST)
-            && reference.parent_audience(row, audience) == Some(audience);
-        match reference.values(row).filter(|_| is_followed) {
-            Some(values) => Ok::<_, Error>(
-                tables
-                    .parent(id, &values)?
-                    .map(|it| (&schema[reference.parent], it)),
-            ),
-            None => Ok(None),
-        }
+    let parent_by = |id, reference: &Reference, row: &Row| match reference
+        .values(row)
+        .filter(|_| reference.holds_at(LATEST))
+    {
+        Some(values) => Ok::<_, Error>(
+            tables
+                .parent(id, &values)?
+                .map(|it| (&schema[reference.parent], it)),
+        ),
+        None => Ok(None),
     };
     let mut due = Vec::new();
     for (id, reference) in schema[edit.table].references_with_ids() {
@@ -349,8 +361,13 @@ fn note_former_parents(
         }
     }
     while let Some((table, key)) = due.pop() {
-        if emptied.insert(Fingerprint::of_emptied(table, &key))
-            && let Some(row) = tables.row(table, &key)?
+        let fingerprint = Fingerprint::of_emptied(table, &key);
+        let is_hidden = table.audience_of(&key) != Some(audience);
+        if emptied.insert(if is_hidden {
+            fingerprint.within_a_circle()
+        } else {
+            fingerprint
+        }) && let Some(row) = tables.row(table, &key)?
         {
             for (id, reference) in table.references_with_ids() {
                 if reference.on_delete == OnDelete::Cascade {
@@ -464,9 +481,23 @@ fn not_an_audience(table: &Table, row: &Row) -> Error {
     }
 }
 
+/// Which of a write's changes are listed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Listing {
+    /// Those that readers are sent.
+    AsSent,
+    /// Those that its conflicts would keep.
+    AsMeant,
+}
+
 /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
 /// Resolving a write's conflicts is listed as a delete from `circlestore_conflicts`.
-pub(crate) fn describe(catalog: &Catalog, draft: &Draft, position: Position) -> String {
+pub(crate) fn describe(
+    catalog: &Catalog,
+    draft: &Draft,
+    position: Position,
+    listing: Listing,
+) -> String {
     let mut listed = String::with_capacity(768);
     listed.push('[');
     for (audience, part) in &draft.parts {
@@ -483,12 +514,16 @@ pub(crate) fn describe(catalog: &Catalog, draft: &Draft, position: Position) -> 
             ]);
             listed.extend([r#","change":""#, kind, r#"","content":"#, &content, "}"]);
         };
-        for (change, read) in part.changes_and_reads() {
+        let changes: Vec<_> = match listing {
+            Listing::AsSent => part.changes_and_reads().collect(),
+            Listing::AsMeant => part.own_changes().chain(part.meant_changes()).collect(),
+        };
+        for (change, read) in changes {
             let table = catalog.schema().table(change.table());
             list(
                 table.map(|table| table.name_at(position)).as_deref(),
                 change.kind(),
-                conflicts::content(table, position, change, read),
+                conflicts::spelled(table, position, (change, read), listing == Listing::AsMeant),
             );
         }
         for (table, content) in super::history::named_records(&part.terms.purpose) {

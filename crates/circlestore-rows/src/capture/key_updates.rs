@@ -146,7 +146,7 @@ pub(super) fn check_edit(
     };
     let update = match departure {
         Some(Departure::Rekeyed(update)) => Some(update),
-        Some(Departure::Deleted | Departure::Reached(_) | Departure::Assigned(_)) | None => None,
+        _ => None,
     };
     let changed_in_place = edit.new.as_ref().and_then(|new| {
         (0..old.len()).find(|&id| table.columns[id].immutable && old[id] != new[id])

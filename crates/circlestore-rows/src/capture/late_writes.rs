@@ -4,28 +4,36 @@
 //! `DELETE`, a backfill or a copy stays as it was without the write. A write with a change that
 //! [cannot be converted](crate::state::converting) stays as it is, and readers make it lose as `SchemaChanged`.
 //!
-//! Each write is converted by itself: its outcome depends on the queue only through the rows on which it was shown.
+//! Each write is converted by itself: its outcome depends on the queue only through the rows on which it was shown. If it
+//! takes a value from there that an earlier undecided write has set, it builds on that write from then on.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use circlestore_protocol::{Audience, Position, limits};
+use circlestore_protocol::{Audience, Position, WriteId, limits};
 use serde::{Deserialize, Serialize};
 
-use super::{Draft, dependencies::Fingerprint, restore::row_of};
+use super::{
+    Draft,
+    dependencies::{Fingerprint, losses_seen},
+    restore::row_of,
+};
 use crate::{
-    Error, Loss, OpenedPart, Read, Result, RowChange, Undo, WritePurpose,
+    Additions, Error, Loss, OpenedPart, Read, Result, RowChange, Undo, WritePurpose,
     key::Key,
     part::brief,
-    schema::{LATEST, TableId},
+    schema::{ColumnId, LATEST, TableId},
     state::{
         converting::{Missed, SeenRow, Since},
         edit::RowEdit,
         kept::Redoing,
         tables::Tables,
     },
+    value::pack,
 };
 
 const NOTHING: &Read = &Vec::new();
+/// Room for what a write has beside its parts.
+const BESIDE_THE_PARTS: usize = 64 << 10;
 
 /// What a draft remembers of the migrations that it has met.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +47,10 @@ pub(super) enum Passage {
     /// It is to lose, and may have been sent as it is. Its values have been through `seen` rewrites.
     Failed { seen: u32 },
 }
+
+/// Which of the writes that one migration has met so far have changed which columns.
+#[derive(Default)]
+pub struct EarlierEdits(BTreeMap<(Key, ColumnId), Vec<WriteId>>);
 
 /// Brings undecided writes to the present schema.
 pub struct LateWrites<'a> {
@@ -75,12 +87,13 @@ impl<'a> LateWrites<'a> {
     /// Makes the draft what is to be sent now. Returns false if it must lose, and its changes are then as they were.
     ///
     /// `shown` is what it did when it was last applied, and `met_by` the migration that then met those very rows.
-    /// After a load there is none.
+    /// After a load there is none. The write `id` is added to the `earlier` ones.
     pub fn convert(
         &self,
         draft: &mut Draft,
         shown: &Undo,
         met_by: Option<Position>,
+        (id, earlier): (WriteId, &mut EarlierEdits),
     ) -> Result<bool> {
         let first_seen = match draft.passage {
             Some(Passage::Converted { first_seen, .. }) => first_seen,
@@ -93,9 +106,21 @@ impl<'a> LateWrites<'a> {
             seen: self.seen_rows(shown).collect(),
             met_by,
             first_seen,
+            earlier,
             inserted: Vec::new(),
+            originals: Vec::new(),
         };
-        match converting.write(draft.clone()) {
+        let converted = converting.write(draft.clone());
+        for (key, edit) in self
+            .seen_rows(shown)
+            .filter(|it| met_by.is_some() && it.1.new.is_some())
+        {
+            let width = edit.row().map_or(0, Vec::len);
+            for column in (0..width).filter(|&it| edit.changes_any(&[it])) {
+                earlier.0.entry((key.clone(), column)).or_default().push(id);
+            }
+        }
+        match converted {
             Err(Error::Rule(_)) => {
                 let seen = draft.rewrites_seen();
                 draft.passage = Some(Passage::Failed { seen });
@@ -122,6 +147,9 @@ struct Converting<'a> {
     first_seen: Option<u32>,
     /// The rows that it now inserts into other tables.
     inserted: Vec<Fingerprint>,
+    earlier: &'a EarlierEdits,
+    /// What its conflicts are to keep in the place of some changes, by their parts and indexes.
+    originals: Vec<(Audience, u32, (RowChange, Read))>,
 }
 
 /// What one part has missed, table by table.
@@ -154,6 +182,18 @@ impl Converting<'_> {
         if bytes > limits::WRITE_BYTES {
             return Err(Loss::SchemaChanged.because("a conversion has made it too large"));
         }
+        // It had better apply without them than lose for their size.
+        if bytes + pack(Vec::new(), &self.originals).len() + BESIDE_THE_PARTS <= limits::WRITE_BYTES
+        {
+            for (audience, part) in &mut draft.parts {
+                let Additions { implied, meant, .. } = &mut part.terms.additions;
+                for (_, index, original) in self.originals.extract_if(.., |it| it.0 == *audience) {
+                    implied.push(index);
+                    meant.push(original);
+                }
+                implied.sort_unstable();
+            }
+        }
         draft.inserted.0.extend(self.inserted);
         draft.passage = Some(Passage::Converted {
             first_seen: self.first_seen,
@@ -176,6 +216,7 @@ impl Converting<'_> {
             since,
             known: BTreeMap::new(),
         };
+        let (mut originals, mut builds_on) = (Vec::new(), BTreeSet::new());
         for (index, change) in part.changes.iter_mut().enumerate() {
             let Some(missed) = all_missed.of(change.table())? else {
                 continue;
@@ -200,21 +241,73 @@ impl Converting<'_> {
                 let read = self.strict_read(missed, read, edit)?;
                 put(&mut terms.reads, index, read);
             }
-            *change = converted.change;
+            for id in converted.taken {
+                builds_on.extend(self.earlier.0.get(&(key.clone(), id)).into_iter().flatten());
+            }
+            if *change != converted.change {
+                originals.push((index as u32, std::mem::replace(change, converted.change)));
+            }
             put(&mut terms.additions.expected, index, converted.expected);
             if is_copied {
                 let (table, row) = row_of(tables, audience, change);
                 self.inserted.push(Fingerprint::of(table, &row));
             }
         }
-        for (change, read) in &mut terms.additions.meant {
+        // A part that expects values can never be restored, so its conflicts keep just what its author wrote.
+        let is_restorable = terms.additions.expected.iter().all(Vec::is_empty);
+        for (change, read) in terms.additions.meant.iter_mut().filter(|_| is_restorable) {
             if let Some(missed) = all_missed.of(change.table())? {
-                *change = missed.convert(change, (read, NOTHING), None)?.change;
+                let converted = missed.convert(change, (read, NOTHING), None)?.change;
+                *change = self.with_dropped_values(converted, change);
+            }
+        }
+        for (index, mut original) in originals {
+            let converted = &part.changes[index as usize];
+            if is_restorable {
+                original = self.with_dropped_values(converted.clone(), &original);
+            }
+            if original != *converted && terms.additions.implied.binary_search(&index).is_err() {
+                let read = terms.reads.get(index as usize).cloned().unwrap_or_default();
+                self.originals.push((audience, index, (original, read)));
             }
         }
         self.check_named(audience, &terms.purpose)?;
         terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
+        if part.after.is_empty() && !builds_on.is_empty() {
+            part.losses_seen = losses_seen(tables, audience)?;
+        }
+        builds_on.extend(part.after.iter().copied());
+        part.after = builds_on.into_iter().collect();
         Ok(())
+    }
+
+    /// A converted change, with its author's values for the columns that have been dropped.
+    fn with_dropped_values(&self, mut converted: RowChange, original: &RowChange) -> RowChange {
+        let table = &self.tables.catalog().schema()[original.table()];
+        match (&mut converted, original) {
+            (
+                RowChange::Insert {
+                    table: into,
+                    values,
+                },
+                RowChange::Insert { values: own, .. },
+            ) if *into == table.id => {
+                for (id, (value, own)) in table.sent_columns(LATEST).zip(values.iter_mut().zip(own))
+                {
+                    if !table.keeps(id, LATEST) {
+                        value.clone_from(own);
+                    }
+                }
+            }
+            (RowChange::Update { values, .. }, RowChange::Update { values: own, .. }) => {
+                let dropped = own.iter().filter(|it| !table.keeps(it.0, LATEST)).cloned();
+                *values = BTreeMap::from_iter(values.drain(..).chain(dropped))
+                    .into_iter()
+                    .collect();
+            }
+            _ => {}
+        }
+        converted
     }
 
     /// What a strict write would have read after the migrations. It was shown, so it had read the row that it was shown on.

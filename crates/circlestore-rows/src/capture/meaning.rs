@@ -6,9 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Draft, departures::Departure, key_updates::KeyUpdate, restore::key_of};
+use super::{
+    Draft, cascades,
+    departures::Departure,
+    dependencies::Fingerprint,
+    key_updates::KeyUpdate,
+    restore::{key_of, row_of},
+};
 use crate::{
-    OpenedPart, Read, RowChange, Value,
+    Handover, Handovers, OpenedPart, Read, Result, RowChange, Value,
     key::Key,
     schema::{ReferenceId, TableId},
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
@@ -20,13 +26,14 @@ use crate::{
 pub(super) struct Rekeyed(pub(super) Vec<(Key, Key)>);
 
 impl Rekeyed {
-    /// Follows the departures of a write, in order.
-    pub(super) fn of(catalog: &Catalog, departures: &[(Key, Departure)]) -> Self {
+    /// Follows the departures of a write, in order. `tables` are as they were before it.
+    pub(super) fn of(tables: Tables<'_>, departures: &[(Key, Departure)]) -> Result<Self> {
+        let catalog = tables.catalog();
         let (mut first_keys, mut left) = (BTreeMap::new(), BTreeSet::new());
         for (key, departure) in departures {
             let update = match departure {
                 Departure::Rekeyed(update) => Some(update),
-                Departure::Deleted => None,
+                Departure::Deleted | Departure::Succeeded => None,
                 Departure::Reached(_) | Departure::Assigned(_) => continue,
             };
             // A row that has a key which another has left was inserted by this write, unless it came from elsewhere.
@@ -39,20 +46,78 @@ impl Rekeyed {
                 first_keys.insert(Key::primary(table, &update.new), first);
             }
         }
-        let pairs = first_keys.into_iter();
-        let pairs = pairs.filter_map(|(last, first)| Some((first?.clone(), last)));
-        Self(pairs.filter(|(first, last)| first != last).collect())
+        let mut pairs = Vec::new();
+        for (last, first) in first_keys {
+            if let Some(first) = first.filter(|it| **it != last)
+                && tables.row_with(first)?.1.is_some()
+            {
+                pairs.push((first.clone(), last));
+            }
+        }
+        Ok(Self(pairs))
     }
 
-    /// Has each of the draft's parts [say](crate::Additions::rekeyed) which of its changes these are.
-    pub(super) fn mark(&self, tables: Tables<'_>, draft: &mut Draft) {
+    /// The keys that rows have left or taken.
+    pub(super) fn keys(&self) -> BTreeSet<&Key> {
+        self.0
+            .iter()
+            .flat_map(|(first, last)| [first, last])
+            .collect()
+    }
+
+    /// Has each of the draft's parts [say](crate::Additions::rekeyed) which of its changes these are, and which keys
+    /// [pass to other rows](crate::Handovers). A later write that uses such a key builds on this one.
+    pub(super) fn mark(&self, tables: Tables<'_>, draft: &mut Draft) -> Result<()> {
+        let lasts = BTreeSet::from_iter(self.0.iter().map(|it| &it.1));
         for (&audience, part) in draft.parts.iter_mut().filter(|_| !self.0.is_empty()) {
             let keys = part.changes.iter().map(|it| key_of(tables, audience, it));
             let indexes = BTreeMap::from_iter(keys.zip(0..));
             let pair =
                 |(first, last): &(Key, Key)| Some((*indexes.get(first)?, *indexes.get(last)?));
             part.terms.additions.rekeyed = self.0.iter().filter_map(pair).collect();
+
+            let (mut passed, mut handovers) = (BTreeSet::new(), Handovers::default());
+            for key in self.keys() {
+                let change = indexes.get(key).map(|&it| &part.changes[it as usize]);
+                if (lasts.contains(key) || !matches!(change, Some(RowChange::Delete { .. })))
+                    && let (table, Some(row)) = tables.row_with(key)?
+                    && table.audience_of(&row) == Some(audience)
+                {
+                    passed.insert(key);
+                    draft.used.insert((audience, Fingerprint::of(table, &row)));
+                    draft.inserted.0.push(Fingerprint::of(table, &row));
+                    let children = cascades::children(tables, table, &row, audience)?;
+                    let schema = tables.catalog().schema();
+                    let children =
+                        (children.iter()).map(|(id, it)| Key::primary(&schema[id.child], it));
+                    (handovers.children_seen)
+                        .extend(children.filter(|it| !indexes.contains_key(it)));
+                }
+            }
+            for (first, last) in &self.0 {
+                if passed.contains(first) || passed.contains(last) {
+                    let table = first.table(tables.catalog().schema());
+                    let [from, to] = [first, last].map(|key| match indexes.get(key) {
+                        Some(&index) => {
+                            Ok(row_of(tables, audience, &part.changes[index as usize]).1)
+                        }
+                        None => {
+                            (tables.row_with(key)).map(|it| it.1.unwrap_or_else(|| key.like(table)))
+                        }
+                    });
+                    let [from, to] = [from?, to?]
+                        .map(|row| table.sent_key().map(|id| row[id].clone()).collect());
+                    handovers.rows.push(Handover {
+                        table: table.id,
+                        from,
+                        to,
+                    });
+                }
+            }
+            part.terms.strict |= !passed.is_empty();
+            part.terms.additions.handovers = handovers;
         }
+        Ok(())
     }
 }
 
@@ -67,18 +132,34 @@ pub(super) struct Meaning {
 impl Meaning {
     /// `deleted` has the rows that were deleted before cascades were spelled out.
     pub(super) fn of(
-        catalog: &Catalog,
+        tables: Tables<'_>,
         edits: &[RowEdit],
         deleted: &BTreeSet<Key>,
-        Rekeyed(rekeyed): &Rekeyed,
-    ) -> Self {
+        rekeyed: &Rekeyed,
+    ) -> Result<Self> {
+        let catalog = tables.catalog();
         let key_of =
             |edit: &RowEdit| Some(Key::primary(&catalog.schema()[edit.table], edit.row()?));
-        let by_key: BTreeMap<_, _> =
+        let mut by_key: BTreeMap<_, _> =
             (edits.iter().filter_map(|it| Some((key_of(it)?, it)))).collect();
+        // A key that has passed to an equal row has no edit.
+        let mut unchanged = Vec::new();
+        for key in rekeyed
+            .keys()
+            .into_iter()
+            .filter(|it| !by_key.contains_key(it))
+        {
+            let (table, old) = tables.row_with(key)?;
+            unchanged.push(RowEdit {
+                table: table.id,
+                new: old.clone(),
+                old,
+            });
+        }
+        by_key.extend(unchanged.iter().filter_map(|it| Some((key_of(it)?, it))));
         let (mut meaning, mut updates) = (Self::default(), Vec::new());
         let (mut firsts, mut lasts) = (BTreeSet::new(), BTreeSet::new());
-        for (first, last) in rekeyed {
+        for (first, last) in &rekeyed.0 {
             if let (Some(from), Some(to)) = (by_key.get(first), by_key.get(last))
                 && let (Some(old), Some(new)) = (from.old.clone(), to.new.clone())
             {
@@ -116,7 +197,7 @@ impl Meaning {
             meaning.meant.push(RowEdit { table, old, new });
         }
         meaning.meant.retain(|it| it.old != it.new);
-        meaning
+        Ok(meaning)
     }
 }
 

@@ -40,7 +40,7 @@ pub use dependencies::{Dependencies, InsertedRows};
 pub use draft::Draft;
 pub use guard::GuardRules;
 pub use history::LogDescriber;
-pub use late_writes::LateWrites;
+pub use late_writes::{EarlierEdits, LateWrites};
 pub use loose_rows::{LooseRow, LooseRows};
 pub use lost_changes::{Comparison, Counterpart, LostChange, LostChanges, Prospect, PuttingBack};
 pub use missed_writes::MissedWrites;

@@ -68,6 +68,7 @@ pub(crate) fn draft_move(
         following: BTreeMap::new(),
     };
     moving.gather(table, row)?;
+    moving.require_parents()?;
     let edits = moving.edits();
     // Before format 6 the fold would merge such a row into the other, in a table that merges inserts.
     for edit in &edits {
@@ -142,13 +143,37 @@ impl<'a> RowMove<'a> {
         }
     }
 
+    /// The values by which the rows that leave can be referenced.
+    fn moved_values(&self) -> BTreeSet<Key> {
+        let (catalog, rows) = (self.tables.catalog(), self.moved.values());
+        rows.flat_map(|(table, row)| catalog.referenced_values(*table, row))
+            .collect()
+    }
+
+    /// A reference that includes the audience column changes with it. Unless its parent moves too, it would name
+    /// whichever row has that key in the new audience.
+    fn require_parents(&self) -> Result<()> {
+        let (catalog, moved) = (self.tables.catalog(), self.moved_values());
+        for (table, row) in self.moved.values() {
+            let table = &catalog.schema()[*table];
+            for (id, reference) in table.references_with_ids() {
+                if reference.dropped.is_none()
+                    && (table.audience).is_some_and(|it| reference.columns.contains(&it.column))
+                    && let Some(values) = reference.values(row)
+                    && !moved.contains(&Key::referenced(reference, &values))
+                {
+                    let reference = catalog.describe_reference(id);
+                    return Err(crate::Loss::ParentMissing
+                        .because(format!("{reference}, which stays behind")));
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn edits(self) -> Vec<RowEdit> {
         let (catalog, to) = (self.tables.catalog(), Value::from(self.to.to_string()));
-        let moved = self
-            .moved
-            .values()
-            .flat_map(|(table, row)| catalog.referenced_values(*table, row));
-        let moved: BTreeSet<Key> = moved.collect();
+        let moved = self.moved_values();
         let repointed = |table: TableId, row: &Row| {
             let mut new = row.clone();
             for reference in &catalog.schema()[table].references {

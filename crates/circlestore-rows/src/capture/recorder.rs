@@ -18,6 +18,7 @@ use super::{
     authorizer::StatementOrigin,
     counters::Counters,
     departures::{Departure, Departures},
+    dependencies::Fingerprint,
     into_circles::{Assignments, Reached, ReachedRows},
     key_updates::{self, KeyUpdate},
     meaning::Rekeyed,
@@ -72,6 +73,8 @@ pub(super) struct Captured {
     made_keys: BTreeSet<(TableId, i64)>,
     strict: bool,
     rekeyed: Rekeyed,
+    /// The keys under which it has inserted a row in the place of another.
+    succeeded: Vec<Key>,
 }
 
 impl Recording {
@@ -148,6 +151,9 @@ impl Recording {
                 let row = || old_row().unwrap_or_default();
                 self.actions
                     .note_delete((catalog.schema(), table), key, is_in_a_trigger, row);
+            }
+            (None, Some((key, _))) if self.touched.contains(key) => {
+                self.departures.push(key.clone(), Departure::Succeeded);
             }
             _ => {}
         }
@@ -296,8 +302,19 @@ pub(crate) fn finish_capture(
         made_keys,
         strict,
         rekeyed,
+        succeeded,
     } = take_edits(tables, sandbox, local_tables)?;
     let mut draft = Draft::of_statements(tables, edits, &minted, strict.then_some(&rekeyed))?;
+    for key in succeeded {
+        let table = key.table(tables.catalog().schema());
+        let row = key.like(table);
+        if table
+            .audience_of(&row)
+            .is_some_and(|it| draft.parts.contains_key(&it))
+        {
+            draft.inserted.0.push(Fingerprint::of(table, &row));
+        }
+    }
     for part in draft.parts.values_mut() {
         new_keys::mark_inserts(tables.catalog().schema(), &made_keys, part);
     }
@@ -330,7 +347,7 @@ pub(super) fn take_edits(
         .collect();
     let children_left = last_departures.values().try_for_each(|it| match it {
         Departure::Rekeyed(update) => update.refuse_children_left(tables),
-        Departure::Deleted | Departure::Reached(_) | Departure::Assigned(_) => Ok(()),
+        _ => Ok(()),
     });
     let reached = ReachedRows::new(tables, &departures);
     let local = local_tables.read(tables.connection(), recording.local);
@@ -348,7 +365,9 @@ pub(super) fn take_edits(
     if recording.unreadable_key {
         return Err(Error::InvalidText);
     }
-    let (mut edits, mut strict) = (Vec::new(), recording.strict);
+    let rekeyed = Rekeyed::of(tables, &departures)?;
+    let left = BTreeSet::from_iter(rekeyed.0.iter().map(|it| &it.0));
+    let (mut edits, mut strict) = (Vec::new(), recording.strict || !left.is_empty());
     let (catalog, mut gone, mut cascaded) = (tables.catalog(), BTreeSet::new(), Vec::new());
     let is_rekeyed = |it: &&Departure| matches!(it, Departure::Rekeyed(_));
     let may_be_strict = strict || last_departures.values().any(is_rekeyed);
@@ -376,24 +395,33 @@ pub(super) fn take_edits(
         if !reached.undo_cascade(catalog, key, &mut edit, &mut gone) || edit.row().is_none() {
             continue;
         }
-        if edit.old != edit.new {
+        if edit.old != edit.new || left.contains(key) {
             strict |= key_updates::check_edit(catalog, &edit, last_departures.get(key).copied())?;
         }
         edits.push(edit);
     }
     children_left?;
     let cascaded = (cascaded, |key: &Key| edit_of(key, None));
-    (recording.actions).leave_out(catalog, &mut edits, cascaded, gone)?;
+    let sends_an_action = (recording.actions).leave_out(catalog, &mut edits, cascaded, gone)?;
     edits
         .iter_mut()
         .for_each(|edit| reached.undo_nulling(catalog, edit));
     edits.retain(|edit| edit.old != edit.new);
+    if sends_an_action && !std::mem::replace(&mut strict, true) {
+        for edit in edits.iter_mut().filter(|it| it.new.is_none()) {
+            if let Some(like) = edit.old.take() {
+                edit.old = tables.row(&schema[edit.table], &like)?;
+            }
+        }
+    }
+    let succeeded = (departures.iter()).filter(|it| matches!(it.1, Departure::Succeeded));
     Ok(Captured {
         edits,
         minted: recording.minted,
         made_keys: recording.made_keys,
         strict,
-        rekeyed: Rekeyed::of(catalog, &departures),
+        rekeyed,
+        succeeded: succeeded.map(|it| it.0.clone()).collect(),
     })
 }
 

@@ -17,13 +17,16 @@ use std::{
 use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
-use super::{Draft, dependencies::Assumptions, retried_keys, undeleting::Recorded};
+use super::{
+    Draft, dependencies::Assumptions, meaning::Rekeyed, retried_keys, undeleting::Recorded,
+};
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
     fold::is_beyond_a_refill,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
+        deletions::rekeyed::PassedKeys,
         edit::RowEdit,
         kept::{Content, Kept, Redo, Redoing, Unreadable},
         orphans::Parent,
@@ -137,12 +140,8 @@ impl<'a> ConflictResolver<'a> {
         let mut restoration = Restoration::new(tables);
         // A lost change may be to a row that the same write set aside.
         kept.sort_by_key(|conflict| !conflict.is_set_aside());
-        // An insert may take a key that an update gives up.
-        let (inserts, others): (Vec<_>, Vec<_>) = kept.into_iter().partition(Kept::is_an_insert);
-        others.iter().try_for_each(|it| restoration.redo(it))?;
-        let rekeyed = retried_keys::follow_new_keys(tables, &mut restoration.edits)?;
+        let rekeyed = restoration.redo_all(kept)?;
         let updates_keys = !rekeyed.0.is_empty();
-        inserts.iter().try_for_each(|it| restoration.redo(it))?;
         if updates_keys {
             restoration.nameable.clear();
         } else if !tables.rules_at(position)?.parts_have_additions {
@@ -213,7 +212,7 @@ impl<'a> ConflictResolver<'a> {
         } else {
             name_all(&draft.parts, false)
         };
-        rekeyed.mark(tables, &mut draft);
+        rekeyed.mark(tables, &mut draft)?;
         Ok(draft)
     }
 
@@ -400,7 +399,17 @@ impl<'a> Restoration<'a> {
         }
     }
 
-    pub(super) fn redo(&mut self, conflict: &Kept) -> Result<()> {
+    /// Makes one write's changes again. Returns the keys that they update.
+    pub(super) fn redo_all(&mut self, changes: Vec<Kept>) -> Result<Rekeyed> {
+        // An insert may take a key that an update gives up.
+        let (inserts, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(Kept::is_an_insert);
+        others.iter().try_for_each(|it| self.redo(it))?;
+        let rekeyed = retried_keys::follow_new_keys(self.tables, &mut self.edits)?;
+        inserts.iter().try_for_each(|it| self.redo(it))?;
+        Ok(rekeyed)
+    }
+
+    fn redo(&mut self, conflict: &Kept) -> Result<()> {
         let tables = self.tables;
         let redo = conflict.redo(tables, Redoing::Drafting)??;
         // After a migration, readers may make something else of a conflict that is only named.
@@ -627,7 +636,12 @@ impl<'a> Restoration<'a> {
 
     pub(super) fn finish(mut self) -> Result<(Vec<RowEdit>, Assumptions)> {
         let mut edits: Vec<RowEdit> = self.edits.into_values().collect();
-        null_missing_parents(self.tables, &mut edits, &mut self.assumptions)?;
+        null_missing_parents(
+            self.tables,
+            &PassedKeys::default(),
+            &mut edits,
+            &mut self.assumptions,
+        )?;
         edits.retain(|edit| edit.old != edit.new);
         Ok((edits, self.assumptions))
     }
@@ -648,6 +662,7 @@ fn parents_in_view(tables: Tables<'_>, table: &Table, row: &Row) -> Result<Vec<(
 /// Nulls the SET NULL references whose parents have gone since, as the fold would have.
 pub(super) fn null_missing_parents(
     tables: Tables<'_>,
+    passed: &PassedKeys,
     edits: &mut [RowEdit],
     assumptions: &mut Assumptions,
 ) -> Result<()> {
@@ -664,11 +679,12 @@ pub(super) fn null_missing_parents(
                 .as_mut()
                 .filter(|_| reference.on_delete == OnDelete::SetNull && reference.dropped.is_none())
                 && let Some(values) = reference.values(row)
-                && !present.contains(&Key::referenced(reference, &values))
-                && !tables.has_parent(id, &values)?
+                && let parent = Key::referenced(reference, &values)
+                && !present.contains(&parent)
+                && (passed.contains(&parent) || !tables.has_parent(id, &values)?)
             {
                 if let Some(audience) = table.audience_of(row) {
-                    assumptions.add_missing_parent(audience, &Key::referenced(reference, &values));
+                    assumptions.add_missing_parent(audience, &parent);
                 }
                 reference
                     .columns

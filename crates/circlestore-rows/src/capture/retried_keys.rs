@@ -9,9 +9,9 @@ use super::{
     meaning::Rekeyed,
 };
 use crate::{
-    Error, Loss, Result,
+    Error, Loss, Result, Value,
     key::Key,
-    schema::{LATEST, OnUpdate, Table},
+    schema::{LATEST, OnDelete, OnUpdate, Table, TableId},
     state::{edit::RowEdit, tables::Tables},
     value::{Row, pack},
 };
@@ -71,6 +71,12 @@ pub(super) fn follow_new_keys(tables: Tables<'_>, edits: &mut Edits) -> Result<R
         key_updates::check_edit(catalog, &departure, Some(&Departure::Rekeyed(update)))?;
     }
 
+    let taken = edits.iter().filter(|(key, edit)| has_a_new_key(key, edit));
+    let taken =
+        taken.filter_map(|(_, it)| edits.get(&Key::primary(&schema[it.table], it.new.as_ref()?)));
+    let displaced = Vec::from_iter(taken.filter_map(|it| Some((it.table, it.deleted()?.clone()))));
+    run_delete_actions(tables, edits, displaced)?;
+
     let leaving = edits
         .iter_mut()
         .filter(|(key, edit)| has_a_new_key(key, edit));
@@ -86,6 +92,49 @@ pub(super) fn follow_new_keys(tables: Tables<'_>, edits: &mut Edits) -> Result<R
         }
     }
     Ok(rekeyed)
+}
+
+/// Readers run no action for a deleted row whose key another has taken, so the write must carry them.
+fn run_delete_actions(
+    tables: Tables<'_>,
+    edits: &mut Edits,
+    mut deleted: Vec<(TableId, Row)>,
+) -> Result<()> {
+    let (catalog, schema) = (tables.catalog(), tables.catalog().schema());
+    let mut survivors = Vec::new();
+    while let Some((table, parent)) = deleted.pop() {
+        let audience = schema[table].audience_of(&parent);
+        let audience = audience.ok_or(Error::Damaged("audience column"))?;
+        for (id, child) in cascades::children(tables, &schema[table], &parent, audience)? {
+            let reference = catalog.reference(id);
+            let edit = edit_of(tables, edits, &schema[id.child], &child)?;
+            if edit.changes_any(&reference.columns) {
+                continue;
+            } else if reference.on_delete == OnDelete::Cascade {
+                edit.new = None;
+                deleted.push((id.child, child));
+            } else {
+                survivors.push((id, child));
+            }
+        }
+    }
+    for (id, child) in survivors {
+        let reference = catalog.reference(id);
+        let Some(row) = &mut edit_of(tables, edits, &schema[id.child], &child)?.new else {
+            continue;
+        };
+        if reference.on_delete != OnDelete::SetNull {
+            let reference = catalog.describe_reference(id);
+            return Err(
+                Loss::RowStillReferenced.because(format!("{reference}, which this write deletes"))
+            );
+        }
+        reference
+            .columns
+            .iter()
+            .for_each(|&id| row[id] = Value::Null);
+    }
+    Ok(())
 }
 
 fn edit_of<'e>(

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Draft,
+    draft::{Listing, describe},
     meaning::Rekeyed,
-    restore::{Restoration, key_of, row_of},
+    restore::{Restoration, row_of},
 };
 use crate::{
-    Error, Loss, Result, RowChange, Value,
+    Error, Loss, Result, Value,
     key::Key,
     state::{edit::RowEdit, kept::Kept, tables::Tables},
     value::pack,
@@ -35,6 +36,7 @@ pub struct RetryTerms {
 }
 
 /// What the content of a strict write does not show of its [meaning](super::meaning), by the hashes of its rows' keys.
+/// It is empty unless a library of format 7 has rejected the write, which kept all that readers would have been sent.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct HashedMeaning {
     rekeyed: Vec<(Hash, Hash)>,
@@ -43,23 +45,13 @@ struct HashedMeaning {
 }
 
 impl HashedMeaning {
-    fn of(tables: Tables<'_>, draft: &Draft) -> Self {
-        let mut meaning = Self::default();
-        for (&audience, part) in &draft.parts {
-            let change = |index: &u32| part.changes.get(*index as usize);
-            let hashed = |it| hash(&key_of(tables, audience, it));
-            let pairs = part.terms.additions.rekeyed.iter();
-            let pairs = pairs.filter_map(|(from, to)| change(from).zip(change(to)));
-            (meaning.rekeyed).extend(pairs.map(|(from, to)| (hashed(from), hashed(to))));
-            let implied = part.terms.additions.implied.iter().filter_map(change);
-            let deletes = implied.filter(|it| matches!(it, RowChange::Delete { .. }));
-            meaning.cascaded.extend(deletes.map(hashed));
-        }
-        meaning
-    }
-
     /// A write of these edits that has this meaning.
-    fn draft(&self, tables: Tables<'_>, edits: Vec<RowEdit>) -> Result<Draft> {
+    fn draft(
+        &self,
+        tables: Tables<'_>,
+        edits: Vec<RowEdit>,
+        Rekeyed(listed): Rekeyed,
+    ) -> Result<Draft> {
         let schema = tables.catalog().schema();
         let keys = (edits.iter()).filter_map(|it| Some(Key::primary(&schema[it.table], it.row()?)));
         let keys = BTreeMap::from_iter(keys.map(|it| (hash(&it), it)));
@@ -69,7 +61,7 @@ impl HashedMeaning {
             .iter()
             .filter_map(|(from, to)| key(from).zip(key(to)));
         let (rekeyed, cascaded) = (
-            Rekeyed(rekeyed.collect()),
+            Rekeyed(rekeyed.chain(listed).collect()),
             self.cascaded.iter().filter_map(key).collect(),
         );
         Draft::strict(tables, edits, &BTreeSet::new(), (&rekeyed, &cascaded))
@@ -101,6 +93,11 @@ impl RetryTerms {
             read: None,
             meaning: None,
         }
+    }
+
+    /// Whether a conversion has worked out some of its values from others, which it does not insist on.
+    fn is_derived(&self) -> bool {
+        self.read.is_some() && !self.is_strict
     }
 
     /// Follows the writes that it has read, where those have been retried under other ids.
@@ -156,8 +153,24 @@ impl Retrier<'_> {
             is_strict,
             claims,
             read: (is_strict || is_derived).then(|| hash(&read)),
-            meaning: (is_strict && !is_derived).then(|| HashedMeaning::of(tables, draft)),
+            meaning: (is_strict && !is_derived).then(HashedMeaning::default),
         }
+    }
+
+    /// The content to keep of a rejected write, if that is not what it had when it was made. Of a strict write it is
+    /// only what its author did, since the rest of its rows are other people's.
+    pub fn content_of(
+        &self,
+        draft: &Draft,
+        terms: &RetryTerms,
+        made_at: Position,
+    ) -> Option<String> {
+        let listing = match terms.meaning {
+            Some(_) => Listing::AsMeant,
+            None if terms.position == made_at || terms.is_derived() => return None,
+            None => Listing::AsSent,
+        };
+        Some(describe(self.0.catalog(), draft, terms.position, listing))
     }
 
     /// The audiences that a write's content names.
@@ -168,6 +181,11 @@ impl Retrier<'_> {
 
     /// A write that makes the changes in `content` again, and no others.
     pub fn draft(&self, content: &str, terms: &RetryTerms) -> Result<Draft> {
+        if terms.is_derived() {
+            return Err(Error::CannotRetry(
+                "a migration has since computed other columns from one that it sets; make the change again",
+            ));
+        }
         let mut changes = Vec::new();
         for it in listed(content)? {
             let audience = it.audience.parse().or(Err(UNREADABLE))?;
@@ -211,11 +229,10 @@ impl Retrier<'_> {
 
     fn redo(&self, changes: Vec<Kept>, terms: &RetryTerms) -> Result<Draft> {
         let mut restoration = Restoration::new(self.0);
-        // An update of a key is listed as a delete and an insert. It is strict, so the row is still as that has it.
-        changes.iter().try_for_each(|it| restoration.redo(it))?;
+        let rekeyed = restoration.redo_all(changes)?;
         let (edits, assumptions) = restoration.finish()?;
         let mut draft = match &terms.meaning {
-            Some(meaning) => meaning.draft(self.0, edits)?,
+            Some(meaning) => meaning.draft(self.0, edits, rekeyed)?,
             None => Draft::new(self.0, edits, &BTreeSet::new(), terms.is_strict)?,
         };
         draft.assumptions = assumptions;

@@ -23,11 +23,11 @@ use super::{
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Access, Error, Restored, Result, RowChange, Undo, Undone, Value, WritePurpose,
+    Access, Error, OpenedPart, Restored, Result, RowChange, Undo, Undone, Value, WritePurpose,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
-        deletions::{self, Kind, Record},
+        deletions::{self, Kind, Record, rekeyed::PassedKeys},
         edit::RowEdit,
         sql,
         tables::Tables,
@@ -103,6 +103,7 @@ pub struct Undeleting {
     audiences: Vec<Audience>,
     user: UserId,
     is_admin: bool,
+    passed: PassedKeys,
 }
 
 impl Undeleting {
@@ -117,7 +118,9 @@ impl Undeleting {
         let is_own = |id| (edit.old.iter().chain(&edit.new)).all(|row: &Row| row[id] == user);
         let may_write = (edit.old.is_none() || !rules.append) && rules.author.is_none_or(is_own);
         (self.is_admin || !rules.admins_write)
-            && (may_write || record.is_state && record.origin.author == self.user)
+            && (may_write
+                || record.is_state
+                    && (record.origin.author == self.user || record.is_beyond_its_writers(table)))
     }
 }
 
@@ -254,12 +257,14 @@ impl<'a> UndoPlanner<'a> {
         Self { tables }
     }
 
-    /// Finds what `write` deleted, in one audience or in all that this device reads.
+    /// Finds what `write` deleted, in one audience or in all that this device reads. The `undecided` parts are those
+    /// of this device's that [update keys](OpenedPart::updates_keys) and are shown, in order.
     pub fn start_undeleting(
         &self,
         write: WriteId,
         only: Option<Audience>,
         (user, is_admin): (UserId, bool),
+        undecided: &[(Audience, OpenedPart)],
     ) -> Result<Undeleting> {
         let unknown = Error::NothingToUndo {
             write,
@@ -268,7 +273,9 @@ impl<'a> UndoPlanner<'a> {
         let (position, mut audiences) =
             deletions::find(self.tables.connection(), write)?.ok_or(unknown)?;
         audiences.retain(|it| only.is_none_or(|only| only == *it));
+        let with_the_store = &audiences | &[Audience::Store].into();
         Ok(Undeleting {
+            passed: PassedKeys::since(self.tables, position, &with_the_store, undecided)?,
             write,
             position,
             audiences: audiences.into_iter().collect(),
@@ -306,8 +313,8 @@ impl<'a> UndoPlanner<'a> {
         )?;
         let (rest, is_all) = (missing.rest, first == 0 && missing.rest.is_none());
         let steps = match progress.stage {
-            UndoStage::Rows => self.reinsertion(missing, is_all)?,
-            UndoStage::References => self.relinking(missing)?,
+            UndoStage::Rows => self.reinsertion(undo, missing, is_all)?,
+            UndoStage::References => self.relinking(undo, missing)?,
         };
         progress.next = (!is_all).then_some(rest.unwrap_or(0));
         progress.has_advanced_in_this_pass |= !steps.is_empty();
@@ -321,7 +328,12 @@ impl<'a> UndoPlanner<'a> {
     }
 
     /// Unless this `is_all` that is missing, a row waits even for a parent that it could do without.
-    fn reinsertion(&self, missing: Missing, is_all: bool) -> Result<Vec<RestoreStep>> {
+    fn reinsertion(
+        &self,
+        undo: &Undeleting,
+        missing: Missing,
+        is_all: bool,
+    ) -> Result<Vec<RestoreStep>> {
         let catalog = self.tables.catalog();
         let Missing {
             rows,
@@ -339,15 +351,16 @@ impl<'a> UndoPlanner<'a> {
             let own = rows().flat_map(|(table, row)| catalog.referenced_values(table, row));
             let (mut own, mut has_parents) = (BTreeSet::from_iter(own), true);
             for edit in &group {
-                has_parents &=
-                    self.has_parents(edit, is_all, |it| own.contains(it) || coming.contains(it))?;
+                has_parents &= self.has_parents(undo, edit, is_all, |it| {
+                    own.contains(it) || coming.contains(it)
+                })?;
             }
             if has_parents {
                 coming.extend(std::mem::take(&mut own));
                 inserts.extend(group);
             }
         }
-        null_missing_parents(self.tables, &mut inserts, &mut assumptions)?;
+        null_missing_parents(self.tables, &undo.passed, &mut inserts, &mut assumptions)?;
         let (inserts, deferred) = recorded.make_fit(self.tables, inserts)?;
         Ok(steps_to_insert(
             catalog,
@@ -375,10 +388,10 @@ impl<'a> UndoPlanner<'a> {
         }
     }
 
-    fn relinking(&self, missing: Missing) -> Result<Vec<RestoreStep>> {
+    fn relinking(&self, undo: &Undeleting, missing: Missing) -> Result<Vec<RestoreStep>> {
         let mut updates = Vec::new();
         for edit in missing.references {
-            if self.has_parents(&edit, false, |_| false)? {
+            if self.has_parents(undo, &edit, false, |_| false)? {
                 updates.push((Recorded::room_for(&edit), vec![edit]));
             }
         }
@@ -482,6 +495,10 @@ impl<'a> UndoPlanner<'a> {
                 continue;
             }
             let new = match (&change, &shown) {
+                (_, Some(_)) if undo.passed.contains(&key) => {
+                    missing.out_of_reach += 1;
+                    continue;
+                }
                 (RowChange::Update { values, .. }, Some(old)) => {
                     Some(record.relinked_as_shown(tables, (table, old), values)?)
                 }
@@ -536,9 +553,10 @@ impl<'a> UndoPlanner<'a> {
     }
 
     /// Whether each parent that the edit needs is there, or `is_coming`. If it `may_be_nulled`, it can do without
-    /// one that it references with SET NULL.
+    /// one that it references with SET NULL. A row that has taken a parent's key is not that parent.
     fn has_parents(
         &self,
+        undo: &Undeleting,
         edit: &RowEdit,
         may_be_nulled: bool,
         is_coming: impl Fn(&Key) -> bool,
@@ -552,8 +570,9 @@ impl<'a> UndoPlanner<'a> {
                 .as_ref()
                 .filter(|_| is_needed)
                 .and_then(|row| reference.values(row))
-                && !is_coming(&Key::referenced(reference, &values))
-                && !self.tables.has_parent(id, &values)?
+                && let parent = Key::referenced(reference, &values)
+                && !is_coming(&parent)
+                && (undo.passed.contains(&parent) || !self.tables.has_parent(id, &values)?)
             {
                 return Ok(false);
             }

@@ -14,7 +14,7 @@ use crate::{
         changes::Changes,
         conflicts::{self, Conflict, NewConflicts, Origin},
         deleted_parents::DeletedParents,
-        deletions::Filing,
+        deletions::{Filing, superseding::cleared_by},
         digest::Digests,
         edit::RowEdit,
         feed::FeedRecorder,
@@ -109,7 +109,10 @@ impl Folding<'_> {
         {
             let tables = confirmed.fold.tables;
             if !tables
-                .superseded((*audience, position), &merged.edits, true)?
+                .superseded(
+                    (*audience, position),
+                    cleared_by(tables, &merged.edits, true),
+                )?
                 .is_empty()
             {
                 return Ok(None);
@@ -392,7 +395,10 @@ impl Confirmed<'_> {
     }
 
     fn record_revised(&mut self, audience: Audience, mut merged: Merged) -> Result<Merged> {
-        if merged.edits.is_empty() && merged.conflicts.is_empty() && merged.removed.is_none() {
+        let files_more = merged.removed.is_some()
+            || !merged.reasserted.is_empty()
+            || !merged.new_keys.is_empty();
+        if merged.edits.is_empty() && merged.conflicts.is_empty() && !files_more {
             return Ok(merged);
         }
         let connection = self.fold.tables.connection();

@@ -4,14 +4,22 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position};
 
-use super::{Access, Folding, ShownRows, Undo, confirmed::Confirmed, merge::Merged, verdict};
+use super::{
+    Access, Folding, ShownRows, Undo,
+    confirmed::Confirmed,
+    merge::{Merged, RowMerge},
+    verdict,
+};
 use crate::{
     OpenedPart, Result, RowChange, WritePurpose,
     key::Key,
-    schema::{LATEST, Roles, Schema, Table, TableId},
+    schema::{LATEST, Reference, Roles, Schema, Table, TableId},
     state::{
         conflicts::Origin,
-        deletions::{Deleted, Kind},
+        deletions::{
+            Deleted, Kind,
+            superseding::{Reasserted, cleared_by},
+        },
         edit::RowEdit,
         reference_history::{HistoryPage, ReferenceHistory},
     },
@@ -34,7 +42,7 @@ impl Folding<'_> {
 
 impl Merged {
     fn has_rekeyed(&self, table: &Table, row: &Row) -> bool {
-        !self.former_keys.is_empty() && self.former_keys.contains(&Key::primary(table, row))
+        !self.new_keys.is_empty() && self.new_keys.contains_key(&Key::primary(table, row))
     }
 
     /// Whether a row that it deletes is still somewhere: in another audience, under another key or in a conflict.
@@ -44,11 +52,12 @@ impl Merged {
             || !self.set_aside.is_empty() && self.set_aside.contains(&Key::primary(table, row))
     }
 
-    /// The rows whose references it has cut, each with what is filed of it.
+    /// The rows whose references it has cut, each with what is filed of it. It `deletes_on_disk` if its large delete counts as one.
     fn cut_references(
         &self,
         schema: &Schema,
         at: Position,
+        deletes_on_disk: bool,
     ) -> impl Iterator<Item = (&Row, Deleted)> {
         let is_a_delete = |it: &RowEdit| {
             it.deleted()
@@ -56,15 +65,55 @@ impl Merged {
         };
         // A write carries the actions for a parent that it has deleted and inserted again, and ORMs
         // null references themselves before a delete. Those are undone with the rest.
-        let has_cut =
-            self.has_nulled || self.removed.is_some() || self.edits.iter().any(is_a_delete);
+        let has_cut = self.has_nulled
+            || deletes_on_disk
+            || !self.displaced.is_empty()
+            || self.edits.iter().any(is_a_delete);
         self.edits
             .iter()
             .filter(move |_| has_cut)
             .filter_map(move |edit| {
                 let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
-                Some((old, Deleted::references(&schema[edit.table], at, old, new)?))
+                let table = &schema[edit.table];
+                let cut = Deleted::references(table, at, old, new)?;
+                (!self.handed_over.contains(&Key::primary(table, old))).then_some((old, cut))
             })
+    }
+}
+
+impl RowMerge<'_> {
+    /// The references that the part's author has set, and that end as they were.
+    pub(super) fn reasserted_references(&self, part: &OpenedPart) -> Result<Vec<Reasserted>> {
+        let mut reasserted = Vec::new();
+        if !matches!(
+            part.terms.purpose,
+            WritePurpose::Edit | WritePurpose::Restore(Some(_))
+        ) {
+            return Ok(reasserted);
+        }
+        // An ORM nulls references itself before a delete. If another delete was first, they stay that one's doing.
+        let missed = self.rows.values().filter(|it| it.row().is_none());
+        let missed = BTreeSet::from_iter(missed.map(|it| it.table));
+        for change in &part.changes {
+            let RowChange::Update { table, values, .. } = change else {
+                continue;
+            };
+            let sets = |it: &Reference| {
+                values.iter().any(|(id, _)| it.columns.contains(id)) && !missed.contains(&it.parent)
+            };
+            if (self.catalog.schema().table(*table))
+                .is_some_and(|it| it.references.iter().any(sets))
+                && let Some((table, like)) =
+                    (self.fold.tables).row_changed_by(self.audience, self.fold.position, change)
+                && let Some(edit) = self.rows.get(&Key::primary(table, &like))
+            {
+                reasserted.extend(Reasserted::of(table, edit, sets));
+            }
+        }
+        if !reasserted.is_empty() && !self.fold.rules()?.setting_supersedes {
+            reasserted.clear();
+        }
+        Ok(reasserted)
     }
 }
 
@@ -75,7 +124,7 @@ impl ShownRows<'_> {
         let cut = shown
             .effects
             .iter()
-            .flat_map(|it| it.merged.cut_references(schema, LATEST));
+            .flat_map(|it| it.merged.cut_references(schema, LATEST, false));
         cut.map(|(row, it)| Access::changing_row(&Key::primary(&schema[it.table], row)))
             .collect()
     }
@@ -101,7 +150,10 @@ impl Confirmed<'_> {
     /// Files the rows that these edits delete for good, and then the references that they cut.
     pub(super) fn file_deletions(&mut self, audience: Audience, merged: &Merged) -> Result<()> {
         // An undecided undo of such a record has read its row, and so has been taken off.
-        (self.filing(audience)).supersede(&merged.edits, merged.is_an_edit)?;
+        let tables = self.fold.tables;
+        let mut filing = self.filing(audience);
+        filing.supersede(cleared_by(tables, &merged.edits, merged.is_an_edit))?;
+        filing.supersede(merged.reasserted.iter().map(Reasserted::as_cleared))?;
         if merged.is_a_move {
             return Ok(());
         }
@@ -110,10 +162,20 @@ impl Confirmed<'_> {
             let (table, old) = (&schema[edit.table], edit.deleted()?);
             (!merged.lives_on(table, old)).then(|| (Kind::Delete, Deleted::row(table, at, old)))
         });
+        let displaced = (merged.displaced.iter())
+            .map(|(table, row)| (Kind::Delete, Deleted::row(&schema[*table], at, row)));
+        let deletes_on_disk = merged.removed.is_some()
+            && (!self.fold.rules()?.only_deletes_cut_references
+                || (merged.removed_keys.iter()).any(|it| !merged.new_keys.contains_key(it)));
         let cut = merged
-            .cut_references(schema, at)
+            .cut_references(schema, at, deletes_on_disk)
             .map(|(_, it)| (Kind::Update, it));
-        self.file(audience, deleted.chain(cut))
+        self.file(audience, deleted.chain(displaced).chain(cut))?;
+        if !merged.new_keys.is_empty() && self.fold.rules()?.key_updates_carry_identity {
+            let record = |keys| (Kind::Rekeyed, Deleted::rekeyed(schema, at, keys));
+            self.file(audience, merged.new_keys.iter().map(record))?;
+        }
+        Ok(())
     }
 
     /// Does for the rows of a large delete all that is done for those in edits. The write's other pages of the
@@ -166,7 +228,8 @@ impl Confirmed<'_> {
     ) -> Result<()> {
         let purpose = &part.terms.purpose;
         merged.is_an_edit = *purpose == WritePurpose::Edit;
-        merged.former_keys = self.former_keys(audience, part);
+        let tables = self.fold.tables;
+        (merged.new_keys).extend(tables.keys_left_by(audience, self.origin.position, part));
         if self.fold.tables.legacy_delete_undone_by(part)?.is_some() {
             self.file_spelled_out(audience, &merged.edits)?;
         }
@@ -189,25 +252,6 @@ impl Confirmed<'_> {
         let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
         let back = (edits.iter()).filter_map(|it| Deleted::brought_back(&schema[it.table], at, it));
         self.file(audience, back.map(|it| (Kind::Undone, it)))
-    }
-
-    /// The keys that the part deletes, and whose rows it says that it writes under other keys.
-    fn former_keys(&self, audience: Audience, part: &OpenedPart) -> BTreeSet<Key> {
-        let key = |&(from, to): &(u32, u32)| {
-            let [from, to] = [from, to].map(|it| part.changes.get(it as usize));
-            let is_a_delete = |it: &&RowChange| matches!(it, RowChange::Delete { .. });
-            let from = from.filter(is_a_delete)?;
-            to.filter(|it| !is_a_delete(it) && it.table() == from.table())?;
-            let (table, row) =
-                (self.fold.tables).row_changed_by(audience, self.origin.position, from)?;
-            Some(Key::primary(table, &row))
-        };
-        part.terms
-            .additions
-            .rekeyed
-            .iter()
-            .filter_map(key)
-            .collect()
     }
 
     /// Files the keys of a circle's deletes that found no row, if that may have been set aside.

@@ -4,7 +4,7 @@
 //! SQLite happens to return rows, decide nothing.
 //!
 //! Once it holds many rows, it keeps only the keys of those that it deletes, and leaves their values
-//! [on disk](crate::state::removed). That makes no difference to the outcome.
+//! [on disk](crate::state::removed). From format 8 that makes no difference to the outcome.
 
 use std::{
     cell::Cell,
@@ -18,10 +18,11 @@ use super::{Fold, permission::Source, reach::Reach, shape::malformed};
 use crate::{
     Loss, PartConditions, Read, Result, RowChange, Value, WritePurpose,
     key::Key,
-    schema::{ColumnId, ReferenceId, Table},
+    schema::{ColumnId, ReferenceId, Table, TableId},
     state::{
         catalog::{Catalog, can_cross},
         conflicts::Conflict,
+        deletions::superseding::Reasserted,
         edit::RowEdit,
         reference_history::Gone,
         removed::Removed,
@@ -29,7 +30,8 @@ use crate::{
     value::{Row, memory_of},
 };
 
-/// How much memory the rows that one part deletes may take.
+/// How much memory the rows that one part deletes may take. It must not change: in format 7,
+/// [what is filed](circlestore_protocol::Rules::only_deletes_cut_references) depends on whether they fit.
 const HELD_BYTES: usize = 2 << 20;
 
 /// A reference, and the parent's key that it names.
@@ -76,6 +78,14 @@ pub(super) struct RowMerge<'a> {
     pub(super) links_cut_by_writer: BTreeSet<ParentKey>,
     /// Those of them whose key another parent now has. Only the rows that the part links by one are orphans.
     pub(super) links_to_replaced: BTreeSet<ParentKey>,
+    /// Those of them that deletes in the store have broken. Their children cost no [`Reach`].
+    pub(super) free_links: BTreeSet<ParentKey>,
+    /// Whether the links that are being broken are such.
+    pub(super) follows_store_freely: bool,
+    /// As in [`Merged`].
+    pub(super) handed_over: BTreeSet<Key>,
+    pub(super) new_keys: BTreeMap<Key, Key>,
+    pub(super) displaced: Vec<(TableId, Row)>,
     pub(super) conflicts: Vec<Conflict>,
     pub(super) wanted_parents: Vec<Key>,
     pub(super) foreseen: Vec<Position>,
@@ -111,9 +121,18 @@ pub(super) struct Merged {
     /// Whether the app's own statements have inserted its rows. It is set only once the log has confirmed it.
     #[serde(skip)]
     pub(super) is_an_edit: bool,
-    /// The keys that rows have left for others. It is set likewise.
+    /// The keys that rows have left, each with the one that its row has taken. It is complete only by then.
     #[serde(skip)]
-    pub(super) former_keys: BTreeSet<Key>,
+    pub(super) new_keys: BTreeMap<Key, Key>,
+    /// The keys that name one row before it and another after it.
+    #[serde(skip)]
+    pub(super) handed_over: BTreeSet<Key>,
+    /// The rows that it deletes and whose keys it gives to others. No edit shows them as deleted.
+    #[serde(skip)]
+    pub(super) displaced: Vec<(TableId, Row)>,
+    /// The references that it sets and does not change.
+    #[serde(skip)]
+    pub(super) reasserted: Vec<Reasserted>,
     /// The keys of the rows that a large delete takes and does not set aside. If there are any, no edit does so.
     #[serde(skip)]
     pub(super) removed_keys: BTreeSet<Key>,
@@ -157,6 +176,11 @@ impl<'a> RowMerge<'a> {
             lives: BTreeMap::new(),
             links_cut_by_writer: BTreeSet::new(),
             links_to_replaced: BTreeSet::new(),
+            free_links: BTreeSet::new(),
+            follows_store_freely: false,
+            new_keys: BTreeMap::new(),
+            displaced: Vec::new(),
+            handed_over: BTreeSet::new(),
             writer_manages: None,
         })
     }
@@ -331,7 +355,10 @@ impl<'a> RowMerge<'a> {
             true => Ok(Vec::new()),
             false => (self.fold.tables).first_children(link.0, values, (self.audience, most), keep),
         };
-        let stored = self.reach.read(&self.fold, self.audience, stored)?;
+        let stored = match self.free_links.contains(link) {
+            true => stored(usize::MAX)?,
+            false => self.reach.read(&self.fold, self.audience, stored)?,
+        };
         let written = self.written_links.get(link).into_iter();
         let mut keys = Vec::from_iter(written.flat_map(|linked| linked.rows.iter().cloned()));
         for (key, row) in stored {
@@ -380,6 +407,9 @@ impl<'a> RowMerge<'a> {
             set_aside: self.set_aside,
             is_a_move: self.is_a_move,
             removed_keys: self.removed,
+            new_keys: self.new_keys,
+            handed_over: self.handed_over,
+            displaced: self.displaced,
             ..Merged::default()
         };
         if self.audience == Audience::Store {

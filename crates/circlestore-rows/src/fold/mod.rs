@@ -23,6 +23,7 @@ mod erasure;
 mod filing;
 mod folding;
 mod footprint;
+mod handovers;
 mod lagging;
 mod late;
 mod legacy;
@@ -65,6 +66,7 @@ use reach::Reach;
 pub(crate) use folding::{FoldSavepoint, FoldState, Folding};
 pub use footprint::{Access, LaterWrites, ShownRows};
 pub(crate) use lagging::Replays;
+pub(crate) use permission::user_named_by;
 pub use permission::{NoRosters, RosterView};
 pub(crate) use rewriting::StoreEffects;
 pub(crate) use row_size::{MigrationBound, is_beyond_a_refill, is_long};
@@ -221,7 +223,9 @@ impl<'a> Fold<'a> {
         let is_a_refill = part.is_some_and(|it| it.terms.purpose == crate::WritePurpose::Refill);
         let is_unknown = is_a_refill && !self.rules()?.rows_are_bounded
             || part.is_some_and(OpenedPart::has_additions)
-                && !self.tables.rules_at(self.position)?.parts_have_additions;
+                && !self.tables.rules_at(self.position)?.parts_have_additions
+            || part.is_some_and(OpenedPart::has_handovers)
+                && !self.rules()?.key_updates_carry_identity;
         let is_of_format_7 = part.is_some_and(|it| {
             matches!(
                 it.terms.purpose,
@@ -349,10 +353,15 @@ impl<'a> Fold<'a> {
             }
         }
         (undone.into_iter()).try_for_each(|it| merge.apply(&it.change, it.source, &it.read))?;
+        merge.follow_handovers(&part.terms.additions.handovers)?;
         merge.permit_new_parents()?;
         merge.settle_references(store_deaths)?;
         merge.permit_resolving(&part.terms.purpose)?;
-        let merged = merge.finish();
+        let reasserted = merge.reasserted_references(part)?;
+        let merged = Merged {
+            reasserted,
+            ..merge.finish()
+        };
         merged.edits.iter().try_for_each(|edit| {
             self.check_not_null(edit)
                 .and_then(|()| self.check_size(edit, &part.terms.purpose))

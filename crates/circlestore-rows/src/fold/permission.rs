@@ -105,7 +105,7 @@ impl Writer<'_> {
 }
 
 /// Only the spelling of `circlestore_users` counts, since another would not join with it.
-fn user_named_by(value: &Value) -> Option<UserId> {
+pub(crate) fn user_named_by(value: &Value) -> Option<UserId> {
     let text = value.as_text()?;
     (text.parse().ok()).filter(|user: &UserId| user.to_string() == text)
 }

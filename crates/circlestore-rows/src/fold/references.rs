@@ -58,7 +58,10 @@ impl RowMerge<'_> {
             };
             (row.iter()).try_for_each(|row| self.note_deaths(table, row, &mut own_deaths))?;
         }
+        self.follows_store_freely =
+            !store_deaths.is_empty() && self.fold.rules()?.store_deletes_cost_no_reach;
         self.cascade(store_deaths.to_vec(), Removed::SetAside)?;
+        self.follows_store_freely = false;
         self.cascade(own_deaths, Removed::Deleted)?;
         let missing = self.missing_parents()?;
         self.cascade(missing, Removed::SetAside)?;
@@ -91,6 +94,9 @@ impl RowMerge<'_> {
         {
             let reference = self.catalog.reference(id);
             let link = (id, Key::referenced(reference, &values));
+            if self.follows_store_freely {
+                self.free_links.insert(link.clone());
+            }
             if reference.on_delete == OnDelete::Cascade {
                 for child in self.find_children(&link, &values, removed == Removed::Deleted)? {
                     self.check_not_written(&child, id, removed)?;
@@ -250,7 +256,7 @@ impl RowMerge<'_> {
         Ok(left)
     }
 
-    fn broken(&self, loss: Loss, id: ReferenceId, why: &str) -> Error {
+    pub(super) fn broken(&self, loss: Loss, id: ReferenceId, why: &str) -> Error {
         loss.because(format!("{}, {why}", self.catalog.describe_reference(id)))
     }
 }

@@ -426,7 +426,9 @@ impl<'a> Rewriting<'a> {
         if failure.is_none() {
             let left_out = (0..new.len()).filter(|&id| table.columns[id].place.is_none());
             left_out.for_each(|id| new[id] = Value::Null);
-            if is_kept && stored.as_ref() != Some(&new) {
+            if is_kept && self.comes_to_name_no_user(table, &old, &new) {
+                failure = Some(Loss::ParentMissing);
+            } else if is_kept && stored.as_ref() != Some(&new) {
                 let written = self.write(&edit(stored.clone(), Some(new.clone())));
                 failure = verdict(written)?.err().map(|it| it.loss);
             }
@@ -442,6 +444,24 @@ impl<'a> Rewriting<'a> {
         }
         failure.map_or(Ok(()), |loss| self.keep(table, &new, loss))?;
         self.note(edit(Some(old), None))
+    }
+
+    /// Whether the migration gives a row a reference to `circlestore_users` that cannot be anybody's id.
+    fn comes_to_name_no_user(&self, table: &Table, old: &Row, new: &Row) -> bool {
+        let users_at = |position| &table.permissions.at(position).user_columns;
+        let is_new = |id: &usize| {
+            old[*id] != new[*id] || !users_at(Position(self.position.0 - 1)).contains(id)
+        };
+        self.tables
+            .catalog()
+            .schema()
+            .has_read_closely(self.position)
+            && (users_at(self.position).iter()).any(|id| {
+                is_new(id)
+                    && table.keeps(*id, self.position)
+                    && !new[*id].is_null()
+                    && super::user_named_by(&new[*id]).is_none()
+            })
     }
 
     /// Makes one edit, if it keeps the rules that held at the migration's position.

@@ -12,7 +12,7 @@ use crate::{
     key::Key,
     state::{
         conflicts::{self, Conflict},
-        deletions::superseding::Cleared,
+        deletions::superseding::{self, Cleared, Reasserted},
         edit::RowEdit,
         removed::Removed,
         tables::Tables,
@@ -87,8 +87,13 @@ impl Undo {
         effect: &Effect,
     ) -> Result<()> {
         let is_an_edit = part.terms.purpose == WritePurpose::Edit;
-        let replaced = tables.mark_cleared(effect.audience, &effect.merged.edits, is_an_edit)?;
-        self.cleared.extend(replaced);
+        let Merged {
+            edits, reasserted, ..
+        } = &effect.merged;
+        let cleared = superseding::cleared_by(tables, edits, is_an_edit)
+            .chain(reasserted.iter().map(Reasserted::as_cleared));
+        self.cleared
+            .extend(tables.mark_cleared(effect.audience, cleared)?);
         Ok(())
     }
 
@@ -96,7 +101,8 @@ impl Undo {
     ///
     /// The conflicts repeat each row that was set aside, as JSON, which can be several times as long.
     /// They are needed only to confirm the write in place. So large ones are left out, and the write is
-    /// then folded like any other when the log confirms it. So is a large delete.
+    /// then folded like any other when the log confirms it. So is a large delete, and a write whose edits do not show all
+    /// that it files.
     pub(super) fn push(&mut self, mut effect: Effect) {
         let conflicts = &mut effect.merged.conflicts;
         if conflicts.iter().map(Conflict::size).sum::<usize>() > MOST_CONFLICT_BYTES {
@@ -106,6 +112,9 @@ impl Undo {
         if let Some(removed) = effect.merged.removed.take() {
             effect.merged.removed_keys.clear();
             self.removed.push(removed);
+            self.request = NO_REQUEST;
+        }
+        if !effect.merged.new_keys.is_empty() || !effect.merged.reasserted.is_empty() {
             self.request = NO_REQUEST;
         }
         self.effects.push(effect);
@@ -177,7 +186,7 @@ impl Fold<'_> {
                 additions,
             } = &part.terms;
             let asked = (&part.changes, reads, strict, purpose, rewrites_seen);
-            (asked, additions)
+            (asked, additions, &additions.handovers)
         }
         let parts = write.by_audience().into_iter();
         let asked: Vec<_> = parts.map(|(of, part)| (of, part.map(asked))).collect();

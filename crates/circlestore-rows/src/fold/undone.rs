@@ -90,7 +90,10 @@ impl Fold<'_> {
         else {
             return Ok(None);
         };
-        let source = match record.origin.author == self.writer.user {
+        let is_anyones = record
+            .is_beyond_its_writers(&self.tables.catalog().schema()[change.table()])
+            && self.rules()?.anyone_relinks_appended_rows;
+        let source = match is_anyones || record.origin.author == self.writer.user {
             true => Source::Deleter,
             false => Source::Writer,
         };

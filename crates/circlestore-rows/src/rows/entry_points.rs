@@ -156,12 +156,12 @@ impl Rows {
     /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
     /// Resolving a write's conflicts is listed as a delete from `circlestore_conflicts`.
     pub fn describe(&self, draft: &Draft) -> String {
-        self.describe_at(draft, crate::schema::LATEST)
-    }
-
-    /// The same, by the names that tables and columns had at a position.
-    pub fn describe_at(&self, draft: &Draft, position: circlestore_protocol::Position) -> String {
-        draft::describe(&self.catalog, draft, position)
+        draft::describe(
+            &self.catalog,
+            draft,
+            crate::schema::LATEST,
+            draft::Listing::AsSent,
+        )
     }
 
     /// Drafts the writes that make rejected ones again.

@@ -7,7 +7,10 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, MigrationTerms, Position};
 use rusqlite::Connection;
 
-use super::budget::{Budget, too_costly};
+use super::{
+    budget::{Budget, too_costly},
+    strangers::IsAUser,
+};
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::{FoldSavepoint, MigrationBound, StoreEffects, check_value},
@@ -55,6 +58,17 @@ impl Rows {
         ddl: &str,
         terms: MigrationTerms,
     ) -> Result<Result<(), SchemaErrors>> {
+        self.migrate_among(position, ddl, terms, &|_| true)
+    }
+
+    /// The same, where it is known who has joined the store.
+    pub fn migrate_among(
+        &mut self,
+        position: Position,
+        ddl: &str,
+        terms: MigrationTerms,
+        is_a_user: IsAUser<'_>,
+    ) -> Result<Result<(), SchemaErrors>> {
         let format = self.format_at(position)?;
         let is_revised_thrice = terms.is_revised_thrice() && format.rules().migrations_are_chained;
         let rules = TextRules {
@@ -94,7 +108,9 @@ impl Rows {
         let attempt: [u8; 32] = blake3::hash(&pack(Vec::new(), &attempt)).into();
         let outcome = match self.abandoned_migrations.contains(&attempt) {
             true => Err(too_costly()),
-            false => self.while_unwatched(|rows| rows.migrate_or_take_back(&schema, &steps, rules)),
+            false => self.while_unwatched(|rows| {
+                rows.migrate_or_take_back(&schema, &steps, rules, is_a_user)
+            }),
         };
         let outcome = match outcome {
             Err(Error::Rule(failure)) => Err(failure),
@@ -130,6 +146,7 @@ impl Rows {
         }
         let (migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
         migrated.check_continuity(&schema, ddl)?;
+        migrated.check_loses_no_merge_rule(ddl)?;
         migrated.check_column_order(&schema, ddl)?;
         migrated.check_replaces_no_view(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
@@ -181,6 +198,7 @@ impl Rows {
         schema: &Schema,
         steps: &[MigrationStep],
         rules: TextRules,
+        is_a_user: IsAUser<'_>,
     ) -> Result<Result<(), LossDetail>> {
         // What is in memory from here on is then the migration's alone.
         self.digests.flush(&self.connection)?;
@@ -188,14 +206,16 @@ impl Rows {
         self.sequences().save()?;
         self.flush_feeds()?;
         self.run("SAVEPOINT circlestore_migration")?;
-        let mut failure = self.try_migration(schema, steps, rules)?;
+        let mut failure = self.try_migration(schema, steps, rules, is_a_user)?;
         if failure.is_none() {
             self.folding().migrate_circles(schema.latest_position())?;
         } else if failure
             .as_ref()
             .is_some_and(|it| it.loss != Loss::TooCostly)
         {
-            failure = self.failure_in_key_order(schema, steps, rules)?.or(failure);
+            failure = self
+                .failure_in_key_order(schema, steps, rules, is_a_user)?
+                .or(failure);
         }
         self.run("RELEASE circlestore_migration")?;
         Ok(failure.map_or(Ok(()), Err))
@@ -208,6 +228,7 @@ impl Rows {
         schema: &Schema,
         steps: &[MigrationStep],
         rules: TextRules,
+        is_a_user: IsAUser<'_>,
     ) -> Result<Option<LossDetail>> {
         if !steps.iter().any(MigrationStep::changes_rows) {
             return Ok(None);
@@ -225,7 +246,7 @@ impl Rows {
                 self.connection.execute_batch(&statements.join(";"))?;
             }
         }
-        let failure = self.try_migration(schema, steps, rules)?;
+        let failure = self.try_migration(schema, steps, rules, is_a_user)?;
         if failure.is_none() {
             self.take_migration_back(before)?;
         }
@@ -238,9 +259,10 @@ impl Rows {
         schema: &Schema,
         steps: &[MigrationStep],
         rules: TextRules,
+        is_a_user: IsAUser<'_>,
     ) -> Result<Option<LossDetail>> {
         let before = self.fold.savepoint();
-        let failure = match self.run_migration(schema, steps, rules) {
+        let failure = match self.run_migration(schema, steps, rules, is_a_user) {
             Ok(()) => None,
             Err(Error::Rule(failure))
                 if failure.loss == Loss::TooCostly && !self.in_transaction() =>
@@ -272,9 +294,11 @@ impl Rows {
         schema: &Schema,
         steps: &[MigrationStep],
         rules: TextRules,
+        is_a_user: IsAUser<'_>,
     ) -> Result<()> {
         self.schema_version = None;
         let ended = self.values_of_ended_keys(schema)?;
+        let strangers = self.strangers(schema, is_a_user)?;
         let earlier = self.copy_earlier_rows(schema, |rewrite, table| {
             rewrite.may_change_rows && (table.audience.is_none() || table.since == rewrite.position)
         })?;
@@ -313,6 +337,10 @@ impl Rows {
         };
         self.folding()
             .migrate_store(schema.latest_position(), effects)?;
+        if !self.strangers(schema, is_a_user)?.is_subset(&strangers) {
+            return Err(Loss::ParentMissing
+                .because("it leaves a reference to circlestore_users that is no user's id"));
+        }
         (earlier.into_iter()).try_for_each(|rows| rows.discard(&self.connection))
     }
 

@@ -32,6 +32,7 @@ mod purge;
 mod refused_triggers;
 mod scrub;
 mod soundness;
+mod strangers;
 mod strays;
 
 /// Room for a few statements for each table, and the app's own.

@@ -272,6 +272,14 @@ impl Problem {
                 "concurrent writes would then overwrite each other, and apps would not notice",
                 "state the rule in its definition, or drop the old one in an earlier migration",
             ),
+            Self::MergeRuleLost => unsupported(
+                &format!(
+                    "`{subject}` takes the place of something with a merge rule, and cannot inherit it"
+                ),
+                "concurrent writes would then overwrite each other, and apps would not notice",
+                "state the rule in its definition, or change a column's name and its type in separate migrations; \
+                 to give the rule up, put `/* drops: merge rules */` in the migration",
+            ),
             Self::RepeatedKeyColumn => unsupported(
                 &format!("a key or a reference of `{subject}` names a column twice"),
                 "a change carries each value of its key once",

@@ -118,6 +118,10 @@ pub struct Schema {
     /// A device stores them after all the rest, where folders of version 5 have nothing.
     #[serde(skip)]
     side_effects: Vec<SideEffect>,
+    /// The migrations that were [read closely](circlestore_protocol::Rules::reads_migrations_closely), and must be
+    /// whenever the history is read again. A device stores them last.
+    #[serde(skip)]
+    read_closely: BTreeSet<Position>,
 }
 
 /// One of the statements that take a device through a migration.
@@ -351,13 +355,16 @@ impl Schema {
 
     /// The bytes in which a device stores it.
     pub(crate) fn encode(&self) -> Vec<u8> {
-        crate::value::pack(Vec::new(), &(self, &self.side_effects))
+        crate::value::pack(Vec::new(), &(self, &self.side_effects, &self.read_closely))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut schema, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let (mut schema, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
         if !rest.is_empty() {
-            schema.side_effects = postcard::from_bytes(rest).ok()?;
+            (schema.side_effects, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            schema.read_closely = postcard::from_bytes(rest).ok()?;
         }
         Some(schema)
     }
@@ -380,6 +387,11 @@ impl Schema {
     /// The position and the definitions of each migration.
     pub fn migrations(&self) -> impl Iterator<Item = (Position, &str)> {
         self.history.iter().skip(1).map(|it| (it.0, &*it.1))
+    }
+
+    /// Whether the migration at this position was [read closely](circlestore_protocol::Rules::reads_migrations_closely).
+    pub(crate) fn has_read_closely(&self, position: Position) -> bool {
+        self.read_closely.contains(&position)
     }
 
     /// The position of its last migration.

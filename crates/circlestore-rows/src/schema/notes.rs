@@ -10,7 +10,7 @@ use serde::Serialize;
 use sqlite3_parser::ast::RefAct;
 
 use super::{
-    ColumnId, Rowid, Schema,
+    Affinity, Collation, ColumnId, KeyColumn, Rowid, Schema,
     draft::{DeclaredSchema, DraftTable, ForeignKey, Trigger},
     dump,
     parse::{reader::StatementReader, source::SchemaSource},
@@ -46,6 +46,7 @@ pub enum Difference {
     IgnoredPragma,
     RulesAndDeletedParents,
     TriggerMisusesRowid,
+    KeyCannotBeRespelled,
 }
 
 impl Difference {
@@ -76,6 +77,11 @@ impl Difference {
                  and an insert. It loses if another device has changed those rows meanwhile, or added a child, \
                  except that such a child is nulled under ON DELETE SET NULL. ON UPDATE actions run when the \
                  statement ends."
+            }
+            Self::KeyCannotBeRespelled => {
+                "The key's collation, or its lack of a type, makes different spellings equal, such as 'a' and 'A' or \
+                 1 and 1.0. A write that only changes the spelling fails with KeyIsImmutable. Give the key another \
+                 value in one write, and the new spelling in the next."
             }
             Self::KeyIsNotNull => "The column is part of a primary key, so it refuses NULL.",
             Self::KeyIsNotNulled => {
@@ -279,6 +285,15 @@ fn of_table(draft: &DraftTable) -> Vec<(Difference, Option<ColumnId>)> {
         (Some(_), Rowid::Hidden) => {}
         (Some(_), _) => found.push((Difference::HiddenKeyColumn, None)),
     }
+    let has_spellings = |it: &&KeyColumn| {
+        it.collation != Collation::Binary || table.columns[it.column].affinity == Affinity::Blob
+    };
+    let keys = table
+        .primary_key
+        .iter()
+        .filter(|it| table.hidden_key() != Some(it.column))
+        .filter(has_spellings);
+    found.extend(keys.map(|it| (Difference::KeyCannotBeRespelled, Some(it.column))));
     for key in &draft.foreign_keys {
         let column = key.columns.last().copied();
         found.push((Difference::ReferencesCheckedAtCommit, column));

@@ -76,6 +76,41 @@ impl Past {
     }
 }
 
+impl Table {
+    /// If the migration at `position` has given it its name: the one of the `others` that had that name last.
+    pub(super) fn predecessor_in_name<'t>(
+        &self,
+        others: impl Iterator<Item = &'t Self>,
+        position: Position,
+    ) -> Option<&'t Self> {
+        let had_it = self.since < position
+            && self
+                .name_at(Position(position.0 - 1))
+                .eq_ignore_ascii_case(&self.name);
+        if had_it || self.past.dropped.is_some() {
+            return None;
+        }
+        let bearers = others.filter_map(|table| {
+            let mut ends = table
+                .past
+                .names
+                .iter()
+                .map(|it| it.0)
+                .filter(|&it| table.since < it);
+            let end = ends.rfind(|it| {
+                table
+                    .name_at(Position(it.0 - 1))
+                    .eq_ignore_ascii_case(&self.name)
+            })?;
+            Some((end, table))
+        });
+        bearers
+            .max_by_key(|it| it.0)
+            .map(|it| it.1)
+            .filter(|it| it.id != self.id)
+    }
+}
+
 impl Schema {
     /// The table that had this name at `position`, as a conflict gives it.
     pub fn table_named_at(&self, name: &str, position: Position) -> Option<&Table> {
@@ -126,6 +161,7 @@ impl Schema {
             tables: self.tables.clone(),
             rewrites: self.rewrites.clone(),
             side_effects: self.side_effects.clone(),
+            read_closely: self.read_closely.clone(),
             loss_window: self.loss_window,
             ..Self::default()
         };

@@ -61,6 +61,7 @@ pub(super) enum Problem {
     NoRulesToSet,
     RulesLeftBehind,
     MergeRuleLeftBehind,
+    MergeRuleLost,
     /// The trigger's name.
     SkipsTrigger(String),
     /// The table's name.

@@ -3,10 +3,7 @@
 //! Conflicts are state, covered by the digest. So their text depends only on the log up to their
 //! position, and never on the columns, tables or names that a reader's newer schema has.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{borrow::Cow, collections::BTreeMap};
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use rusqlite::{Connection, params_from_iter};
@@ -14,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{digest::Sum, tables::read_row};
 use crate::{
-    Additions, Error, Loss, OpenedPart, Read, Result, RowChange, Value,
+    Error, Loss, OpenedPart, Read, Result, RowChange, Value,
     schema::{Affinity, ColumnId, Schema, Table},
     sum::Number,
     value::Row,
@@ -105,14 +102,10 @@ impl Conflict {
         part: &OpenedPart,
         loss: Loss,
     ) -> Vec<Self> {
-        let Additions { implied, meant, .. } = &part.terms.additions;
-        let implied = BTreeSet::from_iter(implied);
-        let own = (0..).zip(part.changes_and_reads());
-        let own = own.filter(|(index, _)| !implied.contains(index));
-        let own = own.map(|(_, (change, read))| {
-            Self::of_change(schema, position, change, read, loss.name())
-        });
-        let meant = meant.iter().map(|(change, read)| {
+        let own = part
+            .own_changes()
+            .map(|(change, read)| Self::of_change(schema, position, change, read, loss.name()));
+        let meant = part.meant_changes().map(|(change, read)| {
             let table = schema
                 .table(change.table())
                 .filter(|it| it.since <= position);
@@ -223,7 +216,7 @@ pub(crate) fn content(
 }
 
 /// If the change `may_update_its_key`, such a column is `{"from": OLD, "to": NEW}`.
-fn spelled(
+pub(crate) fn spelled(
     table: Option<&Table>,
     position: Position,
     (change, read): (&RowChange, &Read),

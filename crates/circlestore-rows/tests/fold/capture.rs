@@ -228,21 +228,17 @@ fn a_part_depends_on_the_undecided_writes_whose_rows_it_edits_or_references() {
 }
 
 #[test]
-fn a_delete_depends_on_the_write_that_took_its_rows_child_to_another_key_or_circle() {
+fn a_delete_depends_on_the_write_that_took_its_rows_child_to_another_key() {
     let schema = "CREATE TABLE list (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, PRIMARY KEY (circle, id));
         CREATE TABLE item (circle TEXT NOT NULL REFERENCES circlestore_circles, list TEXT, n INTEGER,
             PRIMARY KEY (circle, list, n), FOREIGN KEY (circle, list) REFERENCES list ON DELETE CASCADE)";
     for (first, depends) in [
-        (Some("UPDATE item SET list = 'new'"), true),
-        (None, true),
-        (Some("DELETE FROM item"), false),
+        ("UPDATE item SET list = 'new'", true),
+        ("DELETE FROM item", false),
     ] {
         let mut device = Device::new(schema, &[A, B]);
         device.write("INSERT INTO list VALUES ($A, 'old'), ($A, 'new'), ($B, 'old'); INSERT INTO item VALUES ($A, 'old', 1)");
-        let first = match first {
-            Some(sql) => device.draft(sql),
-            None => (device.rows).draft_move("item", &["old".into(), 1.into()], A.into(), B.into()),
-        };
+        let first = device.draft(first);
         let (first, mut dependencies) = (first.unwrap(), Dependencies::default());
         assert!(device.show(&Entry::new(first.parts.clone())).0.applied());
         dependencies.note(WriteId([1; 8]), &first.inserted);

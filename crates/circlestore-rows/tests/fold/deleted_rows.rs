@@ -15,7 +15,7 @@ const LISTED: &str =
 /// The first write of an undo in an audience.
 pub fn first_write(device: &Device, delete: &Entry, audience: Audience, author: UserId) -> Entry {
     let planner = device.rows.undo_planner();
-    let undo = (planner.start_undeleting(delete.id, None, (author, false))).unwrap();
+    let undo = (planner.start_undeleting(delete.id, None, (author, false), &[])).unwrap();
     let plan = |stage: UndoStage| {
         planner
             .plan_next(&undo, audience, &mut stage.into())
@@ -289,7 +289,12 @@ fn a_row_counts_as_left_if_an_earlier_migration_than_its_drop_has_drawn_on_it() 
             "DELETE FROM t",
             migrations,
         );
-        assert!(!device.read(LISTED).concat().contains("swordfish"));
+        let is_listed = |device: &Device| device.read(LISTED).concat().contains("swordfish");
+        assert_eq!(is_listed(&device), left > 0, "{migrations:?}");
+        if left > 0 {
+            device.migrate("ALTER TABLE t DROP c");
+        }
+        assert!(!is_listed(&device));
         assert_eq!(device.undo(&delete, BEN).1, left, "{migrations:?}");
         assert_eq!(device.read("SELECT id FROM t"), ["x"]);
     }
@@ -468,7 +473,7 @@ fn a_forget_reaches_only_what_was_deleted_up_to_its_position_and_no_newcomer_lea
             device.read(LISTED),
             [r#"trolley|delete|{"id":"t","ward":"w"}"#]
         );
-        let undo = (device.rows.undo_planner()).start_undeleting(old.id, None, (BEN, false));
+        let undo = (device.rows.undo_planner()).start_undeleting(old.id, None, (BEN, false), &[]);
         assert_eq!(undo.unwrap_err().name(), "NothingToUndo");
         assert_eq!(device.loss(&late), Some(Loss::AlreadyResolved));
         assert_eq!(device.undo(&young, BEN), (1, 0));
@@ -570,7 +575,7 @@ fn a_reference_that_was_nulled_before_format_7_is_set_again_only_once() {
     let relinking = |device: &Device| {
         let planner = device.rows.undo_planner();
         let undo = planner
-            .start_undeleting(delete.id, None, (BEN, false))
+            .start_undeleting(delete.id, None, (BEN, false), &[])
             .unwrap();
         let steps = planner.plan_next(&undo, Audience::Store, &mut UndoStage::References.into());
         let step = steps.unwrap().unwrap().remove(0);

@@ -209,7 +209,12 @@ impl Device {
             return entry.clone();
         }
         late_writes
-            .convert(&mut draft, &entry.shown, met_by)
+            .convert(
+                &mut draft,
+                &entry.shown,
+                met_by,
+                (entry.id, &mut Default::default()),
+            )
             .unwrap();
         Entry {
             parts: Entry::new(draft.parts).parts,

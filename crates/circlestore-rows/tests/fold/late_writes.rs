@@ -381,7 +381,6 @@ fn a_late_value_passes_a_backfill_or_a_seed_that_does_not_convert_its_column() {
     in_both_formats(|| {
         for ddl in [
             "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * (SELECT rate FROM exchange)",
-            "UPDATE price SET earlier = earlier * rate FROM exchange WHERE amount > 0",
             "UPDATE price SET amount = coalesce(amount, (SELECT rate FROM exchange))",
             "UPDATE price SET amount = (SELECT max(amount) FROM price) WHERE amount IS NULL AND id > ''",
             "INSERT INTO price (id) SELECT 'salt' WHERE NOT EXISTS (SELECT 1 FROM price WHERE id = 'salt')",
@@ -390,6 +389,10 @@ fn a_late_value_passes_a_backfill_or_a_seed_that_does_not_convert_its_column() {
             for late in [REPRICE, SELL, STOCK] {
                 assert_eq!(after_missing(late, &[ddl]).0, None, "{late} after {ddl}");
             }
+        }
+        let steered = "UPDATE price SET earlier = earlier * rate FROM exchange WHERE amount > 0";
+        for (late, loss) in [(REPRICE, lost_now()), (SELL, None), (STOCK, None)] {
+            assert_eq!(after_missing(late, &[steered]).0, loss, "{late}");
         }
         let reset = "UPDATE price SET amount = 1 WHERE amount IN (SELECT rate FROM exchange)";
         assert_eq!(after_missing(SELL, &[reset]).0, None);
@@ -1196,7 +1199,12 @@ fn after_meeting_each(late: &str, migrations: &[&str]) -> (Option<Loss>, String)
         let (late_writes, met_by) = (member.device.rows.late_writes(), member.device.position);
         if late_writes.is_late(&draft) {
             late_writes
-                .convert(&mut draft, &shown, Some(met_by))
+                .convert(
+                    &mut draft,
+                    &shown,
+                    Some(met_by),
+                    (Default::default(), &mut Default::default()),
+                )
                 .unwrap();
         }
         draft = Draft::decode(&draft.encode()).unwrap();
@@ -1223,12 +1231,13 @@ fn a_late_write_fares_the_same_whether_it_meets_migrations_together_or_one_by_on
     for (late, migrations, loss, amounts) in [
         (STOCK, &[delete, scale][..], None, "900 500"),
         (STOCK, &[scale, delete], None, "900 500"),
-        (REPRICE, &[scale, copy, delete, scale], None, "70000"),
+        (REPRICE, &[scale, delete, scale, copy], None, "70000"),
         (STOCK, &[backfill, scale], None, "900 500"),
         (STOCK, &[COPY_OUT[1], replace], None, "900 500"),
         (REPRICE, &[COPY_OUT[1], replace], None, "700"),
         // Each of these would leave the value wrong, or where no app looks.
         (STOCK, &[backfill, mix], lost, "500"),
+        (REPRICE, &[scale, copy, delete, scale], lost, "50000"),
         (STOCK, &[COPY_OUT[1], RESCALE], lost, "5"),
         (STOCK, &[as_its_default, shift], lost, "5"),
         (REPRICE, &[scale, copy, switch], lost, "500"),

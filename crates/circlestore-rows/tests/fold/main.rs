@@ -33,6 +33,7 @@ mod moves;
 mod nesting;
 mod new_keys;
 mod padding;
+mod passed_keys;
 mod peers_bytes;
 mod plain_answers;
 mod plain_sqlite;

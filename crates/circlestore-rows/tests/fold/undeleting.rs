@@ -26,7 +26,7 @@ impl Device {
         let undo = self
             .rows
             .undo_planner()
-            .start_undeleting(delete.id, None, (author, false));
+            .start_undeleting(delete.id, None, (author, false), &[]);
         let (undo, mut writes, mut left) = (undo.unwrap(), 0, 0);
         let mut fold = |device: &mut Self, draft: Draft| {
             let bytes = draft.parts.values().map(|it| it.encode().len());
@@ -103,11 +103,11 @@ fn an_undo_brings_back_cascades_and_nulled_references_in_the_store_and_in_circle
 fn an_undo_leaves_alone_what_has_been_set_since() {
     let mut device = with_rows();
     let delete = device.write(DELETE);
-    device.write("INSERT INTO ward (id, name) VALUES ('w', 'New'); UPDATE trolley SET ward = 'x' WHERE id = 'u'");
+    device.write("INSERT INTO ward VALUES ('w', 'East', 'code'); UPDATE trolley SET ward = 'x' WHERE id = 'u'");
     assert_eq!(device.undo(&delete, BEN).1, 0);
     assert_eq!(
         device.read("SELECT name FROM trolley JOIN ward ON ward.id = ward ORDER BY trolley.id"),
-        ["New", "West"]
+        ["East", "West"]
     );
 }
 
@@ -179,7 +179,7 @@ fn each_delete_of_a_row_can_be_undone_once_also_after_an_undo_has_lost() {
     for _ in 0..3 {
         let delete = device.write(DELETE);
         let planner = device.rows.undo_planner();
-        let undo = planner.start_undeleting(delete.id, None, (CLEO, false));
+        let undo = planner.start_undeleting(delete.id, None, (CLEO, false), &[]);
         let steps = planner
             .plan_next(&undo.unwrap(), Audience::Store, &mut UndoStage::Rows.into())
             .unwrap();

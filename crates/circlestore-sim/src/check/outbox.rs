@@ -497,7 +497,10 @@ impl Checker {
             );
             let is_kept = match (item.content.as_array(), kept.as_array()) {
                 (Some(before), Some(now)) => {
-                    before.len() == now.len() && markers(&made) == markers(&content)
+                    let has_every_value = markers(&made) == markers(&content);
+                    has_every_value
+                        && (before.len() == now.len() || lacks_only_cascades(before, now))
+                        || is_its_key_update(before, now)
                 }
                 _ => kept == item.content,
             };
@@ -1141,4 +1144,22 @@ impl Checker {
         );
         Ok(())
     }
+}
+
+/// A rejected strict write does not keep the deletes that followed from its own.
+fn lacks_only_cascades(made: &[serde_json::Value], kept: &[serde_json::Value]) -> bool {
+    let others =
+        |all: &[serde_json::Value]| all.iter().filter(|it| it["change"] != "delete").count();
+    others(made) == others(kept) && (others(kept) + 1..made.len()).contains(&kept.len())
+}
+
+/// A rejected update of a key keeps the two keys, and nothing else of the row or its children.
+fn is_its_key_update(made: &[serde_json::Value], kept: &[serde_json::Value]) -> bool {
+    let has = |kind: &str, key: &serde_json::Value| {
+        (made.iter())
+            .any(|it| it["change"] == kind && crate::catalog::key_in(&it["content"]) == key)
+    };
+    let [update] = kept else { return false };
+    let keys = crate::catalog::key_in(&update["content"]);
+    has("delete", &keys["from"]) && has("insert", &keys["to"])
 }

@@ -60,6 +60,8 @@ pub(super) struct ModelRecords {
     missed: Vec<Missed>,
     /// Where an app's own statements have applied.
     edits: BTreeSet<(u64, Audience)>,
+    /// Each column that a writer has set: the position, the audience, the table's name there, the row's id and the column's name.
+    assigned: Vec<(u64, Audience, String, Value, String)>,
     /// Where any was, even one that a restore has used up.
     has_missed: BTreeSet<(u64, Audience)>,
 }
@@ -221,7 +223,7 @@ impl Expected {
         Some((table, row?))
     }
 
-    /// Those of [`Self::null_at`] that no later write has made NULL, by an update or by inserting another row.
+    /// Those of [`Self::null_at`] that no later write has left NULL, by setting them or by inserting another row.
     fn nulled(
         &self,
         (position, audience): (u64, Audience),
@@ -243,6 +245,15 @@ impl Expected {
                     .map_or(!is_an_edit, |it| it.contains(number));
                 was_null || !after.as_ref().is_some_and(|it| it.contains(number))
             });
+            let row = self.row_of((at, audience), record).map(|it| it.1);
+            for (number, name, _) in self.null_at((at, audience), record) {
+                let is_set = self.records.assigned.iter().any(|it| {
+                    let key = || serde_json::json!({ "id": it.3.to_json() }).to_string();
+                    (it.0, it.1, &it.4) == (at, audience, &name)
+                        && row.is_some_and(|row| row.table == it.2 && row.has_key_of(&key()))
+                });
+                nulled.retain(|it| !is_set || it.0 != number);
+            }
             before = after;
         }
         nulled
@@ -413,6 +424,50 @@ impl Expected {
             self.records.spent.extend(spent);
             if part.terms.purpose == WritePurpose::Edit {
                 self.records.edits.insert((position, audience));
+            }
+            let table_of =
+                |change: &RowChange| before.catalog.tables.get(usize::from(change.table().0));
+            // A write that repeats a delete has nulled references only for the sake of that.
+            let repeats_a_delete_in = |parent: &str| {
+                part.changes.iter().any(|change| {
+                    let (RowChange::Delete { key, .. }, Some(table)) = (change, table_of(change))
+                    else {
+                        return false;
+                    };
+                    let key =
+                        serde_json::json!({ "id": key.first().map(Value::to_json) }).to_string();
+                    table.name == parent
+                        && !(before.rows.iter()).any(|it| {
+                            it.audience == audience && it.table == parent && it.has_key_of(&key)
+                        })
+                })
+            };
+            for change in &part.changes {
+                if let (
+                    WritePurpose::Edit | WritePurpose::Restore(Some(_)),
+                    RowChange::Update { key, values, .. },
+                ) = (&part.terms.purpose, change)
+                    && let Some((table, id)) = table_of(change).zip(key.first())
+                {
+                    let sets = |name: &str| {
+                        values
+                            .iter()
+                            .any(|it| table.columns.get(it.0).is_some_and(|it| it.name == name))
+                    };
+                    let references = table
+                        .references
+                        .iter()
+                        .filter(|it| sets(&it.column) && !repeats_a_delete_in(&it.parent));
+                    (self.records.assigned).extend(references.map(|it| {
+                        (
+                            position,
+                            audience,
+                            table.name.clone(),
+                            id.clone(),
+                            it.column.clone(),
+                        )
+                    }));
+                }
             }
             for change in &part.changes {
                 if let RowChange::Delete { table, key } = change

@@ -188,7 +188,7 @@ impl Round<'_> {
             );
             let follows_a_loss = applied.len() < index;
             ensure!(
-                follows_a_loss || error == "SchemaChanged" && self.may_stop(changes, late.len()),
+                follows_a_loss || error == "SchemaChanged" && self.may_stop(changes, late.len())?,
                 Outcome,
                 "the late write {id} loses as {error} with no cause"
             );
@@ -218,16 +218,37 @@ impl Round<'_> {
     }
 
     /// Whether the guide lets a write lose. It need not say so of every one that does.
-    fn may_stop(&self, changes: &[Change], late_writes: usize) -> bool {
+    fn may_stop(&self, changes: &[Change], late_writes: usize) -> Checked<bool> {
         let is_contested = self.events.iter().any(|event| {
             matches!(event, Event::Rival(it) if changes.iter().any(|own| own.key() == it.key()))
         });
         let has_seen_the_rows = !self.story.stage.publishes && self.statements().count() == 1;
-        match self.statements().map(|it| it.reach).max() {
+        Ok(match self.statements().map(|it| it.reach).max() {
             Some(Reach::Further) => true,
-            Some(Reach::OneRow) => is_contested || !has_seen_the_rows || late_writes > 1,
+            Some(Reach::OneRow) => {
+                is_contested || !has_seen_the_rows || late_writes > 1 || self.is_masked(changes)?
+            }
             Some(Reach::OneColumn) | None => false,
+        })
+    }
+
+    /// Whether plain SQLite ends with the same rows if one of the write's assignments is left out.
+    fn is_masked(&self, changes: &[Change]) -> Checked<bool> {
+        let rows = |changes: &[Change]| self.run_plainly(&[changes], &[0], &mut Once::default());
+        for (index, change) in changes.iter().enumerate() {
+            let Change::Update(key, values) = change else {
+                continue;
+            };
+            for left_out in 0..values.len() {
+                let (mut fewer, mut values) = (changes.to_vec(), values.clone());
+                values.remove(left_out);
+                fewer[index] = Change::Update(*key, values);
+                if rows(&fewer)? == rows(changes)? {
+                    return Ok(true);
+                }
+            }
         }
+        Ok(false)
     }
 
     /// The rows if each write comes just before the event that has its place, unless that is no order to allow.

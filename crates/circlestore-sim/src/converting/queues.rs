@@ -1,6 +1,6 @@
 //! A round in which a queue of offline writes to several tables meets a run of migrations.
 //!
-//! Every write must apply, unless a column may have been copied and is then computed from others. The rows must be those of
+//! Every write must apply. The rows must be those of
 //! plain SQLite with the applied writes first, where no `DELETE` or backfill sees them. Each write also adds to a log, so
 //! all of them share a table.
 
@@ -34,7 +34,7 @@ pub fn play(story: &mut Story) -> Checked {
     }
     // A device that loads a checkpoint has not seen the rows that the migrations have met.
     let may_combine = !story.stage.publishes;
-    let (mut statements, mut migrations) = (Vec::new(), Vec::new());
+    let mut statements = Vec::new();
     for _ in 0..story.stage.rng.usize(1..6) {
         let first = statements.len();
         for number in first..first + story.stage.rng.usize(1..3) {
@@ -42,24 +42,18 @@ pub fn play(story: &mut Story) -> Checked {
         }
         let migration = statements[first..].concat();
         story.migrate(&migration)?;
-        migrations.push(migration);
     }
     story.reconnect_the_writer()?;
 
-    let may_lose = TABLES.iter().any(|it| may_move_a_column(it, &migrations));
-    let (mut writes, mut follows_a_loss) = (String::new(), false);
+    let mut writes = String::new();
     for (id, sql) in queue {
         let OutboxItem { state, error, .. } = story.outcome(WRITER, id)?;
-        if state == ItemState::Applied {
-            writes += &sql;
-            continue;
-        }
-        follows_a_loss |= may_lose && error.as_deref() == Some("SchemaChanged");
         ensure!(
-            state == ItemState::Lost && follows_a_loss,
+            state == ItemState::Applied,
             Outcome,
             "the queued write {id} is {state:?} {error:?} with no cause"
         );
+        writes += &sql;
     }
     let (mut once, without, with) = (Once::default(), story.plain()?, story.plain()?);
     for (plain, writes) in [(&without, ""), (&with, &writes)] {
@@ -79,18 +73,6 @@ pub fn play(story: &mut Story) -> Checked {
     }
     (story.stage.diary).count("converting: a queue passes several migrations");
     Ok(())
-}
-
-/// The schema's checker counts as a copy what a backfill reads, and what an `UPDATE` reads after a `DELETE` from its table.
-fn may_move_a_column(table: &str, migrations: &[String]) -> bool {
-    let update = format!("UPDATE {table} ");
-    let updates =
-        || (migrations.iter().flat_map(|it| it.split(';'))).filter(|it| it.contains(&update));
-    let deletes_first =
-        |it: &String| it.starts_with(&format!("DELETE FROM {table} ")) && it.contains(&update);
-    let may_copy =
-        updates().any(|it| it.contains("SELECT")) || migrations.iter().any(deletes_first);
-    may_copy && updates().any(|it| it.ends_with("+ a") || it.ends_with("+ b"))
 }
 
 /// No two writes have the same `number`. It may edit the row that the one before has inserted.

@@ -292,9 +292,14 @@ impl Shape {
                         old.form.convert(&from, new.form)
                     ),
                 };
+                let gives_one_up = old.rule != Rule::Last && new.rule == Rule::Last;
                 (
                     "a merge rule",
-                    sql,
+                    sql + if gives_one_up {
+                        "/* drops: merge rules */"
+                    } else {
+                        ""
+                    },
                     [if_merged(old.rule), if_merged(new.rule)].concat(),
                 )
             }

@@ -287,16 +287,16 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/fold/filing.rs", "|_| has_cut)", "|_| has_cut && false)"),
     ]},
     Mutant { name: "an-undo-sets-cleared-references", breaks: Outcome, edits: &[
-        edit("circlestore-rows/src/fold/filing.rs", "supersede(&merged.edits,", "supersede(&[],"),
+        edit("circlestore-rows/src/fold/filing.rs", "cleared_by(tables, &merged.edits,", "cleared_by(tables, &[],"),
     ]},
     Mutant { name: "a-key-update-is-filed-as-a-delete", breaks: Outcome, edits: &[
-        edit("circlestore-rows/src/fold/filing.rs", "!self.former_keys.is_empty() &&", "false &&"),
+        edit("circlestore-rows/src/fold/filing.rs", "!self.new_keys.is_empty() &&", "false &&"),
     ]},
     Mutant { name: "an-undo-uses-nothing-up", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/state/deletions/mod.rs", "self.replace(&record, &record.emptied(Kind::Spent))?;", "drop(record);"),
     ]},
     Mutant { name: "anyone-undoes-as-the-deleter", breaks: Agreement, edits: &[
-        edit("circlestore-rows/src/fold/undone.rs", "match record.origin.author == self.writer.user {", "match record.origin.author != self.writer.user {"),
+        edit("circlestore-rows/src/fold/undone.rs", "record.origin.author == self.writer.user {", "record.origin.author != self.writer.user {"),
     ]},
     Mutant { name: "delta-checkpoints-forget-nothing", breaks: Soundness, edits: &[
         edit("circlestore-rows/src/state/deletions/carrying.rs", "return self.forget_as_loaded(record.kept_from);", "return self.forget_as_loaded(position);"),

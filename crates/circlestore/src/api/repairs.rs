@@ -4,12 +4,14 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Rejection, WriteId};
-use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, UndoStage, Value};
+use circlestore_rows::{
+    Draft, Loss, OpenedPart, RestoreStep, ResultSet, Rows, Undeleting, UndoStage, Value,
+};
 
-use super::transaction;
+use super::{retrying, transaction};
 use crate::{
     Device, Error, Result,
-    storage::{Database, outbox},
+    storage::{Database, outbox, retries},
 };
 
 /// What [`Device::undo_delete`] or [`Device::restore_voided_rows`] has done.
@@ -37,10 +39,12 @@ impl Device {
     /// away for every reader, and loses as `AlreadyResolved` if somebody else was first.
     ///
     /// A write that spanned audiences and lost is restored in all of them, or fails with
-    /// `CannotRestore`.
+    /// `CannotRestore`. One that lost as `DependsOnLostWrite` is restored only on the device that made it, after the
+    /// writes that it builds on.
     pub fn restore_conflicts(&self, write: WriteId, audience: Option<Audience>) -> Result<WriteId> {
         self.enqueue(|database, _| {
             database.rows().schema().ok_or(Error::NotJoined)?;
+            retrying::require_what_it_builds_on(database, write)?;
             for parents in database
                 .rows()
                 .restore_planner()
@@ -55,7 +59,8 @@ impl Device {
                 .resolver()
                 .draft_restoration(write, audience)?;
             let id = self.next_id(database);
-            transaction::queue_draft(database, self.id(), id, draft).map(|()| id)
+            transaction::queue_draft(database, self.id(), id, draft)?;
+            retries::note_restored(database, write, id).map(|()| id)
         })
     }
 
@@ -69,7 +74,7 @@ impl Device {
         self.enqueue(|database, id| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             let user = (database.user()?, database.directory().is_admin(database.user()?)?);
-            let undo = database.rows().undo_planner().start_undeleting(write, audience, user)?;
+            let undo = database.rows().undo_planner().start_undeleting(write, audience, user, &undecided_key_updates(database)?)?;
             let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new(), deleted_again: 0 };
             let mut left = 0;
             for &audience in undo.audiences() {
@@ -126,6 +131,15 @@ impl Device {
             transaction::queue_draft(database, self.id(), id, draft).map(|()| id)
         })
     }
+}
+
+fn undecided_key_updates(database: &Database) -> Result<Vec<(Audience, OpenedPart)>> {
+    let mut parts = Vec::new();
+    for item in (database.outbox().items().iter()).filter(|it| it.showing.is_shown()) {
+        let draft = outbox::draft_of(database, item)?;
+        parts.extend(draft.parts.into_iter().filter(|it| it.1.updates_keys()));
+    }
+    Ok(parts)
 }
 
 /// The writes of one undo. Each is shown before the next is planned.

@@ -1,13 +1,16 @@
 //! Making a rejected write again, once its author has the right back.
 
 use circlestore_protocol::{DeviceId, Position, Rosters, WriteId};
-use circlestore_rows::{Error::CannotRetry, Retrier, RetryTerms};
+use circlestore_rows::{
+    Error::{CannotRestore, CannotRetry},
+    Loss, Retrier, RetryTerms,
+};
 
 use super::{status::outbox_item_in, transaction};
 use crate::{
     Device, Error, ItemState, OutboxItem, Result,
     storage::{
-        Database,
+        Database, Sql,
         retries::{self, RejectedWrite},
     },
 };
@@ -38,7 +41,9 @@ impl Device {
             transaction::check_circles(database, audiences.iter().filter_map(|it| it.circle()))?;
             let rosters = database.keys().load_rosters(self.store())?;
             require_no_copy(database, (&rosters, self.id()), record.made_at)?;
-            require_earlier_writes(database, &record.builds_on)?;
+            if let Some(why) = missing_earlier_write(database, &record.builds_on)? {
+                return Err(CannotRetry(why).into());
+            }
 
             terms.follow_retries(|id| retries::latest_retry(database, id))?;
             let draft = database.rows().retrier().draft(&item.content, &terms)?;
@@ -110,10 +115,22 @@ fn require_no_copy(
 }
 
 /// Without the write that inserted a row, an edit of it could land on another's row with the same key.
-fn require_earlier_writes(database: &Database, builds_on: &[WriteId]) -> Result<()> {
+/// This says which kind is missing, if any is.
+fn missing_earlier_write(
+    database: &Database,
+    builds_on: &[WriteId],
+) -> Result<Option<&'static str>> {
     for &earlier in builds_on {
         let latest = retries::latest_retry(database, earlier)?;
-        let why = match outbox_item_in(database, latest)?.map(|it| it.state) {
+        let item = outbox_item_in(database, latest)?;
+        // An undo that another has overtaken inserts no rows of its own: their keys are those of the deleted ones.
+        if latest == earlier
+            && (item.as_ref())
+                .is_some_and(|it| it.error.as_deref() == Some(Loss::AlreadyResolved.name()))
+        {
+            continue;
+        }
+        let why = match item.map(|it| it.state) {
             Some(ItemState::Pending | ItemState::Saved | ItemState::Applied) => continue,
             // Only an applied item leaves the outbox by itself.
             None if latest != earlier => continue,
@@ -124,7 +141,31 @@ fn require_earlier_writes(database: &Database, builds_on: &[WriteId]) -> Result<
                 "it builds on an earlier write that has not applied"
             }
         };
-        return Err(CannotRetry(why).into());
+        return Ok(Some(why));
     }
-    Ok(())
+    Ok(None)
+}
+
+/// Refuses to restore a write that has lost with an earlier one, until that has been made again. Only its author's device
+/// can tell: to others, a conflict that was restored and one that was dismissed are alike gone.
+pub(super) fn require_what_it_builds_on(database: &Database, lost: WriteId) -> Result<()> {
+    let sql = "SELECT 1 FROM circlestore_conflicts WHERE write = ? AND error = ? LIMIT 1";
+    let conflict = (lost.to_string(), Loss::DependsOnLostWrite.name());
+    if database.select(sql, conflict, |_| Ok(()))?.is_empty() {
+        return Ok(());
+    }
+    let why = match retries::rejected_write(database, lost)? {
+        Some(record) if missing_earlier_write(database, &record.builds_on)?.is_none() => {
+            return Ok(());
+        }
+        Some(_) => {
+            "it builds on an earlier write that lost, and could land on another's row; restore that one first, on \
+             this device, or make the change again"
+        }
+        None => {
+            "it builds on an earlier write that lost, and could land on another's row; restore both on the device \
+             whose outbox has them, or make the change again"
+        }
+    };
+    Err(CannotRestore(why).into())
 }

@@ -23,7 +23,7 @@ pub(crate) enum Task {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct QueuedWrite {
     audiences: Vec<Audience>,
-    /// The earlier writes that each part named when it was made.
+    /// The earlier writes that each part named when it was made, and those that it [awaits](Draft::awaited).
     named: Vec<(Audience, WriteId)>,
     copies_rows: bool,
     deletes_in_store: bool,
@@ -37,6 +37,7 @@ impl QueuedWrite {
             audiences: draft.parts.keys().copied().collect(),
             named: parts()
                 .flat_map(|(audience, part)| part.after.iter().map(|id| (*audience, *id)))
+                .chain(draft.awaited.iter().copied())
                 .collect(),
             copies_rows: parts().any(|(_, part)| part.terms.purpose != WritePurpose::Edit),
             deletes_in_store: draft.parts.get(&Audience::Store).is_some_and(|part| {
@@ -56,6 +57,13 @@ impl QueuedWrite {
     /// rejected.
     pub fn is_doomed(&self) -> bool {
         self.is_doomed
+    }
+
+    /// Adds the writes that a conversion has made it build on.
+    pub(super) fn name_those_of(&mut self, draft: &Draft) {
+        self.named.extend(Self::of(draft).named);
+        self.named.sort();
+        self.named.dedup();
     }
 
     pub(super) fn doom(&mut self) {

@@ -7,7 +7,7 @@
 use circlestore_protocol::{DeviceId, Position, codec::encode};
 use circlestore_rows::Draft;
 
-use super::{Database, Item, Sql, outbox, rebase, stored_undo};
+use super::{Database, Item, Sql, Task, outbox, rebase, stored_undo};
 use crate::Result;
 
 /// Shows the writes on the very rows that the migration at `position` is about to meet, so that they can be converted
@@ -26,7 +26,7 @@ pub(crate) fn prepare_for_migration(
     Ok(())
 }
 
-/// Reads a write that is off, and converts it if it is late.
+/// Reads a write that is off, and converts it if it is late. Its content stays what its author wrote.
 pub(super) fn converted_draft_of(database: &mut Database, item: &Item) -> Result<Draft> {
     let mut draft = outbox::draft_of(database, item)?;
     let late_writes = database.rows.late_writes();
@@ -35,17 +35,18 @@ pub(super) fn converted_draft_of(database: &mut Database, item: &Item) -> Result
     }
     let shown = stored_undo::load(database.connection(), item.seq)?;
     let inserted = draft.inserted.clone();
-    let is_converted = late_writes.convert(&mut draft, &shown, database.overlay.met_by)?;
+    let earlier = (item.id, &mut database.overlay.earlier_edits);
+    let is_converted = late_writes.convert(&mut draft, &shown, database.overlay.met_by, earlier)?;
     tracing::debug!(id = %item.id, is_converted, "a write has met a migration");
     database.run(
-        "UPDATE circlestore__queue SET draft = ?, inserted = ?, content = coalesce(?, content) WHERE seq = ?",
-        (
-            draft.encode(),
-            encode(&draft.inserted),
-            is_converted.then(|| database.rows.describe(&draft)),
-            item.seq,
-        ),
+        "UPDATE circlestore__queue SET draft = ?, inserted = ? WHERE seq = ?",
+        (draft.encode(), encode(&draft.inserted), item.seq),
     )?;
+    outbox::edit_task(database, item.seq, |task| {
+        if let Task::Write(write) = task {
+            write.name_those_of(&draft);
+        }
+    })?;
     if draft.inserted != inserted {
         database.outbox.forget_dependencies();
     }

@@ -337,6 +337,24 @@ pub(crate) fn name_dependencies(database: &mut Database, draft: &mut Draft) -> R
     }
     if let Some(dependencies) = &database.outbox.dependencies {
         dependencies.fill(draft);
+        let movers = dependencies.movers_in_circles(draft).into_iter();
+        let circle_of = |id| {
+            database
+                .outbox
+                .item(id)?
+                .task
+                .written()
+                .into_iter()
+                .find(|it| it.circle().is_some())
+        };
+        draft.awaited = movers.filter_map(|id| Some((circle_of(id)?, id))).collect();
+        for (circle, id) in &draft.awaited {
+            if let Some(part) = draft.parts.get_mut(circle)
+                && let Err(place) = part.after.binary_search(id)
+            {
+                part.after.insert(place, *id);
+            }
+        }
     }
     if draft.has_assumptions() {
         for item in (database.outbox.items.iter()).filter(|it| it.showing.is_shown()) {
@@ -858,6 +876,8 @@ fn move_to_finished(
     }
     if state == ItemState::Rejected && retries::is_for_a_right(error) {
         retries::note_rejected(database, item)?;
+    } else if state == ItemState::Lost {
+        retries::note_lost(database, item)?;
     }
     let drops_copies = task.copies_rows() && matches!(state, ItemState::Rejected | ItemState::Lost);
     if drops_copies {

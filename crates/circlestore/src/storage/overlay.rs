@@ -25,6 +25,8 @@ pub(super) struct Overlay {
     index: Option<FootprintIndex>,
     /// The migration that has met the very rows on which the writes were last shown, while they are off.
     pub met_by: Option<circlestore_protocol::Position>,
+    /// What the writes that have been converted for it so far had changed.
+    pub earlier_edits: circlestore_rows::EarlierEdits,
 }
 
 enum Off {

@@ -149,6 +149,7 @@ pub(crate) fn put_writes_back(database: &mut Database, device: DeviceId) -> Resu
         }
     }
     database.overlay.met_by = None;
+    database.overlay.earlier_edits = Default::default();
     if count > 0 {
         let queued = database.outbox.items().len();
         tracing::trace!(count, queued, "applied undecided writes again");

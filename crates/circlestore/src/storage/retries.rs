@@ -1,4 +1,6 @@
 //! What is kept of a rejected write beside its content, so that it can be made again, and once only.
+//!
+//! A write that has lost with an earlier one has such a record too, and its restore counts as its retry.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +8,7 @@ use circlestore_protocol::{Position, Rejection, WriteId, codec::encode};
 use circlestore_rows::RetryTerms;
 use serde::{Deserialize, Serialize};
 
-use super::{Database, Item, Sql, Task, outbox};
+use super::{Database, Item, QueuedWrite, Sql, Task, outbox};
 use crate::Result;
 
 /// These start the names of records, and a write's id follows. The first lasts as long as its item.
@@ -40,12 +42,24 @@ pub(super) fn note_rejected(database: &Database, item: &Item) -> Result<()> {
     if !item.task.copies_rows() {
         let draft = outbox::draft_of(database, item)?;
         let terms = terms.insert(database.rows.retrier().terms_of(&draft, item.made_at));
-        if terms.position != item.made_at {
-            let content = database.rows.describe_at(&draft, terms.position);
+        if let Some(content) = database
+            .rows
+            .retrier()
+            .content_of(&draft, terms, item.made_at)
+        {
             let sql = "UPDATE circlestore__queue SET content = ? WHERE seq = ?";
             database.run(sql, (content, item.seq))?;
         }
     }
+    keep(database, item, write, terms)
+}
+
+fn keep(
+    database: &Database,
+    item: &Item,
+    write: &QueuedWrite,
+    terms: Option<RetryTerms>,
+) -> Result<()> {
     let builds_on = database.outbox.dependencies_of(write).map(|(_, id)| id);
     let record = RejectedWrite {
         terms,
@@ -53,6 +67,27 @@ pub(super) fn note_rejected(database: &Database, item: &Item) -> Result<()> {
         builds_on: builds_on.collect(),
     };
     database.put(&format!("{REJECTED}{}", item.id), &record)
+}
+
+/// Comes before an item that has lost leaves the queue. Its conflicts do not say what it builds on.
+pub(super) fn note_lost(database: &Database, item: &Item) -> Result<()> {
+    match &item.task {
+        Task::Write(write) if !write.named().is_empty() => keep(database, item, write, None),
+        _ => Ok(()),
+    }
+}
+
+/// Notes that `restore` makes the lost write `id` again.
+pub(crate) fn note_restored(database: &Database, id: WriteId, restore: WriteId) -> Result<()> {
+    match keeps_any(database)? {
+        true => database.put(&format!("{RETRIED}{id}"), &restore),
+        false => Ok(()),
+    }
+}
+
+fn keeps_any(database: &Database) -> Result<bool> {
+    let any = "SELECT 1 FROM circlestore__meta WHERE name GLOB 'rejected write *' LIMIT 1";
+    Ok(!database.select(any, [], |_| Ok(()))?.is_empty())
 }
 
 pub(crate) fn rejected_write(database: &Database, id: WriteId) -> Result<Option<RejectedWrite>> {
@@ -80,8 +115,7 @@ pub(crate) fn replace(database: &mut Database, id: WriteId, retry: WriteId) -> R
 /// Follows an item's dismissal.
 pub(super) fn forget(database: &Database, id: WriteId) -> Result<()> {
     database.forget(&format!("{REJECTED}{id}"))?;
-    let any = "SELECT 1 FROM circlestore__meta WHERE name GLOB 'rejected write *' LIMIT 1";
-    if database.select(any, [], |_| Ok(()))?.is_empty() {
+    if !keeps_any(database)? {
         let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *'";
         database.run(sql, [])?;
     } else if latest_retry(database, id)? == id {

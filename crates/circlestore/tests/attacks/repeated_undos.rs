@@ -531,7 +531,7 @@ fn a_queued_undo_shows_what_the_log_will_give_once_a_write_beneath_it_clears_the
     let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
     it.undo_on(&it.ann);
     it.stage.sync(&[&it.ann, &it.ben]);
-    // Ben's update changes nothing after the next delete, until Ann sets the reference again.
+    // Ben's update changes nothing after the next delete, until Ann sets the reference again. It counts all the same.
     run(&it.ben, CLEAR_THE_WARD);
     it.delete = it.ann.execute(DELETE_THE_WARD, &[]).unwrap().write.unwrap();
     let ben_only_reads = |it: &mut Mistake| {
@@ -544,7 +544,7 @@ fn a_queued_undo_shows_what_the_log_will_give_once_a_write_beneath_it_clears_the
     let ben = it.ben.clone();
     ben_only_reads(&mut it);
     it.undo_on(&ben);
-    assert_eq!(ward(&ben), ["w".into()]);
+    assert_eq!(ward(&ben), [Value::Null]);
     run(&it.ann, SET_THE_WARD);
     ben_only_reads(&mut it);
     assert_eq!(ward(&ben), [Value::Null]);

@@ -82,7 +82,7 @@ impl SchemaChecker {
         position: Position,
         rules: TextRules,
     ) -> Result<(Schema, usize), SchemaErrors> {
-        let mut progress = self.take_progress(&schema.history);
+        let mut progress = self.take_progress(schema);
         let source = SchemaSource::new(sql);
         let settled = progress.reader.draft.storage.len();
         let (mut draft, mut report) = progress.reader.try_out(&source, position, rules);
@@ -138,7 +138,16 @@ impl SchemaChecker {
         } else {
             schema.loss_window
         };
+        let mut read_closely = schema.read_closely.clone();
+        read_closely.extend(
+            rules
+                .format
+                .rules()
+                .reads_migrations_closely
+                .then_some(position),
+        );
         let mut next = Schema {
+            read_closely,
             confinement,
             history,
             loss_window,
@@ -148,7 +157,8 @@ impl SchemaChecker {
         Ok((next, taken))
     }
 
-    fn take_progress(&mut self, history: &[(Position, String)]) -> Box<CheckedHistory> {
+    fn take_progress(&mut self, schema: &Schema) -> Box<CheckedHistory> {
+        let history = &schema.history;
         let afresh = || CheckedHistory {
             history: Vec::new(),
             reader: StatementReader::new(),
@@ -160,6 +170,7 @@ impl SchemaChecker {
             .filter(|progress| history.starts_with(&progress.history));
         let mut progress = kept.unwrap_or_else(|| afresh().into());
         for (position, definitions) in &history[progress.history.len()..] {
+            progress.reader.reads_closely = schema.has_read_closely(*position);
             progress
                 .reader
                 .read(&SchemaSource::new(definitions), *position);

@@ -70,6 +70,11 @@ pub(in crate::schema) struct Usage {
 }
 
 impl Usage {
+    /// Lets a migration's `ALTER TABLE`s count by themselves.
+    pub fn forget_alterations(&mut self) {
+        self.reread_tokens = 0;
+    }
+
     pub fn add(&mut self, statement: Statement) -> Result<(), Problem> {
         let keys = statement
             .tokens

@@ -57,9 +57,20 @@ impl StatementReader {
         }
         let followed = match parts.verb {
             RowVerb::Insert => self.follow_copy(&parts, target, position)?,
-            RowVerb::Update | RowVerb::Delete => self.follow_in_place(&parts, target, position)?,
+            RowVerb::Update | RowVerb::Delete => self
+                .follow_in_place(&parts, target, position)?
+                .map(|it| (it, Vec::new())),
         };
-        let followed = followed.filter(|it| it.stages.len() <= limits::STAGES);
+        let (followed, unfollowed) = followed
+            .filter(|it| it.0.stages.len() <= limits::STAGES)
+            .unzip();
+        if self.reads_closely {
+            self.note_draws(
+                &parts,
+                target,
+                &unfollowed.unwrap_or_else(|| parts.texts_read()),
+            );
+        }
         let is_converted = |it: &Lineage| self.is_of_circles(it) && !it.is_incomplete;
         if !followed.as_ref().is_some_and(is_converted) {
             self.leave_to_sqlite(statement, &parts, target, followed.as_ref())?;
@@ -244,13 +255,14 @@ impl StatementReader {
         Some(lineage)
     }
 
-    /// The target's lineage, if the INSERT is the first to fill it from a table that has one.
-    fn follow_copy(
+    /// The target's lineage, if the INSERT is the first to fill it from a table that has one. It comes with the
+    /// parts of the statement that it cannot repeat for one row.
+    fn follow_copy<'a>(
         &self,
-        parts: &RowStatement,
+        parts: &RowStatement<'a>,
         target: usize,
         position: Position,
-    ) -> Result<Option<Lineage>, Problem> {
+    ) -> Result<Option<(Lineage, Vec<Statement<'a>>)>, Problem> {
         let insertion = parts.insertion();
         let is_first = parts.with.tokens.is_empty() && self.lineage_of(target, position).is_none();
         let Some((selection, source)) = self.selection(&insertion).filter(|_| is_first) else {
@@ -267,6 +279,7 @@ impl StatementReader {
         let items = SchemaSource::new(&spelled_out(&selection, from));
         let mut texts = items.whole().items();
         texts.extend(selection.filter);
+        self.follow_formulas(&mut lineage, source, &texts)?;
         let mut read = lineage.read(&self.scratch, row, &texts, self.migration.time)?;
         let filter = selection.filter.and_then(|_| read.pop());
         let given = columns_given(&insertion, to)?;
@@ -291,13 +304,39 @@ impl StatementReader {
 
         // In a circle, a row that cannot be inserted is set aside whatever the statement says.
         let may_skip_rows = filter.is_some() || parts.on_conflict != "ABORT";
-        lineage.is_incomplete |= !values.iter().chain(&filter).all(Expression::is_known)
-            || selection.is_reduced
+        let mixes_rows = selection.is_reduced
             || !insertion.upsert.tokens.is_empty()
-            || self.migration.written.contains(&target)
+            || self.migration.written.contains(&target);
+        lineage.is_incomplete |= !values.iter().chain(&filter).all(Expression::is_known)
+            || mixes_rows
             || may_skip_rows && !is_private;
+        // Leaving rows out is no more than a DELETE does.
+        let unknown = selection
+            .items
+            .iter()
+            .zip(&read)
+            .filter(|it| !it.1.is_known());
+        let hides_unknown =
+            selection.items.iter().any(is_a_star) && !read.iter().all(Expression::is_known);
+        let unfollowed = match mixes_rows || hides_unknown {
+            true => parts.texts_read(),
+            false => unknown.map(|it| *it.0).collect(),
+        };
         lineage.push(row, to, values, filter.filter(|_| is_private));
-        Ok(Some(lineage))
+        Ok(Some((lineage, unfollowed)))
+    }
+
+    /// A row's generated columns are its own, so a statement that reads them still works on each row by itself.
+    fn follow_formulas(
+        &self,
+        lineage: &mut Lineage,
+        table: usize,
+        texts: &[Statement],
+    ) -> Result<(), Problem> {
+        match self.reads_closely && !self.is_of_circles(lineage) {
+            true => lineage.compute_formulas(&self.scratch, &self.draft.tables[table], texts),
+            false => Ok(()),
+        }
     }
 
     /// The target's lineage, if the UPDATE or the DELETE works on each row by itself.
@@ -316,6 +355,7 @@ impl StatementReader {
         let row = (table, parts.alias.as_deref().unwrap_or(&table.name));
         let texts = assignments.values.iter().map(|(_, text)| *text);
         let texts: Vec<_> = texts.chain(assignments.filter).collect();
+        self.follow_formulas(&mut lineage, target, &texts)?;
         let mut read = lineage.read(&self.scratch, row, &texts, self.migration.time)?;
         let is_private = self.draft.tables[lineage.source].is_in_circles();
         if !read.iter().all(Expression::is_known) || parts.verb == RowVerb::Delete && !is_private {

@@ -11,7 +11,7 @@ use super::{clock, rewrite::Stage};
 use crate::schema::{
     Affinity, Column, ColumnId, Rowid, Table,
     check::{limits, weight::Linear},
-    draft::{DeclaredSchema, DeclaredView, Trigger},
+    draft::{DeclaredSchema, DeclaredView, DraftTable, Trigger},
     parse::{source::SchemaSource, statement::Statement},
     problem::Problem,
     quote,
@@ -32,6 +32,7 @@ pub(in crate::schema) struct MigrationSoFar {
     /// The tables whose rowids have been made the same on every device.
     pub(super) sorted: BTreeSet<usize>,
     pub(super) temporary: BTreeSet<usize>,
+    pub(super) transfers: super::drawing::Transfers,
     /// The views and triggers that the migration found.
     pub(super) views: Vec<DeclaredView>,
     pub(super) triggers: Vec<Trigger>,
@@ -59,6 +60,8 @@ pub(super) struct Lineage {
     pub filter_inputs: Option<BTreeSet<ColumnId>>,
     /// Whether statements have done more to the table than the stages say.
     pub is_incomplete: bool,
+    /// The generated columns whose values the last stage gives, each with what those are made from.
+    formulas: BTreeMap<ColumnId, Flow>,
 }
 
 /// Where one column's values come from.
@@ -132,6 +135,7 @@ impl Lineage {
             flows: (0..width).map(flow).collect(),
             filter_inputs: None,
             is_incomplete: false,
+            formulas: BTreeMap::new(),
         }
     }
 
@@ -177,6 +181,47 @@ impl Lineage {
         }
     }
 
+    /// Adds stages that compute the generated columns which a statement names, so that it can read them.
+    pub fn compute_formulas(
+        &mut self,
+        scratch: &Scratch,
+        draft: &DraftTable,
+        texts: &[Statement],
+    ) -> Result<(), Problem> {
+        let table = &draft.table;
+        let mut wanted = draft.with_inputs(texts.iter().flat_map(|&it| columns_in(it, table)));
+        wanted.retain(|&id| table.columns[id].generated);
+        // One formula may read another, and then waits for the next stage.
+        while !wanted.is_empty() {
+            let (mut stage, mut known) = (stage_over(&table.columns, &table.name), Vec::new());
+            for &id in &wanted {
+                let formula = SchemaSource::new(&draft.formula_of(id).join(" "));
+                let read = self.read(scratch, (table, &table.name), &[formula.whole()], None)?;
+                for value in read.into_iter().filter(Expression::is_known) {
+                    stage.values[id] = value.sql;
+                    known.push((
+                        id,
+                        Flow {
+                            change: ValueChange::Computed,
+                            ..value.flow
+                        },
+                    ));
+                }
+            }
+            if known.is_empty() || self.stages.len() > limits::STAGES {
+                break;
+            }
+            self.stages.push(stage);
+            self.formulas.extend(known);
+            wanted.retain(|id| !self.formulas.contains_key(id));
+        }
+        Ok(())
+    }
+
+    fn flow(&self, id: ColumnId) -> &Flow {
+        self.formulas.get(&id).unwrap_or(&self.flows[id])
+    }
+
     /// Reads expressions over a row of the table, which the statement calls `alias`.
     pub fn read(
         &self,
@@ -193,7 +238,8 @@ impl Lineage {
         for ((&text, sql), compiles) in texts.iter().zip(pinned).zip(compiles) {
             let named: Vec<_> = columns_in(text, table).collect();
             let is_unknown = |&id: &ColumnId| {
-                table.columns[id].generated || self.flows[id].change == ValueChange::Unknown
+                table.columns[id].generated && !self.formulas.contains_key(&id)
+                    || self.flow(id).change == ValueChange::Unknown
             };
             // A subquery or an IN can name another table, and so can only those.
             let reads_a_table =
@@ -215,15 +261,15 @@ impl Lineage {
                 continue;
             }
             let (column, change) = match named[..] {
-                [id] if is_a_name(text) => (Some(id), self.flows[id].change),
+                [id] if is_a_name(text) => (Some(id), self.flow(id).change),
                 [id] if filled_by(text, table).is_some() => {
-                    (Some(id), self.flows[id].change.max(ValueChange::FillsNulls))
+                    (Some(id), self.flow(id).change.max(ValueChange::FillsNulls))
                 }
                 _ => (None, ValueChange::Computed),
             };
-            let inputs = named.iter().flat_map(|&id| &self.flows[id].inputs);
+            let inputs = named.iter().flat_map(|&id| &self.flow(id).inputs);
             let inputs = inputs.copied().collect();
-            let is_stale = named.iter().any(|&id| self.flows[id].is_stale);
+            let is_stale = named.iter().any(|&id| self.flow(id).is_stale);
             read.push(Expression {
                 sql,
                 flow: Flow {
@@ -247,6 +293,7 @@ impl Lineage {
     ) {
         let mut stage = stage_over(&from.columns, alias);
         (stage.values, self.flows) = (Vec::new(), Vec::new());
+        self.formulas.clear();
         for (
             Expression {
                 sql,

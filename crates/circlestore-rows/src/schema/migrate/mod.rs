@@ -39,3 +39,5 @@ fn has_comment(ddl: &str, source: &super::parse::source::SchemaSource, words: &s
     let is_blank = |at| source.whole().source.as_bytes().get(at) == Some(&b' ');
     ddl.match_indices(words).any(|(at, _)| is_blank(at))
 }
+mod drawing;
+mod lost_merge_rules;

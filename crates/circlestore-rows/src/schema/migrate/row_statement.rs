@@ -204,8 +204,7 @@ impl<'a> Selection<'a> {
             let found = kinds.iter().filter_map(|&kind| text.outermost(kind).next());
             found.min()
         };
-        let is_compound = first_of(select, &[TK_UNION, TK_EXCEPT, TK_INTERSECT]).is_some();
-        let from = from_in(select).filter(|_| select.is(0, TK_SELECT) && !is_compound)?;
+        let from = from_in(select).filter(|_| select.is(0, TK_SELECT) && !select.is_compound())?;
         let first = 1 + usize::from(matches!(select.kind(1), TK_DISTINCT | TK_ALL));
         let source = select.after(from);
         let clauses = [TK_WHERE, TK_GROUP, TK_HAVING, TK_ORDER, TK_LIMIT];
@@ -233,6 +232,14 @@ impl<'a> Selection<'a> {
             list: select.slice(first..from),
             around: [select.slice(0..first), select.after(from - 1)],
         })
+    }
+}
+
+impl Statement<'_> {
+    /// Whether it joins several queries by UNION, EXCEPT or INTERSECT.
+    pub(super) fn is_compound(self) -> bool {
+        let mut kinds = [TK_UNION, TK_EXCEPT, TK_INTERSECT].into_iter();
+        kinds.any(|it| self.outermost(it).next().is_some())
     }
 }
 

@@ -56,6 +56,29 @@ impl StatementReader {
         Ok(self.draft.tables[index].state_rules(statement, position)?)
     }
 
+    /// Refuses any table that has come by a name whose last bearer had rules, and that says nothing of its own. The
+    /// steps of a rebuild may be spread over several migrations, and the old table may be kept.
+    pub(super) fn check_no_rule_is_left_behind(&mut self, position: Position) {
+        let tables = &self.draft.tables;
+        for draft in tables
+            .iter()
+            .filter(|it| !it.states_rules && !it.table.rules().restricts())
+        {
+            let former = draft
+                .table
+                .predecessor_in_name(tables.iter().map(|it| &it.table), position);
+            // `check_rules_are_carried` has refused a plain rebuild.
+            let is_refused = |it: &Table| {
+                draft.table.since == position
+                    && it.past.dropped == Some(position)
+                    && name_left_by(it, position).eq_ignore_ascii_case(&draft.table.name)
+            };
+            if former.is_some_and(|it| it.rules().restricts() && !is_refused(it)) {
+                (self.report).add_in(draft.at, &draft.table, None, Problem::RulesLeftBehind);
+            }
+        }
+    }
+
     /// Refuses a new table that has taken the name of one with rules, and would go without them by
     /// accident. `has_successor` says of a dropped table whether a new one has inherited from it.
     pub(super) fn check_rules_are_carried(

@@ -75,6 +75,15 @@ pub(crate) enum SideEffectKind {
     /// It has been renamed, and its former name is that of a view which may select from another table. This is
     /// noted at every migration after which it holds.
     Accompanied,
+    /// In a migration that is [read closely](super::drawing), this counts in the place of `Read` and `ReadIndirectly`.
+    DrawnOn(BTreeSet<ColumnId>),
+    /// A statement that cannot be repeated for one row has replaced some of the rows' values according to these columns.
+    Steered(BTreeSet<ColumnId>),
+    /// Values that were [drawn on](Self::DrawnOn) may be in these tables at the end of the migration.
+    Carried {
+        columns: BTreeSet<ColumnId>,
+        into: BTreeSet<TableId>,
+    },
 }
 
 /// What is known of an assignment to a column.
@@ -104,7 +113,10 @@ impl SideEffectKind {
             | Self::Filled
             | Self::Sifted
             | Self::Displaced
-            | Self::Accompanied => true,
+            | Self::Accompanied
+            | Self::DrawnOn(_)
+            | Self::Steered(_)
+            | Self::Carried { .. } => true,
         }
     }
 }
@@ -249,6 +261,11 @@ impl StatementReader {
                 source.columns[input].merge.is_kept_as_amount()
                     || !only_fills && self.draws_on(parts, *value, target, (lineage.source, input))
             }));
+        }
+        let is_a_fill =
+            |it: &SideEffectKind| matches!(it, SideEffectKind::Assigned(Assignment::Fill, _));
+        if self.reads_closely && !judged.iter().all(is_a_fill) {
+            self.note_steering(parts, target);
         }
         for effect in judged {
             self.note_side_effect(&lineage, effect);
@@ -404,6 +421,11 @@ impl StatementReader {
                 true => SideEffectKind::Copied { into, conversion },
                 false => SideEffectKind::Read(conversion.inputs),
             };
+            if let (SideEffectKind::Read(columns), true) = (&kind, self.reads_closely) {
+                let (columns, into) = (columns.clone(), [into].into());
+                self.note_side_effect(&lineage, SideEffectKind::DrawnOn(columns.clone()));
+                self.note_side_effect(&lineage, SideEffectKind::Carried { columns, into });
+            }
             self.note_side_effect(&lineage, kind);
         }
     }
@@ -479,7 +501,11 @@ impl StatementReader {
 
     /// Notes it of the lineage's source.
     pub(super) fn note_side_effect(&mut self, lineage: &Lineage, kind: SideEffectKind) {
-        let (source, position) = (&self.draft.tables[lineage.source], self.draft.position);
+        self.note_side_effect_on(lineage.source, kind);
+    }
+
+    pub(super) fn note_side_effect_on(&mut self, source: usize, kind: SideEffectKind) {
+        let (source, position) = (&self.draft.tables[source], self.draft.position);
         if source.is_in_circles() {
             return;
         }
@@ -492,6 +518,8 @@ impl StatementReader {
             match (&mut known.kind, &kind) {
                 (SideEffectKind::Read(known), SideEffectKind::Read(more))
                 | (SideEffectKind::ReadIndirectly(known), SideEffectKind::ReadIndirectly(more))
+                | (SideEffectKind::DrawnOn(known), SideEffectKind::DrawnOn(more))
+                | (SideEffectKind::Steered(known), SideEffectKind::Steered(more))
                 | (SideEffectKind::Overwritten(known), SideEffectKind::Overwritten(more))
                 | (SideEffectKind::Converted(known), SideEffectKind::Converted(more)) => {
                     return known.extend(more);

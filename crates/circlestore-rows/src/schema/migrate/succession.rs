@@ -81,6 +81,10 @@ impl StatementReader {
         let repointed = self.draft.repoint_references(&successions, position);
 
         let copies = self.remaining_copies(&Vec::from_iter(successions.iter().map(|it| it.new)));
+        let transfers = self.trace_transfers();
+        if self.reads_closely {
+            self.leave_references_to_namesakes(&successions, position);
+        }
 
         // Until the last step, a rewrite knows its tables by their indexes now.
         let mut rewrites = Vec::new();
@@ -100,6 +104,10 @@ impl StatementReader {
         }
         self.draft.remove_passing_tables(rewrites, position);
         self.note_copies(&copies);
+        self.note_transfers(transfers);
+        if self.reads_closely {
+            self.check_no_rule_is_left_behind(position);
+        }
         let own = self
             .draft
             .rewrites
@@ -117,6 +125,23 @@ impl StatementReader {
         let what = "columns in the tables of statements that convert rows";
         if let Err(problem) = limits::at_most(limits::STAGE_COLUMNS, columns.sum(), what) {
             self.report.add(0, problem);
+        }
+    }
+
+    /// References go to a table that takes a dropped one's name without being its successor. So must SQLite's list of them.
+    fn leave_references_to_namesakes(&mut self, successions: &[Succession], position: Position) {
+        for index in 0..self.draft.tables.len() {
+            let table = &self.draft.tables[index].table;
+            let name = name_left_by(table, position);
+            if table.since < position
+                && table.past.dropped == Some(position)
+                && !successions.iter().any(|it| it.old == index)
+                && self.draft.position_of(&name).is_some()
+            {
+                let replaced = self.draft.tables[index].clone();
+                self.draft
+                    .leave_references_alone(&replaced, &name, position);
+            }
         }
     }
 

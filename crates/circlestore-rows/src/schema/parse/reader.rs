@@ -45,6 +45,8 @@ pub(in crate::schema) struct StatementReader {
     pub migration: MigrationSoFar,
     /// Those of the text that is being tried. The history is read under none.
     pub rules: Option<TextRules>,
+    /// Whether the text is [read closely](circlestore_protocol::Rules::reads_migrations_closely).
+    pub reads_closely: bool,
     usage: Usage,
     /// Where that text writes to a search index, and to which, with no effect. Only a fed one allows that.
     search_writes: Vec<(usize, String)>,
@@ -58,6 +60,7 @@ impl StatementReader {
             scratch: Scratch::new(),
             migration: MigrationSoFar::default(),
             rules: None,
+            reads_closely: false,
             usage: Usage::default(),
             search_writes: Vec::new(),
         }
@@ -69,6 +72,9 @@ impl StatementReader {
         self.draft.only_sets_rules =
             (source.definitions(position).iter()).all(|it| it.sets_rules());
         self.migration = MigrationSoFar::on_top_of(&self.draft);
+        if self.reads_closely {
+            self.usage.forget_alterations();
+        }
         self.read_statements(source, position);
         self.settle_searches(position);
         if position != Position::START {
@@ -302,6 +308,7 @@ impl StatementReader {
         let (draft, usage) = (self.draft.clone(), self.usage.clone());
         let began = self.scratch.begin_trial();
         self.rules = Some(rules);
+        self.reads_closely = rules.format.rules().reads_migrations_closely;
         self.read(source, position);
         self.rules = None;
         if let Err(refusal) = began.and_then(|()| self.scratch.end_trial()) {

@@ -74,6 +74,8 @@ struct OtherStatements {
     moved: Touched,
     /// The columns whose values may now mean something else.
     spoiled: Touched,
+    /// The columns according to which they have replaced other values of the same rows.
+    steering: Touched,
     /// The columns whose NULLs they have filled.
     filled: Touched,
     has_deleted: bool,
@@ -86,6 +88,8 @@ pub(crate) struct ConvertedChange {
     pub(crate) change: RowChange,
     /// The values that its row must still have.
     pub(crate) expected: Read,
+    /// The columns whose values it has taken from the row on which it was shown.
+    pub(crate) taken: BTreeSet<ColumnId>,
 }
 
 impl<'a> Since<'a> {
@@ -108,6 +112,8 @@ impl<'a> Since<'a> {
                     };
                     copy = Some((*into, step));
                 }
+                SideEffectKind::Read(_) | SideEffectKind::ReadIndirectly(_)
+                    if schema.has_read_closely(position) => {}
                 kind => effects.push((position, kind)),
             }
         }
@@ -175,6 +181,7 @@ impl Missed<'_> {
         let as_it_is = || ConvertedChange {
             change: change.clone(),
             expected: Read::new(),
+            taken: BTreeSet::new(),
         };
         match change {
             // No statement has read it, so it was meant to go. Readers keep the change as a conflict.
@@ -194,7 +201,9 @@ impl Missed<'_> {
         for &(position, effect) in effects {
             let touched = |&id: &ColumnId| (id, position);
             match effect {
-                SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => others
+                SideEffectKind::Read(columns)
+                | SideEffectKind::ReadIndirectly(columns)
+                | SideEffectKind::DrawnOn(columns) => others
                     .read
                     .get_or_insert_default()
                     .extend(columns.iter().map(touched)),
@@ -212,7 +221,10 @@ impl Missed<'_> {
                 SideEffectKind::Emptied | SideEffectKind::Sifted => others.has_deleted = true,
                 SideEffectKind::Filled => has_gained_rows = true,
                 SideEffectKind::Displaced | SideEffectKind::Accompanied => is_displaced = true,
-                SideEffectKind::Copied { .. } => {}
+                SideEffectKind::Steered(columns) => {
+                    others.steering.extend(columns.iter().map(touched))
+                }
+                SideEffectKind::Copied { .. } | SideEffectKind::Carried { .. } => {}
             }
         }
         // A statement that has only read a value does no harm, unless the original has since given way to what it made.
@@ -228,11 +240,34 @@ impl Missed<'_> {
                 !table.keeps(id, now)
                     || column.name_at(then) != column.name_at(now)
                     || (self.outputs()).any(|it| it.column == id && !it.inputs.iter().eq([&id]))
+                    || self.is_converted_after_a_read(effects, id)
             };
             others.moved.clone_from(read);
             others.moved.retain(|&id, _| has_given_way(id));
         }
         others
+    }
+
+    /// Whether a step converts a column that another statement has read by then. The two may be halves of one conversion,
+    /// as when one multiplies amounts by their unit's factor and the other renames the unit.
+    fn is_converted_after_a_read(
+        &self,
+        effects: &[(Position, &SideEffectKind)],
+        id: ColumnId,
+    ) -> bool {
+        let first_read = effects.iter().find(|(_, kind)| match kind {
+            SideEffectKind::DrawnOn(columns) => columns.contains(&id),
+            // Readers let this pass for a migration of format 7, and must keep their verdicts.
+            SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => {
+                !self.since.is_a_verdict && columns.contains(&id)
+            }
+            _ => false,
+        });
+        first_read.is_some_and(|&(position, _)| {
+            let later = self.steps.iter().filter(|it| it.position >= position);
+            (later.flat_map(|it| &it.conversion.outputs))
+                .any(|it| it.column == id && !it.only_fills)
+        })
     }
 
     fn outputs(&self) -> impl Iterator<Item = &Output> {

@@ -36,6 +36,8 @@ struct Update<'a> {
     without: Option<Row>,
     set: BTreeSet<ColumnId>,
     expected: BTreeSet<ColumnId>,
+    /// The columns that it does not set, and whose values it has taken from the row that was seen.
+    taken: BTreeSet<ColumnId>,
     trail: Trail,
 }
 
@@ -49,6 +51,9 @@ impl Missed<'_> {
         let table = self.table;
         let written = || values.iter().map(|it| it.0);
         self.check_written(written())?;
+        if let Some(id) = written().find(|id| self.others.steering.contains_key(id)) {
+            return Err(self.refusal(id));
+        }
         let mut with = match seen {
             Some(seen) => self.widened(seen.with),
             None => {
@@ -69,6 +74,7 @@ impl Missed<'_> {
             without: seen.map(|it| self.widened(it.without)),
             set: written().collect(),
             expected: expected.iter().map(|it| it.0).collect(),
+            taken: BTreeSet::new(),
             trail: Trail::of(self, written()),
         };
         self.steps.iter().try_for_each(|it| update.take(it))?;
@@ -97,6 +103,7 @@ impl Missed<'_> {
                 values: sent.map(|id| (id, std::mem::take(&mut with[id]))).collect(),
             },
             expected,
+            taken: update.taken,
         })
     }
 }
@@ -127,8 +134,32 @@ impl Update<'_> {
         if let Some(id) = computed.find(is_unknown) {
             return Err(missed.refusal(id));
         }
+        self.refuse_masked_inputs(step, &with)?;
         self.set.extend(derived);
         (self.with, self.without) = (with, without);
+        Ok(())
+    }
+
+    /// Refuses a value that the step combines with others and then drops or overwrites, if it makes no difference to the
+    /// `converted` row. Another late write could change those others, and this value would then be missing with no trace.
+    fn refuse_masked_inputs(&self, step: &Step<'_>, converted: &Row) -> Result<()> {
+        let (missed, Some(without)) = (self.missed, &self.without) else {
+            return Ok(());
+        };
+        let outputs = || step.lasting_outputs(missed.table);
+        let is_anothers = |id: &ColumnId| !self.set.contains(id) && !missed.table.is_key(*id);
+        for &id in self.set.iter().filter(|&&id| without[id] != self.with[id]) {
+            let is_combined =
+                outputs().any(|it| it.inputs.contains(&id) && it.inputs.iter().any(is_anothers));
+            if is_combined && (!missed.keeps(id) || outputs().any(|it| it.column == id)) {
+                let mut unwritten = self.with.clone();
+                unwritten[id] = without[id].clone();
+                let unwritten = missed.run(step, &unwritten)?;
+                if outputs().all(|it| unwritten[it.column] == converted[it.column]) {
+                    return Err(missed.refusal(id));
+                }
+            }
+        }
         Ok(())
     }
 
@@ -178,6 +209,7 @@ impl Update<'_> {
         {
             return Err(missed.refusal(output.column));
         }
+        self.taken.extend(taken);
         self.expected
             .extend(inputs.into_iter().chain([output.column]));
         Ok(())

@@ -86,6 +86,7 @@ impl Missed<'_> {
                 values: sent.map(|&id| std::mem::take(&mut row[id])).collect(),
             },
             expected,
+            taken: BTreeSet::new(),
         })
     }
 
@@ -105,6 +106,38 @@ impl Missed<'_> {
             .collect()
     }
 
+    /// The values that a copy gives. A row may be larger than a conversion can hold, so long values that are copied
+    /// as they are go around it.
+    fn copied_values(&self, step: &Step<'_>, row: &Row) -> Result<Vec<Value>> {
+        const LONG: usize = 1 << 10;
+        let outputs = &step.conversion.outputs;
+        let may_go_around =
+            !self.since.is_a_verdict || self.catalog.schema().has_read_closely(step.position);
+        let goes_around = |id: ColumnId| {
+            let mut copies = outputs.iter().filter(|it| it.inputs.contains(&id));
+            may_go_around
+                && row[id].size() > LONG
+                && copies.all(|it| it.only_fills && it.inputs.len() == 1)
+        };
+        let short = (0..row.len()).map(|id| {
+            if goes_around(id) {
+                Value::Null
+            } else {
+                row[id].clone()
+            }
+        });
+        let mut values = self
+            .catalog
+            .convert(step.index, step.conversion, &short.collect())?
+            .values;
+        for (output, value) in outputs.iter().zip(&mut values) {
+            if let Some(&id) = output.inputs.first().filter(|&&id| goes_around(id)) {
+                value.clone_from(&row[id]);
+            }
+        }
+        Ok(values)
+    }
+
     /// Takes a row through the copy that gave its table another key, and on from there.
     fn follow_copy(&self, row: &Row, into: TableId, step: &Step<'_>) -> Result<ConvertedChange> {
         let (schema, audience) = (self.catalog.schema(), self.since.audience);
@@ -114,10 +147,10 @@ impl Missed<'_> {
         if let Some(id) = sent.filter(is_left_out).find(|&id| !self.table.is_key(id)) {
             return Err(self.refusal(id));
         }
-        let copied = self.catalog.convert(step.index, step.conversion, row)?;
+        let copied = self.copied_values(step, row)?;
         let into = &schema[into];
         let mut row = self.catalog.blank_row(into, audience);
-        for (output, value) in step.conversion.outputs.iter().zip(copied.values) {
+        for (output, value) in step.conversion.outputs.iter().zip(copied) {
             row[output.column] = value;
         }
         let lacks_a_key = into.primary_key.iter().any(|it| row[it.column].is_null());

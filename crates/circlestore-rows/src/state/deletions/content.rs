@@ -46,10 +46,12 @@ pub(crate) enum Kind {
     Returned,
     /// The key of a row that an undo has [spelled out](super::spelled_out).
     Undone,
+    /// The old and the new key of a row whose [key was updated](super::rekeyed).
+    Rekeyed,
 }
 
 impl Kind {
-    const NAMES: [(Self, &str); 11] = [
+    const NAMES: [(Self, &str); 12] = [
         (Self::Delete, "delete"),
         (Self::Update, "update"),
         (Self::Missed, "missed"),
@@ -61,6 +63,7 @@ impl Kind {
         (Self::Forgotten, "forgotten"),
         (Self::Returned, "returned"),
         (Self::Undone, "undone"),
+        (Self::Rekeyed, "rekeyed"),
     ];
 
     pub(crate) fn name(self) -> &'static str {
@@ -83,7 +86,7 @@ pub(crate) struct Deleted {
     /// A column that has been dropped is left out.
     pub(crate) values: Vec<(ColumnId, Value)>,
     /// For an update: the defaults that the delete left. It left NULL in the other columns. For what an undo has
-    /// spelled out: the columns that it has set, unless it has inserted the row.
+    /// spelled out: the columns that it has set, unless it has inserted the row. For an updated key: the new one.
     pub(crate) defaults: Vec<(ColumnId, Value)>,
     /// For a missed delete: whether its author was an admin, and a manager. `None` if no reader can check that.
     pub(crate) roles: Option<(bool, bool)>,

@@ -1,7 +1,7 @@
 //! What a migration's drops do to records.
 //!
 //! A dropped value must not outlive its drop in a deleted row. But the row's new columns may be made from it, so a
-//! whole row is converted first. If a migration has copied a table's rows to another in a way that cannot be
+//! whole row is converted first. If a migration has copied values elsewhere in a way that cannot be
 //! repeated for one row, what it copied was not meant to go, and stays listed until the copy may have been dropped.
 //!
 //! Where an erasure takes what a migration had drawn on, a record with no content stays. No undo can reverse that
@@ -42,8 +42,8 @@ impl Filing<'_> {
                 continue;
             };
             let table = &schema[deleted.table];
-            let has_lost_a_copy = table.past.is_dropped_at(at)
-                && (deleted.values.iter()).any(|it| !stays(schema, table, it.0, at));
+            let has_lost_a_copy = (table.past.is_dropped_at(at) || schema.has_read_closely(at))
+                && (deleted.values.iter()).any(|it| !record.may_hold(schema, (table, it.0), at));
             if cut.contains(&table.id) || has_lost_a_copy {
                 erased.insert(table.id);
                 self.erase_from(&record, deleted, at)?;
@@ -54,7 +54,8 @@ impl Filing<'_> {
 
     fn erase_from(&mut self, record: &Record, deleted: Deleted, at: Position) -> Result<()> {
         let tables = self.tables;
-        if record.kind == Kind::Delete
+        let converts_parents = tables.catalog().schema().has_read_closely(at);
+        if (record.kind == Kind::Delete || record.kind == Kind::Parent && converts_parents)
             && record.is_state
             && let Some((table, row)) = tables.row_of_record(record, at)?
         {
@@ -70,14 +71,20 @@ impl Filing<'_> {
         if loss == Some(Share::All) {
             return self.replace(record, &stays_as_left);
         }
-        self.replace(record, &record.without_dropped(tables, deleted, at))?;
-        if loss == Some(Share::Part) {
-            self.insert(&Record {
-                ordinal: self.next_ordinal(record.origin.position)?,
-                ..stays_as_left
-            })?;
+        let rest = record.without_dropped(tables, deleted, at);
+        if loss.is_none() {
+            return self.replace(record, &rest);
         }
-        Ok(())
+        // An undo that is on its way names the first of the two, and must lose rather than apply by half.
+        let (first, second) = match tables.catalog().schema().has_read_closely(at) {
+            true => (stays_as_left, rest),
+            false => (rest, stays_as_left),
+        };
+        self.replace(record, &first)?;
+        self.insert(&Record {
+            ordinal: self.next_ordinal(record.origin.position)?,
+            ..second
+        })
     }
 }
 
@@ -89,6 +96,16 @@ enum Share {
 }
 
 impl Record {
+    /// Whether it may still hold a column's value at `at`.
+    fn may_hold(&self, schema: &Schema, (table, id): (&Table, ColumnId), at: Position) -> bool {
+        let drops = [table.past.dropped, table.columns[id].past.dropped];
+        // One such reference would keep an undo from setting the record's others.
+        let dropped = (drops.into_iter().flatten().min()).filter(|_| self.kind.is_a_whole_row());
+        stays(schema, table, id, at)
+            || dropped
+                .is_some_and(|it| lives_on(schema, (table, id), (self.origin.position, it), at))
+    }
+
     /// It without the values that are gone at `at`.
     pub(super) fn without_dropped(
         &self,
@@ -98,8 +115,12 @@ impl Record {
     ) -> Self {
         let schema = tables.catalog().schema();
         let table = &schema[deleted.table];
-        deleted.values.retain(|it| stays(schema, table, it.0, at));
-        deleted.defaults.retain(|it| stays(schema, table, it.0, at));
+        deleted
+            .values
+            .retain(|it| self.may_hold(schema, (table, it.0), at));
+        deleted
+            .defaults
+            .retain(|it| self.may_hold(schema, (table, it.0), at));
         match deleted.values.is_empty() {
             true => self.emptied(Kind::Erased),
             false => self.holding(tables, self.kind, &deleted),
@@ -121,7 +142,8 @@ impl Record {
             return Ok(None);
         }
         let columns = deleted.values.iter().map(|it| it.0);
-        let (kept, lost): (Vec<_>, Vec<_>) = columns.partition(|&id| stays(schema, table, id, at));
+        let (kept, lost): (Vec<_>, Vec<_>) =
+            columns.partition(|&id| self.may_hold(schema, (table, id), at));
         Ok(match self.kind {
             Kind::Delete => kept.is_empty().then_some(Share::All),
             Kind::Update => {
@@ -156,9 +178,35 @@ fn was_read(schema: &Schema, table: &Table, after: Position, through: Position) 
     schema.side_effects().iter().any(|it| {
         let takes = matches!(
             it.kind,
-            SideEffectKind::Read(_) | SideEffectKind::Copied { .. }
-        );
+            SideEffectKind::Carried { .. } | SideEffectKind::Copied { .. }
+        ) || matches!(it.kind, SideEffectKind::Read(_))
+            && !schema.has_read_closely(it.position);
         takes && it.table == table.id && after < it.position && it.position <= through
+    })
+}
+
+/// Whether a migration after a row was `deleted`, and before its column was `dropped`, has carried the other rows' values to
+/// tables that have lost nothing else since.
+fn lives_on(
+    schema: &Schema,
+    (table, id): (&Table, ColumnId),
+    (deleted, dropped): (Position, Position),
+    at: Position,
+) -> bool {
+    let mut own = (schema.side_effects().iter())
+        .filter(|it| it.table == table.id && deleted < it.position && it.position <= dropped);
+    own.any(|effect| {
+        let SideEffectKind::Carried { columns, into } = &effect.kind else {
+            return false;
+        };
+        let is_intact = |&copy: &TableId| {
+            let mut drops = schema.migrations_between(Position(effect.position.0 - 1), at);
+            drops.retain(|&it| copy != table.id || it != dropped || table.past.is_dropped_at(it));
+            !drops
+                .into_iter()
+                .any(|it| schema.cut_at(it).any(|it| it.id == copy))
+        };
+        columns.contains(&id) && into.iter().all(is_intact)
     })
 }
 
@@ -173,7 +221,7 @@ fn stays(schema: &Schema, table: &Table, id: ColumnId, at: Position) -> bool {
     table.keeps(id, at)
         && own.any(|it| match &it.kind {
             // Nothing says where the values went, so any later drop may be theirs.
-            SideEffectKind::Read(columns) => {
+            SideEffectKind::Read(columns) if !schema.has_read_closely(dropped) => {
                 let mut later = schema.migrations_between(dropped, at).into_iter();
                 columns.contains(&id) && later.all(|it| schema.cut_at(it).next().is_none())
             }

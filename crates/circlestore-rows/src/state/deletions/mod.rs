@@ -10,6 +10,7 @@
 //! | --- | --- |
 //! | `content` | what a record holds, and the change that reverses it |
 //! | `missed` | deletes of rows that were already set aside |
+//! | `rekeyed` | keys that have passed to other rows since a delete |
 //! | `superseding` | nulled references that a later write has cleared |
 //! | `erasing` | what a migration's drops do to records |
 //! | `forgetting` | the end of the retention |
@@ -23,6 +24,7 @@ mod erasing;
 pub(crate) mod forgetting;
 pub(crate) mod legacy;
 pub(crate) mod missed;
+pub(crate) mod rekeyed;
 pub(crate) mod spelled_out;
 pub(crate) mod superseding;
 
@@ -33,7 +35,7 @@ use rusqlite::Connection;
 
 pub(crate) use self::content::{Deleted, Kind};
 use super::{conflicts::Origin, digest::Sum, position_at, sql, tables::Tables};
-use crate::{Error, Result, Value, value::pack};
+use crate::{Error, Result, Value, schema::Table, value::pack};
 
 /// The two are apart so that the purge of a circle need not write the store's again.
 pub(crate) const OF_THE_STORE: &str = "circlestore__store_deletions";
@@ -90,6 +92,13 @@ impl Record {
             kept_from: position_at(row, 8)?,
             is_state: row.get(9)?,
         })
+    }
+
+    /// Whether it is a reference that no writer of its circle could have nulled, so that a delete in the store has.
+    pub(crate) fn is_beyond_its_writers(&self, table: &Table) -> bool {
+        self.kind == Kind::Update
+            && self.audience != Audience::Store
+            && table.rules_at(self.origin.position).append
     }
 
     /// What stands for it in the digest, if it is state.

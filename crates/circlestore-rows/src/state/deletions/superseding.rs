@@ -1,7 +1,7 @@
 //! Nulled references that are no longer the delete's doing.
 //!
 //! An undo sets a reference only if it has the value that the delete left. But a later write can bring that value about
-//! too: by clearing a reference that had been set again, or by inserting another row under the key. Such a write takes
+//! too: by clearing the reference, even if it is NULL already, or by inserting another row under the key. Such a write takes
 //! the reference out of the delete's record. So an undo need only compare values.
 //!
 //! Records are state, so an undecided write leaves their content alone. It marks the columns as cleared, and this
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{COLUMNS, DAMAGED, Deleted, Filing, Kind, Record, table_for};
 use crate::{
     Result, RowChange, Value,
-    schema::{ColumnId, LATEST, OnDelete, Table},
+    schema::{ColumnId, LATEST, OnDelete, Reference, Table, TableId},
     state::{edit::RowEdit, sql, tables::Tables},
     value::{Row, pack},
 };
@@ -57,10 +57,45 @@ impl Cleared {
     }
 }
 
+/// A row as a write leaves it, and the columns that the write takes out of its records.
+pub(crate) type ClearedRow<'r> = (TableId, &'r Row, BTreeSet<ColumnId>);
+
+/// The references of one row that a write sets, and that a delete's action may have given those values already.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Reasserted {
+    table: TableId,
+    row: Row,
+    columns: BTreeSet<ColumnId>,
+}
+
+impl Reasserted {
+    /// `None` if the edit has no such reference among those that the write `sets`.
+    pub(crate) fn of(
+        table: &Table,
+        edit: &RowEdit,
+        sets: impl Fn(&Reference) -> bool,
+    ) -> Option<Self> {
+        let row = edit.new.as_ref()?;
+        let columns = as_actions_leave(table, row, |it| sets(it) && !edit.changes_any(&it.columns));
+        (!columns.is_empty()).then(|| Self {
+            table: table.id,
+            row: row.clone(),
+            columns,
+        })
+    }
+
+    pub(crate) fn as_cleared(&self) -> ClearedRow<'_> {
+        (self.table, &self.row, self.columns.clone())
+    }
+}
+
 impl Filing<'_> {
-    /// Follows the edits of the write at this position. Its inserts `are_new_rows`, unless it brings rows back or moves them.
-    pub(crate) fn supersede(&mut self, edits: &[RowEdit], are_new_rows: bool) -> Result<()> {
-        let changed = (self.tables).superseded((self.audience, self.at), edits, are_new_rows)?;
+    /// Follows the write at this position. No row may come twice.
+    pub(crate) fn supersede<'r>(
+        &mut self,
+        rows: impl Iterator<Item = ClearedRow<'r>>,
+    ) -> Result<()> {
+        let changed = (self.tables).superseded((self.audience, self.at), rows)?;
         for (record, columns) in changed {
             if let Some(rest) = record.without_columns(self.tables, &columns) {
                 self.replace(&record, &rest)?;
@@ -72,14 +107,13 @@ impl Filing<'_> {
 
 impl Tables<'_> {
     /// As [`Filing::supersede`], for an undecided write. Returns the marks that it has replaced.
-    pub(crate) fn mark_cleared(
+    pub(crate) fn mark_cleared<'r>(
         &self,
         audience: Audience,
-        edits: &[RowEdit],
-        are_new_rows: bool,
+        rows: impl Iterator<Item = ClearedRow<'r>>,
     ) -> Result<Vec<Cleared>> {
         let mut replaced = Vec::new();
-        for (record, columns) in self.superseded((audience, LATEST), edits, are_new_rows)? {
+        for (record, columns) in self.superseded((audience, LATEST), rows)? {
             let old = Cleared::of(*self, &record)?;
             let columns = &old.columns | &columns;
             if (Cleared { columns, ..old }).store(*self)? {
@@ -90,20 +124,15 @@ impl Tables<'_> {
     }
 
     /// The records that [`Filing::supersede`] changes, each with the columns that its row's edit has cleared.
-    pub(crate) fn superseded(
+    pub(crate) fn superseded<'r>(
         &self,
         place: (Audience, Position),
-        edits: &[RowEdit],
-        are_new_rows: bool,
+        rows: impl Iterator<Item = ClearedRow<'r>>,
     ) -> Result<Vec<(Record, BTreeSet<ColumnId>)>> {
         let (schema, mut has_records, mut changed) =
             (self.catalog().schema(), BTreeMap::new(), Vec::new());
-        for edit in edits.iter().filter(|it| are_new_rows || it.old.is_some()) {
-            let table = &schema[edit.table];
-            let cleared = cleared_by(table, edit);
-            let Some(row) = edit.new.as_ref().filter(|_| !cleared.is_empty()) else {
-                continue;
-            };
+        for (table, row, cleared) in rows.filter(|it| !it.2.is_empty()) {
+            let table = &schema[table];
             // Most tables have no such record, and then cost a write one lookup.
             let has_any = match has_records.entry(table.id) {
                 Entry::Occupied(known) => *known.get(),
@@ -178,12 +207,29 @@ impl Record {
     }
 }
 
-/// The columns of the references that the edit may have made look as a delete's action leaves them.
-fn cleared_by(table: &Table, edit: &RowEdit) -> BTreeSet<ColumnId> {
+/// What these edits clear. Their inserts `are_new_rows`, unless they bring rows back or move them.
+pub(crate) fn cleared_by<'r>(
+    tables: Tables<'r>,
+    edits: &'r [RowEdit],
+    are_new_rows: bool,
+) -> impl Iterator<Item = ClearedRow<'r>> {
+    edits.iter().filter_map(move |edit| {
+        let row = (edit.new.as_ref()).filter(|_| are_new_rows || edit.old.is_some())?;
+        let table = &tables.catalog().schema()[edit.table];
+        let columns = as_actions_leave(table, row, |it| edit.changes_any(&it.columns));
+        Some((table.id, row, columns))
+    })
+}
+
+/// The columns of those written references that look as a delete's action leaves them.
+fn as_actions_leave(
+    table: &Table,
+    row: &Row,
+    is_written: impl Fn(&Reference) -> bool,
+) -> BTreeSet<ColumnId> {
     let references = table.references.iter().filter(|it| {
-        let is_null = (edit.new.iter()).any(|row| it.columns.iter().any(|&id| row[id].is_null()));
-        (it.sets_default || it.on_delete == OnDelete::SetNull && is_null)
-            && edit.changes_any(&it.columns)
+        let is_null = it.columns.iter().any(|&id| row[id].is_null());
+        (it.sets_default || it.on_delete == OnDelete::SetNull && is_null) && is_written(it)
     });
     let columns = references.flat_map(|it| it.columns.iter().copied());
     columns.filter(|&id| !table.is_key(id)).collect()

@@ -314,6 +314,9 @@ impl<'a> Translator<'a> {
             | SideEffectKind::Sifted
             | SideEffectKind::Displaced
             | SideEffectKind::Accompanied
+            | SideEffectKind::DrawnOn(_)
+            | SideEffectKind::Steered(_)
+            | SideEffectKind::Carried { .. }
             | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
@@ -386,6 +389,9 @@ impl<'a> Translator<'a> {
                 SideEffectKind::Copied { .. }
                 | SideEffectKind::Sifted
                 | SideEffectKind::Displaced
+                | SideEffectKind::DrawnOn(_)
+                | SideEffectKind::Steered(_)
+                | SideEffectKind::Carried { .. }
                 | SideEffectKind::Accompanied => false,
             };
             if is_replaced {

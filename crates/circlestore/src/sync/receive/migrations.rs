@@ -73,7 +73,11 @@ pub(super) fn migrate(
     } else if terms.destroys() && store.forbids_destroying(admin, position, is_given_back) {
         Some(Rejection::NeedsConsent.name())
     } else {
-        let outcome = rows.migrate_under(position, &migration.ddl, terms)?;
+        let outcome = rows.migrate_among(position, &migration.ddl, terms, &|it| {
+            store
+                .user(it)
+                .is_some_and(|it| it.first_joined() <= position)
+        })?;
         outcome.err().map(|errors| errors.name())
     };
     if let Some(error) = error {

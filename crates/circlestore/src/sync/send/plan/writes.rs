@@ -55,7 +55,14 @@ impl Planner<'_> {
         }
         if self.needs_verdicts_on_dependencies(item, write, first) {
             let losses: Vec<_> = (self.database.outbox().dependencies_of(write))
-                .map(|(audience, _)| (audience, Loss::DependsOnLostWrite))
+                .map(|(it, _)| {
+                    if audiences.contains(&it) {
+                        it
+                    } else {
+                        Audience::Store
+                    }
+                })
+                .map(|audience| (audience, Loss::DependsOnLostWrite))
                 .collect();
             return (first && self.is_level_with(audiences))
                 .then(|| self.withdrawn(item, &losses))
@@ -96,13 +103,11 @@ impl Planner<'_> {
         // lose alone.
         let could_apply_in_part =
             first && write.audiences().len() > 1 && self.is_known_to_hold(item);
-        (is_old || could_apply_in_part)
-            && self
-                .database
-                .outbox()
-                .dependencies_of(write)
-                .next()
-                .is_some()
+        // No part names a write to a circle that this one does not write to.
+        let mut dependencies = self.database.outbox().dependencies_of(write);
+        dependencies.any(|(audience, _)| {
+            is_old || could_apply_in_part || !write.audiences().contains(&audience)
+        })
     }
 
     /// Whether every part of a write has been tried on the rows in view, and holds.

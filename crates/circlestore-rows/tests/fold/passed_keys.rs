@@ -1,0 +1,214 @@
+//! A key that passes to another row takes nothing of the old row along.
+
+use circlestore_protocol::{Audience, Position, StoreFormat};
+use circlestore_rows::{
+    Draft, ImportMode, Loss,
+    schema::{Difference, Schema},
+};
+use fastrand::Rng;
+use rusqlite::Connection;
+
+use crate::device::{A, B, BEN, Device, Entry};
+
+const BEDS: &str = "CREATE TABLE bed (number INTEGER PRIMARY KEY, patient TEXT);
+    CREATE TABLE drip (drug TEXT PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE CASCADE ON UPDATE CASCADE);
+    CREATE TABLE lamp (id TEXT PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE SET NULL ON UPDATE CASCADE);";
+const SWAP: &str = "UPDATE bed SET number = -number; UPDATE bed SET number = 3 + number";
+const DISCHARGE: &str = "DELETE FROM bed WHERE number = 1";
+const CLOSE_UP: &str = "UPDATE bed SET number = number - 1";
+const CHILDREN: &str = "SELECT child || '|' || patient FROM bed
+    JOIN (SELECT drug AS child, bed FROM drip UNION ALL SELECT * FROM lamp) ON bed = number ORDER BY 1";
+
+fn ward() -> Device {
+    let mut device = Device::new(BEDS, &[]);
+    device.write(
+        "INSERT INTO bed VALUES (1, 'Rosa'), (2, 'Omar'); INSERT INTO drip VALUES ('saline', 1)",
+    );
+    device
+}
+
+#[test]
+fn a_swap_loses_to_a_child_that_its_author_had_not_seen() {
+    for equalise in ["", "UPDATE bed SET patient = 'Rosa'"] {
+        for child in ["drip", "lamp"] {
+            let mut device = ward();
+            if !equalise.is_empty() {
+                device.write(equalise);
+            }
+            let stored = device.draft(SWAP).unwrap().encode();
+            let swap = Entry::new(Draft::decode(&stored).unwrap().parts);
+            device.write(&format!("INSERT INTO {child} VALUES ('new', 1)"));
+            assert_eq!(device.loss(&swap), Some(Loss::ChangedSinceRead));
+
+            let again = device.rows.resolver().draft_restoration(swap.id, None);
+            assert_eq!(device.loss(&Entry::new(again.unwrap().parts)), None);
+            assert_eq!(
+                device.read("SELECT bed FROM drip UNION SELECT bed FROM lamp"),
+                ["2"]
+            );
+        }
+    }
+}
+
+#[test]
+fn an_undo_gives_no_child_to_the_row_that_has_its_parents_key() {
+    let at_once = format!("{DISCHARGE}; {CLOSE_UP}");
+    for writes in [
+        &[&*at_once][..],
+        &[DISCHARGE, CLOSE_UP],
+        &[DISCHARGE, "INSERT INTO bed VALUES (1, 'Ivy')"],
+    ] {
+        let mut device = ward();
+        device.write("INSERT INTO lamp VALUES ('lamp', 1)");
+        let writes = Vec::from_iter(writes.iter().map(|it| device.write(it)));
+        assert_eq!(device.undo(&writes[0], BEN), (0, 3));
+        device.write("UPDATE bed SET number = 9 WHERE number = 1");
+        assert_eq!(device.undo(&writes[0], BEN).1, 0);
+        assert_eq!(device.read(CHILDREN), ["lamp|Rosa", "saline|Rosa"]);
+    }
+}
+
+#[test]
+fn a_restored_delete_takes_the_new_children_of_a_row_whose_key_it_passes_on() {
+    let mut device = ward();
+    let late = device.make(&format!("{DISCHARGE}; {CLOSE_UP}"));
+    device.write("INSERT INTO drip VALUES ('insulin', 1); INSERT INTO lamp VALUES ('lamp', 1)");
+    assert_eq!(device.loss(&late), Some(Loss::ChangedSinceRead));
+    let again = device.rows.resolver().draft_restoration(late.id, None);
+    assert_eq!(device.loss(&Entry::new(again.unwrap().parts)), None);
+    assert_eq!(device.read(CHILDREN), [""; 0]);
+    assert_eq!(device.read("SELECT * FROM bed, lamp"), ["1|Omar|lamp|null"]);
+}
+
+fn renumbering(rng: &mut Rng) -> String {
+    let mut statement = |_| {
+        let (one, other) = (rng.u8(1..6), rng.u8(1..6));
+        match rng.u8(..5) {
+            0 => "UPDATE bed SET number = -number; UPDATE bed SET number = 6 + number;".to_owned(),
+            1 => format!("DELETE FROM bed WHERE number = {one};"),
+            2 => format!("DELETE FROM drip WHERE bed = {one};"),
+            3 => format!("UPDATE OR REPLACE bed SET number = {other} WHERE number = {one};"),
+            _ => format!("UPDATE OR IGNORE bed SET number = {other} WHERE number = {one};"),
+        }
+    };
+    (0..3).map(&mut statement).collect()
+}
+
+/// A patient's name is her row's identity, and each child is named for the patient whom it was made for.
+#[test]
+fn no_renumbering_loss_or_undo_gives_a_child_another_parent_or_hides_a_delete() {
+    const ROWS: &str = "INSERT INTO bed VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd');
+        INSERT INTO drip SELECT patient, number FROM bed WHERE number < 4;
+        INSERT INTO lamp SELECT patient, number FROM bed WHERE number > 1;";
+    for seed in 0..120 {
+        let (rng, mut device) = (&mut Rng::with_seed(seed), Device::new(BEDS, &[]));
+        device.write(ROWS);
+        let (sql, has_a_rival) = (renumbering(rng), rng.bool());
+        let write = device.make(&sql);
+        if has_a_rival {
+            let (table, bed) = (["drip", "lamp"][rng.usize(..2)], rng.u8(1..5));
+            device.write(&format!(
+                "INSERT INTO {table} SELECT patient || 2, number FROM bed WHERE number = {bed}"
+            ));
+        }
+        let loss = device.loss(&write);
+        if !has_a_rival {
+            let plain = Connection::open_in_memory().unwrap();
+            plain
+                .execute_batch(&format!("PRAGMA foreign_keys = ON; {BEDS}{ROWS}{sql}"))
+                .unwrap();
+            let mut select = plain.prepare(CHILDREN).unwrap();
+            let expected = select.query_map([], |it| it.get::<_, String>(0)).unwrap();
+            assert_eq!(
+                (loss, device.read(CHILDREN)),
+                (None, expected.flatten().collect()),
+                "{sql}"
+            );
+        }
+        let everyone = "SELECT patient FROM bed UNION ALL
+            SELECT content ->> 'patient' FROM circlestore_deletions WHERE table_name = 'bed' ORDER BY 1";
+        assert_eq!(device.read(everyone), ["a", "b", "c", "d"], "{sql}");
+        if rng.bool() {
+            device.write(&renumbering(rng));
+        }
+        let mut loader = Device::blank(&[]);
+        loader
+            .load(&device.publish(Audience::Store, None), ImportMode::Install)
+            .unwrap();
+        loader.assert_agrees(&device, Audience::Store);
+        let listed = format!(
+            "SELECT 1 FROM circlestore_deletions WHERE write = '{}'",
+            write.id
+        );
+        if !device.read(&listed).is_empty() {
+            device.undo(&write, BEN);
+        }
+        for child in device.read(CHILDREN) {
+            assert_eq!(
+                child.chars().next(),
+                child.chars().last(),
+                "seed {seed}: {sql}"
+            );
+        }
+    }
+}
+
+/// Rows of 16 integers fit in the fold's memory up to the 3,276th, on every platform.
+#[test]
+fn what_is_filed_depends_on_how_many_rows_fit_in_memory_only_in_format_7() {
+    let columns = String::from_iter((1..16).map(|it| format!(", c{it} DEFAULT 0")));
+    let schema = format!("{BEDS} CREATE TABLE supply (id INTEGER PRIMARY KEY{columns})");
+    for (format, count, listed) in [
+        (StoreFormat::SEVEN, 3276, "0"),
+        (StoreFormat::SEVEN, 3277, "1"),
+        (StoreFormat::EIGHT, 3277, "0"),
+    ] {
+        let mut device = Device::new(&schema, &[]);
+        device
+            .rows
+            .set_formats(&[(Position::START, format)])
+            .unwrap();
+        device.write_unchecked(&format!(
+            "WITH n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n LIMIT {count}) INSERT INTO supply (id) SELECT i FROM n;
+             INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO lamp VALUES ('lamp', 1)"
+        ));
+        device.write_unchecked("UPDATE lamp SET bed = NULL; UPDATE supply SET id = -id");
+        assert_eq!(
+            device.read("SELECT count(*) FROM circlestore_deletions"),
+            [listed]
+        );
+    }
+}
+
+#[test]
+fn a_row_does_not_move_to_a_namesake_of_its_parent() {
+    let circle = crate::replays::CIRCLE;
+    let schema = format!(
+        "CREATE TABLE drug ({circle}, id, name, PRIMARY KEY (circle, id));
+         CREATE TABLE dose ({circle}, id, drug, PRIMARY KEY (circle, id), FOREIGN KEY (circle, drug) REFERENCES drug)"
+    );
+    let mut device = Device::new(&schema, &[A, B]);
+    device.write("INSERT INTO drug VALUES ($A, 1, 'aspirin'), ($B, 1, 'warfarin'); INSERT INTO dose VALUES ($A, 1, 1)");
+    let refusal = device
+        .rows
+        .draft_move("dose", &[1.into()], A.into(), B.into());
+    assert_eq!(refusal.unwrap_err().name(), "ParentMissing");
+}
+
+#[test]
+fn a_key_is_respelled_in_two_writes_as_its_note_says() {
+    let schema = "CREATE TABLE supply (name TEXT PRIMARY KEY COLLATE NOCASE)";
+    assert!(
+        Schema::notes(schema)
+            .iter()
+            .any(|it| it.difference == Difference::KeyCannotBeRespelled)
+    );
+    let mut device = Device::new(schema, &[]);
+    device.write("INSERT INTO supply VALUES ('gauze')");
+    assert_eq!(
+        device.refusal("UPDATE supply SET name = 'Gauze'"),
+        "KeyIsImmutable"
+    );
+    device.write("UPDATE supply SET name = '-'");
+    device.write("UPDATE supply SET name = 'Gauze'");
+}

@@ -1,0 +1,128 @@
+//! A delete, and its undo, take back no later write and leave out no row without need.
+
+use crate::{
+    backups::outcome,
+    lost_predecessors::{CIRCLE, Pair, write},
+};
+
+const TROLLEYS: &str = "CREATE TABLE ward (id TEXT PRIMARY KEY);
+    CREATE TABLE trolley (id PRIMARY KEY, ward REFERENCES ward ON DELETE SET NULL, spare REFERENCES ward ON DELETE SET NULL)";
+const A_TROLLEY: &str =
+    "INSERT INTO ward VALUES ('east'), ('west'); INSERT INTO trolley VALUES (1, 'east', 'west')";
+
+#[test]
+fn an_undo_sets_no_reference_that_a_later_write_has_set_to_null_again() {
+    for (later, ward) in [
+        ("UPDATE trolley SET ward = NULL", "null west"),
+        ("UPDATE trolley SET ward = 'west'", "null west"),
+        // This is how an ORM makes the same delete.
+        (
+            "UPDATE trolley SET ward = NULL; DELETE FROM ward WHERE id = 'east'",
+            "east west",
+        ),
+    ] {
+        let mut it = Pair::new(TROLLEYS, A_TROLLEY);
+        let delete = write(&it.ada, "DELETE FROM ward");
+        write(&it.ben, later);
+        it.sync();
+        it.ben.undo_delete(delete, None).unwrap();
+        it.sync();
+        assert_eq!(it.read("SELECT ward, spare FROM trolley"), ward, "{later}");
+    }
+}
+
+#[test]
+fn an_action_that_is_sent_reaches_no_child_that_has_another_parent_by_then() {
+    for (site, action) in [("REFERENCES site", "SET NULL"), ("", "SET DEFAULT")] {
+        let schema = format!(
+            "CREATE TABLE site (id PRIMARY KEY); CREATE TABLE ward (site, id, name, PRIMARY KEY (site, id));
+             CREATE TABLE bed (id PRIMARY KEY, site DEFAULT 1 {site}, ward DEFAULT 'hall',
+               FOREIGN KEY (site, ward) REFERENCES ward ON DELETE {action})"
+        );
+        let mut it = Pair::new(
+            &schema,
+            "INSERT INTO site VALUES (1); INSERT INTO ward VALUES (1, 'east', 'E'), (1, 'west', 'W'), (1, 'hall', 'H');
+             INSERT INTO bed VALUES (1, 1, 'east')",
+        );
+        write(&it.ada, "UPDATE bed SET ward = 'west'");
+        write(&it.ben, "DELETE FROM ward WHERE id = 'east'");
+        it.sync();
+        assert_eq!(it.read("SELECT ward FROM bed"), "west", "{action}");
+        let uncontested = write(&it.ben, "DELETE FROM ward WHERE id = 'west'");
+        it.sync();
+        assert_eq!(outcome(&it.ben, uncontested), "applied");
+    }
+}
+
+#[test]
+fn a_queued_undo_loses_if_a_migration_takes_some_of_what_it_names() {
+    let mut it = Pair::new(TROLLEYS, A_TROLLEY);
+    let delete = write(&it.ada, "DELETE FROM ward");
+    it.sync();
+    let undo = it.ben.undo_delete(delete, None).unwrap();
+    it.migrate(
+        "ALTER TABLE trolley ADD other TEXT REFERENCES ward ON DELETE SET NULL; UPDATE trolley SET other = spare;
+         ALTER TABLE trolley DROP spare",
+    );
+    it.sync();
+    assert_eq!(outcome(&it.ben, undo.writes[1]), "lost SchemaChanged");
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 1);
+    assert_eq!(it.read("SELECT ward FROM trolley"), "east");
+}
+
+#[test]
+fn any_writer_sets_again_what_a_delete_in_the_store_has_nulled_in_an_append_only_row() {
+    let schema = format!(
+        "CREATE TABLE patient (id PRIMARY KEY);
+         CREATE TABLE dose ( /* write: append */ {CIRCLE} PRIMARY KEY, patient REFERENCES patient ON DELETE SET NULL)"
+    );
+    let mut it = Pair::new(
+        &schema,
+        "INSERT INTO patient VALUES (7); INSERT INTO dose VALUES ($, 7)",
+    );
+    let delete = write(&it.ada, "DELETE FROM patient");
+    it.sync();
+    assert_eq!(it.ben.undo_delete(delete, None).unwrap().left, 0);
+    it.sync();
+    assert_eq!(it.read("SELECT patient FROM dose"), "7");
+}
+
+#[test]
+fn a_deleted_row_of_a_dropped_table_stays_listed_only_if_a_copy_remains() {
+    for (end, is_listed) in [("DROP TABLE scratch", false), ("", true)] {
+        let schema = "CREATE TABLE home (id PRIMARY KEY); CREATE TABLE door (id PRIMARY KEY, code)";
+        let mut it = Pair::new(schema, "INSERT INTO door VALUES (1, 'swordfish')");
+        write(&it.ada, "DELETE FROM door");
+        let outcome = it.migrate(&format!(
+            "CREATE TABLE scratch (id PRIMARY KEY, code); INSERT INTO scratch SELECT id, code FROM door JOIN home USING (id);
+             DROP TABLE door; {end}"
+        ));
+        assert_eq!(outcome, "applied");
+        assert_eq!(
+            it.read("SELECT content FROM circlestore_deletions")
+                .contains("swordfish"),
+            is_listed
+        );
+    }
+}
+
+#[test]
+fn a_row_that_is_too_large_to_convert_follows_a_copy_that_leaves_its_long_values_alone() {
+    let mut it = Pair::new(
+        "CREATE TABLE scan (id TEXT PRIMARY KEY, a, b, c)",
+        "INSERT INTO scan (id) VALUES ('x')",
+    );
+    for column in ["a", "b", "c"] {
+        write(
+            &it.ada,
+            &format!("UPDATE scan SET {column} = zeroblob(1500000)"),
+        );
+    }
+    let delete = write(&it.ada, "DELETE FROM scan");
+    it.migrate(
+        "CREATE TABLE next (ref TEXT PRIMARY KEY, a, b, c); INSERT INTO next SELECT 's-' || id, a, b, c FROM scan;
+         DROP TABLE scan; ALTER TABLE next RENAME TO scan",
+    );
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 0);
+    assert_eq!(it.read("SELECT ref, length(c) FROM scan"), "s-x 1500000");
+}
