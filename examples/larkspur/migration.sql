@@ -18,6 +18,9 @@ ALTER TABLE dose ADD COLUMN what TEXT;
 -- The app keeps a user's id in `carer`, since two can share a name. This is who must hear that her shift was taken over.
 ALTER TABLE visit ADD COLUMN taken_from TEXT;
 
+-- Who made a visit. She need not be the one whose claim to it won.
+ALTER TABLE visit ADD COLUMN done_by TEXT;
+
 -- Deleting a patient or a visit sets her team's records aside, so only the office may.
 ALTER TABLE patient SET RULES /* delete: admins */;
 ALTER TABLE visit SET RULES /* delete: admins */;

@@ -3,24 +3,27 @@
 import type { Conflict, OutboxItem } from "circlestore";
 import { Inbox } from "lucide-react";
 
+import { DoseWarning, IS_SECOND, LOST_DOSE, REPEATED_NOTE } from "./doses";
 import { Empty } from "./parts";
+import { usePendingPhotos } from "./photo";
 import { nameOf, useRows, useSession, visitName } from "./session";
 import { Unsaved, UNSAVED } from "./unsaved";
 import { describeChange, describeItem, reason, STATES } from "./words";
 
 type Row = Conflict & { name: string | null; shift: string | null };
 
-/** The record of it lost, but the patient has had the drug. */
-const SECOND_DOSE = "(table_name = 'dose' AND error = 'UniqueTaken')";
-/** Her own changes that lost, her teams' records that a delete has set aside, and their doses that were given twice. */
-const HERS = `(author = circlestore_user() OR (audience != 'store' AND error = 'ParentDeleted') OR ${SECOND_DOSE})`;
+/** Her own changes that lost, her teams' records that a delete has set aside, and their doses that lost. */
+const HERS = `((author = circlestore_user() AND ${REPEATED_NOTE} IS NOT TRUE)
+  OR (audience != 'store' AND error = 'ParentDeleted') OR ${LOST_DOSE})`;
 const TAKEN_FROM_HER = "visit AS taken WHERE taken_from = circlestore_user()";
 
+export const HER_LOSSES = `(SELECT count(DISTINCT write) FROM circlestore_conflicts
+  WHERE ${HERS} AND author = circlestore_user() AND error != 'ParentDeleted')`;
 export const INBOX_SIZE = `(SELECT count(DISTINCT write) FROM circlestore_conflicts WHERE ${HERS})
   + (SELECT count(*) FROM circlestore_outbox WHERE ${UNSAVED}) + (SELECT count(*) FROM ${TAKEN_FROM_HER})`;
 
 const CONFLICTS = `
-  SELECT conflicts.*, ${nameOf("author")} AS name, ${SECOND_DOSE} AS is_second_dose,
+  SELECT conflicts.*, ${nameOf("author")} AS name, ${LOST_DOSE} AS is_dose, ${IS_SECOND} AS is_second,
          ${visitName("content ->> iif(table_name = 'visit', 'id', 'visit')")} AS shift
   FROM circlestore_conflicts AS conflicts WHERE ${HERS}
   ORDER BY position DESC, audience DESC, ordinal LIMIT 200`;
@@ -28,10 +31,11 @@ const TAKEN = `SELECT id, ${nameOf("carer")} AS name, ${visitName("taken.id")} A
 
 export function Activity() {
   const { device, attempt } = useSession();
-  const conflicts = useRows<Row & { is_second_dose: number }>(CONFLICTS);
+  const conflicts = useRows<Row & { is_dose: number; is_second: number }>(CONFLICTS);
   const taken = useRows<{ id: string; name: string | null; shift: string }>(TAKEN);
   const [inbox] = useRows<{ size: number }>(`SELECT ${INBOX_SIZE} AS size`);
   const outbox = useRows<OutboxItem>("SELECT * FROM circlestore_outbox ORDER BY seq DESC LIMIT 30");
+  const photos = usePendingPhotos(device);
   const writes = [...new Set(conflicts.map((conflict) => conflict.write))];
   const acknowledge = (id: string) =>
     attempt(device.execute("UPDATE visit SET taken_from = NULL WHERE id = ?", [id]));
@@ -50,16 +54,22 @@ export function Activity() {
       ))}
       {writes.map((write) => {
         const rows = conflicts.filter((conflict) => conflict.write === write);
-        return rows[0].is_second_dose ? (
-          <SecondDose key={write} {...rows[0]} />
-        ) : (
-          <LostWrite key={write} rows={rows} />
-        );
+        const { is_dose, is_second, audience, name, content, shift } = rows[0];
+        if (!is_dose) return <LostWrite key={write} rows={rows} />;
+        const dose = {
+          write,
+          team: audience,
+          nurse: name,
+          isSecond: !!is_second,
+          content: JSON.parse(content),
+        };
+        return <DoseWarning key={write} dose={dose} shift={shift} />;
       })}
       {inbox?.size === 0 && <Empty icon={<Inbox />}>No conflicts need anyone's attention.</Empty>}
       {outbox.length > 0 && (
         <section aria-label="Your changes">
           <h2>Your changes</h2>
+          {photos > 0 && <p className="card">Photos that are still only on this phone: {photos}</p>}
           <div className="card list">
             {outbox.map((item) => (
               <div key={item.id} className="row">
@@ -83,16 +93,17 @@ function LostWrite({ rows }: { rows: Row[] }) {
     rows.find((row) => row.error !== "AnotherPartLost") ?? rows[0];
   const shift = rows.find((row) => row.shift)?.shift;
   const isSetAside = error === "ParentDeleted";
-  const isClaim = table_name === "visit" && error === "ChangedSinceRead" && JSON.parse(content).carer;
+  const changesCarer =
+    table_name === "visit" && error === "ChangedSinceRead" && "carer" in JSON.parse(content);
 
-  // Restoring the claim would tell the winner nothing, so one write takes the shift and says from whom.
+  // Restoring it would tell the winner nothing, so one write takes the shift and says from whom.
   async function takeOver() {
-    const { id } = JSON.parse(content);
+    const { id, carer } = JSON.parse(content);
     const [holder] = await device.query(`SELECT ${nameOf("carer")} AS name FROM visit WHERE id = ?`, [id]);
     if (holder?.name && !confirm(`Take this shift from ${holder.name}? They will be told.`)) return;
     await device.execute(
       "UPDATE visit SET taken_from = carer, carer = ?1 WHERE id = ?2 AND carer IS NOT ?1",
-      [device.user, id],
+      [carer, id],
     );
     await device.dismissConflicts(write);
   }
@@ -110,35 +121,10 @@ function LostWrite({ rows }: { rows: Row[] }) {
       </div>
       <div className="row">
         <button onClick={() => attempt(device.dismissConflicts(write))}>Dismiss</button>
-        <button onClick={() => attempt(isClaim ? takeOver() : device.restoreConflicts(write))}>
+        <button onClick={() => attempt(changesCarer ? takeOver() : device.restoreConflicts(write))}>
           {isSetAside ? "Bring back" : "Apply anyway"}
         </button>
       </div>
-    </article>
-  );
-}
-
-/** The whole team sees it, and it leaves their inboxes only by becoming a note. */
-function SecondDose({ write, audience, name, shift, content }: Row) {
-  const { device, attempt } = useSession();
-  const { what, due_at, visit } = JSON.parse(content);
-  const text = `Given twice: ${what ?? "a drug"}, due ${due_at}. ${name ?? "A former colleague"} also gave it.`;
-  async function record() {
-    if (visit)
-      await device.execute("INSERT INTO note (circle, visit, body) VALUES (?, ?, ?)", [
-        audience,
-        visit,
-        text,
-      ]);
-    await device.dismissConflicts(write);
-  }
-  return (
-    <article className="card list conflict" aria-label="Given twice">
-      <div>
-        <strong>{text}</strong>
-        {shift && <small>Visit to {shift}</small>}
-      </div>
-      <button onClick={() => attempt(record())}>{visit ? "Record in the notes" : "Dismiss"}</button>
     </article>
   );
 }

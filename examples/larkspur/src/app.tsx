@@ -5,7 +5,7 @@ import { useConnection, useQuery } from "circlestore/react";
 import { Building2, CalendarDays, Inbox, Package, Users } from "lucide-react";
 import { useEffect, useState } from "react";
 
-import { Activity, INBOX_SIZE } from "./activity";
+import { Activity, HER_LOSSES, INBOX_SIZE } from "./activity";
 import { Office } from "./office";
 import { Avatar, Progress, shareOf } from "./parts";
 import { usePendingPhotos } from "./photo";
@@ -13,7 +13,7 @@ import { Schedule } from "./schedule";
 import { type Session, SessionContext } from "./session";
 import { Supplies } from "./supplies";
 import { Teams } from "./teams";
-import { Cleared, UNSAVED } from "./unsaved";
+import { Cleared, SignedOut, UNSAVED } from "./unsaved";
 import { explain, reason } from "./words";
 
 const SCREENS = [
@@ -25,7 +25,9 @@ const SCREENS = [
 ];
 const NOTICE_MS = 7000;
 const COUNTS = `SELECT (SELECT count(*) FROM circlestore_outbox WHERE state = 'pending') AS pending,
-                       (SELECT count(*) FROM circlestore_outbox WHERE ${UNSAVED}) AS unsaved, ${INBOX_SIZE} AS inbox`;
+                       (SELECT count(*) FROM circlestore_outbox WHERE ${UNSAVED}) AS unsaved, ${INBOX_SIZE} AS inbox,
+                       ${HER_LOSSES} AS lost`;
+const NOBODY = { name: "", admin: 0, safety_number: null };
 
 interface Props {
   device: Device;
@@ -38,6 +40,7 @@ export function App({ device, setOnline, startOver }: Props) {
   const [isCleared, setCleared] = useState(false);
   const [tab, setTab] = useState({ screen: SCREENS[0], visits: 0 });
   const [notice, setNotice] = useState<string>();
+  const [actions, setActions] = useState(0);
   const [shares, setShares] = useState<Record<string, number>>({});
   const connection = useConnection(device);
   const user = useQuery<Session["me"]>(
@@ -45,7 +48,10 @@ export function App({ device, setOnline, startOver }: Props) {
     "SELECT name, admin, safety_number FROM circlestore_users WHERE id = ?",
     [device.user],
   );
-  const [counts] = useQuery<{ pending: number; unsaved: number; inbox: number }>(device, COUNTS).rows;
+  const [counts] = useQuery<{ pending: number; unsaved: number; inbox: number; lost: number }>(
+    device,
+    COUNTS,
+  ).rows;
   const photos = usePendingPhotos(device, counts?.pending);
   const loading = useQuery<{ id: string; name: string | null }>(
     device,
@@ -75,49 +81,60 @@ export function App({ device, setOnline, startOver }: Props) {
     return () => clearTimeout(timer);
   }, [notice]);
 
+  useEffect(() => {
+    if (actions === 0) return;
+    const hold = (event: Event) => event.preventDefault();
+    addEventListener("beforeunload", hold);
+    return () => removeEventListener("beforeunload", hold);
+  }, [actions]);
+
+  async function attempt(action: Promise<unknown>): Promise<boolean> {
+    setActions((count) => count + 1);
+    try {
+      await action;
+      return true;
+    } catch (error) {
+      setNotice(explain(error));
+      return false;
+    } finally {
+      setActions((count) => count - 1);
+    }
+  }
+
   const [me] = user.rows;
   if (!me)
     return (
-      <main className="welcome">
-        {!user.loading && (
-          <p role="alert">{user.error ? explain(user.error) : "The office has signed this phone out."}</p>
-        )}
-        {!user.loading && !user.error && (
-          <button
-            onClick={() =>
-              confirm("Erase all that is left of Larkspur on this phone? Ask the office first.") &&
-              startOver()
-            }
-          >
-            Set this phone up again
-          </button>
-        )}
-      </main>
+      <SessionContext value={{ device, me: NOBODY, attempt }}>
+        <main className="welcome">
+          {user.error ? (
+            <p role="alert">{explain(user.error)}</p>
+          ) : (
+            !user.loading && <SignedOut startOver={startOver} />
+          )}
+        </main>
+      </SessionContext>
     );
 
-  const attempt = (action: Promise<unknown>) =>
-    action.then(
-      () => true,
-      (error) => (setNotice(explain(error)), false),
-    );
-  const standing = counts?.pending
-    ? `${counts.pending} on this phone`
-    : counts?.unsaved
-      ? `${counts.unsaved} not saved`
-      : photos > 0
-        ? `${photos} ${photos > 1 ? "photos" : "photo"} on this phone`
-        : { connected: "All saved", connecting: "Connecting…", offline: "Working offline" }[connection];
+  const standings: [count: number | undefined, text: string, look: string][] = [
+    [actions, "Saving…", "pending"],
+    [counts?.pending, `${counts?.pending} on this phone`, "pending"],
+    [counts?.unsaved, `${counts?.unsaved} not saved`, "unsaved"],
+    [photos, `${photos} ${photos > 1 ? "photos" : "photo"} on this phone`, "pending"],
+    [counts?.lost, `${counts?.lost} not applied`, "unsaved"],
+    [
+      1,
+      { connected: "All saved", connecting: "Connecting…", offline: "Working offline" }[connection],
+      connection,
+    ],
+  ];
+  const [, standing, look] = standings.find(([count]) => count)!;
   return (
     <SessionContext value={{ device, me, attempt }}>
       <header>
         <Avatar name={me.name} />
         <div className="grow">
           <strong>{me.name}</strong>
-          <small
-            className={`standing ${counts?.pending || photos ? "pending" : counts?.unsaved ? "unsaved" : connection}`}
-          >
-            {standing}
-          </small>
+          <small className={`standing ${look}`}>{standing}</small>
         </div>
         <label className="switch">
           Offline

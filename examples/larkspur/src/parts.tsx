@@ -51,9 +51,9 @@ export function shareOf(event: DeviceEvent): { audience: string; share: number }
     return { audience: event.audience, share: event.position / (event.head || 1) };
 }
 
-/** A form that clears itself once its action has worked. The action is also told which button was pressed. */
+/** A form that is locked during its action, and cleared if that works. The action is also told which button was pressed. */
 export function Entry(props: {
-  action(field: (name: string) => string, fields: FormData): Promise<boolean>;
+  action(field: (name: string) => string): Promise<boolean>;
   children: ReactNode;
 }) {
   const isBusy = useRef(false);
@@ -65,16 +65,17 @@ export function Entry(props: {
     for (const input of form.querySelectorAll<HTMLInputElement>("input, textarea"))
       if (!input.value.trim()) input.value = "";
     if (!form.reportValidity() || isBusy.current) return;
-    isBusy.current = true;
+    const lock = form.querySelector("fieldset")!;
+    lock.disabled = isBusy.current = true;
     try {
-      if (await props.action((name) => String(fields.get(name) ?? "").trim(), fields)) form.reset();
+      if (await props.action((name) => String(fields.get(name) ?? "").trim())) form.reset();
     } finally {
-      isBusy.current = false;
+      lock.disabled = isBusy.current = false;
     }
   }
   return (
     <form className="entry" onSubmit={submit}>
-      {props.children}
+      <fieldset>{props.children}</fieldset>
     </form>
   );
 }

@@ -3,13 +3,17 @@
 import { CalendarDays, Lock } from "lucide-react";
 import { useState } from "react";
 
+import { ALL_DRAFTS } from "./draft";
 import { Empty, Search } from "./parts";
 import { afterNamesWith, nameOf, PAGE, useRows, useSession } from "./session";
 import { type VisitRow, Visit } from "./visit";
 
 /** An agency has 30,000 visits a day, so each of these finds a page of them through an index. */
 const ON_THE_DAY = "starts_at BETWEEN ?1 AND ?1 || ' 24'";
-const MINE = `SELECT id FROM visit WHERE carer = ?2 AND ${ON_THE_DAY}`;
+/** An earlier day's visit stays within reach while she has yet to finish it, or has a draft for it. */
+const MINE = `SELECT id FROM visit WHERE carer = ?2 AND ${ON_THE_DAY}
+  UNION SELECT id FROM visit WHERE carer = ?2 AND starts_at < ?1 AND status = 'planned'
+  UNION SELECT visit FROM (${ALL_DRAFTS})`;
 const CHOICES = {
   All: `${MINE} UNION SELECT * FROM (SELECT id FROM visit WHERE ${ON_THE_DAY} ORDER BY starts_at LIMIT ?3)`,
   Mine: MINE + " LIMIT ?3",
@@ -24,7 +28,7 @@ const BY_NAME = `
 const visitsAmong = (ids: string) => `
   SELECT visit.id, visit.patient, coalesce(care_team.name, patient.name) AS name, district,
          starts_at, substr(starts_at, 12) AS time, minutes, status,
-         carer, coalesce(${nameOf("carer")}, carer) AS carer_name,
+         carer, coalesce(${nameOf("carer")}, carer) AS carer_name, ${nameOf("done_by")} AS done_by,
          (SELECT id FROM circlestore_circles WHERE id = care_team.circle AND state = 'ready') AS team
   FROM visit CROSS JOIN patient ON patient.id = visit.patient LEFT JOIN care_team ON care_team.patient = visit.patient
   WHERE visit.id IN (${ids}) ORDER BY starts_at, name`;
@@ -36,9 +40,10 @@ export function Schedule() {
   const [search, setSearch] = useState("");
   const [most, setMost] = useState(PAGE);
   const today = new Date();
+  const day = today.toLocaleDateString("sv");
   const visits = useRows<VisitRow>(
     visitsAmong(search ? BY_NAME : CHOICES[choice]),
-    today.toLocaleDateString("sv"),
+    day,
     device.user,
     most,
     ...(search ? [search, afterNamesWith(search)] : []),
@@ -71,7 +76,7 @@ export function Schedule() {
           ))}
         </select>
       </div>
-      {visits.map(({ id, name, district, time, minutes, carer, carer_name, status, team }) => (
+      {visits.map(({ id, name, district, starts_at, time, minutes, carer, carer_name, status, team }) => (
         <article
           key={id}
           className={`card row ${carer === device.user ? "mine" : ""}`}
@@ -84,6 +89,7 @@ export function Schedule() {
                 {name} {!team && <Lock size={13} aria-label="You are not on the care team" />}
               </strong>
               <small>
+                {!starts_at.startsWith(day) && `${starts_at.slice(0, 10)} · `}
                 {district} · {minutes} min
               </small>
             </span>

@@ -3,7 +3,8 @@
 import { ChevronLeft, Lock, Pill } from "lucide-react";
 import { useState } from "react";
 
-import { DROP_DRAFT, useDraft } from "./draft";
+import { unrecordedDoses } from "./doses";
+import { dropDraft, useDraft, useDraftPhoto } from "./draft";
 import { Empty, Entry } from "./parts";
 import { Photo } from "./photo";
 import { nameOf, PAGE, useRows, useSession } from "./session";
@@ -18,6 +19,7 @@ export interface VisitRow {
   minutes: number;
   carer: string | null;
   carer_name: string | null;
+  done_by: string | null;
   status: string;
   team: string | null;
 }
@@ -33,7 +35,8 @@ interface NoteRow {
 
 const MEDICATION = `
   SELECT id, drug, dosage,
-         (SELECT ${nameOf("nurse")} FROM dose WHERE circle = ?1 AND medication = medication.id AND due_at = ?3) AS given
+         (SELECT ${nameOf("nurse")} FROM dose WHERE circle = ?1 AND medication = medication.id AND due_at = ?3) AS given,
+         ${unrecordedDoses("?1", "medication.id", "?4")} AS unrecorded
   FROM medication WHERE circle = ?1 AND patient = ?2 ORDER BY drug`;
 const NOTES = `
   SELECT note.id, body, photo, written_at, author, ${nameOf("author")} AS name
@@ -42,7 +45,7 @@ const NOTES = `
 
 export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
   const { device, attempt } = useSession();
-  const { id, name, time, minutes, carer, carer_name, status, team } = visit;
+  const { id, name, time, minutes, carer, carer_name, done_by, status, team } = visit;
   const giveBack = () => attempt(device.execute("UPDATE visit SET carer = NULL WHERE id = ?", [id]));
   return (
     <>
@@ -52,7 +55,7 @@ export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
       <h1>
         {name}
         <small>
-          {time} · {minutes} min · {carer_name ?? "Open shift"} · {status}
+          {time} · {minutes} min · {done_by ?? carer_name ?? "Open shift"} · {status}
         </small>
       </h1>
       {carer === device.user && status === "planned" && (
@@ -74,12 +77,13 @@ export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
 
 function Medication({ visit, team }: { visit: VisitRow; team: string }) {
   const { device, attempt } = useSession();
-  const list = useRows<{ id: string; drug: string; dosage: string; given: string | null }>(
-    MEDICATION,
-    team,
-    visit.patient,
-    visit.starts_at,
-  );
+  const list = useRows<{
+    id: string;
+    drug: string;
+    dosage: string;
+    given: string | null;
+    unrecorded: number;
+  }>(MEDICATION, team, visit.patient, visit.starts_at, visit.id);
   const give = (id: string, what: string) =>
     attempt(
       device.execute("INSERT INTO dose (circle, medication, due_at, visit, what) VALUES (?, ?, ?, ?, ?)", [
@@ -90,10 +94,12 @@ function Medication({ visit, team }: { visit: VisitRow; team: string }) {
         what,
       ]),
     );
+  // Two who add the same drug give it the same id, so that their doses can be matched although one loses.
   const prescribe = (field: (name: string) => string) =>
     attempt(
-      device.execute("INSERT INTO medication (circle, patient, drug, dosage) VALUES (?, ?, ?, ?)", [
+      device.execute("INSERT INTO medication (circle, id, patient, drug, dosage) VALUES (?, ?, ?, ?, ?)", [
         team,
+        `${visit.patient} ${field("drug")}`,
         visit.patient,
         field("drug"),
         field("dosage"),
@@ -103,14 +109,18 @@ function Medication({ visit, team }: { visit: VisitRow; team: string }) {
     <section>
       <h2>Medication</h2>
       <div className="card list">
-        {list.map(({ id, drug, dosage, given }) => (
+        {list.map(({ id, drug, dosage, given, unrecorded }) => (
           <div key={id} className="row">
             <Pill size={18} />
             <span className="grow">
               <strong>{drug}</strong>
               <small>{dosage}</small>
             </span>
-            {given ? (
+            {unrecorded > 0 ? (
+              <span className="chip lost">
+                {given || unrecorded > 1 ? "Given more than once" : "Already given"}
+              </span>
+            ) : given ? (
               <span className="chip done">Given by {given.split(" ")[0]}</span>
             ) : (
               <button onClick={() => give(id, `${drug} ${dosage}`)}>Give</button>
@@ -132,24 +142,42 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
   const [most, setMost] = useState(PAGE);
   const notes = useRows<NoteRow>(NOTES, team, visit.patient, most);
   const draft = useDraft(team, visit.id);
-  async function save(field: (name: string) => string, chosen: File) {
-    const photo = chosen.size > 0 ? await device.putFile(chosen) : null;
+  const draftPhoto = useDraftPhoto(team, visit.id);
+  async function save(field: (name: string) => string) {
+    const photo = await draftPhoto.settled();
     // One write: everyone sees that the visit is done, and the team sees the note with it.
     await device.transaction(async (transaction) => {
       const row = [team, visit.id, field("body"), photo];
       await transaction.execute("INSERT INTO note (circle, visit, body, photo) VALUES (?, ?, ?, ?)", row);
-      await transaction.execute(DROP_DRAFT, [team, visit.id]);
+      await dropDraft(transaction, team, visit.id);
       if (field("finish"))
-        await transaction.execute("UPDATE visit SET status = 'done' WHERE id = ?", [visit.id]);
+        await transaction.execute("UPDATE visit SET status = 'done', done_by = ? WHERE id = ?", [
+          device.user,
+          visit.id,
+        ]);
     });
   }
   return (
     <section>
       <h2>Notes</h2>
       <div className="card list">
-        <Entry action={(field, fields) => attempt(save(field, fields.get("photo") as File))}>
+        <Entry action={(field) => attempt(save(field))}>
           <textarea name="body" aria-label="Note" placeholder="How did it go?" rows={2} required {...draft} />
-          <input name="photo" aria-label="Photo" type="file" accept="image/*" />
+          {draftPhoto.isChosen ? (
+            <button type="button" onClick={draftPhoto.remove}>
+              Remove the chosen photo
+            </button>
+          ) : (
+            <input
+              aria-label="Photo"
+              type="file"
+              accept="image/*"
+              onChange={({ target }) => {
+                if (target.files?.[0]) draftPhoto.choose(target.files[0]);
+                target.value = "";
+              }}
+            />
+          )}
           <button>Save note</button>
           {visit.status === "planned" && (
             <button className="primary" name="finish" value="yes">
@@ -170,8 +198,12 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
 function Note({ note, team }: { note: NoteRow; team: string }) {
   const { device, attempt } = useSession();
   const [isEditing, setEditing] = useState(false);
+  // It is strict, so that it loses to a correction from her other phone which this one has not seen.
   const correct = (body: string) =>
-    device.execute("UPDATE note SET body = ? WHERE circle = ? AND id = ?", [body, team, note.id]);
+    device.transaction(
+      (it) => it.execute("UPDATE note SET body = ? WHERE circle = ? AND id = ?", [body, team, note.id]),
+      { strict: true },
+    );
   if (isEditing)
     return (
       <Entry action={(field) => attempt(correct(field("body")).then(() => setEditing(false)))}>

@@ -14,6 +14,8 @@ const REASONS: Record<string, string> = {
   AnotherPartLost: "Another part of the same change did not go through.",
   AlreadyResolved: "A colleague has already dealt with it.",
   AccessLost: "You are no longer on that care team.",
+  NotAMember: "You are not on that care team.",
+  NoSuchConflict: "A colleague has already dealt with it.",
   NoVerdict: "It was saved, but you left that care team before this phone heard how it went.",
   NotPermitted: "Your role does not allow that.",
   Superseded: "Someone removed that person meanwhile.",

@@ -176,7 +176,8 @@ test("offline takings of stock add up, and only one nurse gets the last strip", 
     for (const item of ["Gloves", "INR"]) await press(card(page, item), "Take one");
     await sees(page, "2 on this phone");
   }
-  for (const page of [ben, cleo]) await setOffline(page, false).then(() => sees(page, "All saved"));
+  await setOffline(ben, false).then(() => sees(ben, "All saved"));
+  await setOffline(cleo, false).then(() => sees(cleo, "1 not applied"));
   await Promise.all([ben, cleo].map((page) => sees(card(page, "Gloves"), "22")));
   await go(cleo, "Inbox");
   await sees(card(cleo, "Conflict"), "less than no stock");
