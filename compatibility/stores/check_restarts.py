@@ -79,4 +79,4 @@ def holds(store: Path) -> bool:
 
 with unpacked(VERSION, "restarts") as stores, ThreadPoolExecutor() as pool:
     outcomes = list(pool.map(holds, [it for it in stores if it.name in (sys.argv[2:] or [it.name])]))
-sys.exit(not all(outcomes))
+sys.exit(not (outcomes and all(outcomes)))

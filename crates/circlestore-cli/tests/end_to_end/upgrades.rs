@@ -14,9 +14,13 @@ use crate::{
 };
 
 fn unpack_folders_of(version: &str) -> Site {
+    unpack_archive(&format!("{version}/folders"))
+}
+
+fn unpack_archive(name: &str) -> Site {
     let site = Site::new();
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join(format!("../../compatibility/{version}/folders.tar.gz"));
+    let archive =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../compatibility/{name}.tar.gz"));
     let mut tar = Command::new("tar");
     assert!(
         tar.arg("-xzf")
@@ -107,6 +111,38 @@ fn old_devices_carry_on_with_an_old_backup() {
         Process::spawn(&mut restore).wait().ok();
         carry_on(&site, &facts, &Relay::new(site.path("restored")).started());
     }
+}
+
+#[test]
+fn a_clusters_mirror_of_version_7_restores_whole() {
+    let site = unpack_archive("version-7/cluster-mirror");
+    let facts: Value = serde_json::from_slice(&fs::read(site.path("facts.json")).unwrap()).unwrap();
+    let fact = |name: &str| facts[name].as_str().unwrap();
+    let mut restore = circlestore(&["restore", "--json", "--nothing-lost", "--from-mirror"]);
+    restore
+        .arg(site.path("mirror"))
+        .arg("--data")
+        .arg(site.path("relay"));
+    Process::spawn(&mut restore).wait().ok();
+    let (relay, spare) = (site.relay(), site.device("spare"));
+    spare.ok(&[
+        "join",
+        "--expect",
+        "paper",
+        fact("paper_key"),
+        "--relay",
+        &relay.url,
+    ]);
+    assert_eq!(digests(&spare)["store"], facts["digest"]);
+    let photo = site.path("photo");
+    spare.ok(&[
+        "file",
+        "get",
+        fact("photo"),
+        "--out",
+        photo.to_str().unwrap(),
+    ]);
+    assert!(fs::read(photo).unwrap() == b"photo".repeat(20_000));
 }
 
 /// `compatibility/README.md` says what it compares.
