@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 from . import statements
@@ -147,4 +148,4 @@ def _items(tokens: list[str], opening: int) -> list[slice]:
     """The items of the list in parentheses that begins there."""
     *inside, closing = (opening + 1 + at for at in _outermost(tokens[opening + 1 :]))
     bounds = [opening, *(at for at in inside if tokens[at] == ","), closing]
-    return [slice(start + 1, end) for start, end in zip(bounds, bounds[1:])]
+    return [slice(start + 1, end) for start, end in pairwise(bounds)]
