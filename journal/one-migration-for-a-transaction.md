@@ -23,6 +23,6 @@ The rehearsal starts only when a statement needs an answer, because a schema can
 - Row statements count towards a store's 4,000 statements for life. Inserts are merged, and a transaction may have 200 statements of 128 KiB.
 - Values that the app computed from a read may be stale. The reads are repeated after the commit's sync. A write between that sync and the migration's place in the log is still missed. Closing that gap needs a migration that can state what it read.
 
-**Wrong guesses.** After a failure every statement raised `RolledBack`. Batch mode then drops its temporary table, and that error replaced the first. And `migrate` refused an insert that gave its key after a delete, which the generated programs found. The driver now says `keys: continue` where it has checked the keys itself.
+**Wrong guesses.** At first every update joined an earlier addition. Independent testing found four new bugs in that, one of them a leak: recheck-6 to 9. After a failure every statement raised `RolledBack`. Batch mode then drops its temporary table, and that error replaced the first. And `migrate` refused an insert that gave its key after a delete, which the generated programs found. The driver now says `keys: continue` where it has checked the keys itself.
 
 **Cost.** A backfill runs once more on the author's device for each change to the schema that is followed by a read. Seeds with `uuid7()`, triggers or circles' rows in a revision are now refused, and need an `autocommit_block`. An ordinary transaction keeps its statements in memory until it ends.

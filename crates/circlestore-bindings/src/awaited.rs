@@ -33,7 +33,9 @@ impl AwaitedItems {
         let awaited = self.waits().entry((id, milestone)).or_default().clone();
         let found = (awaited.look_up(device, id))
             .and_then(|item| Ok(milestone.is_reached_by(id, &item)?.then_some(item)));
-        if !matches!(found, Ok(None)) {
+        // Another wait for the same item may have yet to ask.
+        let is_needed = |it: &Option<_>| it.is_none() || awaited.has_left_the_outbox();
+        if !found.as_ref().is_ok_and(is_needed) {
             self.waits().remove(&(id, milestone));
         }
         found

@@ -15,6 +15,7 @@ pub struct AwaitedItem(Arc<Mutex<Sightings>>);
 struct Sightings {
     latest: Option<OutboxItem>,
     has_applied: bool,
+    has_left: bool,
 }
 
 impl AwaitedItem {
@@ -25,10 +26,16 @@ impl AwaitedItem {
         }
     }
 
+    /// Whether only this remembers the item.
+    pub fn has_left_the_outbox(&self) -> bool {
+        self.0.lock().has_left
+    }
+
     /// The item as it is now.
     pub fn look_up(&self, device: &Device, id: WriteId) -> Result<OutboxItem> {
         let found = device.outbox_item(id)?;
         let mut sightings = self.0.lock();
+        sightings.has_left = found.is_none();
         match (found, &sightings.latest) {
             (Some(item), _) => Ok(sightings.latest.insert(item).clone()),
             (None, Some(item)) if sightings.has_applied => Ok(OutboxItem {

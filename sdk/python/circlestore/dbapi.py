@@ -238,7 +238,7 @@ class Connection:
         if self._migration is not None:
             del self._migration.steps[self._steps_before :]
             if self._migration.only_adds and not self._is_revising:
-                self._has_begun = False
+                self._has_begun = self._has_failed = False
                 return self.commit()
         self._undo()
 
@@ -331,7 +331,7 @@ class Connection:
         is_read = statement.kind is Kind.READ
         if statement.reads_schema:
             self._note_schema_seen()
-        elif self._migration is not None and (is_read or statement.inserts_values):
+        elif self._migration is not None and not self._migration.is_filled_by(statement):
             self._send_additions()
         if statement.is_bookkeeping and not is_read:
             self._become_migration()
@@ -378,10 +378,11 @@ class Connection:
             return migration.run(statement, values)
         except CirclestoreError as error:
             if statement.kind is Kind.WRITE and error.name != "BadArgument" and not self._savepoints:
-                self._fail_migration()
+                del migration.steps[self._steps_before :]
+                self._has_failed = True
             raise
         finally:
-            if not self._has_begun:
+            if self._has_failed or not self._has_begun:
                 migration.end_rehearsal()
 
     def _fail_migration(self) -> None:

@@ -63,6 +63,10 @@ class Migration:
         """Whether it changes no row, and takes nothing from the schema."""
         return all(it.statement.only_adds or it.statement.kind is Kind.READ for it in self.steps)
 
+    def is_filled_by(self, statement: Statement) -> bool:
+        """Whether that is the backfill of a column that it adds, or the copy into a table that it creates."""
+        return any(it.statement.added in statement.fills for it in self.steps if it.statement.added)
+
     def adopt(self, steps: list[Step], transaction: Any) -> None:
         """Takes over what has run in an ordinary transaction, which is still open."""
         renumbered: set[str | None] = set()
@@ -136,7 +140,13 @@ class Migration:
 
     def _script(self) -> str:
         pieces: list[str | RowChange] = []
-        for statement, *_, change in self.steps:
+        # The app has been told these as `lastrowid`, and the migration will not keep them.
+        passing_keys: set[str] = set()
+        for statement, _, _, rowid, change in self.steps:
+            if change and not passing_keys.isdisjoint(statements.tokens(" ".join(change.tokens))):
+                raise _keys_were_seen()
+            if change and change.makes_keys:
+                passing_keys.add(str(rowid))
             last = pieces[-1] if pieces else None
             if change and isinstance(last, RowChange) and (merged := last.merged_with(change)):
                 pieces[-1] = merged
@@ -156,11 +166,9 @@ class Migration:
 
     def _require_fresh_reads(self) -> None:
         """The app may have computed its changes from what it read, on a device that was behind."""
-        changes = [at for at, it in enumerate(self.steps) if it.change and not it.statement.is_bookkeeping]
-        reads = [at for at in range(max(changes, default=0)) if self.steps[at].statement.kind is Kind.READ]
         again = Migration(self._device, self.schema, self._idle_timeout)
         try:
-            for step in self.steps[: max(reads, default=-1) + 1]:
+            for step in self.steps[: self._end_of_telling_reads()]:
                 if step.statement.kind is Kind.SCHEMA:
                     again.change_schema(step.statement)
                 elif step.change:
@@ -169,6 +177,19 @@ class Migration:
                     raise CirclestoreError.Busy("rows that this migration read have changed since; run it again")
         finally:
             again.end_rehearsal()
+
+    def _end_of_telling_reads(self) -> int:
+        """Past the last read that can have decided what is changed or dropped. A look at a rebuild's copy cannot."""
+        end = after_any_read = after_other_read = 0
+        has_just_copied = False
+        for at, (statement, *_) in enumerate(self.steps):
+            if statement.kind is Kind.READ:
+                after_any_read = at + 1
+                after_other_read = after_other_read if has_just_copied else at + 1
+            elif not (statement.only_adds or statement.is_bookkeeping):
+                end = max(end, after_any_read if statement.kind is Kind.WRITE else after_other_read)
+                has_just_copied = statement.copies
+        return end
 
     def _sync_until(self, deadline: float) -> CirclestoreError | None:
         try:

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from . import statements
 from .generated.circlestore_uniffi import CirclestoreError
-from .statements import Statement
+from .statements import Statement, find, outermost
 
 Query = Callable[[str, Sequence[Any]], list[tuple[Any, ...]]]
 
@@ -16,6 +16,7 @@ _MERGED_TOKENS = 9000
 
 _COLUMNS = """SELECT name, pk = 1 AND upper(type) = 'INTEGER' AND max(pk) OVER () = 1 FROM pragma_table_info(?)
               WHERE name NOT GLOB 'circlestore__*' ORDER BY cid"""
+_KEY = "SELECT upper(name) FROM pragma_table_info(?) WHERE pk"
 _AUDIENCE = """SELECT 1 FROM pragma_foreign_key_list(?)
                WHERE lower("table") IN ('circlestore_circles', 'circlestore_audiences')"""
 
@@ -42,11 +43,11 @@ class RowChange(NamedTuple):
 def row_change(statement: Statement, values: Sequence[Any], rowid: int | None, query: Query) -> RowChange:
     """`statement` has run with these values, and its last insert got `rowid`. `query` sees the schema that it met."""
     tokens = [it for it in statements.tokens(statement.sql) if it != ";"]
-    if values and query(_AUDIENCE, [statement.table]):
-        _require_only_constants(tokens)
+    if query(_AUDIENCE, [statement.table]):
+        _require_no_private_values(tokens, {name for (name,) in query(_KEY, [statement.table])})
     tokens = _with_values(tokens, values)
-    tokens = tokens[: _find(tokens, "RETURNING")]
-    values_at = _find(tokens, "VALUES") if statement.inserts_values else None
+    tokens = tokens[: find(tokens, "RETURNING")]
+    values_at = None if find(tokens, "SELECT") else find(tokens, "VALUES")
     makes_keys = False
     if rowid is not None:
         columns = query(_COLUMNS, [statement.table])
@@ -54,21 +55,22 @@ def row_change(statement: Statement, values: Sequence[Any], rowid: int | None, q
             makes_keys = not _give_key(tokens, values_at, [name for name, _ in columns], key, rowid)
     if statement.comments:
         return RowChange([*statement.comments, *tokens], None, makes_keys)
-    if values_at is None or {tokens[at] for at in _outermost(tokens) if at > values_at} - {","} != {"(", ")"}:
+    if values_at is None or {tokens[at] for at in outermost(tokens) if at > values_at} - {","} != {"(", ")"}:
         return RowChange(tokens, None, makes_keys)
     return RowChange(tokens, values_at + 1, makes_keys)
 
 
-def _require_only_constants(tokens: list[str]) -> None:
-    """A value that picks a circle's row may have come from that circle, and the whole store reads a migration."""
-    condition = _find(tokens, "WHERE") or len(tokens)
-    for at, token in enumerate(tokens):
-        is_assigned = at < condition and tokens[at - 1] == "=" and tokens[at - 3].upper() in ("SET", ",")
-        if statements.is_parameter(token) and not is_assigned:
-            raise CirclestoreError.SqlNotAllowed(
-                "this transaction is a migration, whose text the whole store reads, so it cannot carry values for "
-                "single rows of circles; compute them in SQL, or commit first"
-            )
+def _require_no_private_values(tokens: list[str], key: set[str]) -> None:
+    """The whole store reads a migration. Only what a statement says of all circles alike is known to be no secret."""
+    condition = statements.condition(tokens)
+    parameters = [at for at, token in enumerate(tokens) if statements.is_parameter(token)]
+    are_assigned = all(tokens[at - 1] == "=" and tokens[at - 3].upper() in ("SET", ",") for at in parameters)
+    names_key = not key.isdisjoint(statements.names(" ".join(condition)))
+    if not are_assigned or (parameters or names_key) and any(map(statements.is_value, condition)):
+        raise CirclestoreError.SqlNotAllowed(
+            "this transaction is a migration, whose text the whole store reads, so it cannot carry values for "
+            "single rows of circles; compute them in SQL, or commit first"
+        )
 
 
 def _with_values(tokens: list[str], values: Sequence[Any]) -> list[str]:
@@ -107,15 +109,15 @@ def _give_key(tokens: list[str], values_at: int | None, columns: list[str], key:
     if values_at is not None and tokens[values_at - 1].upper() == "DEFAULT":
         tokens[values_at - 1 : values_at + 1] = [f"({quoted})", "VALUES", f"({rowid})"]
         return True
-    into, source = _find(tokens, "INTO") or 0, values_at or _find(tokens, "SELECT") or len(tokens)
-    lists = [at for at in _outermost(tokens) if tokens[at] == "("]
+    into, source = find(tokens, "INTO") or 0, values_at or find(tokens, "SELECT") or len(tokens)
+    lists = [at for at in outermost(tokens) if tokens[at] == "("]
     names_at = next((at for at in lists if into < at < source), None)
     if names_at is not None:
         columns = [statements.unquoted(tokens[it.start]) for it in _items(tokens, names_at)]
     place = next((at for at, name in enumerate(columns) if name.upper() == key.upper()), None)
     if values_at is None:
         return place is not None
-    rows = [at for at in lists if values_at < at < (_find(tokens, "ON") or len(tokens))]
+    rows = [at for at in lists if values_at < at < (find(tokens, "ON") or len(tokens))]
     if len(rows) > 1:
         return place is not None and all(tokens[_items(tokens, at)[place].start].upper() != "NULL" for at in rows)
     if place is not None:
@@ -127,25 +129,8 @@ def _give_key(tokens: list[str], values_at: int | None, columns: list[str], key:
     return True
 
 
-def _outermost(tokens: list[str]) -> list[int]:
-    """The places of the tokens that no parentheses enclose."""
-    places, depth = [], 0
-    for at, token in enumerate(tokens):
-        depth -= token == ")"
-        if depth <= 0:
-            places.append(at)
-        if depth < 0:
-            break
-        depth += token == "("
-    return places
-
-
-def _find(tokens: list[str], word: str) -> int | None:
-    return next((at for at in _outermost(tokens) if tokens[at].upper() == word), None)
-
-
 def _items(tokens: list[str], opening: int) -> list[slice]:
     """The items of the list in parentheses that begins there."""
-    *inside, closing = (opening + 1 + at for at in _outermost(tokens[opening + 1 :]))
+    *inside, closing = (opening + 1 + at for at in outermost(tokens[opening + 1 :]))
     bounds = [opening, *(at for at in inside if tokens[at] == ","), closing]
     return [slice(start + 1, end) for start, end in pairwise(bounds)]

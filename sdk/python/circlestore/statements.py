@@ -62,8 +62,12 @@ class Statement(NamedTuple):
     """The type and the name of what it creates with IF NOT EXISTS."""
     only_adds: bool = False
     """Whether it changes the schema, but neither copies nor alters anything that is there."""
-    inserts_values: bool = False
-    """Whether it inserts rows that depend on no others."""
+    added: str | None = None
+    """The table or the column that it adds, in capitals."""
+    copies: bool = False
+    """Whether it inserts the rows of a query that has no parameters."""
+    fills: frozenset[str | None] = frozenset()
+    """What it may fill whole: the table of such a copy, or the columns of an update that picks no rows by value."""
     reads_schema: bool = False
     comments: tuple[str, ...] = ()
     """Those of a change of rows, since some mean something in a migration."""
@@ -82,9 +86,11 @@ def read(sql: str) -> Statement:
     match words:
         case ["CREATE", what, *_]:
             copies = what == "TABLE" and "SELECT" in words
-            return Statement(Kind.SCHEMA, sql, unless_exists=_unless_exists(written), only_adds=not copies)
-        case ["ALTER", "TABLE", _, "ADD", *_] | ["ALTER", "TABLE", _, ".", _, "ADD", *_]:
-            return Statement(Kind.SCHEMA, sql, only_adds=True)
+            added = unquoted(words[words.index("(") - 1]) if what == "TABLE" and "(" in words else None
+            return Statement(Kind.SCHEMA, sql, unless_exists=_unless_exists(written), only_adds=not copies, added=added)
+        case ["ALTER", "TABLE", _, "ADD", first, *rest] | ["ALTER", "TABLE", _, ".", _, "ADD", first, *rest]:
+            added = unquoted(rest[0] if first == "COLUMN" and rest else first)
+            return Statement(Kind.SCHEMA, sql, only_adds=True, added=added)
         case ["ALTER" | "DROP", *_]:
             return Statement(Kind.SCHEMA, sql)
         case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
@@ -105,9 +111,13 @@ def read(sql: str) -> Statement:
             return Statement(Kind.READ, f"SELECT {_SETTINGS[name]} AS {name.lower()}", reads_schema=True)
     if not _writes(words):
         return Statement(Kind.READ, sql, parameters, reads_schema=any(map(_SCHEMA_WORD.fullmatch, names(sql))))
-    inserts_values = "INTO" in words and {"SELECT", "UPDATE"}.isdisjoint(words)
+    table, source = _target(words), next((it for it in words if it in ("SELECT", "VALUES")), None)
+    copies = "INTO" in words and source == "SELECT" and not any(map(is_parameter, words))
+    fills = frozenset([table] if copies else [])
+    if "INTO" not in words and not any(map(is_value, condition(words))):
+        fills = frozenset(map(unquoted, words[: len(words) - len(condition(words))])) - {table}
     comments = tuple(found[0] for found in _TOKEN.finditer(sql) if found[0].startswith("/*") and found[0].endswith("*/"))
-    return Statement(Kind.WRITE, sql, parameters, _target(words), inserts_values=inserts_values, comments=comments)
+    return Statement(Kind.WRITE, sql, parameters, table, copies=copies, fills=fills, comments=comments)
 
 
 def split(script: str) -> Iterator[str]:
@@ -132,6 +142,32 @@ def names(sql: str) -> set[str]:
 
 def is_parameter(token: str) -> bool:
     return token[0] == "?" or token[0] in ":@$" and len(token) > 1
+
+
+def is_value(token: str) -> bool:
+    return is_parameter(token) or token[-1] == "'" or token[0].isdigit()
+
+
+def condition(tokens: list[str]) -> list[str]:
+    """A statement from its own WHERE on."""
+    return tokens[find(tokens, "WHERE") or len(tokens) :]
+
+
+def outermost(tokens: list[str]) -> list[int]:
+    """The places of the tokens that no parentheses enclose."""
+    places, depth = [], 0
+    for at, token in enumerate(tokens):
+        depth -= token == ")"
+        if depth <= 0:
+            places.append(at)
+        if depth < 0:
+            break
+        depth += token == "("
+    return places
+
+
+def find(tokens: list[str], word: str) -> int | None:
+    return next((at for at in outermost(tokens) if tokens[at].upper() == word), None)
 
 
 def _unless_exists(tokens: list[str]) -> tuple[str, str] | None:

@@ -105,8 +105,23 @@ class Migrations(RelayCase):
         self.assertEqual(self.bo_reads("SELECT kind FROM note"), [["visit"]])
 
     def test_values_for_single_rows_of_circles_do_not_go_into_a_migration(self):
-        self.ada.execute("ALTER TABLE note ADD kind TEXT")
-        self.assert_refused("SqlNotAllowed", self.ada.execute, "UPDATE note SET kind = ? WHERE id = ?", ["fall", "a"])
+        for rest, values in ("? WHERE id = ?", ["fall", "a"]), ("? WHERE body = 'a'", ["fall"]), ("1 WHERE id = 'a'", []):
+            self.ada.executescript("BEGIN; ALTER TABLE note ADD kind TEXT")
+            self.assert_refused("SqlNotAllowed", self.ada.execute, f"UPDATE note SET kind = {rest}", values)
+
+    def test_ordinary_writes_after_an_addition_stay_ordinary(self):
+        self.commit("ALTER TABLE dose ADD unit", "UPDATE dose SET unit = 'g' WHERE id = 1")
+        self.commit("CREATE TABLE price (id TEXT PRIMARY KEY)", "INSERT INTO price VALUES ('a') ON CONFLICT DO UPDATE SET id = id")
+        self.assertEqual([it["kind"] for it in self.ada.device.outbox()][-4:], ["migrate", "write"] * 2)
+
+    def test_a_key_that_the_migration_would_change_cannot_be_used(self):
+        self.ada.execute("ALTER TABLE dose DROP label")
+        key = self.ada.execute("INSERT INTO dose (grams) SELECT 1").lastrowid
+        self.assert_refused("SqlNotAllowed", self.commit, f"UPDATE dose SET grams = 2 WHERE id = {key}")
+
+    def test_a_drop_is_refused_if_a_stale_read_has_found_nothing_to_save(self):
+        self.bo_writes("UPDATE dose SET grams = 3")
+        self.assert_refused("Busy", self.commit, "BEGIN", "SELECT 1 FROM dose WHERE grams = 3", "ALTER TABLE dose DROP grams")
 
     def test_values_that_were_computed_from_a_stale_read_are_refused(self):
         self.bo_writes("UPDATE dose SET grams = 3")
@@ -116,14 +131,18 @@ class Migrations(RelayCase):
         self.assert_refused("Busy", self.commit, "ALTER TABLE dose DROP grams")
 
     def test_a_failed_change_of_rows_leaves_nothing_of_the_change_before_it(self):
-        self.assert_refused("InvalidSql", self.commit, "ALTER TABLE dose ADD unit", "UPDATE dose SET units = 'g'")
+        self.assert_refused("InvalidSql", self.commit, "ALTER TABLE dose RENAME grams TO mg", "UPDATE dose SET grams = 1")
+
+    def test_an_addition_outside_a_transaction_outlasts_a_failed_backfill_as_in_sqlite3(self):
+        self.assertRaises(dbapi.Error, self.commit, "ALTER TABLE dose ADD unit", "UPDATE dose SET unit = missing")
+        self.assertEqual(self.bo_reads("SELECT unit FROM dose"), [[None]])
 
     def test_a_loop_over_rows_does_not_use_up_the_stores_statements(self):
         self.ada.execute("ALTER TABLE dose DROP label")
         self.ada.executemany("INSERT INTO dose (id, grams) VALUES (?, 0)", [[it] for it in range(2, 1000)])
         self.ada.commit()
         self.assertEqual(self.bo_reads("SELECT count(*) FROM dose"), [[999]])
-        self.ada.execute("ALTER TABLE dose ADD unit")
+        self.ada.execute("ALTER TABLE dose RENAME grams TO unit")
         self.ada.executemany("UPDATE dose SET unit = 'g' WHERE id = ?", [[it] for it in range(1000)])
         self.assert_refused("SqlNotAllowed", self.ada.commit)
 

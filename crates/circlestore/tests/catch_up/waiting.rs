@@ -63,6 +63,7 @@ fn an_awaited_write_is_known_to_have_applied_after_it_has_left_the_outbox() {
     sync(ada);
     assert!(ada.dismiss(write).unwrap());
     assert_eq!(state(), ItemState::Applied);
+    assert!(awaited.has_left_the_outbox());
 }
 
 #[test]
