@@ -160,6 +160,14 @@ pub enum Error {
         "it has {0} bytes, which is more than a write can carry; keep large files outside the database"
     )]
     RowTooLarge(usize),
+    /// A new store would not hold what an existing database does.
+    #[error("cannot import the database: {0}")]
+    SourceDiffers(String),
+    /// An audit asks for a table's rows in an audience that can have none.
+    #[error(
+        "{0} can have no rows in that audience; name a circle for a table of circles, and none for a table of the store"
+    )]
+    NoRowsInAudience(String),
     /// An existing database lacks something that the new store's schema has.
     #[error("cannot import the database: {0}; give a schema that leaves that out")]
     SourceMismatch(String),
@@ -194,7 +202,7 @@ impl Error {
             Self::Rule(failure) => failure.loss.name(),
             Self::KeyIsImmutable { .. } => "KeyIsImmutable",
             Self::ReferenceOutsideAudience { .. } => "ReferenceOutsideAudience",
-            Self::NotAMember { .. } => "NotAMember",
+            Self::NotAMember { .. } | Self::NoRowsInAudience(_) => "NotAMember",
             Self::NoSuchConflict(_) => "NoSuchConflict",
             Self::UnknownCursor => "UnknownCursor",
             Self::CannotRestore(_) => "CannotRestore",
@@ -217,7 +225,7 @@ impl Error {
             Self::UnsupportedSqlite(_) => "UnsupportedSqlite",
             Self::BadRow { cause, .. } => cause.name(),
             Self::RowTooLarge(_) => "WriteTooLarge",
-            Self::SourceMismatch(_) => "UnsupportedSchema",
+            Self::SourceMismatch(_) | Self::SourceDiffers(_) => "UnsupportedSchema",
             Self::UnreadableSource(_) => "StorageFailed",
             Self::Damaged(_) | Self::CircleFailed { .. } => "DatabaseDamaged",
             Self::Storage(error) => storage_name_and_advice(error).0,

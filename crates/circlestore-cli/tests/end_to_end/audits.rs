@@ -175,3 +175,100 @@ fn an_audit_lists_a_migration_that_lost_under_the_name_of_its_loss() {
         "the audit has another verdict than the outbox"
     );
 }
+
+#[test]
+fn a_log_follows_rebuilds_and_proves_no_row_whose_key_may_have_changed() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, "CREATE TABLE dose (id INTEGER PRIMARY KEY, mg); CREATE TABLE bed (id INTEGER PRIMARY KEY, ward)");
+    let migrate = |sql: &str| {
+        assert_eq!(
+            ada.change(&["migrate", "--destroy", &site.file("next.sql", sql)]),
+            "applied"
+        )
+    };
+    let is_proven = |words: &[&str]| ada.ok(&[&["log"], words].concat())["proven_whole"] == true;
+    ada.write("INSERT INTO dose VALUES (1, 5); INSERT INTO bed VALUES (1, 'a'), (2, 'b')");
+    ada.sync();
+    migrate("UPDATE bed SET ward = 'c'");
+    migrate(
+        "CREATE TABLE new (id TEXT PRIMARY KEY, mg); INSERT INTO new SELECT * FROM dose;
+         DROP TABLE dose; ALTER TABLE new RENAME TO dose",
+    );
+    migrate("ALTER TABLE dose RENAME TO given");
+    for words in [&["given"][..], &["given", "1"], &["bed", "1"]] {
+        assert_eq!(
+            log(&ada, words),
+            ["ada applied insert", "ada applied migrate"],
+            "{words:?}"
+        );
+    }
+    assert!(is_proven(&["given"]) && !is_proven(&["given", "1"]) && is_proven(&["bed", "1"]));
+    migrate("UPDATE bed SET id = id - 1");
+    assert!(is_proven(&["bed"]) && !is_proven(&["bed", "1"]));
+}
+
+#[test]
+fn a_log_finds_a_blob_key_and_refuses_an_audience_that_has_no_such_rows() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(
+        &relay.url,
+        &format!("CREATE TABLE tag (id BLOB PRIMARY KEY); {NOTES}"),
+    );
+    ada.write("INSERT INTO tag VALUES (x'00ab')");
+    for key in ["00ab", "X'00AB'"] {
+        assert_eq!(log(&ada, &["tag", key]), ["ada applied insert"]);
+    }
+    assert_eq!(ada.error(&["log", "note"]), "NotAMember");
+}
+
+#[test]
+fn a_page_has_the_undos_of_its_rows_wherever_their_deletes_are() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let deletes = ["a", "b"].map(|id| {
+        ada.write(&item(id));
+        ada.write(&format!("DELETE FROM item WHERE id = '{id}'"))
+    });
+    let after = ada.ok(&["log", "--limit", "1"])["entries"][0]["position"].to_string();
+    for delete in &deletes {
+        ada.ok(&["undo", delete]);
+    }
+    ada.write("UPDATE item SET body = 'back' WHERE id = 'a'");
+    let (undo, update) = ("ada applied delete", "ada applied update");
+    assert_eq!(
+        log(&ada, &["item", "--after", &after]),
+        [undo, undo, update]
+    );
+    assert_eq!(log(&ada, &["item", "a", "--after", &after]), [undo, update]);
+    assert_eq!(log(&ada, &["item", "c", "--after", &after]), [""; 0]);
+}
+
+#[test]
+fn an_export_keeps_rowids_and_a_local_tables_collations() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(
+        &relay.url,
+        "CREATE TABLE patient (id INTEGER PRIMARY KEY, name TEXT)",
+    );
+    ada.ok(&[
+        "local",
+        "CREATE TABLE local__seen (name TEXT COLLATE NOCASE)",
+    ]);
+    ada.write("INSERT INTO patient VALUES (7, 'Bea')");
+    ada.ok(&[
+        "sql",
+        "INSERT INTO local__seen (rowid, name) VALUES (9, 'Bea')",
+    ]);
+    let file = site.path("audit.db");
+    ada.ok(&["export", file.to_str().unwrap()]);
+    let select = "SELECT patient.rowid, seen.rowid FROM patient, local__seen AS seen WHERE seen.name = 'BEA'";
+    let export = rusqlite::Connection::open(file).unwrap();
+    assert_eq!(
+        export.query_one(select, [], |row| row.try_into()),
+        Ok((7, 9))
+    );
+}

@@ -340,3 +340,34 @@ fn a_failure_after_the_first_page_is_part_of_the_one_json_value() {
     assert_eq!(reply["error"], "UnknownCursor");
     assert_eq!(ended.status.code(), Some(1));
 }
+
+#[test]
+fn a_rebuild_with_another_key_erases_only_the_values_that_it_leaves_out() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(
+        &relay.url,
+        "CREATE TABLE shift (id TEXT PRIMARY KEY, hours INTEGER, remark TEXT)",
+    );
+    let migrate = |sql: &str| {
+        assert_eq!(
+            ada.change(&["migrate", "--destroy", &site.file("next.sql", sql)]),
+            "applied"
+        )
+    };
+    take(&ada);
+    ada.write("INSERT INTO shift VALUES ('mon', 8, 'private')");
+    ada.sync();
+    migrate(
+        "CREATE TABLE new (a TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, hours INTEGER, PRIMARY KEY (a, id));
+         INSERT INTO new SELECT 'store', id, hours FROM shift; DROP TABLE shift; ALTER TABLE new RENAME TO shift",
+    );
+    let after = || batches(&ada)[0]["changes"][0]["after"].clone();
+    assert_eq!(after(), json!({ "id": "mon", "hours": 8 }));
+    migrate("ALTER TABLE shift DROP COLUMN hours");
+    assert_eq!(after(), json!({ "id": "mon" }));
+    migrate(
+        "DROP TABLE shift; CREATE TABLE shift (a TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, PRIMARY KEY (a, id))",
+    );
+    assert_eq!(told(&batches(&ada)), ["schema"; 3]);
+}

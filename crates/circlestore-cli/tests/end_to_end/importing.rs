@@ -422,3 +422,74 @@ fn a_backup_fails_by_name_if_a_chunk_of_the_first_rows_is_damaged() {
     let backup = ["backup", &to, "--data", &from];
     assert_eq!(site.device("ada").error(&backup), "ChunkLost");
 }
+
+#[test]
+fn what_a_store_would_not_hold_as_the_database_does_is_named() {
+    let fed = "CREATE TABLE letter (id INTEGER PRIMARY KEY, title); CREATE VIRTUAL TABLE words USING fts5(title, body);
+        CREATE TRIGGER added AFTER INSERT ON letter BEGIN INSERT INTO words (rowid, title) VALUES (new.id, new.title); END;
+        CREATE TABLE bill (id INTEGER PRIMARY KEY, total AS (id * 2) STORED);
+        INSERT INTO letter VALUES (1, 'From the GP'), (5, 7); INSERT INTO bill VALUES (1)";
+    let cases = [
+        ("UPDATE words SET body = 'only here'", "words holds other"),
+        (
+            "INSERT INTO words VALUES ('only', 'here')",
+            "words holds other",
+        ),
+        (
+            "INSERT INTO words (words, rank) VALUES ('rank', 'bm25(10, 1)')",
+            "stored rank",
+        ),
+        (
+            "CREATE VIRTUAL TABLE leaflet USING fts4(body, languageid=language)",
+            "languageid",
+        ),
+        (
+            "CREATE VIRTUAL TABLE page USING fts3(body); CREATE TABLE page_stat AS SELECT 1 AS views",
+            "page_stat",
+        ),
+        (
+            "CREATE TABLE circlestore_mine AS SELECT 1 AS id",
+            "circlestore_mine",
+        ),
+        // As if another version of SQLite had computed it.
+        (
+            "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '* 2', '* 3')",
+            "bill.total",
+        ),
+    ];
+    let site = Site::new();
+    let relay = site.relay();
+    for (change, named) in cases {
+        database(&site, &format!("{fed}; {change}"));
+        let ran = import(&site, &relay);
+        assert_eq!(ran.error(), "UnsupportedSchema");
+        assert!(ran.stdout.contains(named), "{ran:?}");
+        std::fs::remove_file(site.path("app.db")).unwrap();
+    }
+    database(&site, fed);
+    import(&site, &relay).ok();
+    assert_eq!(
+        site.device("ada").rows("SELECT rowid FROM words('gp')"),
+        ["1"]
+    );
+}
+
+#[test]
+fn a_column_that_the_database_lacks_takes_its_default_as_in_an_insert() {
+    let site = Site::new();
+    let relay = site.relay();
+    database(
+        &site,
+        "CREATE TABLE carer (active); INSERT INTO carer VALUES (0), (1)",
+    );
+    let schema = r#"CREATE TABLE carer (id TEXT PRIMARY KEY DEFAULT (uuid7()), active, state TEXT DEFAULT "active")"#;
+    let schema = ["--schema".into(), site.file("schema.sql", schema)];
+    let ada = site.device("ada");
+    ada.run(&words(&[&init(&site, &relay)[..], &schema].concat()))
+        .ok();
+    assert_eq!(
+        ada.invite("ben")
+            .rows("SELECT length(id), state FROM carer"),
+        ["36|active"; 2]
+    );
+}

@@ -1,19 +1,21 @@
 //! Picking, out of a part from the log, the changes that an audit asks about.
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Audience, Position};
+use data_encoding::HEXLOWER;
 
 use crate::{
     Error, OpenedPart, Result, RowChange, Value, WritePurpose,
     key::canonical,
-    schema::{Collation, LATEST, Table, TableId},
+    schema::{Collation, ColumnId, LATEST, Table, TableId},
     state::{catalog::Catalog, conflicts},
 };
 
 /// Some rows: all, a table's, or the one with a key.
 #[derive(Debug, Clone, Default)]
 pub struct RowFilter {
-    table: Option<TableId>,
-    key: Vec<Value>,
+    /// The table and then its predecessors, each with the values that columns of its key must have.
+    tables: Vec<(TableId, Vec<(ColumnId, Value)>)>,
+    may_mistake_rows: bool,
 }
 
 /// One change that a write asked for.
@@ -39,7 +41,7 @@ impl<'a> LogDescriber<'a> {
     }
 
     /// A table's rows, or with `key` one of them. The key leaves out the audience column, and may
-    /// spell numbers as text.
+    /// spell numbers as text, and blobs in hexadecimal.
     pub fn row_filter(&self, table: &str, key: &[Value]) -> Result<RowFilter> {
         let schema = self
             .catalog
@@ -51,10 +53,44 @@ impl<'a> LogDescriber<'a> {
         if !key.is_empty() && key.len() != found.sent_key().count() {
             return Err(Error::WrongParameters { given: key.len() });
         }
+        let wanted = Vec::from_iter(found.sent_key().map(|id| &found.columns[id]).zip(key));
+        let key_in = |table: &Table| {
+            let value = |id: ColumnId| {
+                let column = found.column_in_place_of(table, &table.columns[id])?;
+                let (_, value) = wanted.iter().find(|(it, _)| it.name == column.name)?;
+                Some((id, (*value).clone()))
+            };
+            let values = Vec::from_iter(table.sent_key().filter_map(value));
+            (key.is_empty() || !values.is_empty()).then_some((table.id, values))
+        };
+        let tables = [found].into_iter().chain(schema.predecessors_of(found));
         Ok(RowFilter {
-            table: Some(found.id),
-            key: key.to_vec(),
+            tables: tables.filter_map(key_in).collect(),
+            may_mistake_rows: !key.is_empty() && schema.may_have_changed_keys(found),
         })
+    }
+
+    /// Fails if no row of the audience could ever pass the filter.
+    pub fn check_audience(&self, filter: &RowFilter, audience: Audience) -> Result<()> {
+        let tables = || {
+            filter
+                .tables
+                .iter()
+                .map(|(id, _)| &self.catalog.schema()[*id])
+        };
+        match tables().next() {
+            Some(table) if !tables().any(|it| it.can_hold(audience)) => {
+                Err(Error::NoRowsInAudience(table.name.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the migration at `position` may have changed rows that pass the filter.
+    pub fn lists_migration(&self, position: Position, filter: &RowFilter) -> bool {
+        let schema = self.catalog.schema();
+        let mut tables = filter.tables.iter().filter_map(|(id, _)| schema.table(*id));
+        filter.passes_all() || tables.any(|it| schema.may_have_written(it, position))
     }
 
     /// The changes of the part at `position` that pass the filter. An undo does if `has_deleted` says that
@@ -116,26 +152,33 @@ pub(super) fn named_records(
 impl RowFilter {
     /// Whether it is for every table.
     pub fn passes_all(&self) -> bool {
-        self.table.is_none()
+        self.tables.is_empty()
+    }
+
+    /// Whether a migration may have changed keys, so that earlier writes to this key were to another row.
+    pub fn may_mistake_rows(&self) -> bool {
+        self.may_mistake_rows
     }
 
     fn passes(&self, table: &Table, change: &RowChange) -> bool {
-        let value = |(at, column)| match change {
+        let value = |column| match change {
             // A key's columns are as old as their table, so no later column comes before them.
             RowChange::Insert { values, .. } => values.get(
                 table
                     .sent_columns(table.since)
                     .position(|id| id == column)?,
             ),
-            RowChange::Update { key, .. } | RowChange::Delete { key, .. } => key.get(at),
+            RowChange::Update { key, .. } | RowChange::Delete { key, .. } => {
+                key.get(table.sent_key().position(|id| id == column)?)
+            }
         };
-        let matches = |((at, column), wanted)| {
+        let matches = |&(column, ref wanted): &(ColumnId, Value)| {
             let key = table.primary_key.iter().find(|key| key.column == column);
-            key.zip(value((at, column)))
+            key.zip(value(column))
                 .is_some_and(|(key, found)| is_same(found, wanted, key.collation))
         };
-        self.table.is_none_or(|id| id == table.id)
-            && table.sent_key().enumerate().zip(&self.key).all(matches)
+        let mut tables = self.tables.iter();
+        self.passes_all() || tables.any(|(id, key)| *id == table.id && key.iter().all(matches))
     }
 }
 
@@ -144,6 +187,11 @@ fn is_same(found: &Value, wanted: &Value, collation: Collation) -> bool {
     match (canonical(found), canonical(wanted)) {
         (Value::Integer(found), Value::Text(wanted)) => wanted.parse() == Ok(found),
         (Value::Real(found), Value::Text(wanted)) => wanted.parse() == Ok(found),
+        (Value::Text(found), Value::Integer(wanted)) => found == wanted.to_string(),
+        (Value::Blob(found), Value::Text(wanted)) => {
+            let digits = wanted.to_ascii_lowercase().replace(['\'', '-'], "");
+            digits.rsplit('x').next() == Some(&HEXLOWER.encode(&found))
+        }
         (found, wanted) => found == wanted,
     }
 }

@@ -5,7 +5,7 @@ use rusqlite::{Connection, params_from_iter, types::ToSqlOutput};
 use crate::{
     Error, Result,
     local::LOCAL,
-    schema::{ROWID, Rowid, quote},
+    schema::{ROWID, quote},
     state::tables::Tables,
 };
 
@@ -77,8 +77,13 @@ fn copy_table(tables: Tables<'_>, name: &str, to: &Connection) -> Result<()> {
         [],
     )?;
 
-    // Other rows may hold the rowid of a row that has no other key.
-    let rowid = synced.filter(|it| it.rowid == Rowid::Hidden).map(|_| ROWID);
+    // Views and other rows may refer to a row by its rowid, which is no column's alias in the copy.
+    let has_rowid = "SELECT 1 FROM pragma_table_list(?) WHERE type = 'table' AND NOT wr";
+    let rowid = (tables
+        .connection()
+        .prepare_cached(has_rowid)?
+        .exists([name])?)
+    .then_some(ROWID);
     let names: Vec<_> = columns.iter().map(|it| &*it.name).chain(rowid).collect();
     let (count, names) = (names.len(), names.join(", "));
     let marks = vec!["?"; count].join(", ");
@@ -98,13 +103,13 @@ fn plain_columns(tables: Tables<'_>, table: &str) -> Result<Vec<PlainColumn>> {
     let mut select = tables.connection().prepare_cached(
         "SELECT name, iif(type = 'ANY', '', type), pk FROM pragma_table_xinfo(?) WHERE name NOT GLOB 'circlestore__*'",
     )?;
-    let synced = tables.catalog().schema().table_named(table);
     let columns = select.query_map([table], |row| {
         let (name, kind): (String, String) = (row.get(0)?, row.get(1)?);
-        let collation = synced
-            .and_then(|table| Some(table.columns[table.column_named(&name)?].collation.sql()));
-        let collation = collation
-            .filter(|it| *it != "BINARY")
+        // SQLite tells nothing about the columns of a view, which some system tables are.
+        let declared = tables.connection().column_metadata(None, table, &name).ok();
+        let collation = declared
+            .and_then(|(_, collation, ..)| collation?.into_string().ok())
+            .filter(|it| it != "BINARY")
             .map(|it| format!(" COLLATE {it}"));
         let is_word = kind.chars().all(|it| it.is_ascii_alphanumeric());
         let kind = if is_word { kind } else { quote(&kind) } + &collation.unwrap_or_default();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::CopyPlan;
 use crate::{
     Error, Value,
-    schema::{Table, TableId},
+    schema::{ColumnId, Table, TableId},
     state::{catalog::Catalog, digest::Sum},
     value::Row,
 };
@@ -19,6 +19,8 @@ pub struct RowBatch {
     pub(super) rows: Vec<Row>,
     /// One for each row, if the table has a rowid beside its key and the source has one too.
     pub(super) rowids: Vec<i64>,
+    /// The columns that the source lacks, each with a query for its default. They are NULL until it is inserted.
+    pub(super) defaults: Vec<(ColumnId, String)>,
 }
 
 impl RowBatch {

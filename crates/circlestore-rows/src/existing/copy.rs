@@ -5,7 +5,8 @@ use rusqlite::{OptionalExtension, ToSql, params_from_iter};
 
 use super::{
     batch::{CopiedDigest, RowBatch, blame, shown},
-    source::{CopyPlan, ExistingDatabase},
+    comparison::Expectation,
+    source::{CopyPlan, ExistingDatabase, check},
 };
 use crate::{
     Error, Loss, Result, Rows, Value,
@@ -34,6 +35,7 @@ pub struct RowCopy {
     /// Each index's table, and the statement that builds it. Their order decides which of two broken
     /// rules SQLite reports, so they are created again in the same one.
     indexes: Vec<(TableId, String)>,
+    expectations: Vec<Expectation>,
 }
 
 impl RowCopy {
@@ -61,14 +63,29 @@ impl RowCopy {
                 (Some(_), None) | (None, _) => {}
             }
         }
+        let expectations = source.expectations(&plan)?;
         rows.set_copying(true)?;
-        Ok((RowCopy { indexes }, plan))
+        Ok((
+            RowCopy {
+                indexes,
+                expectations,
+            },
+            plan,
+        ))
     }
 
     /// Inserts the rows, and leaves them in the batch as SQLite has stored them.
     pub fn insert(&self, rows: &mut Rows, batch: &mut RowBatch) -> Result<()> {
         let catalog = rows.catalog().clone();
         let table = &catalog.schema()[batch.table];
+        for (index, row) in batch.rows.iter_mut().enumerate() {
+            for (id, select) in &batch.defaults {
+                let value = first_row(rows.tables(), select, &[])?.and_then(|mut it| it.pop());
+                row[*id] = value.unwrap_or_default();
+            }
+            check(table, row)
+                .map_err(|cause| blame(table, row, batch.rowids.get(index).copied(), cause))?;
+        }
         let target = Destination {
             name: quote(&rows_target(rows, table)?),
             tables: rows.tables(),
@@ -133,6 +150,9 @@ impl RowCopy {
             for (id, reference) in table.references_with_ids() {
                 check_reference(tables, id, reference)?;
             }
+        }
+        for expectation in self.expectations {
+            expectation.check(rows)?;
         }
         for share in shares {
             rows.load_target().digest(Audience::Store).add(share.sum());

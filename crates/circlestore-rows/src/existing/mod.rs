@@ -11,9 +11,11 @@
 //! 2. [`RowCopy::insert`](crate::RowCopy::insert) writes them to tables without indexes.
 //! 3. [`CopiedDigest::add`] adds them to the digest.
 //!
-//! [`RowCopy::finish`](crate::RowCopy::finish) then builds the indexes and checks the references.
+//! [`RowCopy::finish`](crate::RowCopy::finish) then builds the indexes, checks the references, and compares
+//! what the store computes with what the database holds.
 
 mod batch;
+mod comparison;
 mod copy;
 mod source;
 

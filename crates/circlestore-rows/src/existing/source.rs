@@ -5,7 +5,10 @@ use std::{ops::ControlFlow, sync::Arc};
 use circlestore_protocol::{Audience, limits::WRITE_BYTES};
 use rusqlite::{Connection, config::DbConfig, types::ValueRef};
 
-use super::batch::{RowBatch, blame};
+use super::{
+    batch::{RowBatch, blame},
+    comparison::{self, Expectation},
+};
 use crate::{
     Error, Loss, Result, Value,
     schema::{ColumnId, ROWID, Rowid, Table, TableId, quote},
@@ -31,6 +34,8 @@ struct TableQuery {
     table: TableId,
     /// A result column for each of the table's, and then the rowid if `has_rowid`.
     select: String,
+    /// See [`RowBatch`].
+    defaults: Vec<(ColumnId, String)>,
     has_rowid: bool,
 }
 
@@ -65,8 +70,9 @@ impl ExistingDatabase {
         Ok(Self(connection))
     }
 
-    /// Its definitions, as a schema file. Tables that have the names of system tables are left out.
+    /// Its definitions, as a schema file. System tables are left out.
     pub fn schema(&self) -> Result<String> {
+        comparison::check_names(&self.0).map_err(of_the_source)?;
         let select = r"SELECT type = 'view', name, sql FROM sqlite_schema
             WHERE sql IS NOT NULL AND name NOT LIKE 'sqlite\_%' ESCAPE '\' AND tbl_name NOT LIKE 'circlestore\_%' ESCAPE '\'
             ORDER BY CASE type WHEN 'table' THEN 0 WHEN 'index' THEN 1 WHEN 'view' THEN 2 ELSE 3 END, rowid";
@@ -120,6 +126,10 @@ impl ExistingDatabase {
         })
     }
 
+    pub(super) fn expectations(&self, plan: &CopyPlan) -> Result<Vec<Expectation>> {
+        comparison::expectations(&self.0, plan.catalog.schema()).map_err(of_the_source)
+    }
+
     fn table(&self, name: &str) -> Result<Option<SourceTable>> {
         let select = "SELECT info.name, NOT wr FROM pragma_table_list(?1) AS list, pragma_table_xinfo(?1) AS info
                       WHERE list.type IN ('table', 'shadow') ORDER BY cid";
@@ -145,15 +155,9 @@ impl ExistingDatabase {
         let content = self.table(&format!("{name}_content"))?;
         let (from, values): (_, Vec<_>) = match (content, self.table(&format!("{name}_docsize"))?) {
             (Some(content), _) => {
-                let select = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
-                let definition = self
-                    .0
-                    .query_one(select, [name], |row| row.get::<_, String>(0));
+                let declared = comparison::declaration(&self.0, name).map_err(of_the_source)?;
                 let unreadable = || Error::SourceMismatch(format!("{name} is not an FTS table"));
-                columns = crate::schema::search::declared_columns(
-                    &definition.map_err(Error::UnreadableSource)?,
-                )
-                .ok_or_else(unreadable)?;
+                columns = declared.ok_or_else(unreadable)?.column_names();
                 let values = content.columns.iter().skip(1).map(|it| quote(it));
                 (content.name.clone(), values.collect())
             }
@@ -209,8 +213,18 @@ impl ExistingDatabase {
 
 impl SourceTable {
     fn query_for(&self, table: &Table) -> Result<TableQuery> {
-        let values = (0..table.columns.len()).map(|id| self.value_of(table, id));
-        let mut values = values.collect::<Result<Vec<_>>>()?;
+        let (mut values, mut defaults) = (Vec::new(), Vec::new());
+        for (id, column) in table.columns.iter().enumerate() {
+            let value = self.value_of(table, id)?;
+            if value.is_none() {
+                defaults.extend(
+                    column
+                        .default_expression()
+                        .map(|it| (id, format!("SELECT ({it})"))),
+                );
+            }
+            values.push(value.unwrap_or("NULL".into()));
+        }
         let has_rowid = self.has_rowid && table.rowid_column().is_none();
         values.extend(has_rowid.then(|| ROWID.to_owned()));
         // Rows that arrive in the order of their b-tree are only appended to it.
@@ -230,21 +244,23 @@ impl SourceTable {
         Ok(TableQuery {
             table: table.id,
             select: format!("SELECT {values} FROM {} ORDER BY {order}", self.name),
+            defaults,
             has_rowid,
         })
     }
 
-    fn value_of(&self, table: &Table, id: ColumnId) -> Result<String> {
+    /// `None` if the column takes its default.
+    fn value_of(&self, table: &Table, id: ColumnId) -> Result<Option<String>> {
         let column = &table.columns[id];
         let mut names = self.columns.iter();
         if !column.is_stored() {
-            Ok("NULL".into())
+            Ok(Some("NULL".into()))
         } else if names.any(|it| it.eq_ignore_ascii_case(&column.name)) {
-            Ok(quote(&column.name))
+            Ok(Some(quote(&column.name)))
         } else if table.hidden_key() == Some(id) && self.has_rowid {
-            Ok(ROWID.into())
-        } else if let Some(default) = &column.default {
-            Ok(format!("({default})"))
+            Ok(Some(ROWID.into()))
+        } else if column.default.is_some() {
+            Ok(None)
         } else {
             Err(Error::SourceMismatch(format!(
                 "its table {} has no column {}, for which the schema has no default",
@@ -265,6 +281,7 @@ impl TableQuery {
             table: table.id,
             rows: Vec::new(),
             rowids: Vec::new(),
+            defaults: self.defaults.clone(),
         };
         let mut bytes = 0;
         while batch.rows.len() < BATCH_ROWS && bytes < BATCH_BYTES {
@@ -274,10 +291,10 @@ impl TableQuery {
             let rowid = self.has_rowid.then(|| source.get(table.columns.len()));
             let rowid = rowid.transpose().map_err(Error::UnreadableSource)?;
             let (row, has_invalid_text) = read_lossily(source, table.columns.len())?;
-            let size = row.iter().map(Value::size).sum();
-            check(table, &row, size, has_invalid_text)
-                .map_err(|cause| blame(table, &row, rowid, cause))?;
-            bytes += size;
+            if has_invalid_text {
+                return Err(blame(table, &row, rowid, Error::InvalidText));
+            }
+            bytes += row.iter().map(Value::size).sum::<usize>();
             batch.rows.push(row);
             batch.rowids.extend(rowid);
         }
@@ -285,8 +302,15 @@ impl TableQuery {
     }
 }
 
+fn of_the_source(error: Error) -> Error {
+    match error {
+        Error::Storage(error) => Error::UnreadableSource(error),
+        other => other,
+    }
+}
+
 /// Also returns whether some text was not UTF-8.
-fn read_lossily(source: &rusqlite::Row<'_>, columns: usize) -> Result<(Row, bool)> {
+pub(super) fn read_lossily(source: &rusqlite::Row<'_>, columns: usize) -> Result<(Row, bool)> {
     let (mut row, mut has_invalid_text) = (Vec::with_capacity(columns), false);
     for index in 0..columns {
         let value = source.get_ref(index).map_err(Error::UnreadableSource)?;
@@ -303,10 +327,8 @@ fn read_lossily(source: &rusqlite::Row<'_>, columns: usize) -> Result<(Row, bool
 }
 
 /// The rules that SQLite would not enforce as the row is inserted.
-fn check(table: &Table, row: &Row, size: usize, has_invalid_text: bool) -> Result<()> {
-    if has_invalid_text {
-        return Err(Error::InvalidText);
-    }
+pub(super) fn check(table: &Table, row: &Row) -> Result<()> {
+    let size = row.iter().map(Value::size).sum();
     if size > WRITE_BYTES {
         return Err(Error::RowTooLarge(size));
     }

@@ -223,6 +223,16 @@ impl Searches {
         Ok(has_advanced)
     }
 
+    /// Compares each index that `sql` may read with all its rows, however long that takes.
+    pub(crate) fn fill(&self, db: &Connection, schema: &Schema, sql: &str) -> Result<()> {
+        for search in self.named_in(sql) {
+            search.steps.reset(STEPS_A_COMMIT);
+            search.level_all(db, schema)?;
+        }
+        while self.work_off(db, schema, sql)? {}
+        self.require_whole(db, sql)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.all.is_empty()
     }

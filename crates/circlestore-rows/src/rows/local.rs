@@ -105,6 +105,11 @@ impl Rows {
         (self.searches).work_off(&self.connection, self.catalog.schema(), sql)
     }
 
+    /// Fills the indexes that `sql` reads, after rows have been copied in.
+    pub(crate) fn fill_searches_for(&self, sql: &str) -> Result<()> {
+        (self.searches).fill(&self.connection, self.catalog.schema(), sql)
+    }
+
     /// A write holds the database, so it gets only one commit's steps for the indexes that it reads.
     pub(super) fn complete_searches_for(&self, sql: &str) -> Result<()> {
         let require_whole = || self.searches.require_whole(&self.connection, sql);

@@ -33,6 +33,7 @@ mod error;
 mod explanation;
 mod flatten;
 mod footprint;
+mod heirs;
 mod install;
 mod key_history;
 mod loose_references;

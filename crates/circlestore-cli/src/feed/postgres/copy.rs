@@ -15,6 +15,7 @@ use circlestore_rows::Error::UnknownCursor;
 use super::{
     PostgresError,
     layout::Layout,
+    oversize,
     rows::NetChanges,
     server::Server,
     stored::{self, STATE, StoredCopy},
@@ -35,6 +36,8 @@ pub struct PostgresCopy {
     /// A copy from which the device cannot go on, and since when it has been just so.
     unusable: Option<(StoredCopy, Instant)>,
     committed: usize,
+    /// The tables that lack [oversize] rows, as of its last commit.
+    pub incomplete: Option<String>,
 }
 
 struct Transaction {
@@ -54,6 +57,7 @@ impl PostgresCopy {
             acknowledged: None,
             unusable: None,
             committed: 0,
+            incomplete: None,
         }
     }
 
@@ -126,6 +130,7 @@ impl PostgresCopy {
             for table in &found.layout.0 {
                 table.empty(&self.server)?;
             }
+            oversize::empty(&self.server)?;
             found.cursor = None;
         }
         self.unusable = None;
@@ -164,6 +169,7 @@ impl PostgresCopy {
             }
             None => stored::touch(&self.server)?,
         }
+        self.incomplete = oversize::tables_lacking_rows(&self.server, &transaction.layout.0)?;
         self.server.script("COMMIT")?;
         self.committed += transaction.changes;
         if self.acknowledged.replace(cursor) == Some(cursor) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
 
 use super::{
-    PostgresError,
+    PostgresError, oversize,
     server::Server,
     values::{ColumnType, literal},
 };
@@ -33,6 +33,9 @@ pub struct CopiedTable {
     pub columns: Vec<CopiedColumn>,
     /// PostgreSQL's number for it. A table that is restored from a dump gets another.
     pub oid: Option<u32>,
+    /// Whether some of its rows may be [kept apart](oversize).
+    #[serde(default)]
+    pub has_oversize: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -114,6 +117,7 @@ impl CopiedTable {
     fn create(server: &Server, new: &FeedTable) -> Result<Self> {
         let mut table = Self {
             oid: None,
+            has_oversize: false,
             id: new.id.clone(),
             name: name_for(&new.name),
             columns: new.columns.iter().map(CopiedColumn::new).collect(),
@@ -130,6 +134,7 @@ impl CopiedTable {
     }
 
     pub fn empty(&self, server: &Server) -> Result<()> {
+        oversize::forget_all(server, self)?;
         server.script(&format!("DELETE FROM {}", self.path(server)))
     }
 
@@ -156,6 +161,7 @@ impl CopiedTable {
             ))
             .into());
         }
+        oversize::forget_all(server, &self)?;
         server.script(&format!("DROP TABLE {path}"))
     }
 
@@ -171,6 +177,7 @@ impl CopiedTable {
     }
 
     fn follow(&mut self, server: &Server, columns: &[FeedColumn]) -> Result<()> {
+        oversize::follow(server, self, columns)?;
         let (path, mut kept) = (self.path(server), Vec::new());
         for new in columns {
             let is_replaced = |old: &&mut CopiedColumn| {
@@ -298,7 +305,7 @@ fn key_name(table: &str) -> String {
 }
 
 /// The same name, quoted. One that PostgreSQL cannot have gets a hash at its end.
-fn name_for(name: &str) -> String {
+pub fn name_for(name: &str) -> String {
     if (1..=NAME_BYTES).contains(&name.len()) && !TAKEN_NAMES.contains(&name) {
         return quote(name);
     }

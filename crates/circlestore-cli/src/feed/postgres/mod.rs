@@ -8,12 +8,14 @@
 //! | `copy` | transactions, and starting again |
 //! | `stored` | the cursor and the list of tables, in PostgreSQL |
 //! | `rows` | turning many changes into a few statements |
+//! | `oversize` | the rows that do not fit their table |
 //! | `layout` | tables' and columns' names, and following a migration |
 //! | `values` | SQLite's values in PostgreSQL's types |
 //! | `server` | the connection |
 
 mod copy;
 mod layout;
+mod oversize;
 mod rows;
 mod server;
 mod stored;
@@ -55,13 +57,17 @@ pub enum PostgresError {
          another database, or add options=-csearch_path%3DSCHEMA to the URL"
     )]
     OtherCopy { name: String, store: String },
+    #[error("some rows of {0} are too large for that table or one of its indexes, and are in {table} instead; all else is up to date", table = oversize::OVERSIZE)]
+    Incomplete(String),
 }
 
 impl PostgresError {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Unreachable(_) => "PostgresUnreachable",
-            Self::Refused(_) | Self::Insecure | Self::OtherCopy { .. } => "PostgresUnusable",
+            Self::Refused(_) | Self::Insecure | Self::OtherCopy { .. } | Self::Incomplete(_) => {
+                "PostgresUnusable"
+            }
         }
     }
 }
@@ -104,6 +110,9 @@ pub fn run(device: &Device, url: &str, arguments: &FeedArguments, output: Output
             while copier.step()? == Step::More {}
         }
         synced?;
+        if let Some(tables) = copier.copy.and_then(|it| it.incomplete) {
+            return Err(PostgresError::Incomplete(tables).into());
+        }
     }
     let text = format_args!("Copied {}.", counted(copier.changes, "change"));
     output.reply(json!({ "changes": copier.changes }), text)
@@ -133,6 +142,8 @@ impl Copier<'_> {
 
     fn step_or_wait(&mut self) -> Result<Step> {
         let was_connected = self.copy.is_some();
+        let incomplete = |it: &Self| it.copy.as_ref()?.incomplete.clone();
+        let before = incomplete(self);
         match self.step() {
             Err(CommandFailure::Postgres(PostgresError::Unreachable(why)))
                 if self.failures >= MOST_FAILURES =>
@@ -146,7 +157,13 @@ impl Copier<'_> {
                 thread::sleep(PAUSE_BEFORE_RECONNECTING * self.failures.max(1));
                 Ok(Step::More)
             }
-            outcome => outcome,
+            outcome => {
+                if let Some(tables) = incomplete(self).filter(|it| before.as_ref() != Some(it)) {
+                    let error = PostgresError::Incomplete(tables);
+                    warn(error.name(), error, self.output);
+                }
+                outcome
+            }
         }
     }
 }

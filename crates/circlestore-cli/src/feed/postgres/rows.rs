@@ -8,6 +8,7 @@ use tokio_postgres::{error::SqlState, types::ToSql};
 
 use super::{
     layout::{CopiedTable, Layout, ROW_ID},
+    oversize,
     server::Server,
     values::text_of,
 };
@@ -63,7 +64,12 @@ impl NetChanges {
                 server.query(&delete, &[&cleared, &&[u8::MAX; 16][..]])?;
             }
             let (mut gone, mut present) = (Vec::new(), Vec::new());
-            for (id, change) in tables.remove(&table.id).unwrap_or_default() {
+            let changed = tables.remove(&table.id).unwrap_or_default();
+            if table.has_oversize {
+                let ids = Vec::from_iter(changed.keys().map(|it| it.concat()));
+                oversize::forget(server, table, &cleared, &ids)?;
+            }
+            for (id, change) in changed {
                 match change {
                     None => gone.push(id.concat()),
                     Some(change) => present.push((id.concat(), change)),
@@ -112,12 +118,41 @@ fn upsert(
          SELECT id, {values} FROM ROWS FROM (unnest($1::bytea[]), {sources}) AS sent (id, {aliases})
          ON CONFLICT ({ROW_ID}) DO UPDATE SET {updates}"
     );
-    let mut parameters: Vec<&(dyn ToSql + Sync)> = vec![&ids];
-    parameters.extend(arrays.iter().map(|it| it as &(dyn ToSql + Sync)));
-    // A unique index is checked row by row, so a value that passes between two rows must be freed first.
-    if (server.attempt(&insert, &parameters, &[SqlState::UNIQUE_VIOLATION])?).is_some() {
-        delete(server, &path, &ids)?;
-        server.query(&insert, &parameters)?;
+    let too_large = SqlState::PROGRAM_LIMIT_EXCEEDED;
+    let expected = [too_large, SqlState::UNIQUE_VIOLATION];
+    let (mut pieces, mut are_deleted) = (Vec::from_iter(std::iter::once(0..ids.len())), false);
+    while let Some(piece) = pieces.pop() {
+        let (own_ids, columns) = (
+            &ids[piece.clone()],
+            Vec::from_iter(arrays.iter().map(|it| &it[piece.clone()])),
+        );
+        let mut parameters: Vec<&(dyn ToSql + Sync)> = vec![&own_ids];
+        parameters.extend(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
+        let expected = if are_deleted {
+            &expected[..1]
+        } else {
+            &expected
+        };
+        let Some(failure) = server.attempt(&insert, &parameters, expected)? else {
+            continue;
+        };
+        if failure == SqlState::UNIQUE_VIOLATION {
+            // An index is checked row by row, so a value that passes between two rows must be freed first.
+            delete(server, &path, &ids[piece.start..])?;
+            are_deleted = true;
+            pieces.push(piece);
+        } else if let [id] = own_ids {
+            delete(server, &path, own_ids)?;
+            oversize::keep(
+                server,
+                table,
+                id,
+                &Vec::from_iter(columns.iter().map(|it| &it[0])),
+            )?;
+        } else {
+            let middle = piece.start.midpoint(piece.end);
+            pieces.extend([middle..piece.end, piece.start..middle]);
+        }
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use circlestore::{FeedCursor, StoreId};
 
-use super::{PostgresError, layout::Layout, server::Server};
+use super::{PostgresError, layout::Layout, oversize, server::Server};
 use crate::Result;
 
 /// A table of one row.
@@ -55,6 +55,10 @@ impl StoredCopy {
                 .replace(found.oid)
                 .is_some_and(|it| it != found.oid)
             {
+                stored.cursor = None;
+            }
+            if table.has_oversize && server.find_tables(&[&oversize::path(server)])?[0].is_none() {
+                table.has_oversize = false;
                 stored.cursor = None;
             }
             if !found.has_key {

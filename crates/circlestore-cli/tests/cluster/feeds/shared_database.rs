@@ -13,6 +13,7 @@ fn the_copy_stays_true_in_a_database_that_others_use() {
         a_change_of_type_waits_for_a_report,
         a_step_outlasts_a_timeout_and_stops_if_it_keeps_failing,
         a_suspension_empties_the_copy,
+        a_row_that_is_too_large_is_kept_apart,
     ]);
 }
 
@@ -187,4 +188,32 @@ fn a_suspension_empties_the_copy(target: &Target) {
     agency.ada.change(&["revoke", "ben"]);
     assert_eq!(target.once(&agency.ben).error(), "Suspended");
     assert_eq!(target.rows(ALL_ROWS), [""; 0]);
+}
+
+fn a_row_that_is_too_large_is_kept_apart(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    agency.add(1);
+    target.once(&agency.ben).ok();
+    target.rows("CREATE INDEX ON item (body)");
+    agency.write("UPDATE item SET body = hex(randomblob(9000))");
+    (2..5).for_each(|id| agency.add(id));
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    assert_eq!(
+        target.rows("SELECT id FROM item ORDER BY 1"),
+        ["2", "3", "4"]
+    );
+    agency.migrate(
+        "ALTER TABLE item RENAME COLUMN body TO words; ALTER TABLE item ADD COLUMN stars DEFAULT 3",
+    );
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    assert_eq!(
+        target.rows("SELECT table_name, length(content ->> 'words'), content ->> 'stars' FROM circlestore_oversize"),
+        ["item|18000|3"]
+    );
+    agency.write("UPDATE item SET words = 'short' WHERE id = 1");
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows("SELECT words FROM item WHERE id = 1"),
+        ["short"]
+    );
 }

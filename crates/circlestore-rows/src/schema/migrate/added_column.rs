@@ -184,3 +184,12 @@ pub(in crate::schema) fn filled_values(
     };
     Ok([value(0)?, value(1)?])
 }
+
+impl crate::schema::Column {
+    /// Its default, as an expression that means the same outside a table's definition.
+    pub(crate) fn default_expression(&self) -> Option<String> {
+        super::lineage::default_of(self, None)
+            .ok()
+            .or_else(|| self.default.clone())
+    }
+}

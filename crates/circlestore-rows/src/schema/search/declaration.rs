@@ -14,11 +14,17 @@ const PASSED_ON: [&str; 6] = [
     "prefix",
     "tokenize",
 ];
+const ABOUT_STORAGE: [&str; 4] = [
+    "columnsize",
+    "content",
+    "content_rowid",
+    "contentless_delete",
+];
 const FTS5_TOKENIZERS: [&str; 4] = ["ascii", "porter", "trigram", "unicode61"];
 const FTS4_TOKENIZERS: [&str; 3] = ["porter", "simple", "unicode61"];
 
 #[derive(Clone)]
-pub(in crate::schema) struct DeclaredSearch {
+pub(crate) struct DeclaredSearch {
     pub at: usize,
     pub since: Position,
     pub name: String,
@@ -32,17 +38,30 @@ pub(in crate::schema) struct DeclaredSearch {
     options: Vec<(String, String, String)>,
 }
 
-/// The names of the columns that the definition of an FTS table lists.
-pub(crate) fn declared_columns(definition: &str) -> Option<Vec<String>> {
-    let source = crate::schema::parse::source::SchemaSource::new(definition);
-    let mut search = DeclaredSearch::read(*source.statements().first()?, Position::START)?.ok()?;
-    search.fill_in_columns(Vec::new()).ok()?;
-    Some(search.column_names())
-}
-
 impl DeclaredSearch {
+    /// `None` unless this is the definition of an FTS table.
+    pub fn of(definition: &str) -> Option<Self> {
+        let source = crate::schema::parse::source::SchemaSource::new(definition);
+        let mut search = Self::read(*source.statements().first()?, Position::START)?.ok()?;
+        search.fill_in_columns(Vec::new()).ok()?;
+        Some(search)
+    }
+
+    /// An option that changes answers, and that a device does not pass on.
+    pub fn lost_option(&self) -> Option<&str> {
+        let mut names = self
+            .options
+            .iter()
+            .filter(|it| it.1 != "0")
+            .map(|it| &*it.0);
+        names.find(|it| !PASSED_ON.contains(it) && !ABOUT_STORAGE.contains(it))
+    }
+
     /// `None` unless it is a `CREATE VIRTUAL TABLE`.
-    pub fn read(statement: Statement, since: Position) -> Option<Result<Self, Problem>> {
+    pub(in crate::schema) fn read(
+        statement: Statement,
+        since: Position,
+    ) -> Option<Result<Self, Problem>> {
         let is_virtual = statement.is(0, TK_CREATE) && statement.is(1, TK_VIRTUAL);
         is_virtual.then(|| Self::read_virtual(statement, since))
     }
@@ -89,7 +108,10 @@ impl DeclaredSearch {
     }
 
     /// FTS3 and FTS4 tables that name no column have those of their content table, or else one.
-    pub fn fill_in_columns(&mut self, of_content: Vec<String>) -> Result<(), Problem> {
+    pub(in crate::schema) fn fill_in_columns(
+        &mut self,
+        of_content: Vec<String>,
+    ) -> Result<(), Problem> {
         if self.columns.is_empty() && self.is_fts5() {
             return Err(Problem::InvalidSql("an FTS5 table needs a column".into()));
         } else if self.columns.is_empty() {

@@ -13,7 +13,7 @@ pub(super) mod feeds;
 mod replacements;
 pub(super) mod writes;
 
-pub(crate) use declaration::declared_columns;
+pub(crate) use declaration::DeclaredSearch;
 pub(crate) use writes::{is_mentioned, is_named};
 
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,10 @@ pub(crate) struct Feed {
 }
 
 impl SearchPlan {
+    pub(crate) fn has_column(&self, name: &str) -> bool {
+        self.columns.iter().any(|it| it.eq_ignore_ascii_case(name))
+    }
+
     /// The synced table that holds its text, if nothing else feeds it.
     pub(crate) fn own_rows(&self) -> Option<&String> {
         self.own_rows.as_ref()

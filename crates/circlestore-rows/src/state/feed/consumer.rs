@@ -6,7 +6,11 @@ use circlestore_protocol::{Audience, Position};
 use rusqlite::{Connection, OptionalExtension, Params, types::FromSql};
 use serde::{Deserialize, Serialize};
 
-use super::{DAMAGED, FeedCursor, FeedKind, description::Description, unpack};
+use super::{
+    DAMAGED, FeedCursor, FeedKind,
+    description::{Description, KeptValues},
+    unpack,
+};
 use crate::{Error, Result, value::pack};
 
 /// How many unacknowledged bytes a new consumer may have.
@@ -231,11 +235,12 @@ impl<'a> Consumer<'a> {
         &mut self,
         (history, position): ([u8; 32], Position),
         description: &Description,
+        kept: &KeptValues,
     ) -> Result<()> {
         if let Some((latest, _)) = self.marks.schema {
             let latest = self.description(latest)?;
-            if latest.kept_by(description) != latest {
-                self.erase_all_but(description)?;
+            if latest.kept_by(kept) != latest {
+                self.erase_all_but(kept)?;
             }
         }
         self.marks.schema = Some((self.marks.recorded.number + 1, history));
@@ -248,7 +253,7 @@ impl<'a> Consumer<'a> {
     }
 
     /// Erases the values of the tables and columns that have been dropped.
-    fn erase_all_but(&self, present: &Description) -> Result<()> {
+    fn erase_all_but(&self, present: &KeptValues) -> Result<()> {
         let next = "SELECT min(number) FROM circlestore__feed_records WHERE consumer = ? AND number > ? AND body NOT NULL";
         let update =
             "UPDATE circlestore__feed_records SET body = ? WHERE consumer = ? AND number = ?";

@@ -1,13 +1,16 @@
 //! The schema as a consumer is told it, and changes in those terms.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
 use super::{DAMAGED, unpack};
 use crate::{
     Result, Value,
-    schema::{ColumnId, Table, TableId},
+    schema::{ColumnId, Schema, Table, TableId},
     state::tables::Tables,
     value::{Row, pack},
 };
@@ -44,6 +47,27 @@ pub struct FeedColumn {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Description(pub Vec<Arc<FeedTable>>);
 
+/// The ids of the tables and columns whose values the store still has, there or in a rebuilt table.
+pub(super) struct KeptValues(BTreeMap<String, BTreeSet<String>>);
+
+impl KeptValues {
+    pub fn of(schema: &Schema) -> Self {
+        let kept = |table: &Table| {
+            let columns = (0..table.columns.len()).filter(|&id| schema.keeps_values_of(table, id));
+            let mut columns = Some(BTreeSet::from_iter(columns)).filter(|it| !it.is_empty())?;
+            columns.extend(table.hidden_key());
+            // A change means nothing without its row's key.
+            let has_key = table
+                .primary_key
+                .iter()
+                .all(|it| columns.contains(&it.column));
+            let ids = columns.into_iter().map(|id| column_id(table, id));
+            has_key.then(|| (table_id(table), ids.collect()))
+        };
+        Self(schema.tables.iter().filter_map(kept).collect())
+    }
+}
+
 /// A table's place in a [`Description`], and a row before and after. A record's body is a run of these.
 pub(super) type StoredChange = (usize, Option<Row>, Option<Row>);
 
@@ -75,12 +99,12 @@ impl Description {
         add(body, place, before, after);
     }
 
-    /// Its tables and columns that `later` still has.
-    pub fn kept_by(&self, later: &Self) -> Self {
+    /// Its tables and columns whose values are kept.
+    pub fn kept_by(&self, kept: &KeptValues) -> Self {
         let keep = |table: &Arc<FeedTable>| {
-            let later = &later.0[later.place_of(table)?];
+            let columns = kept.0.get(&table.id)?;
             let mut table = FeedTable::clone(table);
-            table.columns.retain(|column| later.has(column));
+            table.columns.retain(|column| columns.contains(&column.id));
             Some(Arc::new(table))
         };
         Self(self.0.iter().filter_map(keep).collect())
@@ -136,6 +160,14 @@ fn add(body: &mut Vec<u8>, place: usize, before: Option<Vec<&Value>>, after: Opt
 }
 
 /// An id has its migration's position in it, since a log that has lost a migration uses its numbers again.
+fn table_id(table: &Table) -> String {
+    format!("{}@{}", table.id.0, table.since)
+}
+
+fn column_id(table: &Table, number: ColumnId) -> String {
+    format!("{number}@{}", table.columns[number].since)
+}
+
 fn describe(tables: Tables<'_>, table: &Table) -> Result<FeedTable> {
     // SQLite does not list a hidden key that is the rowid.
     let select = "SELECT coalesce(max(type), 'INTEGER') FROM pragma_table_xinfo(?) WHERE name = ?";
@@ -145,7 +177,7 @@ fn describe(tables: Tables<'_>, table: &Table) -> Result<FeedTable> {
     for number in shown.filter(|&it| !table.columns[it].generated) {
         let column = &table.columns[number];
         columns.push(FeedColumn {
-            id: format!("{number}@{}", column.since),
+            id: column_id(table, number),
             name: column.name.clone(),
             declared_type: select.query_one((&table.name, &column.name), |row| row.get(0))?,
             is_key: table.is_key(number),
@@ -154,7 +186,7 @@ fn describe(tables: Tables<'_>, table: &Table) -> Result<FeedTable> {
         });
     }
     Ok(FeedTable {
-        id: format!("{}@{}", table.id.0, table.since),
+        id: table_id(table),
         name: table.name.clone(),
         columns,
         number: table.id,

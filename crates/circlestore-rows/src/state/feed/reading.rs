@@ -7,7 +7,7 @@ use circlestore_protocol::{Audience, Position};
 use super::{
     DAMAGED, FeedBatch, FeedChange, FeedCursor, FeedKind, FeedPage,
     consumer::{Consumer, Head},
-    description::Description,
+    description::{Description, KeptValues},
     unpack,
 };
 use crate::{Result, state::tables::Tables};
@@ -98,7 +98,11 @@ impl<'a> Feed<'a> {
         let (catalog, description) = (self.tables.catalog(), Description::of(self.tables)?);
         if !self.consumer.knows_schema(catalog.history_hash()) {
             let version = (catalog.history_hash(), catalog.schema().latest_position());
-            self.consumer.append_schema(version, &description)?;
+            self.consumer.append_schema(
+                version,
+                &description,
+                &KeptValues::of(catalog.schema()),
+            )?;
         }
         let mut bytes = 0;
         for &audience in audiences {

@@ -3,7 +3,11 @@
 use circlestore_protocol::{Audience, Position};
 use rusqlite::Connection;
 
-use super::{FeedKind, consumer::Consumer, description::Description};
+use super::{
+    FeedKind,
+    consumer::Consumer,
+    description::{Description, KeptValues},
+};
 use crate::{
     Result,
     state::{self, conflicts::Origin, edit::RowEdit, tables::Tables},
@@ -33,6 +37,7 @@ struct DescribedSchema {
     /// The hash of its history, and its latest migration.
     version: ([u8; 32], Position),
     description: Description,
+    kept: KeptValues,
 }
 
 /// The changes of one write in one audience, in the terms of the recorder's `schema`.
@@ -189,6 +194,7 @@ impl FeedRecorder {
             self.schema = Some(DescribedSchema {
                 version,
                 description,
+                kept: KeptValues::of(catalog.schema()),
             });
         }
         Ok(())
@@ -197,7 +203,7 @@ impl FeedRecorder {
     fn tell_schema(&self, consumer: &mut Consumer<'_>) -> Result<()> {
         match &self.schema {
             Some(it) if !consumer.knows_schema(it.version.0) => {
-                consumer.append_schema(it.version, &it.description)
+                consumer.append_schema(it.version, &it.description, &it.kept)
             }
             Some(_) | None => Ok(()),
         }

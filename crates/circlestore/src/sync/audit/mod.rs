@@ -6,7 +6,7 @@
 
 mod entries;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use circlestore_protocol::{
     Audience, Chain, FlowReceiver, Position, VerifiedEntry, Versions,
@@ -60,7 +60,7 @@ pub struct Log {
     /// trimmed, or whose verdict or author this device has forgotten.
     pub after: Position,
     /// Whether it is certain that the relay left nothing out. That can be checked only from the
-    /// log's start.
+    /// log's start, and for one row only if no migration may have changed its table's keys.
     pub is_proven_whole: bool,
     /// A relay has lost some of the writes up to this position, which are therefore not listed. Their rows came
     /// back from a device.
@@ -76,8 +76,14 @@ pub struct Audit {
     mark: Mark,
     trail: Trail,
     filter: RowFilter,
-    /// The positions of the deletes that have passed the filter, in order.
-    deletes: Vec<Position>,
+    /// Whether the write at a position has a delete that passes the filter. One that has been read and is
+    /// not here has none.
+    deletes: BTreeMap<Position, bool>,
+    /// Entries that are not yet in the log, each with the position that it undoes. If that is before the
+    /// audit's start, the entry waits here until that write has been asked for.
+    waiting: VecDeque<(LogEntry, Option<Position>)>,
+    /// The device can check only what came after this position.
+    earliest: Position,
     limit: usize,
     is_forwards: bool,
     /// The trail's hash chain as this device has it, and as the pages so far make it.
@@ -101,13 +107,16 @@ impl Audit {
                     database.rows().log_describer().row_filter(table, key)?,
                 ),
             };
-            let after = match trail {
-                Trail::Roster(_) => query.after,
-                Trail::Writes(audience) => query
-                    .after
-                    .max(database.rows().losses().verdicts_start(audience)?),
+            database
+                .rows()
+                .log_describer()
+                .check_audience(&filter, query.audience)?;
+            let earliest = match trail {
+                Trail::Roster(_) => Position::START,
+                Trail::Writes(audience) => database.rows().losses().verdicts_start(audience)?,
             };
-            let after = after.max(sync_state.rosters.horizon(query.audience));
+            let earliest = earliest.max(sync_state.rosters.horizon(query.audience));
+            let after = query.after.max(earliest);
             Ok(Self {
                 device: device.clone(),
                 relay: relay.to_owned(),
@@ -117,7 +126,9 @@ impl Audit {
                 mark: database.progress().roster,
                 trail,
                 filter,
-                deletes: Vec::new(),
+                deletes: BTreeMap::new(),
+                waiting: VecDeque::new(),
+                earliest,
                 limit: query.limit,
                 is_forwards: false,
                 chain: Chain::default(),
@@ -162,12 +173,19 @@ impl Audit {
                 )));
             }
             ToDevice::Welcome { .. } => {}
-            ToDevice::Audit(page) => self.read(page)?,
+            ToDevice::Audit(page) => match self.sought() {
+                Some(position) => self.read_undone(position, page)?,
+                None => self.read(page)?,
+            },
             _ => return Ok(None),
         }
-        let (trail, after, through) = (self.trail, self.reached, self.expected.last());
+        self.list_waiting();
+        let (after, through) = match self.sought() {
+            Some(position) => (Position(position.0 - 1), position),
+            None => (self.reached, self.expected.last()),
+        };
         Ok((!self.is_done()).then_some(ToRelay::Audit {
-            trail,
+            trail: self.trail,
             after,
             through,
         }))
@@ -175,7 +193,8 @@ impl Audit {
 
     /// Whether there is nothing more to ask for.
     pub fn is_done(&self) -> bool {
-        self.reached >= self.expected.last() || self.is_forwards && self.log.left_out > 0
+        let has_read_all = self.reached >= self.expected.last() && self.waiting.is_empty();
+        has_read_all || self.is_forwards && self.log.left_out > 0
     }
 
     /// The result, once it is done.
@@ -195,7 +214,7 @@ impl Audit {
             return Err(Tampering::Fork.into());
         }
         Ok(Log {
-            is_proven_whole,
+            is_proven_whole: is_proven_whole && !self.filter.may_mistake_rows(),
             lost_through,
             ..self.log
         })
@@ -258,12 +277,53 @@ impl Audit {
                 None => self.chain.extend(&entry, position),
             }
             let found = self.describe(position, saved_at, entry)?;
-            if let Some(AuditAction::Rows(changes)) = found.as_ref().map(|it| &it.audit_action)
-                && changes.iter().any(|it| it.change == "delete")
-            {
-                self.deletes.push(position);
+            self.waiting.extend(found);
+        }
+        self.reached = through;
+        Ok(())
+    }
+
+    /// The position of the write that the first waiting entry undoes, if that has yet to be read.
+    fn sought(&self) -> Option<Position> {
+        let (_, undone) = self.waiting.front()?;
+        undone.filter(|it| {
+            self.earliest < *it && *it <= self.log.after && !self.deletes.contains_key(it)
+        })
+    }
+
+    fn read_undone(&mut self, position: Position, page: AuditPage) -> Result<()> {
+        let mut entries = page.entries.into_iter();
+        let may_have_deleted = match entries.find(|(_, it)| it.position == position) {
+            Some((saved_at, PositionedEntry { entry, .. })) => {
+                let entry = self.sync_state.trusting(position, entry)?;
+                let found = self.describe(position, saved_at, entry)?;
+                found.is_some_and(|(it, _)| has_a_delete(&it))
             }
-            self.log.entries.extend(found);
+            None => true,
+        };
+        self.deletes.insert(position, may_have_deleted);
+        Ok(())
+    }
+
+    fn list_waiting(&mut self) {
+        while self.sought().is_none()
+            && let Some((mut entry, undone)) = self.waiting.pop_front()
+        {
+            // An undo of a write that can no longer be read may be about any row.
+            let may_have_deleted =
+                |at| self.deletes.get(&at).map_or(at <= self.log.after, |it| *it);
+            if let AuditAction::Rows(changes) = &mut entry.audit_action
+                && !undone.is_none_or(may_have_deleted)
+            {
+                changes.retain(|it| it.table != "circlestore_deletions");
+                if changes.is_empty() {
+                    continue;
+                }
+            }
+            if has_a_delete(&entry) {
+                self.deletes.insert(entry.position, true);
+            }
+            self.log.entries.push_back(entry);
             if self.log.entries.len() > self.limit {
                 match self.is_forwards {
                     true => self.log.entries.pop_back(),
@@ -272,18 +332,17 @@ impl Audit {
                 self.log.left_out += 1;
             }
         }
-        self.reached = through;
-        Ok(())
     }
 
     /// `None` for an entry that the audit is not about. Only the others' signatures are worth their
-    /// time.
+    /// time. Under a filter, an undo comes with the position of the write that it undoes.
     fn describe(
         &self,
         position: Position,
         saved_at: u64,
         entry: VerifiedEntry,
-    ) -> Result<Option<LogEntry>> {
+    ) -> Result<Option<(LogEntry, Option<Position>)>> {
+        let mut undone = None;
         let misplaced = Tampering::Disorder(position);
         let (audit_action, error) = match self.trail {
             Trail::Roster(audience) => {
@@ -296,7 +355,9 @@ impl Audit {
                     None,
                 )
             }
-            Trail::Writes(audience) => self.write_audit_action(audience, position, &entry)?,
+            Trail::Writes(audience) => {
+                self.write_audit_action(audience, position, &entry, &mut undone)?
+            }
         };
         let Some(audit_action) = audit_action else {
             return Ok(None);
@@ -308,7 +369,7 @@ impl Audit {
         (entry.into_entry().verify(rosters.id(), keys))
             .map_err(|denial| Tampering::Entry(position, denial))?;
         let user = rosters.store().principal(device).ok_or(misplaced)?.user;
-        Ok(Some(LogEntry {
+        let found = LogEntry {
             position,
             saved_at,
             id,
@@ -317,7 +378,8 @@ impl Audit {
             user_name: name_of(&self.sync_state, user),
             audit_action,
             error,
-        }))
+        };
+        Ok(Some((found, undone.filter(|_| !self.filter.passes_all()))))
     }
 
     fn write_audit_action(
@@ -325,6 +387,7 @@ impl Audit {
         audience: Audience,
         position: Position,
         entry: &VerifiedEntry,
+        undone: &mut Option<Position>,
     ) -> Result<(Option<AuditAction>, Option<&'static str>)> {
         let write = entry.write().ok_or(Tampering::Disorder(position))?;
         let part = write.part(audience).ok_or(Tampering::Disorder(position))?;
@@ -337,15 +400,19 @@ impl Audit {
         let rows = database.rows();
         let audit_action = match body.under(rows.schema(), position) {
             PartBody::Changes(part) => {
-                let has_deleted = |at| self.deletes.binary_search(&at).is_ok();
+                // Whether an undo stays is decided when it is listed.
+                let has_deleted = |at| {
+                    *undone = Some(at);
+                    true
+                };
                 let describer = rows.log_describer();
                 let changes = describer.logged_changes(position, &part, &self.filter, has_deleted);
                 (!changes.is_empty() || self.filter.passes_all())
                     .then_some(AuditAction::Rows(changes))
             }
-            PartBody::Migration(it) => self
-                .filter
-                .passes_all()
+            PartBody::Migration(it) => rows
+                .log_describer()
+                .lists_migration(position, &self.filter)
                 .then_some(AuditAction::Migration(it.ddl)),
             _ => Some(AuditAction::Unreadable),
         };
@@ -358,6 +425,10 @@ impl Audit {
                 .name_of_verdict(audience, entry.actor(), entry.first_id(), position)?,
         ))
     }
+}
+
+fn has_a_delete(entry: &LogEntry) -> bool {
+    matches!(&entry.audit_action, AuditAction::Rows(changes) if changes.iter().any(|it| it.change == "delete"))
 }
 
 fn chain_of(trail: Trail, database: &Database, sync_state: &SyncState) -> Result<Chain> {

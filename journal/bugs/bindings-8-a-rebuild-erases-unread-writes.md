@@ -1,0 +1,13 @@
+# A rebuild with another key erased unread writes from the feed
+
+**Found by** independent testing of the connectors.
+
+**How it showed.** Two applied writes never reached a consumer, after their table had gained an audience column.
+
+**Cause.** Such a rebuild drops the table, and a drop erases its waiting values.
+
+**Fix.** Values stay while a column of the same name has been filled from them. Going by the table's name alone would keep the values of a table that is dropped and created empty.
+
+**Test.** `a_rebuild_with_another_key_erases_only_the_values_that_it_leaves_out`, in `tests/end_to_end/feeds.rs`.
+
+**Cost.** A rebuild that leaves out or renames a column of the old key still erases the waiting changes.
