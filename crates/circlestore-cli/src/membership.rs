@@ -134,10 +134,17 @@ pub fn save_code(device: &Device, id: WriteId) -> Result<()> {
     }
 }
 
-/// Syncs, and does not fail for an audience that is waiting for its key.
+/// Syncs, and does not fail for an audience that is waiting for its key, or for writes that the operator holds back.
 pub fn sync_what_it_can(device: &Device) -> Result<()> {
     match progress::sync(device, None) {
-        Err(error) if !matches!(error.name(), "BadKey" | "Unconfirmed") => Err(error.into()),
+        Err(error)
+            if !matches!(
+                error.name(),
+                "BadKey" | "Unconfirmed" | "StoreFull" | "StoreSuspended"
+            ) =>
+        {
+            Err(error.into())
+        }
         Ok(()) | Err(_) => Ok(()),
     }
 }

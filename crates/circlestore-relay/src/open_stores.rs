@@ -13,7 +13,12 @@ use circlestore_protocol::StoreId;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::{Creation, Host, Unserved, context::RelayContext, engine::EngineError, store::Store};
+use crate::{
+    Creation, Host, Unserved,
+    context::{ClosedStore, RelayContext},
+    engine::EngineError,
+    store::Store,
+};
 
 /// A store that nobody has used for one to two times this long is closed.
 const IDLE: Duration = Duration::from_secs(300);
@@ -63,6 +68,7 @@ impl OpenStores {
             store.log.dismiss();
         }
         self.context.pages().forget(id);
+        self.context.closed_stores().forget(id);
         self.context.clear_alarm(id);
     }
 
@@ -152,8 +158,22 @@ pub(crate) async fn close_idle_stores(stores: Weak<OpenStores>, host: Arc<dyn Ho
         };
         let holds_reports =
             |slot: &StoreSlot| slot.store.get().is_some_and(|it| it.log.holds_reports());
-        stores.slots.lock().retain(|_, slot| {
-            is_in_use(slot) || holds_reports(slot) || !slot.was_idle.swap(true, Ordering::Relaxed)
-        });
+        let is_idle = |_: &StoreId, slot: &mut Arc<StoreSlot>| {
+            !is_in_use(slot) && !holds_reports(slot) && slot.was_idle.swap(true, Ordering::Relaxed)
+        };
+        let idle = Vec::from_iter(stores.slots.lock().extract_if(.., is_idle));
+        for (id, slot) in idle {
+            if let Some(store) = slot.store.get().filter(|it| it.log.check_serving().is_ok()) {
+                let (trim_points, snapshot) =
+                    (store.log.trim_points(), store.log.view().state.snapshot());
+                (stores.context.closed_stores()).keep(
+                    id,
+                    ClosedStore {
+                        snapshot,
+                        trim_points,
+                    },
+                );
+            }
+        }
     }
 }

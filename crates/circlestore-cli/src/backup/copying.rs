@@ -1,6 +1,10 @@
 //! Copying many stores, so that what is wrong with one leaves no other without its copy.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use circlestore_cluster::Clustered;
 use circlestore_protocol::{Position, StoreId};
@@ -11,7 +15,7 @@ use circlestore_relay::{
     restore, transfer,
 };
 
-use super::LogLocation;
+use super::{LogLocation, contents::Contents, making::is_unfinished};
 use crate::{CommandFailure, Result};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -89,21 +93,31 @@ impl Destination {
         }
     }
 
-    pub async fn take_each(
+    /// Copies a folder's stores here, and then fails if the folder is a backup that lacks anything. What it has whole
+    /// may be all that the operator has left.
+    pub async fn take_folder(
         &self,
-        source: &dyn Engine,
-        stores: &[StoreId],
-        is_gated: bool,
-    ) -> Result<Outcomes> {
+        source: &Embedded,
+        folder: &Path,
+        only: Option<StoreId>,
+        is_gated: impl Fn(StoreId) -> bool,
+    ) -> Result<Vec<(StoreId, Tip)>> {
         let restrictions = source.restrictions().await.map_err(TransferError::Source)?;
-        let (mut outcomes, engines) = (Outcomes::default(), [source, self.engine()]);
-        for &store in stores {
+        let (mut outcomes, engines) = (Outcomes::default(), [self.engine(), source]);
+        for store in live_stores(source, only).await? {
             let taken = self
-                .take(store, source, restrictions.of(store), is_gated)
+                .take(store, source, restrictions.of(store), is_gated(store))
                 .await;
             outcomes.add_unless_down(store, taken, &engines).await?;
         }
-        Ok(outcomes)
+        for store in Contents::read(folder)?.lacking_in(source, only).await? {
+            outcomes.add(store, Err(TransferError::Incomplete(store).into()));
+        }
+        let taken = outcomes.finish()?;
+        if only.is_none() && is_unfinished(folder)? {
+            return Err(CommandFailure::UnfinishedBackup(taken.len()));
+        }
+        Ok(taken)
     }
 
     /// Copies a store here, with its suspension and its quota. If it `is_gated`, it is left stopped.

@@ -23,10 +23,7 @@ use clap::{
 };
 use serde_json::json;
 
-use self::{
-    contents::Contents,
-    copying::{Destination, Outcomes, live_stores},
-};
+use self::copying::{Destination, Outcomes};
 use crate::{CommandFailure, Output, Result, output::counted};
 
 /// Where relays keep their logs.
@@ -88,6 +85,9 @@ pub struct BackupArguments {
     /// The folder of an embedded relay that has been stopped
     #[arg(value_parser = folder())]
     from: PathBuf,
+    /// The folder is a copy that lacks nothing, so its stores take writes at once
+    #[arg(long)]
+    nothing_lost: bool,
     #[command(flatten)]
     storage: ClusterStorage,
 }
@@ -130,25 +130,17 @@ fn copy_back(arguments: Restore, output: Output) -> Result<()> {
     })
 }
 
-/// The stores that a backup has whole may be all that the operator has left, so they are restored whatever it lacks.
 async fn restore_backup(
     folder: &Path,
     logs: &LogLocation,
     is_gated: bool,
 ) -> Result<Vec<(StoreId, Tip)>> {
     let backup = Embedded::open_existing(folder)?;
-    let stores = live_stores(&backup, logs.store).await?;
-    let restore = async |to: &Destination| to.take_each(&backup, &stores, is_gated).await;
-    let mut outcomes = Destination::with(logs, restore).await?;
-    let contents = Contents::read(folder)?;
-    for store in contents.lacking_in(&backup, logs.store).await? {
-        outcomes.add(store, Err(TransferError::Incomplete(store).into()));
-    }
-    let restored = outcomes.finish()?;
-    if logs.store.is_none() && making::is_unfinished(folder)? {
-        return Err(CommandFailure::UnfinishedBackup(restored.len()));
-    }
-    Ok(restored)
+    let restore = async |to: &Destination| {
+        to.take_folder(&backup, folder, logs.store, |_| is_gated)
+            .await
+    };
+    Destination::with(logs, restore).await
 }
 
 async fn restore_from_archive(
@@ -192,7 +184,11 @@ pub fn verify_mirror(VerifyMirror { place, store }: VerifyMirror, output: Output
 }
 
 pub fn move_to_cluster(
-    BackupArguments { from, storage }: BackupArguments,
+    BackupArguments {
+        from,
+        nothing_lost,
+        storage,
+    }: BackupArguments,
     output: Output,
 ) -> Result<()> {
     report(output, "Moved", async {
@@ -200,14 +196,19 @@ pub fn move_to_cluster(
         // It may be behind its mirror, from which another relay could go on serving.
         source.require_no_mirror()?;
         let cluster = Clustered::connect_as_destination(&storage).await?;
-        let (destination, stores) = (
-            Destination::Cluster(cluster.clone()),
-            live_stores(&source, None).await?,
-        );
+        let old = match nothing_lost {
+            true => Vec::new(),
+            false => (source.stores_that_may_be_old().await).map_err(TransferError::Source)?,
+        };
+        if !old.is_empty() {
+            tracing::warn!(
+                "the folder is a copy, and --nothing-lost was not given, so its stores wait for `circlestore restart`"
+            );
+        }
+        let destination = Destination::Cluster(cluster.clone());
         let moved = destination
-            .take_each(&source, &stores, false)
-            .await?
-            .finish()?;
+            .take_folder(&source, &from, None, |it| old.contains(&it))
+            .await?;
         move_deletions(&source, &cluster).await?;
         source.retire().await?;
         Ok(moved)

@@ -343,3 +343,19 @@ fn a_store_that_was_deleted_and_restored_is_trimmed_again() {
     eventually("it is served", || ada.run(&["sync"]).status.success());
     work_until_trimmed();
 }
+
+#[test]
+fn moving_a_backup_stops_its_stores_and_a_retired_folder_is_not_backed_up() {
+    let cluster = Cluster::start(&[]);
+    let old = cluster.site.relay();
+    let ada = cluster.site.store(&old.url, SCHEMA);
+    run(&cluster, &["backup", "backup", "--data=relay"]).ok();
+    run(&cluster, &["move", "backup", "CLUSTER"]).ok();
+    ada.ok(&["relays", &cluster.urls()[0]]);
+    ada.write("INSERT INTO item VALUES ('on an old log', 1)");
+    assert_eq!(ada.error(&["sync"]), "RelayRestored");
+    assert_eq!(
+        run(&cluster, &["backup", "later", "--data=backup"]).error(),
+        "FolderRetired"
+    );
+}

@@ -290,3 +290,67 @@ fn files_alone_fill_a_store() {
         ada.run(&["sync"]).json()["error"] == "StoreFull"
     });
 }
+
+#[test]
+fn a_chunk_store_that_has_lost_its_end_is_filled_from_the_mirror() {
+    let mut host = Host::new(true);
+    host.relay.stop();
+    let whole = host.list("relay");
+    let chunk_store = host.relay.data.join("chunk_store.sqlite");
+    spoil(&chunk_store, "DELETE FROM uploads");
+    spoil(&chunk_store, "UPDATE commits SET count = 0");
+    fs::remove_file(host.relay.data.join("witness")).unwrap();
+    host.relay.start();
+    assert_eq!(host.list("relay"), whole);
+}
+
+#[test]
+fn an_update_that_stops_among_the_chunks_leaves_no_record_that_names_them() {
+    let host = Host::new(false);
+    let (ada, before) = (&host.admins[0], host.back_up().ok());
+    let file = ada.field(
+        &["file", "put", &host.site.file("photo", [8; 50_000])],
+        "file",
+    );
+    ada.write(&format!("INSERT INTO item (id) VALUES ('{file}')"));
+    ada.sync();
+    let refuse =
+        "CREATE TRIGGER refuse BEFORE INSERT ON uploads BEGIN SELECT raise(ABORT, 'no'); END";
+    let chunk_store = rusqlite::Connection::open(host.site.path("backup/chunk_store.sqlite"));
+    chunk_store.unwrap().execute_batch(refuse).unwrap();
+    assert_eq!(host.back_up().error(), "CopyFailed");
+    assert_eq!(host.restore("backup").ok(), before);
+}
+
+#[test]
+fn a_refused_write_holds_up_neither_invites_nor_the_checkpoints_that_free_a_full_store() {
+    let site = Site::new();
+    let relay = Relay::new(site.path("relay"))
+        .with(&["--retention", "1s"])
+        .started();
+    let ada = site.store(&relay.url, NOTES);
+    for _ in 0..60 {
+        ada.write("REPLACE INTO item (id, body) VALUES ('changing', randomblob(100000))");
+    }
+    ada.sync();
+    let suspend = [
+        "stores",
+        "--json",
+        "suspend",
+        &ada.field(&["status"], "store"),
+        "--data",
+    ];
+    Ran::of(circlestore(&suspend).arg(&relay.data)).ok();
+    eventually("a write is refused", || {
+        ada.write("INSERT INTO item (id) VALUES (random())");
+        ada.run(&["sync"]).json()["error"] == "StoreSuspended"
+    });
+    site.device("ben")
+        .ok(&["join", &ada.field(&["invite", "ben"], "code")]);
+    let mut keeper = ada.spawn(&["keeper"]);
+    eventually("a checkpoint is published", || {
+        assert!(!keeper.has_ended());
+        let listed = Ran::of(circlestore(&["stores", "--json", "list", "--data"]).arg(&relay.data));
+        listed.ok()["stores"][0]["checkpoint_bytes"] != 0
+    });
+}

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::closed_stores::{ClosedStore, ClosedStores};
 use self::{chunk_cache::ChunkCache, page_cache::PageCache, restricted::RestrictedStores};
 use crate::{
     Alarm, Host, Limits,
@@ -23,6 +24,7 @@ use crate::{
 };
 
 mod chunk_cache;
+mod closed_stores;
 pub(crate) mod kept_uploads;
 pub(crate) mod page_cache;
 mod restricted;
@@ -45,6 +47,7 @@ pub(crate) struct RelayContext {
     metrics: Metrics,
     chunks: ChunkCache,
     pages: PageCache,
+    closed_stores: ClosedStores,
     uploads: kept_uploads::KeptUploads,
     subscribers: Gauge,
     chunk_cache_url: OnceLock<String>,
@@ -82,6 +85,7 @@ impl RelayContext {
             limits,
             chunks: ChunkCache::default(),
             pages: PageCache::default(),
+            closed_stores: ClosedStores::default(),
             subscribers: Gauge::default(),
             chunk_cache_url: OnceLock::new(),
             reads,
@@ -128,6 +132,10 @@ impl RelayContext {
 
     pub fn pages(&self) -> &PageCache {
         &self.pages
+    }
+
+    pub fn closed_stores(&self) -> &ClosedStores {
+        &self.closed_stores
     }
 
     /// How many sessions follow any store.

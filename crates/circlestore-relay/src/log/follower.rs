@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use super::{
     LogView, OUT_OF_TOUCH, StoreLog, TailRecord,
-    rebuilding::{Rebuilt, rebuild},
+    rebuilding::{Rebuilt, rebuild, reopen},
 };
 use crate::{
     Alarm, Unserved,
@@ -47,7 +47,7 @@ impl LogFollower {
             trim_points,
             snapshot_bytes,
             replayed_bytes,
-        } = rebuild(&context, store).await?;
+        } = reopen(&context, store).await?;
         tracing::info!(%store, head = %state.tip().position, replayed_bytes, "store opened");
         let (in_touch, view) = (context.host().now(), LogView::new(state, trim_points));
         let log = Arc::new(StoreLog::new(context, view));

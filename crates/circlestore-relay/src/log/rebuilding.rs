@@ -1,17 +1,21 @@
 //! Getting a store's state from its engine: a snapshot, and the records since.
 
+use std::{sync::Arc, time::Duration};
+
 use bytes::Bytes;
 use circlestore_protocol::{Audience, StoreId};
 
 use crate::{
     Alarm, Unserved,
-    context::RelayContext,
+    context::{ClosedStore, RelayContext},
     engine::{Engine, EngineError, LogRange},
     record::RecordStream,
     state::{LogState, TrimPoints},
 };
 
 const REPLAY_PAGE_BYTES: usize = 4 << 20;
+/// Shorter than a device waits for a silent relay.
+const HISTORY_WITHIN: Duration = Duration::from_secs(1);
 
 /// A store as its engine has it.
 pub(super) struct Rebuilt {
@@ -19,6 +23,45 @@ pub(super) struct Rebuilt {
     pub trim_points: TrimPoints,
     pub snapshot_bytes: usize,
     pub replayed_bytes: usize,
+}
+
+/// As [`rebuild`]. If the engine cannot serve the store's history, it goes on from where the store was closed.
+pub(super) async fn reopen(context: &RelayContext, store: StoreId) -> Result<Rebuilt, Unserved> {
+    let mut rebuilding = std::pin::pin!(rebuild(context, store));
+    let Some(closed) = context.closed_stores().get(store) else {
+        return rebuilding.await;
+    };
+    let rebuilt = match context.host().within(HISTORY_WITHIN, &mut rebuilding).await {
+        Some(Err(Unserved::Engine(error))) => {
+            unchanged(context, store, closed).await.ok_or(error)?
+        }
+        Some(outcome) => outcome?,
+        None => match unchanged(context, store, closed).await {
+            Some(rebuilt) => rebuilt,
+            None => rebuilding.await?,
+        },
+    };
+    context.closed_stores().forget(store);
+    Ok(rebuilt)
+}
+
+/// A closed store, if the engine confirms that neither its log nor its trim points have changed since.
+async fn unchanged(context: &RelayContext, store: StoreId, closed: ClosedStore) -> Option<Rebuilt> {
+    let (engine, mut state) = (
+        context.engine(),
+        LogState::restore(store, &closed.snapshot)?,
+    );
+    let later = engine
+        .trim_points(store, closed.trim_points.version)
+        .await
+        .ok()?;
+    state.prune(&closed.trim_points);
+    (later.is_none() && engine.head(store).await.ok()? == state.tip()).then(|| Rebuilt {
+        state,
+        trim_points: Arc::unwrap_or_clone(closed.trim_points),
+        snapshot_bytes: closed.snapshot.len(),
+        replayed_bytes: 0,
+    })
 }
 
 pub(super) async fn rebuild(context: &RelayContext, store: StoreId) -> Result<Rebuilt, Unserved> {

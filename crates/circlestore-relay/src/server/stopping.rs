@@ -38,6 +38,17 @@ pub(super) async fn stop_if_copied(embedded: &Embedded, config: &Config) -> Resu
     Ok(())
 }
 
+impl Embedded {
+    /// The stores that a relay would stop if it were started on this folder, because that may be an old copy.
+    pub async fn stores_that_may_be_old(&self) -> Result<Vec<StoreId>, EngineError> {
+        match self.provenance() {
+            Provenance::Original => Ok(Vec::new()),
+            Provenance::Unmarked => stores_as_copied(self).await,
+            Provenance::Copy => self.stores().await,
+        }
+    }
+}
+
 /// The stores that have taken nothing since they were copied here. In a folder without a marker, that is what
 /// shows a backup.
 async fn stores_as_copied(engine: &dyn Engine) -> Result<Vec<StoreId>, EngineError> {

@@ -325,6 +325,24 @@ impl<'a> Outlet<'a> {
             .await??)
     }
 
+    /// Awaits the opening of a store for an enrolment, which would start again from nothing at another relay.
+    pub async fn await_opening<T>(
+        &mut self,
+        opening: impl Future<Output = Result<T, Unserved>>,
+    ) -> Result<T, End> {
+        let (context, mut opening) = (self.context, std::pin::pin!(opening));
+        let kept = self.keep_device_for(&mut opening, |_| true);
+        // After that long the engine may be stuck, and the device is left to try elsewhere.
+        let opened = context
+            .host()
+            .within(context.limits().handshake(), kept)
+            .await;
+        Ok(match opened {
+            Some(opened) => opened??,
+            None => opening.await?,
+        })
+    }
+
     pub async fn flush(&mut self) -> Result<(), End> {
         poll_fn(|cx| self.downlink.line().poll_flush(cx))
             .await

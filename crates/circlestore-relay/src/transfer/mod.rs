@@ -144,8 +144,9 @@ async fn copy(
         let snapshot = source.snapshot(store).await.map_err(Source)?;
         let end = source.head(store).await.map_err(Source)?;
         let (tip, was_complete, present) = transfer.begin(&trim_points, end).await?;
-        transfer.log(tip, end, was_complete).await?;
+        // Chunks go first, so that a copy which is cut short has no record without those that it names.
         transfer.chunks().await?;
+        transfer.log(tip, end, was_complete).await?;
         transfer.receipts(&trim_points).await?;
         // The copy holds all that these trim points need only if nothing was deleted by higher
         // ones.

@@ -17,6 +17,7 @@ mod greeting_again;
 mod large_circles;
 mod limits;
 mod mirror;
+mod opening;
 mod publishing;
 mod reporting;
 mod reservations;

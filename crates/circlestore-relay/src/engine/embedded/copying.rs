@@ -6,7 +6,7 @@ use rusqlite::{Connection, MAIN_DB, OpenFlags};
 
 use super::{
     Embedded, OpenError,
-    folder::{CHUNK_STORE, DATABASE, WITNESS},
+    folder::{CHUNK_STORE, DATABASE, RETIRED, WITNESS},
     operating::RESTRICTIONS,
 };
 use crate::engine::EngineError;
@@ -29,6 +29,7 @@ impl Embedded {
     /// original.
     pub fn open_copy(path: &Path, scratch: &Path) -> Result<Self, OpenError> {
         require_log(path)?;
+        require_not_retired(path)?;
         copy(path, scratch).map_err(|error| OpenError::Unusable(path.into(), error))?;
         Self::open_any(scratch).map_err(|mut error| {
             if let OpenError::Truncated { path: file, .. } = &mut error {
@@ -56,6 +57,13 @@ pub(super) fn require_log(path: &Path) -> Result<(), OpenError> {
         Ok(true) => Ok(()),
         Ok(false) => Err(OpenError::Empty(path.into())),
         Err(error) => Err(OpenError::Unusable(path.into(), error.into())),
+    }
+}
+
+pub(super) fn require_not_retired(path: &Path) -> Result<(), OpenError> {
+    match path.join(RETIRED).exists() {
+        true => Err(OpenError::Retired(path.into())),
+        false => Ok(()),
     }
 }
 

@@ -212,7 +212,7 @@ impl DataFolder {
         witness.write_all(&commits.to_le_bytes())
     }
 
-    fn witnessed(&self, file: Counted) -> io::Result<Option<u64>> {
+    pub fn witnessed(&self, file: Counted) -> io::Result<Option<u64>> {
         let (mut witness, mut bytes) = (self.witness.lock(), [0; 8]);
         witness.seek(file.offset())?;
         match witness.read_exact(&mut bytes) {

@@ -11,7 +11,9 @@ use rusqlite::{Connection, OptionalExtension, params};
 use tokio::sync::oneshot;
 
 use super::{
-    Embedded, OpenError, tables,
+    Embedded, OpenError,
+    folder::Counted,
+    tables,
     writer::{DatabaseEdit, QueuedAppend, WriterJob},
 };
 use crate::{
@@ -19,12 +21,15 @@ use crate::{
     record::LogHash,
 };
 
-/// `unsent` has the appends that were acknowledged ahead of a mirror that lags.
+/// `unsent` has the appends that were acknowledged ahead of a mirror that lags. `mirrored_chunk_store` has a number
+/// of commits that the chunk store had when the cursor last moved.
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS mirror (one INTEGER PRIMARY KEY, id TEXT NOT NULL, binds INTEGER NOT NULL, cursor BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS mirrored_chunk_store (one INTEGER PRIMARY KEY, commits INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS unsent (turn INTEGER PRIMARY KEY, link BLOB NOT NULL UNIQUE, batch BLOB NOT NULL);";
 
-const FORGET: &str = "DROP TABLE mirror; DROP TABLE unsent; DROP TABLE IF EXISTS mirror_address;";
+const FORGET: &str = "DROP TABLE mirror; DROP TABLE unsent; DROP TABLE IF EXISTS mirror_address;
+    DROP TABLE IF EXISTS mirrored_chunk_store;";
 
 /// A folder's place in its mirror.
 #[derive(Debug, Clone)]
@@ -58,6 +63,11 @@ impl MirrorRow {
             .execute(params![self.id, self.binds, self.cursor])
             .map(drop)
     }
+}
+
+fn require_chunk_commits(log: &Connection, commits: i64) -> rusqlite::Result<()> {
+    let raise = "INSERT INTO mirrored_chunk_store VALUES (1, ?1) ON CONFLICT DO UPDATE SET commits = ?1 WHERE commits < ?1";
+    log.prepare_cached(raise)?.execute([commits]).map(drop)
 }
 
 impl Embedded {
@@ -150,13 +160,39 @@ impl Embedded {
         sent: Vec<LogHash>,
         row: MirrorRow,
     ) -> Result<Vec<bool>, EngineError> {
+        let chunk_commits = self
+            .0
+            .folder
+            .witnessed(Counted::ChunkStore)?
+            .unwrap_or_default();
         self.commit_with(edits, move |log| {
             row.write(log)?;
+            require_chunk_commits(log, chunk_commits as i64)?;
             let mut forget = log.prepare_cached("DELETE FROM unsent WHERE link = ?")?;
             sent.iter()
                 .try_for_each(|link| forget.execute([link]).map(drop))
         })
         .await
+    }
+
+    /// Whether the chunk store lacks edits that the cursor has passed. Once it has, no later commits make up for that.
+    pub(in crate::engine) async fn has_a_short_chunk_store(&self) -> Result<bool, EngineError> {
+        let found = self
+            .0
+            .folder
+            .witnessed(Counted::ChunkStore)?
+            .unwrap_or_default();
+        let is_short = self.query(move |log| {
+            let more = "SELECT 1 FROM mirrored_chunk_store WHERE commits > ?";
+            Ok(log.table_exists(None, "mirrored_chunk_store")?
+                && log.prepare(more)?.exists([found as i64])?)
+        });
+        let is_short = is_short.await?;
+        if is_short {
+            self.commit_with(Vec::new(), |log| require_chunk_commits(log, i64::MAX))
+                .await?;
+        }
+        Ok(is_short)
     }
 
     /// Appends batches that the mirror lacks, and keeps them to be sent again after a crash. Each

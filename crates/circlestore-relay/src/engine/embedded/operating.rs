@@ -14,8 +14,8 @@ use rusqlite::OptionalExtension;
 
 use super::{
     Embedded, OpenError,
-    copying::require_log,
-    folder::{CHUNK_STORE, DATABASE, RETIRED},
+    copying::{require_log, require_not_retired},
+    folder::{CHUNK_STORE, DATABASE},
     tables,
 };
 use crate::{
@@ -34,9 +34,7 @@ impl OperatedFolder {
     pub fn open(path: &Path) -> Result<Self, OpenError> {
         require_log(path)?;
         let folder = Self(path.into());
-        if path.join(RETIRED).exists() {
-            return Err(OpenError::Retired(folder.0));
-        }
+        require_not_retired(path)?;
         match folder.explain(tables::stored_format(&path.join(DATABASE)))? {
             Some((format, false)) => Err(OpenError::UnknownFormat(folder.0, format)),
             Some((_, true)) | None => Ok(folder),

@@ -10,7 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     MirrorError, Place,
     applier::apply,
-    batch::{Content, Cursor, Edit, MirrorBatch},
+    batch::{Content, Cursor, Edit, Link, MirrorBatch},
     layout::{self, ObjectHash, Span},
 };
 use crate::{
@@ -145,6 +145,20 @@ impl<'a> CatchingUp<'a> {
             ))
         }
     }
+}
+
+/// How far the batches in these objects continue a chain.
+pub(super) async fn reach_of(
+    place: &Place,
+    mut link: Link,
+    spans: Vec<Span>,
+) -> Result<Link, MirrorError> {
+    for spans in group(spans) {
+        for (batch, hash) in fetch(place.clone(), spans).await? {
+            link = link.then(&batch, hash).unwrap_or(link);
+        }
+    }
+    Ok(link)
 }
 
 fn group(spans: Vec<Span>) -> Vec<Vec<Span>> {

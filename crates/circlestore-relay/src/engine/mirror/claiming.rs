@@ -10,7 +10,7 @@ use super::{
     MirrorError, Place, Settings,
     applier::apply,
     batch::{Content, Cursor, Link, MirrorBatch, Promise},
-    catching_up::{CatchingUp, Reading},
+    catching_up::{CatchingUp, Reading, reach_of},
     copies::FullCopy,
     layout::{self, Floor, LEFT, Landmark, Survey},
 };
@@ -198,12 +198,27 @@ async fn catch_up(
     if cursor.link.number < copy.link.number {
         return copy.adopt(local, place).await.map(|()| None);
     }
+    let lacks_chunks =
+        (local.has_a_short_chunk_store().await).map_err(|error| local.unusable(error))?;
     let is_related = cursor.link == copy.link;
     let spans = survey.spans_from(cursor.link.number + u64::from(is_related));
     let reading = CatchingUp::read(local, place, &mut cursor, spans, is_related).await?;
     let floor = Floor::read(place).await?.map(|(_, height)| height);
     match reading {
-        Reading::Level if floor <= Some(cursor.link.number) => Ok(Some((cursor, copy, floor))),
+        Reading::Level if floor <= Some(cursor.link.number) => {
+            if !lacks_chunks {
+                return Ok(Some((cursor, copy, floor)));
+            }
+            tracing::warn!(
+                "the chunk store has lost its end, so the folder is made anew from the mirror"
+            );
+            // The folder's log must not be given up for a mirror that cannot bring it back.
+            let later = survey.spans_from(copy.link.number + 1);
+            if reach_of(place, copy.link, later).await?.number < cursor.link.number {
+                return Err(place.damaged("a batch after its full copy is missing"));
+            }
+            copy.adopt(local, place).await.map(|()| None)
+        }
         Reading::Level | Reading::Broken => {
             Err(place.damaged(format!("batch {} is missing", cursor.link.number + 1)))
         }

@@ -1,7 +1,7 @@
 //! What must wait after a relay's answer, and until when.
 //!
-//! A refusal of an ordinary entry never delays the urgent lane. A spent budget holds back only the item that was
-//! refused, and so the rest of its lane.
+//! A refusal of an ordinary entry never delays the urgent lane. A spent budget, or a store that is full or suspended,
+//! holds back only the item that was refused, and so the rest of its lane.
 
 use std::collections::BTreeMap;
 
@@ -219,7 +219,14 @@ impl Pauses {
             Refusal::Busy { .. } => Position::START,
             _ => at,
         };
-        self.ordinary.extend(position, now_ms + pause);
+        match (served, refusal) {
+            // Such a store still takes codes, and the checkpoints that let it shrink.
+            (Some((Lane::Writes, id)), Refusal::StoreSuspended | Refusal::StoreFull) => {
+                self.hold_back(id, now_ms + pause, false);
+                self.ordinary.extend(position, now_ms + PASSING_PAUSE_MS);
+            }
+            _ => self.ordinary.extend(position, now_ms + pause),
+        }
         match (served, refusal) {
             (Some((Lane::Urgent, id)), _)
                 if self.gate.is_some() || matches!(refusal, Refusal::Busy { .. }) =>
