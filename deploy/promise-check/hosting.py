@@ -55,6 +55,9 @@ class HostedStore(DefaultStore):
         deadline = time.monotonic() + 120
         while "error" in ben.insist("sync") and time.monotonic() < deadline:
             time.sleep(0.5)
+            # The order may have gone to a dead relay's folder, just before a copy with the restriction replaced that.
+            if self.run.servers.is_restricted(store):
+                self.run.servers.restrict(*end)
         self.sync(ada)
         arrived = self.labels(ada)
         self.note("writes that are not there once after the restriction", [it for it in labels if arrived.count(it) != 1])

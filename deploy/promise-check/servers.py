@@ -105,7 +105,7 @@ class Node:
 class Servers:
     def __init__(self, run):
         self.run, self.nodes, self.is_up = run, {}, True
-        # No backup or mirror has an operator's restrictions, so each new folder of an embedded relay ends them.
+        # An operator's order is lost with an embedded relay's folder, if it came after the last backup of that.
         self.new_folders = 0
         threading.Thread(target=self.supervise, daemon=True).start()
 
@@ -138,6 +138,14 @@ class Servers:
         while (done := subprocess.run(list(map(str, [self.run.binary, "stores", *words, *self.logs()])), capture_output=True, text=True)).returncode:
             assert time.monotonic() < deadline, done.stderr
             time.sleep(0.5)
+
+    def is_restricted(self, store: str) -> bool:
+        """Whether an embedded relay's folder says so. A cluster never loses an operator's order."""
+        if "--data" not in self.logs():
+            return False
+        done = subprocess.run(list(map(str, [self.run.binary, "--json", "stores", "list", *self.logs()])), capture_output=True, text=True)
+        listed = [] if done.returncode else json.loads(done.stdout)["stores"]
+        return any(it["store"] == store and (it["suspended"] or it["quota_bytes"]) for it in listed)
 
     def back_up(self):
         """Brings the last backup up to date, or starts a new one if the relays have trimmed past it."""
