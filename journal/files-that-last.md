@@ -27,7 +27,8 @@ The first attempt had the relay note each claim that it ignores, and let a sourc
 Testing broke it both ways. The backup can be older than the note, and the source then shared an unshared file. Or the backup has the old circle's claim and not that of a move, and the source was refused.
 
 Both guessed, for want of evidence. Now every device notes who wrote each reference and at which position, and the relay asks the rosters whether that user could share the file then.
-Asking a relay about each new reference would also be evidence, but would cost a request from every reader of every such row. The first rule remains for rows that came in a checkpoint.
+Asking a relay about each new reference would also be evidence, but would cost a request from every reader of every such row.
+A row from a checkpoint has no known writer. Its file is claimed only if relays would otherwise delete it, and its uploader has been in that audience.
 
 The writer is the source's word. A source with an altered program, who has a file's reference, can therefore get the file.
 

@@ -10,7 +10,9 @@ use circlestore::{
     Audience, CircleId, Device, FileReference, Invitation, NewStore, Value, WriteId,
 };
 use circlestore_protocol::WriteKind;
+use circlestore_relay::engine::Chunks;
 use fastrand::Rng;
+use futures_util::FutureExt;
 
 use crate::{
     diary::Diary,
@@ -69,6 +71,9 @@ pub fn play(seed: u64, diary: &Diary) -> Checked {
     }
     (0..rng.usize(..15)).try_for_each(|_| story.step())?;
     story.check_everyone()?;
+    if !story.stage.trims {
+        story.lose_a_new_file_unnoticed(rng.usize(..PLAYERS))?;
+    }
     // Now every member has every file, and so has some to lose.
     story.change_members(rng.usize(1..PLAYERS), false)?;
     story.check_everyone()
@@ -280,6 +285,30 @@ impl Story {
         self.stage
             .diary
             .count("files: the relay goes back to a backup");
+        Ok(())
+    }
+
+    /// The log stays as it is, so only the file's author can find out.
+    fn lose_a_new_file_unnoticed(&mut self, author: usize) -> Checked {
+        self.stage.set_online(author, true);
+        self.store_a_file(author)?;
+        self.stage.settle()?;
+        self.note_logged();
+        let (engine, store) = (self.stage.backup(), self.stage.store());
+        let publisher = self.files.last().map(|it| it.reference.id().publisher());
+        let lose = async {
+            engine
+                .drop_chunks(store, &engine.uploads(store, publisher).await?)
+                .await
+        };
+        ensure!(
+            matches!(lose.now_or_never(), Some(Ok(()))),
+            Soundness,
+            "chunks cannot be dropped"
+        );
+        let was_restored = self.stage.is_restored;
+        self.stage.put_back(&engine);
+        self.stage.is_restored = was_restored;
         Ok(())
     }
 

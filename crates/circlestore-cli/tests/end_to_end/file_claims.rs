@@ -185,6 +185,12 @@ fn a_source_claims_the_files_of_the_rows_that_it_brings_back_unless_they_were_un
     name_in(&ben, &team, &file);
     name_in(&dan, &other, "nothing");
     sync_in_turn(&[&ben, &dan, &ada]);
+    // A device knows no writers of the rows that it has from a checkpoint, or from before an upgrade.
+    let database = rusqlite::Connection::open(ada.folder.join("circlestore.db"));
+    assert_eq!(
+        database.and_then(|it| it.execute("DELETE FROM circlestore__file_writers", [])),
+        Ok(3)
+    );
 
     restore_and_restart(&site, &mut relay, &ada);
     ada.change(&["restart", "--end"]);
@@ -276,4 +282,45 @@ fn a_lost_write_claims_a_new_file_that_only_a_rejected_one_has_named_before() {
     ben.sync();
     assert!(ben.outcome(&lost).starts_with("lost"));
     assert_reads(&ada, &file, b"photo");
+}
+
+#[test]
+fn a_source_makes_the_lost_claim_of_a_member_who_has_been_removed_since() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let (ben, file) = (ada.invite("ben"), put(&site, &ada, b"photo"));
+    let [team, other] = ["team", "other"].map(|it| ada.circle(it, &["ben"]));
+    record(&ada, &team, &file);
+    sync_in_turn(&[&ada, &ben]);
+    transfer("backup", &site, &relay);
+    record(&ben, &other, &file);
+    ben.sync();
+    ada.change(&["circle", "remove", "team", "ben"]);
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["restart", "--end"]);
+    assert!(!ben.run(&["sync"]).stderr.contains("FileNotShared"));
+    assert_reads(&ben, &file, b"photo");
+}
+
+#[test]
+fn a_paper_key_on_hold_gets_only_the_files_from_before_the_revocation() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    let team = ada.circle("team", &["ben"]);
+    let paper = ben.field(&["paper-key"], "code");
+    let [earlier, later] = [(); 2].map(|()| put(&site, &ada, b"photo"));
+    name_in(&ada, &team, &earlier);
+    ada.sync();
+    // The log has its times in whole seconds.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    ada.change(&["revoke", "--device", &ben.field(&["status"], "device")]);
+    name_in(&ada, &team, &later);
+    ada.sync();
+    let held = site.device("held");
+    held.run(&["join", "--expect", "paper", &paper]);
+    assert_reads(&held, &earlier, b"photo");
+    assert_fails(&held, &later, "NotAMember");
 }

@@ -246,3 +246,28 @@ fn a_write_that_a_full_store_holds_up_fails_no_read() {
     });
     assert_reads(&ben, &file, &photo);
 }
+
+#[test]
+fn a_chunk_whose_pages_are_broken_on_the_relay_is_mended() {
+    use std::os::unix::fs::FileExt;
+
+    let (site, photo) = (Site::new(), content(2 * CHUNK));
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let ben = ada.invite("ben");
+    let file = put(&site, &ada, &photo);
+    record(&ada, "store", &file);
+    ada.sync();
+    relay.stop();
+    // Most of the file is the chunks' pages, and each starts with the number of the next.
+    let chunk_store = std::fs::File::options()
+        .write(true)
+        .open(relay.data.join("chunk_store.sqlite"))
+        .unwrap();
+    let middle = (chunk_store.metadata().unwrap().len() / 2).next_multiple_of(16 << 10);
+    chunk_store.write_all_at(&[0; 4096], middle).unwrap();
+    relay.start();
+    assert_fails(&ben, &file, "FileNotUploaded");
+    ada.ok(&["sync", "--timeout", "60"]);
+    assert_reads(&ben, &file, &photo);
+}

@@ -46,11 +46,6 @@ pub(crate) enum Note {
 }
 
 impl Note {
-    /// Someone who had no right to share the file has tried to claim it for this audience.
-    pub fn refused(audience: Audience) -> Self {
-        Self::Fact(digest("refused claim", &audience))
-    }
-
     /// This device has sent this chunk, and is not of the user who stored the file.
     pub fn shown(device: DeviceId, chunk: Hash) -> Self {
         Self::Fact(digest("shown chunk", &(device, chunk)))
@@ -70,17 +65,22 @@ impl Note {
 pub(crate) struct FileNotes {
     /// Those that are long enough to hold a hash. No claim is.
     long: BTreeSet<Hash>,
-    short: BTreeSet<Hash>,
+    /// The others, each with the time at which it was made.
+    short: BTreeMap<Hash, u64>,
 }
 
 impl FileNotes {
     pub fn has(&self, note: Note) -> bool {
         let hash = note.hash();
-        self.short.contains(&hash) || self.long.contains(&hash)
+        self.short.contains_key(&hash) || self.long.contains(&hash)
     }
 
     pub fn is_claimed_for(&self, audience: Audience) -> bool {
         self.has(Note::Claim(audience))
+    }
+
+    pub fn claimed_at_ms(&self, audience: Audience) -> Option<u64> {
+        self.short.get(&Note::Claim(audience).hash()).copied()
     }
 
     pub fn is_claimed(&self) -> bool {
@@ -95,11 +95,12 @@ impl FileNotes {
         !self.long.is_empty() && self.has(Note::lost(upload))
     }
 
-    fn add(&mut self, note: Chunk) {
-        match note.bytes as usize > size_of::<Hash>() {
-            true => self.long.insert(note.hash),
-            false => self.short.insert(note.hash),
-        };
+    fn add(&mut self, note: &Upload) {
+        if note.chunk.bytes as usize > size_of::<Hash>() {
+            self.long.insert(note.chunk.hash);
+        } else {
+            self.short.insert(note.chunk.hash, note.at_ms);
+        }
     }
 }
 
@@ -120,7 +121,7 @@ impl KeptFile<'_> {
     pub async fn notes(self) -> Result<FileNotes, EngineError> {
         let mut notes = FileNotes::default();
         for upload in self.list(with_last_bit(self.publisher, true)).await? {
-            notes.add(upload.chunk);
+            notes.add(&upload);
         }
         Ok(notes)
     }
@@ -298,7 +299,7 @@ impl StoreLog {
             if publisher == upload.publisher {
                 chunks.push(upload);
             } else {
-                notes.add(upload.chunk);
+                notes.add(&upload);
             }
         }
         files.retain(|_, (chunks, notes)| !chunks.is_empty() && !notes.is_claimed());

@@ -34,20 +34,40 @@ pub(super) struct Caller {
     pub rate: Arc<UserRate>,
 }
 
+/// An audience through which a device may fetch files.
+#[derive(Clone, Copy)]
+pub(super) struct Access {
+    audience: Audience,
+    /// If the device is on hold there, the position since which it may be given nothing new.
+    held_since: Option<Position>,
+}
+
 impl Caller {
-    /// The audiences whose files the device may fetch now.
-    pub fn audiences(&self) -> Vec<Audience> {
+    /// The audiences that the device is in now.
+    pub fn audiences(&self) -> Vec<Access> {
         let view = self.log.view();
         let (rosters, user) = (view.state.rosters(), self.rate.user());
         let circles = (user.into_iter()).flat_map(|user| rosters.circles_of(user, Rosters::NOW));
+        let access = |audience| {
+            let is_held = rosters.is_on_hold(self.device, audience, Rosters::NOW);
+            let held_since = is_held.then(|| {
+                user.and_then(|it| first_hold(rosters, it))
+                    .unwrap_or_default()
+            });
+            Access {
+                audience,
+                held_since,
+            }
+        };
         std::iter::once(Audience::Store)
             .chain(circles.map(Audience::from))
             .filter(|it| rosters.may_fetch(self.device, *it))
+            .map(access)
             .collect()
     }
 
     /// `own` are the device's [audiences](Self::audiences) as of its request.
-    pub async fn check(&self, check: FileCheck, own: &[Audience]) -> Result<CheckedFile, Refusal> {
+    pub async fn check(&self, check: FileCheck, own: &[Access]) -> Result<CheckedFile, Refusal> {
         let FileCheck {
             file: id,
             claims: mut new,
@@ -58,15 +78,11 @@ impl Caller {
         let names_some = !new.is_empty();
         // The device need not be in these audiences: it may have been removed since its write was saved.
         new.retain(|audience| !notes.is_claimed_for(*audience));
-        let mut is_entitled = (names_some && new.is_empty()) || self.may_fetch(id, &notes, own);
-        let is_reclaim = matches!(purpose, CheckPurpose::Reclaim(_));
+        let mut is_entitled =
+            (names_some && new.is_empty()) || self.may_fetch(id, &notes, own).await;
         if let CheckPurpose::Reclaim(writers) = &purpose {
             match new[..] {
-                [audience]
-                    if self
-                        .may_reclaim(id, &notes, audience, writers, is_entitled)
-                        .await? =>
-                {
+                [audience] if self.may_reclaim(id, &notes, audience, writers).await? => {
                     is_entitled = true
                 }
                 _ => new.clear(),
@@ -74,11 +90,7 @@ impl Caller {
         }
         if !is_entitled {
             let shown = self.chunks_shown(id, &notes).await?;
-            if !(own.contains(&Audience::Store) && self.is_whole(id, &shown).await?) {
-                let refused = new.into_iter().map(Note::refused);
-                let is_news = |it: &Note| !is_reclaim && notes.is_claimed() && !notes.has(*it);
-                self.add_notes(id, refused.filter(is_news).collect())
-                    .await?;
+            if own.is_empty() || !self.is_whole(id, &shown).await? {
                 return Ok(CheckedFile {
                     claims: Claims::Ignored,
                     chunks: shown.into_iter().map(short_hash).collect(),
@@ -104,7 +116,7 @@ impl Caller {
             claims,
             chunks: sound.map(|it| short_hash(it.chunk.hash)).collect(),
             is_claimed: notes.is_claimed(),
-            audiences: claiming(&notes, own),
+            audiences: self.claiming(&notes, own).await,
         })
     }
 
@@ -156,7 +168,7 @@ impl Caller {
             false => NoChunk::NotUploaded,
         };
         let own = self.audiences();
-        if !self.may_fetch(id, &notes, &own) {
+        if !self.may_fetch(id, &notes, &own).await {
             return Err(match notes.is_claimed() {
                 true => NoChunk::NotClaimed,
                 false => absent,
@@ -165,16 +177,33 @@ impl Caller {
         let chunk = file.chunk(hash).await.or(Err(NoChunk::Unavailable))?;
         let sent = &self.log.context().metrics().sent_chunks;
         sent.inc_by(chunk.is_some().into());
-        Ok((chunk.ok_or(absent)?, claiming(&notes, &own)))
+        Ok((chunk.ok_or(absent)?, self.claiming(&notes, &own).await))
     }
 
     pub fn is_uploader_of(&self, file: FileId) -> bool {
         self.rate.user() == Some(file.uploader)
     }
 
-    fn may_fetch(&self, file: FileId, notes: &FileNotes, own: &[Audience]) -> bool {
-        (self.is_uploader_of(file) && own.contains(&Audience::Store))
-            || own.iter().any(|it| notes.is_claimed_for(*it))
+    async fn may_fetch(&self, file: FileId, notes: &FileNotes, own: &[Access]) -> bool {
+        (self.is_uploader_of(file) && !own.is_empty())
+            || !self.claiming(notes, own).await.is_empty()
+    }
+
+    /// Those of the audiences that claim a file, but for claims that are later than a hold.
+    async fn claiming(&self, notes: &FileNotes, own: &[Access]) -> Vec<Audience> {
+        let mut claiming = Vec::new();
+        for access in own {
+            let counts = match (notes.claimed_at_ms(access.audience), access.held_since) {
+                (None, _) => false,
+                (Some(_), None) => true,
+                (Some(at_ms), Some(position)) => {
+                    matches!(self.log.record_at(position).await, Ok(Some(it)) if at_ms / 1000 < it.saved_at)
+                }
+            };
+            claiming.extend(counts.then_some(access.audience));
+        }
+        claiming.truncate(file::NAMED_AUDIENCES);
+        claiming
     }
 
     /// Whether the device may make a claim again that a restore may have lost. A row can name a file that its writer could
@@ -185,7 +214,6 @@ impl Caller {
         notes: &FileNotes,
         audience: Audience,
         writers: &[(UserId, Position)],
-        may_fetch: bool,
     ) -> Result<bool, Refusal> {
         let had_the_uploader = {
             let view = self.log.view();
@@ -211,9 +239,9 @@ impl Caller {
                 .circle()
                 .is_none_or(|circle| uploaders.any(|it| it == circle))
         };
-        // The row came in a checkpoint, which does not say who wrote it.
-        Ok(!notes.has(Note::refused(audience))
-            && (may_fetch || had_the_uploader && self.is_orphan(id, notes).await?))
+        // The row came in a checkpoint, which does not say who wrote it. A file that some audience claims is in no danger, so
+        // it is not shared on a guess.
+        Ok(had_the_uploader && self.is_orphan(id, notes).await?)
     }
 
     /// Whether a restore may have lost all of the file's claims. It notes that, for the sources of other audiences.
@@ -294,8 +322,10 @@ impl Caller {
     }
 }
 
-/// Those of the audiences that claim a file.
-fn claiming(notes: &FileNotes, audiences: &[Audience]) -> Vec<Audience> {
-    let claiming = audiences.iter().filter(|it| notes.is_claimed_for(**it));
-    claiming.take(file::NAMED_AUDIENCES).copied().collect()
+/// The earliest revocation that has put a user on hold.
+fn first_hold(rosters: &Rosters, user: UserId) -> Option<Position> {
+    let store = rosters.store();
+    let ends =
+        (store.user(user)?.principals.iter()).filter_map(|it| store.principal(*it)?.span.until);
+    ends.filter(|it| store.is_on_hold(user, *it)).min()
 }

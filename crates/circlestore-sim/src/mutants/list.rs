@@ -567,6 +567,5 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "lost-files-stay-lost", breaks: Saved, edits: &[
         edit("circlestore/src/sync/files/checking.rs", "const SAMPLES: usize = 3;", "const SAMPLES: usize = 0;"),
-        edit("circlestore/src/storage/file_store/restores.rs", "if news(database)?.is_none() {", "if news(database)?.is_some() {"),
     ]},
 ];

@@ -178,14 +178,24 @@ impl Chunks for Embedded {
             at_ms,
             held_for,
         } = upload;
+        let is_sound_here = self
+            .sound_chunk(store, publisher, chunk.hash)
+            .await?
+            .is_some();
         self.change(move |connection| {
+            // Replacing a damaged row would have SQLite free its pages by pointers that cannot be trusted. So new bytes always
+            // get a new row, and a damaged one is left where it is.
+            let next = "SELECT max((SELECT coalesce(max(id), 0) FROM uploads), (SELECT coalesce(max(id), 0) FROM chunks)) + 1";
+            let next: i64 = connection.query_one(next, [], |row| row.get(0))?;
             let id: i64 = connection.query_one(
-                "INSERT INTO uploads VALUES (NULL, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
-                 SET at_ms = excluded.at_ms, held_for = max(held_for, excluded.held_for) RETURNING id",
-                params![store.0, publisher.0, chunk.hash.0, chunk.bytes, at_ms as i64, held_for as i64],
+                "INSERT INTO uploads VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (store, publisher, hash) DO UPDATE
+                 SET id = iif(?, id, excluded.id), at_ms = excluded.at_ms, held_for = max(held_for, excluded.held_for) RETURNING id",
+                params![next, store.0, publisher.0, chunk.hash.0, chunk.bytes, at_ms as i64, held_for as i64, is_sound_here],
                 |row| row.get(0),
             )?;
-            connection.execute("REPLACE INTO chunks VALUES (?, ?)", params![id, &bytes[..]])?;
+            if id == next {
+                connection.execute("INSERT INTO chunks VALUES (?, ?)", params![id, &bytes[..]])?;
+            }
             Ok(())
         })
         .await
@@ -264,21 +274,34 @@ impl Chunks for Embedded {
     }
 
     async fn drop_chunks(&self, store: StoreId, uploads: &[Upload]) -> Result<(), EngineError> {
-        let uploads = uploads.to_vec();
-        self.change(move |connection| {
+        let drop = |uploads: Vec<Upload>, frees_bytes: bool| {
+            self.change(move |connection| {
             let mut delete = connection.prepare_cached(
                 "DELETE FROM uploads WHERE store = ? AND publisher = ? AND hash = ? AND at_ms = ? AND held_for = ?
                  RETURNING id",
             )?;
             for Upload { publisher, chunk, at_ms, held_for } in uploads {
                 let row = params![store.0, publisher.0, chunk.hash.0, at_ms as i64, held_for as i64];
-                if let Some(id) = delete.query_one(row, |row| row.get::<_, i64>(0)).optional()? {
+                if let Some(id) = delete.query_one(row, |row| row.get::<_, i64>(0)).optional()? && frees_bytes {
                     connection.execute("DELETE FROM chunks WHERE id = ?", [id])?;
                 }
             }
             Ok(())
         })
-        .await
+        };
+        match drop(uploads.to_vec(), true).await {
+            // The pages of a damaged chunk cannot be freed, and must not keep the others.
+            Err(EngineError::Corrupt(_)) => {
+                for &upload in uploads {
+                    let sound = self
+                        .sound_chunk(store, upload.publisher, upload.chunk.hash)
+                        .await?;
+                    drop(vec![upload], sound.is_some()).await?;
+                }
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 }
 
