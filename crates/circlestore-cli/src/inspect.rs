@@ -157,6 +157,7 @@ fn change_name(change: &Change) -> &'static str {
         }
         Change::Circle(CircleChange::Rename { .. }) => "rename",
         Change::Circle(CircleChange::Close { .. }) => "close",
+        Change::Circle(CircleChange::Demote { .. }) => "demote",
         Change::Circle(CircleChange::Enter { .. }) => "enter",
         Change::Store(StoreChange::Restart(_)) => "restart",
     }

@@ -505,6 +505,13 @@ pub enum CircleChange {
         /// As in [`Opening`]: her devices.
         recipients: Hash,
     },
+    /// Makes a manager an ordinary member. It closes no epoch, so her writes that are under way still apply.
+    Demote {
+        /// Whom.
+        user: UserId,
+        /// How far the author had seen the rosters when the user asked for this.
+        decided_at: Position,
+    },
 }
 
 /// A change to an audience's keys.
@@ -657,6 +664,7 @@ impl Change {
                 CircleChange::Create { .. }
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )

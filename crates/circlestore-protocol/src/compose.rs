@@ -164,6 +164,12 @@ pub enum Intent {
         devices: Vec<DeviceId>,
         keep: Vec<DeviceId>,
     },
+    /// Makes a manager an ordinary member.
+    Demote {
+        circle: CircleId,
+        user: UserId,
+        decided_at: Position,
+    },
 }
 
 impl Intent {
@@ -777,6 +783,14 @@ impl Composer<'_> {
                     }),
                 )
             }
+            Intent::Demote {
+                circle,
+                user,
+                decided_at,
+            } => (
+                circle.into(),
+                Change::Circle(CircleChange::Demote { user, decided_at }),
+            ),
             Intent::Close {
                 circle,
                 closed,

@@ -107,6 +107,8 @@ rules! {
     joins_close_circles: SEVEN,
     /// A circle's roster records where someone who had a place was given another pass.
     later_passes_are_recorded: SEVEN,
+    /// A manager can be made a member in one change, without losing the right to write.
+    managers_can_be_demoted: EIGHT,
 
     // Admins.
     /// A store that has never chosen otherwise requires consent as soon as it has two admins.

@@ -56,9 +56,9 @@ fn a_circle_that_its_manager_renames_still_follows_the_file_on_any_device() {
 fn a_renamed_circle_takes_its_new_name_in_any_spelling_and_frees_its_old_one() {
     let agency = Agency::new();
     agency.apply(TEAMS, &[]);
-    let name = "E\u{301}quipe\u{a0}:  nord";
+    let name = "E\u{301}quipe\u{a0}:  l’est";
     agency.ada.change(&["circle", "rename", "north", name]);
-    let rows = TEAMS.replace("north", name) + "4,Gus,north,\n";
+    let rows = TEAMS.replace("north", &name.replace('’', "'")) + "4,Gus,north,\n";
     assert_eq!(counts(&agency.apply(&rows, &[])), [1, 1, 1, 0, 0, 0]);
     assert_eq!(counts(&agency.apply(&rows, &[])), [0; 6]);
 }
@@ -290,4 +290,17 @@ fn leavers_who_share_a_circle_of_their_own_stay_suspended_and_hold_up_nobody() {
     assert_warns(&reply, "(2) is only suspended");
     assert_eq!([&dan, &eve].map(|it| it.error(&["sync"])), ["Suspended"; 2]);
     assert_eq!(fay.sync()["revoked"], true);
+}
+
+#[test]
+fn a_manager_who_becomes_a_member_keeps_her_unsent_writes() {
+    let agency = Agency::new();
+    let dan = agency.join(&agency.apply(TEAMS, &[]), "1");
+    dan.write("INSERT INTO note SELECT id, 'offline' FROM circlestore_circles");
+    let rows = TEAMS.replace("manager", "member");
+    assert_eq!(counts(&agency.apply(&rows, &[])), [0, 0, 0, 1, 0, 0]);
+    dan.sync();
+    assert_eq!(counts(&agency.apply(&rows, &[])), [0; 6]);
+    assert_eq!(agency.ada.rows("SELECT body FROM note"), ["offline"]);
+    assert_eq!(dan.rows(PLACES)[0], "north Dan member");
 }

@@ -202,7 +202,9 @@ impl Change {
                 decided_at,
             }) => (*epoch, *name, *decided_at) = Default::default(),
             Self::Circle(
-                CircleChange::Remove { decided_at, .. } | CircleChange::Close { decided_at, .. },
+                CircleChange::Remove { decided_at, .. }
+                | CircleChange::Close { decided_at, .. }
+                | CircleChange::Demote { decided_at, .. },
             ) => *decided_at = Default::default(),
         }
         Some(change)

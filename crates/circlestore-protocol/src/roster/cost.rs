@@ -96,6 +96,7 @@ impl Rosters {
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )
@@ -207,6 +208,7 @@ impl Rosters {
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )
@@ -262,6 +264,7 @@ impl Rosters {
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )

@@ -568,7 +568,9 @@ impl Rosters {
                     Denial::Stale,
                 )
             }
-            CircleChange::Close { .. } => roster?.decide(&self.store, author, change, position),
+            CircleChange::Close { .. } | CircleChange::Demote { .. } => {
+                roster?.decide(&self.store, author, change, position)
+            }
             CircleChange::Remove { users, .. } => {
                 roster?.decide(&self.store, author, change, position)?;
                 roster?.check_someone_remains(&self.store, seen, change, position)?;

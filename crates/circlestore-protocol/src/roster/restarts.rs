@@ -239,6 +239,7 @@ impl Rosters {
             Change::Circle(
                 CircleChange::Create { .. }
                 | CircleChange::Remove { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )

@@ -89,7 +89,7 @@ impl Change {
                 | StoreChange::Anchor(_) => false,
             },
             Self::Circle(change) => match change {
-                CircleChange::Remove { .. } => true,
+                CircleChange::Remove { .. } | CircleChange::Demote { .. } => true,
                 CircleChange::Add { role, .. } => *role == Role::ReadOnly,
                 CircleChange::Create { .. }
                 | CircleChange::Confirm { .. }

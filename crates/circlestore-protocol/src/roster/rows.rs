@@ -263,6 +263,7 @@ impl Rosters {
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Enter { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. },
             )
             | Change::Snapshot(_) => {}

@@ -214,6 +214,7 @@ impl Rosters {
             | Change::Circle(
                 CircleChange::Remove { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. },
             )
             | Change::Key(KeyChange::AskKey(_))

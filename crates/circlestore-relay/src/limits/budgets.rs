@@ -69,6 +69,7 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
         | Change::Circle(
             CircleChange::Confirm { .. }
             | CircleChange::Rename { .. }
+            | CircleChange::Demote { .. }
             | CircleChange::Close { .. }
             | CircleChange::Enter { .. },
         )

@@ -56,6 +56,7 @@ impl Removals {
                 | CircleChange::Add { .. }
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )

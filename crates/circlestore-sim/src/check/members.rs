@@ -345,9 +345,9 @@ impl Members {
                 self.may_admit(author, circle) && self.awaits_confirming(circle, *user)
                     || (self.holds).may_end(self, self.devices[&author], circle.into(), *user)
             }
-            CircleChange::Rename { .. } | CircleChange::Close { .. } => {
-                self.manages(author, circle)
-            }
+            CircleChange::Rename { .. }
+            | CircleChange::Close { .. }
+            | CircleChange::Demote { .. } => self.manages(author, circle),
             CircleChange::Enter { .. } => self.barred.contains(&(circle, self.devices[&author])),
         }
     }
@@ -620,6 +620,13 @@ impl Members {
                 self.last_departure = position;
             }
             CircleChange::Rename { .. } => {}
+            CircleChange::Demote { user, .. } => {
+                let members = self.circles.entry(circle).or_default().iter_mut();
+                let present = members.filter(|it| it.0 == *user).map(|it| &mut it.1);
+                for manages in present.chain(self.absent.get_mut(&(circle, *user))) {
+                    *manages = false;
+                }
+            }
             CircleChange::Close { closed, .. } => {
                 set(&mut self.closed, circle, *closed);
                 self.closed_changed.insert(circle, position);

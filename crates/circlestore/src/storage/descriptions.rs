@@ -17,6 +17,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::ConfirmMembers { .. } => "confirm-members",
         Intent::Rename { .. } => "rename",
         Intent::Close { .. } => "close",
+        Intent::Demote { .. } => "demote",
         Intent::Revoke { .. } | Intent::RevokeLineage { .. } | Intent::RevokeForGood { .. } => {
             "revoke"
         }
@@ -72,7 +73,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::ConfirmDevice { user, device } => {
             json!({ "user": user.to_string(), "device": device.to_string() })
         }
-        Intent::Confirm { circle, user, .. } => {
+        Intent::Confirm { circle, user, .. } | Intent::Demote { circle, user, .. } => {
             json!({ "circle": circle.to_string(), "user": user.to_string() })
         }
         Intent::Rename { circle, name, .. } => {

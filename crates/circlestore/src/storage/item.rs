@@ -140,6 +140,7 @@ impl Task {
                 | Intent::Confirm { circle, .. }
                 | Intent::Rename { circle, .. }
                 | Intent::Close { circle, .. }
+                | Intent::Demote { circle, .. }
                 | Intent::Enter { circle, .. },
             ) => Some((*circle).into()),
             Self::Change(Intent::Open { audience, .. }) => Some(*audience),

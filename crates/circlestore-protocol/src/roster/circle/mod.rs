@@ -26,7 +26,7 @@ pub(super) struct Membership {
     /// The ranges of those stays in which the user could not write.
     read_only: ThinVec<Period>,
     /// The latest removal by each device, even of a user who was not in: it supersedes adds that
-    /// had not seen it. Taking away the right to write counts as one.
+    /// had not seen it. Taking away the right to write or to manage counts as one.
     removals: ThinVec<(DeviceId, Position)>,
     /// The starts of the periods in which she had yet to show a pass, and so was no member.
     /// Any other position here is that of an add which gave her another pass within a period.
@@ -287,6 +287,11 @@ impl CircleRoster {
         spans.any(|span| span.from > position)
     }
 
+    fn stopped_managing_since(&self, user: UserId, position: Position) -> bool {
+        (self.members.get(&user))
+            .is_some_and(|it| it.managing.iter().any(|span| span.until > Some(position)))
+    }
+
     /// Every stay of anybody's.
     pub(super) fn all_periods(&self) -> impl Iterator<Item = (UserId, Period)> {
         self.members
@@ -456,6 +461,11 @@ impl CircleRoster {
             let role = role.map(|role| {
                 if self.demoted_since(actor, decided_at) {
                     Role::ReadOnly
+                } else if role == Role::Manager
+                    && store.rules_at(position).managers_can_be_demoted
+                    && self.stopped_managing_since(actor, decided_at)
+                {
+                    Role::Member
                 } else {
                     role
                 }
@@ -588,6 +598,17 @@ impl CircleRoster {
                 require_manager(*decided_at)?;
                 require(super::store::is_name(name), Denial::Invalid)
             }
+            CircleChange::Demote { user, decided_at } => {
+                require(
+                    store.rules_at(position).managers_can_be_demoted,
+                    Denial::Invalid,
+                )?;
+                require_manager(*decided_at)?;
+                // Its author stays a manager, so the circle passes to no heir.
+                require(*user != actor, Rejection::NotPermitted)?;
+                let manages = (self.members.get(user)).is_some_and(|it| it.is_manager(position));
+                require(manages, Denial::Unchanged)
+            }
             CircleChange::Close { closed, decided_at } => {
                 require_manager(*decided_at)?;
                 require(self.is_closed(position) != *closed, Denial::Unchanged)
@@ -668,6 +689,12 @@ impl CircleRoster {
                 self.take_back(store, user, position);
             }
             CircleChange::Rename { epoch, name, .. } => self.name = Some((*epoch, name.clone())),
+            CircleChange::Demote { user, .. } => {
+                self.touched.push(*user);
+                let membership = self.members.get_or_default(*user);
+                membership.end_managing(position);
+                membership.note_removal(author, position);
+            }
             CircleChange::Close { closed: true, .. } => {
                 self.closed.push(Period::starting(position));
                 // The writes that are under way will be shown as rejected, and must not be admitted after a

@@ -89,6 +89,7 @@ impl StoreRoster {
                 | CircleChange::Remove { .. }
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             ) => has_author_gained(),

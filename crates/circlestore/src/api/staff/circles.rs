@@ -248,11 +248,11 @@ impl Planner<'_> {
                     continue;
                 }
             }
-            // An add never takes a manager's right away, unless it makes her read-only.
-            if (had, role) == (Some(Role::Manager), Role::Member) {
-                plan.added.push((person, Role::ReadOnly));
+            match (person, had, role) {
+                // An add never takes a manager's right away, unless it makes her read-only.
+                (Person::Known(user), Some(Role::Manager), Role::Member) => plan.demoted.push(user),
+                _ => plan.added.push((person, role)),
             }
-            plan.added.push((person, role));
             self.plan.affected.insert(id.clone());
             match had {
                 Some(_) => self.plan.summary.changed += 1,

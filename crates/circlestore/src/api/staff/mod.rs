@@ -276,6 +276,16 @@ impl Device {
                 },
             )?;
         }
+        for &user in &plan.demoted {
+            self.push_next_change(
+                database,
+                Intent::Demote {
+                    circle,
+                    user,
+                    decided_at,
+                },
+            )?;
+        }
         Ok(circle)
     }
 }

@@ -10,9 +10,12 @@ const INVISIBLE: [char; 6] = [
     '\u{ad}', '\u{200b}', '\u{200e}', '\u{200f}', '\u{2060}', '\u{feff}',
 ];
 
-/// The form in which a directory compares names. It ignores case, spacing and the encoding of accents.
+/// The form in which a directory compares names. It ignores case, spacing, the shape of quotes and dashes, and the
+/// encoding of accents. Marks hold its hash, so changing it changes a stored format.
 pub fn name_key(name: &str) -> String {
     let visible = name.replace(INVISIBLE, "").to_lowercase();
+    let visible = (visible.replace(['‘', '’'], "'").replace(['“', '”'], "\""))
+        .replace(['‐', '‑', '–', '—'], "-");
     Vec::from_iter(visible.split_whitespace())
         .join(" ")
         .nfc()

@@ -137,6 +137,8 @@ pub(super) struct CirclePlan {
     pub label: Option<String>,
     pub added: Vec<(Person, Role)>,
     pub removed: Vec<UserId>,
+    /// The managers who become members.
+    pub demoted: Vec<UserId>,
     /// An earlier circle has its mark, and it has never had anyone but the operator.
     pub is_unused_twin: bool,
     /// The operator leaves it, which ends it.
@@ -168,7 +170,9 @@ impl Plan {
 
     /// Whether it would change who is in the store or in a circle.
     pub fn changes_access(&self) -> bool {
-        let changes = |it: &CirclePlan| !it.added.is_empty() || !it.removed.is_empty();
+        let changes = |it: &CirclePlan| {
+            !it.added.is_empty() || !it.removed.is_empty() || !it.demoted.is_empty()
+        };
         !self.invites.is_empty()
             || !self.store_changes.is_empty()
             || self.circles.iter().any(changes)

@@ -158,6 +158,9 @@ pub(super) fn roster_audit_action(
             "rename",
             json!({ "name": sync_state.keyring.text(audience, *epoch, SealPurpose::Name, name) }),
         ),
+        Change::Circle(CircleChange::Demote { user: id, .. }) => {
+            ("demote", json!({ "user": user(id) }))
+        }
         Change::Circle(CircleChange::Close { closed, .. }) => {
             ("close", json!({ "closed": closed }))
         }

@@ -326,6 +326,7 @@ fn read_change(
             | CircleChange::Remove { .. }
             | CircleChange::Confirm { .. }
             | CircleChange::Rename { .. }
+            | CircleChange::Demote { .. }
             | CircleChange::Close { .. }
             | CircleChange::Enter { .. },
         )
@@ -645,6 +646,7 @@ unsaved.members.extend(circles.into_iter().flatten());
             | CircleChange::Add { .. }
             | CircleChange::Remove { .. }
             | CircleChange::Confirm { .. }
+            | CircleChange::Demote { .. }
             | CircleChange::Enter { .. },
         )
         // An add must be decided on a list that stands on the resume.
