@@ -115,6 +115,12 @@ rules! {
     consent_is_the_default: SEVEN,
     /// A proposed revocation can suspend its devices at once, and any admin can reinstate them.
     proposals_suspend: SEVEN,
+    /// Any user can suspend devices of her own.
+    users_suspend_their_own: EIGHT,
+    /// A revocation that was proposed also ends what has descended from its devices since.
+    consents_take_later_descendants: EIGHT,
+    /// A circle's wait for a paper key's confirmation outlasts a later suspension, and a snapshot after her removal.
+    holds_outlast_suspensions_and_snapshots: EIGHT,
 
     // Migrations and late writes.
     /// A late write is converted by its writer. A reader follows only renames, added columns and drops.

@@ -68,10 +68,20 @@ impl Holds {
 }
 
 impl StoreRoster {
-    /// Her latest hold at a position, even if it has ended. One from before a replacement code concerns other keys.
+    /// Her latest hold at a position, even if a confirmation has ended it. One that a reinstatement has lifted does not
+    /// hide the one before. One from before a replacement code concerns other keys.
     fn latest_hold(&self, user: UserId, position: Position) -> Option<&Hold> {
+        let is_lifted = |it: &Hold| {
+            let end = it
+                .span
+                .until
+                .filter(|at| it.confirmed.is_none() && *at <= position);
+            end.is_some_and(|at| self.rules_at(at).holds_outlast_suspensions_and_snapshots)
+        };
         let holds = self.record.holds.of(user);
-        let hold = holds.iter().rfind(|it| it.span.from <= position)?;
+        let hold = holds
+            .iter()
+            .rfind(|it| it.span.from <= position && !is_lifted(it))?;
         (self.user(user)?.span_at(position)?.from <= hold.span.from).then_some(hold)
     }
 
@@ -82,7 +92,7 @@ impl StoreRoster {
 
     /// Where her latest hold ended.
     pub(super) fn hold_ended_at(&self, user: UserId) -> Option<Position> {
-        self.latest_hold(user, Rosters::NOW)?.span.until
+        self.record.holds.of(user).last()?.span.until
     }
 
     /// Where the device joined that an admin confirmed to end her latest hold, and its keys.

@@ -16,6 +16,8 @@ pub struct ModelProposal {
     pub motion: Motion,
     /// The devices and codes that it keeps suspended. While there are any, only a retraction ends it.
     pub suspended: BTreeSet<DeviceId>,
+    /// What it would have revoked, and all that has come in through those since.
+    line: BTreeSet<DeviceId>,
 }
 
 #[derive(Clone, Default)]
@@ -119,7 +121,25 @@ impl ModelConsent {
             user,
             motion: motion.clone(),
             suspended,
+            line: match motion {
+                Motion::Revoke { devices, .. } => members.ended_by(&[], devices),
+                _ => BTreeSet::new(),
+            },
         });
+    }
+
+    /// Takes a device or a code that another of the same user has brought in.
+    pub fn note_descendant(&mut self, parent: DeviceId, child: DeviceId) {
+        let lines = self.proposals.iter_mut().map(|it| &mut it.line);
+        lines
+            .filter(|it| it.contains(&parent))
+            .for_each(|it| _ = it.insert(child));
+    }
+
+    /// What a change ends because it has been proposed.
+    pub fn line_of(&self, change: &StoreChange) -> Vec<DeviceId> {
+        let first = self.proposals.iter().find(|it| is_same(&it.motion, change));
+        first.into_iter().flat_map(|it| &it.line).copied().collect()
     }
 }
 

@@ -362,6 +362,7 @@ impl Members {
     }
 
     fn change_store(&mut self, position: u64, author: DeviceId, change: &StoreChange) -> Checked {
+        let line = self.consent.line_of(change);
         if let Some(&user) = self.devices.get(&author) {
             let losers = self.others_losing_devices(user, change).len();
             self.consent.note(user, change, losers);
@@ -390,6 +391,9 @@ impl Members {
                 if kind == CodeKind::Invite {
                     self.inviters.insert(user, self.devices[&author]);
                 }
+                if matches!(invitee, Invitee::OwnDevice | Invitee::PaperKey) {
+                    self.consent.note_descendant(author, keys.id());
+                }
                 let admin = matches!(invitee, Invitee::NewUser { admin: true, .. });
                 self.codes.insert(
                     keys.id(),
@@ -409,6 +413,9 @@ impl Members {
                 if code.kind == CodeKind::Replacement {
                     self.replace(position, code.user);
                 }
+                if matches!(code.kind, CodeKind::Link | CodeKind::PaperKey) {
+                    self.consent.note_descendant(*invite, author);
+                }
                 self.enrol(author, code.user, code.admin);
                 if code.kind == CodeKind::Invite {
                     self.take_places(position, code.user);
@@ -417,11 +424,12 @@ impl Members {
             StoreChange::Copy { original, .. } => {
                 self.enrol(author, self.devices[original], false);
                 self.originals.insert(author, *original);
+                self.consent.note_descendant(*original, author);
                 inherit(&mut self.periods, *original, author);
                 inherit(&mut self.demotions, *original, author);
             }
             StoreChange::Revoke { users, devices } => {
-                self.revoke(users, devices);
+                self.revoke(users, &[&devices[..], &line].concat());
                 let keepers = std::mem::take(&mut self.keepers).into_iter();
                 self.keepers = keepers
                     .filter(|it| self.is_format_five || self.has_user(*it))

@@ -454,3 +454,22 @@ fn a_revocation_names_the_users_whom_its_device_has_let_in() {
     office.stage.sync(&[&phone, &guest, &ada]);
     assert_eq!(ada.users_invited_by_revoked(item).unwrap(), [user(&guest)]);
 }
+
+#[test]
+fn a_consent_also_ends_what_the_stolen_phone_has_linked_since_the_proposal() {
+    let (mut office, [ada, _, cleo, dan]) = office(2);
+    let kept = office.stage.link(&cleo);
+    ada.require_consent(Some(0)).unwrap();
+    office.stage.sync(&[&kept, &ada]);
+    (ada.revoke_keeping(&[], &[cleo.id()], &[kept.id()])).unwrap();
+    office.stage.sync(&[&ada]);
+    let [thiefs, hers] = [&cleo, &kept].map(|it| office.stage.link(it));
+    office.stage.sync(&[&thiefs, &hers]);
+    office.answer(&dan, Device::consent_to);
+    assert_eq!(
+        [&cleo, &thiefs, &kept, &hers].map(|it| office.standing(it)),
+        ["revoked", "revoked", "in", "in"]
+    );
+    let named = "SELECT value FROM circlestore_outbox, json_each(content, '$.descendants')";
+    assert_eq!(column(&dan, named), [thiefs.id().to_string().into()]);
+}

@@ -55,3 +55,22 @@ fn an_add_from_before_a_paper_key_was_used_does_not_let_its_device_in() {
     office.stage.sync(&[&dan]);
     assert_eq!(error_of(&dan, add).as_deref(), Some("KeysChanged"));
 }
+
+#[test]
+fn a_suspension_and_its_end_do_not_stand_in_for_a_managers_confirmation() {
+    let (mut office, [ada, ben, claimant, dan]) = with_a_claimant();
+    claimant.paper_key().unwrap();
+    office.standing(&claimant);
+    office.stage.circle(&dan, &[]);
+    office.stage.sync(&[&ada]);
+    ada.revoke(&[user(&dan)], &[claimant.id()]).unwrap();
+    office.answer(&ada, Device::retract_proposal);
+    assert_eq!(
+        [&claimant, &ben, &claimant].map(|it| office.standing(it)),
+        ["waiting", "in", "waiting"]
+    );
+    assert!(!notes(&claimant).contains(&"later".into()));
+    ben.confirm_user_unverified(user(&claimant)).unwrap();
+    office.stage.sync(&[&ben, &claimant]);
+    assert_eq!(notes(&claimant), notes(&ben));
+}

@@ -99,9 +99,13 @@ impl CircleRoster {
                 it.span_at(position)
                     .filter(|span| span.from > it.first_joined())
             });
-            let last = membership.periods.last();
-            span.zip(last)
-                .is_some_and(|(span, last)| last.from < span.from)
+            let confirmed = (store.confirmed_at(user, position)).filter(|_| {
+                store
+                    .rules_at(position)
+                    .holds_outlast_suspensions_and_snapshots
+            });
+            let changed = span.map(|it| it.from).max(confirmed);
+            (membership.periods.last()).is_some_and(|last| Some(last.from) < changed)
         };
         let mut latest = self.forgotten_removal;
         self.members.retain(|user, membership| {

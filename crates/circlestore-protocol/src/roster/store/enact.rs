@@ -15,6 +15,8 @@ impl StoreRoster {
         position: Position,
     ) {
         let actor = self.acting_user(author, Rosters::NOW);
+        // Counting the change ends its proposal, on which this depends.
+        let revoked = self.revoked_by(change);
         if let Ok(actor) = actor
             && self.requires_consent()
         {
@@ -22,7 +24,6 @@ impl StoreRoster {
             self.consent
                 .count(actor, Motion::of(change).as_ref(), losers);
         }
-        let revoked = self.revoked_by(change);
         for &principal in &revoked {
             self.revoke(principal, position);
         }

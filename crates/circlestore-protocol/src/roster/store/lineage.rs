@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::StoreRoster;
-use crate::{CodeKind, DeviceId, Position, Principal, Rosters, StoreChange, UserId};
+use crate::{CodeKind, DeviceId, Motion, Position, Principal, Rosters, StoreChange, UserId};
 
 impl StoreRoster {
     /// The devices of its own user through which a device or a code came in, the nearest first.
@@ -159,6 +159,40 @@ impl StoreRoster {
     pub(super) fn has_new_descendant(&self, named: &[DeviceId], seen: Position) -> bool {
         let is_new = |id: &DeviceId| self.principal(*id).is_some_and(|it| it.span.from > seen);
         self.descendants(named, &BTreeSet::new()).iter().any(is_new)
+    }
+
+    /// What has descended from a revocation's devices since it was proposed. Its proposer chose what to spare only
+    /// among the devices and paper keys of that time.
+    pub(super) fn descendants_since_proposal(
+        &self,
+        users: &[UserId],
+        devices: &[DeviceId],
+    ) -> BTreeSet<DeviceId> {
+        let proposals = self.consent.proposals();
+        if proposals.is_empty() || !self.rules().consents_take_later_descendants {
+            return BTreeSet::new();
+        }
+        let motion = Motion::of(&StoreChange::Revoke {
+            users: users.to_vec(),
+            devices: devices.to_vec(),
+        });
+        let Some(proposal) = proposals
+            .iter()
+            .find(|it| Some(&it.motion) == motion.as_ref())
+        else {
+            return BTreeSet::new();
+        };
+        let named = BTreeSet::from_iter(devices);
+        let owners = devices
+            .iter()
+            .filter_map(|it| Some(self.principal(*it)?.user));
+        let theirs = BTreeSet::from_iter(owners)
+            .into_iter()
+            .flat_map(|it| self.principals_of(it));
+        let spared = theirs.filter(|(id, it)| {
+            it.is_lasting() && it.span.holds(proposal.position) && !named.contains(id)
+        });
+        self.descendants(devices, &spared.map(|(id, _)| id).collect())
     }
 
     /// The live devices and paper keys that descend from `roots`, other than through one that is spared.

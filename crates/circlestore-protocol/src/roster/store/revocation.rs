@@ -78,6 +78,7 @@ impl StoreRoster {
     /// other than paper keys that any of them made.
     pub(super) fn ended_by(&self, users: &[UserId], devices: &[DeviceId]) -> BTreeSet<DeviceId> {
         let mut ending: BTreeSet<_> = devices.iter().copied().collect();
+        ending.extend(self.descendants_since_proposal(users, devices));
         for user in users {
             ending.insert(DeviceId(user.0));
             ending.extend(

@@ -228,7 +228,7 @@ fn read_change(
             stamp: entry.stamp,
             position,
         })?;
-        if let Some((_, devices)) = change.shuts_out() {
+        if let Some((users, devices)) = change.shuts_out() {
             let rosters = &batch.sync_state.rosters;
             match suspended.is_empty() {
                 true => {
@@ -240,6 +240,17 @@ fn read_change(
                     &suspended,
                 )?,
             }
+            let is_unnamed = |id: &&DeviceId| {
+                !devices.contains(id)
+                    && (rosters.store().principal(**id))
+                        .is_some_and(|it| it.is_lasting() && !users.contains(&it.user))
+            };
+            let devices = &Vec::from_iter(
+                devices
+                    .iter()
+                    .chain(revoked.iter().filter(is_unnamed))
+                    .copied(),
+            );
             destruction::note_descendants(batch.database.connection(), entry.stamp.id, devices)?;
             let spared = rosters.store().paper_keys_made_by(devices);
             let (connection, id) = (batch.database.connection(), entry.stamp.id);
