@@ -3,7 +3,7 @@
 
 use circlestore::{Device, Error, Position};
 
-use crate::{Output, Result, output::printable};
+use crate::{Output, Result, circle::Names, output::printable};
 
 #[derive(clap::Subcommand)]
 pub enum AdminCommand {
@@ -95,10 +95,18 @@ pub fn consent(device: &Device, command: ConsentCommand, output: Output) -> Resu
                        ORDER BY proposal.id";
             output.list("proposals", &device.query(sql, &[])?)
         }
-        ConsentCommand::Give { proposal } => output.queued(
-            device.consent_to(Position(proposal))?,
-            format_args!("consent to the proposal {proposal}"),
-        ),
+        ConsentCommand::Give { proposal } => {
+            let id = device.consent_to(Position(proposal))?;
+            output.queued(id, format_args!("consent to the proposal {proposal}"))?;
+            let names = Names::of(device)?;
+            for circle in device.circles_emptied_by(id)? {
+                let name = names.get(circle.into());
+                output.text(format_args!(
+                    "It empties the circle {name}, which nobody can then read again."
+                ))?;
+            }
+            Ok(())
+        }
         ConsentCommand::Retract { proposal } => output.queued(
             device.retract_proposal(Position(proposal))?,
             format_args!("retract the proposal {proposal}"),

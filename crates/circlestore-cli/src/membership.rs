@@ -184,7 +184,7 @@ pub fn revoke(
                 "\nSo it only suspends the devices: they are shut out, erase nothing, and can be reinstated."
             }
             false => {
-                "\nSo it will be rejected, unless another device has the keys by then. Add a member first, or ask again with --destroy."
+                "\nSo it erases nothing, and will be rejected. Add a member first, or have another admin consent."
             }
         };
     }

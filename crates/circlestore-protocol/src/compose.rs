@@ -130,8 +130,8 @@ pub enum Intent {
     },
     Anchor(Anchor),
     /// A revocation that also names what [descends](crate::StoreRoster::lineage) from its devices and codes
-    /// when it is sent. An admin's only suspends them if it needs consent, or would take a circle.
-    /// Any other that would erase a circle is denied.
+    /// when it is sent. It only suspends them if it needs consent, or would take a circle.
+    /// One that would erase a circle and cannot suspend is denied.
     RevokeLineage {
         users: Vec<UserId>,
         devices: Vec<DeviceId>,

@@ -26,7 +26,8 @@ impl Rosters {
         let lacks_consent = store.binds_to_consent(admin)
             && !self.has_consent(admin, revocation)
             && (store.needs_consent(admin, revocation) || self.takes_a_circle(admin, revocation));
-        let is_due = lacks_consent || !may_destroy && self.does_unasked_harm(admin, revocation);
+        let is_due =
+            lacks_consent || !may_destroy && self.does_unasked_harm((author, admin), revocation);
         is_due.then_some(motion)
     }
 
@@ -40,7 +41,7 @@ impl Rosters {
     pub fn would_destroy(&self, author: DeviceId, roster: &RosterChange) -> bool {
         match (&roster.change, self.store.acting_user(author, Self::NOW)) {
             (Change::Store(change), Ok(user)) => {
-                snapshot::spares_circles(roster) && self.does_unasked_harm(user, change)
+                snapshot::spares_circles(roster) && self.does_unasked_harm((author, user), change)
             }
             _ => !self.circles_at_stake(roster).is_empty(),
         }
@@ -69,10 +70,28 @@ impl Rosters {
 
     /// Whether a revocation does what its author must ask for. That another admin has proposed the same lets it make
     /// a suspension final, but not erase a circle: each of them may have been told that hers erases nothing.
-    fn does_unasked_harm(&self, author: UserId, revocation: &StoreChange) -> bool {
+    fn does_unasked_harm(
+        &self,
+        (author, user): (DeviceId, UserId),
+        revocation: &StoreChange,
+    ) -> bool {
         let ending = self.store.revoked_by(revocation);
         !self.circles_endangered_by(&ending).is_empty()
-            || !self.has_consent(author, revocation) && self.takes_a_circle(author, revocation)
+            || self.may_be_a_thiefs(author, user, &ending)
+            || !self.has_consent(user, revocation) && self.takes_a_circle(user, revocation)
+    }
+
+    /// Whether a device ends other devices or paper keys of its own user, on whom a circle relies. It may itself be the
+    /// stolen one. Only another user who is an admin could settle that.
+    fn may_be_a_thiefs(&self, author: DeviceId, user: UserId, ending: &BTreeSet<DeviceId>) -> bool {
+        let store = &self.store;
+        let is_a_sibling = |id: &DeviceId| {
+            (store.principal(*id)).is_some_and(|it| it.is_lasting() && it.user == user)
+                && store.first_id(*id) != store.first_id(author)
+        };
+        ending.iter().any(is_a_sibling)
+            && store.has_confirmed_admin_beside(user)
+            && self.relies_on(user)
     }
 
     /// Whether a change takes a circle without the consent that the store requires.

@@ -302,7 +302,8 @@ impl Members {
                     is_admin && self.users().len() == 1 && self.circles.is_empty()
                 }
             },
-            StoreChange::Revoke { users, devices } => {
+            StoreChange::Revoke { users, devices }
+            | StoreChange::Propose(Motion::Revoke { users, devices }) => {
                 is_admin
                     || users
                         .iter()

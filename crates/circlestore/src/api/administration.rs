@@ -3,7 +3,7 @@
 
 use circlestore_protocol::{Intent, Position, Right, Setting, StoreFormat, UserId, WriteId};
 
-use super::membership;
+use super::{destruction, membership};
 use crate::{
     Device, Error, Result,
     storage::{Sql, WITHOUT_CONSENT},
@@ -57,6 +57,8 @@ impl Device {
 
     /// Makes the change that another admin has proposed. `proposal` is its id in
     /// `circlestore_proposals`. It is rejected as `Superseded` if the proposal ends before it is sent.
+    ///
+    /// A revocation is then final, and may erase circles: see [`Self::circles_emptied_by`].
     pub fn consent_to(&self, proposal: Position) -> Result<WriteId> {
         let rosters = self
             .lock()
@@ -66,7 +68,16 @@ impl Device {
             .find(|it| it.position == proposal)
             .ok_or(Error::UnknownProposal(proposal))?;
         let motion = found.motion.clone();
-        self.queue_change(Intent::Consent { proposal, motion })
+        let emptied = rosters.circles_endangered_by(&rosters.store().revoked_by(&motion.change()));
+        self.enqueue(|database, id| {
+            let intent = Intent::Consent { proposal, motion };
+            let revokes = intent.revocation().is_some();
+            membership::push_change(database, id, intent)?;
+            if revokes {
+                destruction::note_emptied(database.connection(), id, emptied)?;
+            }
+            Ok(id)
+        })
     }
 
     /// Takes back one of this user's proposals. It is rejected as `Superseded` if that has ended.

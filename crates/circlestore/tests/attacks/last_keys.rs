@@ -2,7 +2,10 @@
 
 use circlestore::{Allow, Device};
 
-use crate::suspension::{error_of, notes, office, user};
+use crate::{
+    recovery::with_code,
+    suspension::{error_of, notes, office, user},
+};
 
 #[test]
 fn a_member_who_was_added_while_on_hold_does_not_keep_a_circle_alive() {
@@ -22,14 +25,46 @@ fn a_member_who_was_added_while_on_hold_does_not_keep_a_circle_alive() {
 }
 
 #[test]
-fn a_sign_out_that_crosses_the_other_members_leave_needs_destroy() {
-    let (mut office, [_, ben, cleo, _]) = office(2);
-    let sign_out = ben.revoke(&[], &[ben.id()]).unwrap();
+fn a_sign_out_that_crosses_the_other_members_leave_only_suspends() {
+    let (mut office, [ada, ben, cleo, _]) = office(2);
+    ben.revoke(&[], &[ben.id()]).unwrap();
     cleo.leave_circle(office.team).unwrap();
-    office.stage.sync(&[&cleo, &ben]);
-    assert_eq!(error_of(&ben, sign_out).as_deref(), Some("WouldDestroy"));
+    let _ = [&cleo, &ben].map(|it| office.standing(it));
+    assert_eq!(office.standing(&ben), "Suspended");
+    office.answer(&ada, Device::retract_proposal);
+    office.stage.sync(&[&ben]);
     assert_eq!(notes(&ben), ["first".into()]);
     (ben.revoke_with(&[], &[ben.id()], &[], Allow::DESTROY)).unwrap();
+    assert_eq!(office.standing(&ben), "revoked");
+}
+
+#[test]
+fn a_stolen_phone_only_suspends_its_owners_other_ways_into_her_own_circle() {
+    let (mut office, [ada, phone, cleo, _]) = office(1);
+    let tablet = office.stage.link(&phone);
+    let paper = phone.paper_key().unwrap().code;
+    cleo.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&tablet, &cleo, &phone]);
+    phone.revoke(&[], &[tablet.id(), paper.id()]).unwrap();
+    office.stage.sync(&[&phone]);
+    assert_eq!(office.standing(&tablet), "Suspended");
+    assert_eq!(office.standing(&with_code(&paper)), "InviteEnded");
+    office.answer(&ada, Device::retract_proposal);
+    (ada.revoke_keeping(&[], &[phone.id()], &[tablet.id()])).unwrap();
+    office.stage.sync(&[&ada, &tablet]);
+    assert_eq!(office.standing(&phone), "revoked");
+    assert_eq!(notes(&tablet), ["first".into()]);
+}
+
+#[test]
+fn a_revocation_that_cannot_suspend_does_not_erase_a_circle_by_matching_a_proposal() {
+    let (mut office, [ada, ben, cleo, dan]) = office(2);
+    ada.require_consent(Some(0)).unwrap();
+    office.stage.sync(&[&ada]);
+    let errors = [&ada, &dan]
+        .map(|it| error_of(it, office.revoke(it, &[&ben, &cleo], Allow::default())).unwrap());
+    assert_eq!(errors, ["NeedsConsent", "WouldDestroy"]);
+    office.answer(&dan, Device::consent_to);
     assert_eq!(office.standing(&ben), "revoked");
 }
 

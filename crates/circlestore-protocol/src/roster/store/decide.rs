@@ -229,14 +229,18 @@ impl StoreRoster {
                 require(!is_so, Denial::Unchanged)
             }
             StoreChange::Propose(motion) => {
-                let (admin, change) = (acting_admin()?, motion.change());
+                let (admin, change) = (acting_user()?, motion.change());
+                let suspended = self.would_suspend(admin, motion);
+                require(
+                    self.is_admin(admin) || !suspended.is_empty(),
+                    Rejection::NotPermitted,
+                )?;
                 require(
                     Motion::of(&change).as_ref() == Some(motion),
                     Denial::Invalid,
                 )?;
                 self.check_right(store, author, &change)?;
                 let own = || self.consent.proposals_of(admin);
-                let suspended = self.would_suspend(admin, motion);
                 // A stolen phone waits for no limit.
                 if suspended
                     .iter()

@@ -124,7 +124,7 @@ impl StoreRoster {
         })
     }
 
-    /// What an admin would suspend by proposing a motion.
+    /// What an admin would suspend by proposing a motion. Any other user suspends only what is her own.
     ///
     /// Where the admins have set a number, she suspends only within it, and never another admin or the custodian.
     /// Elsewhere she may also name single devices of theirs, since those can be stolen like any other.
@@ -136,8 +136,14 @@ impl StoreRoster {
         let Motion::Revoke { users, devices } = motion else {
             return BTreeSet::new();
         };
+        let is_own = |id: &DeviceId| self.principal(*id).is_some_and(|it| it.user == admin);
+        let is_all_her_own = || {
+            self.rules().users_suspend_their_own
+                && users.iter().all(|it| *it == admin)
+                && devices.iter().all(is_own)
+        };
         let may = self.rules().proposals_suspend
-            && self.is_admin(admin)
+            && (self.is_admin(admin) || is_all_her_own())
             && self.ends_a_device(users, devices);
         let is_for_stolen_devices = self.consent.threshold() == Some(Consent::NO_NUMBER)
             && !users.iter().any(|it| self.is_protected(*it));
