@@ -145,7 +145,20 @@ impl Rosters {
         self.circles_losing_a_key(ending, self.store.is_dependable())
     }
 
-    /// Those of them in which not even a device that has probably been lost is known to have that key.
+    /// The same, if the devices that are `silent` have been lost too. A paper key is meant to be silent.
+    pub(super) fn circles_endangered_without(
+        &self,
+        ending: &BTreeSet<DeviceId>,
+        is_silent: impl Fn(DeviceId) -> bool,
+    ) -> BTreeSet<CircleId> {
+        let is_dependable = self.store.is_dependable();
+        let is_device = |id| self.store.principal(id).is_some_and(|it| it.is_device());
+        self.circles_losing_a_key(ending, |user, id| {
+            is_dependable(user, id) && !(is_device(id) && is_silent(id))
+        })
+    }
+
+    /// The endangered circles in which not even a device that has probably been lost is known to have that key.
     pub fn circles_erased_by(&self, ending: &BTreeSet<DeviceId>) -> BTreeSet<CircleId> {
         self.circles_losing_a_key(ending, |_, _| true)
     }

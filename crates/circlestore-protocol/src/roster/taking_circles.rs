@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use super::{CircleRoster, Rosters, snapshot};
 use crate::{
-    Change, CircleChange, CircleId, DeviceId, Motion, Role, RosterChange, StoreChange, UserId,
+    Change, CircleChange, CircleId, DeviceId, Motion, Rejection, Role, RosterChange, StoreChange,
+    UserId,
 };
 
 impl Rosters {
@@ -47,7 +48,38 @@ impl Rosters {
         }
     }
 
-    /// The circles that such a change would cost a key.
+    /// What would be wrong with a revocation if the devices that are `silent` had been lost. Only a relay can tell those.
+    pub fn objection_without(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+        is_silent: impl Fn(DeviceId) -> bool,
+    ) -> Option<Rejection> {
+        let (Change::Store(change @ StoreChange::Revoke { .. }), None) =
+            (&roster.change, &roster.returned)
+        else {
+            return None;
+        };
+        let (store, user) = (&self.store, self.store.acting_user(author, Self::NOW).ok()?);
+        let ending = store.revoked_by(change);
+        let ends_others =
+            || (ending.iter().filter_map(|it| store.principal(*it))).any(|it| it.user != user);
+        let objection = if snapshot::spares_circles(roster) {
+            Rejection::WouldDestroy
+        } else if store.binds_to_consent(user) && !self.has_consent(user, change) && ends_others() {
+            Rejection::NeedsConsent
+        } else {
+            return None;
+        };
+        // A guess must not keep a stolen phone in.
+        let stands = self.can_suspend(author, &Motion::of(change)?)
+            && !self
+                .circles_endangered_without(&ending, is_silent)
+                .is_empty();
+        stands.then_some(objection)
+    }
+
+    /// The circles that a change would cost a key, if it says that it must not.
     pub(crate) fn circles_at_stake(&self, roster: &RosterChange) -> Vec<CircleId> {
         match &roster.change {
             Change::Store(change) if snapshot::spares_circles(roster) => {

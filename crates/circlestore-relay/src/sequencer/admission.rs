@@ -313,6 +313,7 @@ impl Admission {
         }
         match holding {
             Holding::Held => {}
+            Holding::OnSilentDevices(why) => return Err(Denial::from(why).into()),
             Holding::Missing => return Err(Denial::Stale.into()),
             Holding::Trimmed(manifest) => return Err(Refusal::Trimmed(manifest)),
             Holding::Unknown

@@ -23,7 +23,7 @@ pub(super) async fn check_age(log: &StoreLog, through: Position) -> Holding {
 }
 
 /// A time by which the log had reached the position, in seconds. `None` if it has not.
-async fn saved_by(log: &StoreLog, position: Position) -> Result<Option<u64>, Unserved> {
+pub(super) async fn saved_by(log: &StoreLog, position: Position) -> Result<Option<u64>, Unserved> {
     let head = log.view().state.tip().position;
     if position > head {
         return Ok(None);

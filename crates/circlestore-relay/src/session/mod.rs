@@ -28,6 +28,7 @@ mod resting;
 mod revoked;
 mod roster_plan;
 mod rosters;
+mod silent_devices;
 
 use std::sync::{Arc, OnceLock};
 

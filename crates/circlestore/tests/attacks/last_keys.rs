@@ -1,10 +1,13 @@
 //! No circle loses its last key unless someone has asked for that.
 
+use std::time::Duration;
+
 use circlestore::{Allow, Device};
+use circlestore_relay::Limits;
 
 use crate::{
     recovery::with_code,
-    suspension::{error_of, notes, office, user},
+    suspension::{Office, error_of, notes, office, user},
 };
 
 #[test]
@@ -134,4 +137,32 @@ fn a_tablet_that_missed_a_key_does_not_stand_in_for_its_users_phone() {
     (ada.revoke_keeping(&[], &[ben.id()], &[tablet.id()])).unwrap();
     office.stage.sync(&[&ada]);
     assert_eq!(office.standing(&ben), "Suspended");
+}
+
+fn long_silence() -> Duration {
+    Limits::default().retention + Duration::from_secs(60)
+}
+
+#[test]
+fn a_device_that_has_been_silent_for_a_retention_is_no_safe_copy_of_a_circle() {
+    let signs_of_life: [fn(&mut Office, &Device); 3] = [
+        |_, _| {},
+        |office, cleo| office.stage.sync(&[cleo]),
+        |office, cleo| {
+            office.write(cleo, "second");
+            office.stage.sync(&[cleo]);
+            office.stage.restart_relay();
+            (office.stage.relay).set_unix_ms(long_silence().as_millis() as u64 + 60_000);
+        },
+    ];
+    for (admins, allow) in [(1, Allow::default()), (2, Allow::DESTROY)] {
+        let standings = signs_of_life.map(|sign| {
+            let (mut office, [ada, ben, cleo, _]) = office(admins);
+            office.stage.relay.advance(long_silence());
+            sign(&mut office, &cleo);
+            office.revoke(&ada, &[&ben], allow);
+            office.standing(&ben)
+        });
+        assert_eq!(standings, ["Suspended", "revoked", "revoked"]);
+    }
 }

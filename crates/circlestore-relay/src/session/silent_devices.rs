@@ -1,0 +1,50 @@
+//! Refusing a revocation that would leave a circle's keys only on devices that may have been lost.
+//!
+//! A device is **silent** if, for a whole retention, it has logged nothing and has had no session on this relay. One
+//! that only reads, and elsewhere, passes for silent too. That costs little: the author's device then suspends the
+//! same devices, which shuts them out just as soon.
+
+use std::{cell::RefCell, collections::BTreeSet};
+
+use circlestore_protocol::{DeviceId, Position, Rejection, RosterChange};
+
+use super::forgetting::saved_by;
+use crate::{log::StoreLog, sequencer::Holding};
+
+pub(super) async fn objection(
+    log: &StoreLog,
+    author: DeviceId,
+    roster: &RosterChange,
+) -> Option<Rejection> {
+    let judge = |is_old: &dyn Fn(Position) -> bool| {
+        let state = &log.view().state;
+        let last_entry = |id| state.last(id).map_or(Position::START, |it| it.position);
+        (state.rosters()).objection_without(author, roster, |id| {
+            !log.has_heard_from(id) && is_old(last_entry(id))
+        })
+    };
+    // An entry's age takes a read of the engine, so this first finds the entries whose age matters.
+    let asked = RefCell::new(BTreeSet::new());
+    judge(&|position| {
+        asked.borrow_mut().insert(position);
+        true
+    })?;
+    let positions = Vec::from_iter(asked.into_inner());
+    let context = log.context();
+    let (now_s, retention_s) = (
+        context.host().unix_ms() / 1000,
+        u64::from(context.limits().retention_s()),
+    );
+    let (mut old, mut recent) = (0, positions.len());
+    while old < recent {
+        let middle = old.midpoint(recent);
+        let saved = (context.host()).within(Holding::WITHIN, saved_by(log, positions[middle]));
+        match saved.await {
+            Some(Ok(Some(at))) if at + retention_s < now_s => old = middle + 1,
+            Some(Ok(_)) => recent = middle,
+            // A revocation must not wait for the engine.
+            Some(Err(_)) | None => old = recent,
+        }
+    }
+    judge(&|position| positions[..old].binary_search(&position).is_ok())
+}
