@@ -18,6 +18,8 @@
 //!   plain SQLite. The last seed in three plays that.
 //! - `suspending` is a fifth, in which an admin tries to erase or inherit circles under default settings. One seed
 //!   in four plays that too.
+//! - `handovers` has circles change hands through holds, suspensions, passes, sign-outs and backups, and checks that
+//!   none loses its last key. One seed in eight plays it.
 //! - `feeding` keeps a copy of each device's rows from its change feed, in every story of one seed in eleven.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
@@ -37,6 +39,7 @@ mod deceit;
 mod diary;
 mod existing;
 mod feeding;
+mod handovers;
 mod healing;
 mod marker;
 mod migrating;

@@ -75,6 +75,8 @@ pub struct Stage {
     pub accident_odds: u32,
     /// Whether an admin may suspend devices.
     pub suspends: bool,
+    /// Whether a device may be given a code that does not work.
+    pub tries_dead_codes: bool,
     pub publishes: bool,
     /// Whether the retention is so short that the relay trims its log and its rosters.
     pub trims: bool,
@@ -95,6 +97,7 @@ impl Stage {
             relay: relay_on(&engine, &mut rng, 0, false),
             trims: false,
             suspends: false,
+            tries_dead_codes: false,
             appended: None,
             consumers: None,
             publishes: rng.bool(),
@@ -343,6 +346,15 @@ impl Stage {
             Err(Error::Suspended) if self.suspends => {
                 self.hang_up(index);
                 self.players[index].is_refused = true;
+            }
+            // Its code was suspended, or never logged.
+            Err(error)
+                if self.tries_dead_codes
+                    && error.name() == "InviteEnded"
+                    && !self.players[index].is_welcome =>
+            {
+                self.hang_up(index);
+                self.players[index].is_gone = true;
             }
             Ok(_) => self.players[index].is_welcome = true,
             Err(Error::RelayRolledBack | Error::RelayRestored) if self.is_restored => {
