@@ -120,7 +120,7 @@ pub fn init(
     }
     output.reply(json, text)?;
     if let Some(draft) = unqueued {
-        membership::save_code(&device, device.queue_code(draft)?.id)?;
+        membership::save_printed_code(&device, draft)?;
     }
     output.hint("If you lose this device, the store has no admin. Print a way back in now: circlestore paper-key");
     Ok(())

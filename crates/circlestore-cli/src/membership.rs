@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use circlestore::{
-    Allow, Code, CodeKind, Device, DeviceId, Invitation, ItemState, UserDevice, UserId, WriteId,
+    Allow, Code, CodeKind, Device, DeviceId, DraftCode, Invitation, ItemState, UserDevice, UserId,
+    WriteId,
 };
 use serde_json::json;
 
@@ -62,8 +63,7 @@ pub fn paper_key(device: &Device, custodian: Option<String>, output: Output) -> 
         None => (device.check_paper_key()).and_then(|()| device.draft_paper_key())?,
     };
     print_code(draft.code(), output)?;
-    let save = || save_code(device, device.queue_code(draft)?.id);
-    save().map_err(|it| CommandFailure::AfterReply(it.into()))?;
+    save_printed_code(device, draft)?;
     let sql = "SELECT coalesce(name, id) FROM circlestore_circles WHERE error = 'BadKey'";
     for row in device.query(sql, &[])?.rows {
         output.hint(format_args!(
@@ -117,8 +117,14 @@ fn saved_code(
     save_code(device, id).map(|()| code)
 }
 
+/// Queues and sends a code that is on stdout already.
+pub fn save_printed_code(device: &Device, draft: DraftCode) -> Result<()> {
+    let save = || save_code(device, device.queue_code(draft)?.id);
+    save().map_err(|it| CommandFailure::AfterReply(it.into()))
+}
+
 /// Sends a code's item. One that stays in the outbox is logged by a later sync, so that is no failure.
-pub fn save_code(device: &Device, id: WriteId) -> Result<()> {
+fn save_code(device: &Device, id: WriteId) -> Result<()> {
     let synced = progress::sync(device, None);
     match device.outbox_item(id)?.map(|item| (item.state, item.error)) {
         Some((ItemState::Pending, _)) => {
@@ -157,7 +163,12 @@ pub fn revoke(
     destroy: bool,
     output: Output,
 ) -> Result<()> {
-    let users = find_users(device, users)?;
+    // Someone who has no device left may still have a replacement code.
+    let find = |name: &String| match device.find_user(name) {
+        Err(circlestore::Error::UnknownUser(_)) => device.find_former_user(name),
+        found => found,
+    };
+    let users = users.iter().map(find).collect::<Result<Vec<_>, _>>()?;
     let id = device.revoke_with(&users, devices, keep, Allow { destroy })?;
     let whom = [(users.len(), "user"), (devices.len(), "device")]
         .into_iter()

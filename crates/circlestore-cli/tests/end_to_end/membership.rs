@@ -295,6 +295,53 @@ fn replacement_codes_for_all_of_a_circles_members_need_destroy() {
 }
 
 #[test]
+fn a_paper_key_that_is_rejected_leaves_one_json_value() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    let paper = ben.field(&["paper-key"], "code");
+    ada.change(&["revoke", "--device", &ben.field(&["status"], "device")]);
+    let held = site.device("held");
+    held.ok(&["join", "--expect", "paper", &paper]);
+    // Only the first is known beforehand to fail.
+    let attempts = [
+        (&held, &["--json", "paper-key"][..], "error"),
+        (
+            &ada,
+            &["--json", "paper-key", "--custodian", "vault"],
+            "code",
+        ),
+    ];
+    for (device, words, field) in attempts {
+        let printed = device.command(words).output().unwrap();
+        let value: serde_json::Value = serde_json::from_slice(&printed.stdout).unwrap();
+        assert!(
+            !printed.status.success() && value[field].is_string(),
+            "{value}"
+        );
+    }
+}
+
+#[test]
+fn revoking_someone_who_has_no_device_ends_her_replacement_code() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.change(&[
+        "revoke",
+        "--device",
+        &ada.invite("ben").field(&["status"], "device"),
+    ]);
+    let code = ada.field(&["invite", "--replace", "ben"], "code");
+    assert_eq!(ada.change(&["revoke", "ben"]), "applied");
+    let refusal = site
+        .device("new")
+        .error(&["join", "--expect", "replacement", &code]);
+    assert_eq!(refusal, "InviteEnded");
+}
+
+#[test]
 fn a_paper_key_that_could_not_be_printed_is_not_logged() {
     let site = Site::new();
     let relay = site.relay();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use circlestore::{
     Allow, CircleId, Device, Invitation, ItemState, Position, SyncStatus, UserId, Value, WriteId,
 };
-use circlestore_protocol::message::ToRelay;
+use circlestore_protocol::{Intent, Rosters, message::ToRelay};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
@@ -472,4 +472,30 @@ fn a_consent_also_ends_what_the_stolen_phone_has_linked_since_the_proposal() {
     );
     let named = "SELECT value FROM circlestore_outbox, json_each(content, '$.descendants')";
     assert_eq!(column(&dan, named), [thiefs.id().to_string().into()]);
+}
+
+#[test]
+fn the_rosters_do_not_contradict_a_suspension_that_has_spared_a_senior_paper_key() {
+    let (mut office, [ada, _, _, dan]) = office(1);
+    let devices = vec![dan.id(), dan.paper_key().unwrap().code.id()];
+    ada.set_admin(user(&dan), true).unwrap();
+    office.stage.sync(&[&dan, &ada]);
+    let item = ada.revoke(&[], &devices).unwrap();
+    office.stage.sync(&[&ada]);
+    let (users, mut rosters, mut verdicts) = (Vec::new(), Rosters::new(ada.store()), Vec::new());
+    let revocation = Intent::Revoke { users, devices };
+    for logged in office.stage.engine.full_records(ada.store()) {
+        let (entry, at) = (
+            rosters.verify(logged.record.entry.clone()).unwrap(),
+            logged.record.position(),
+        );
+        let before = rosters.contradict(&revocation, at..=at);
+        if entry.roster().is_some() {
+            rosters.apply(&entry, at).unwrap();
+        }
+        if entry.stamp.id == item {
+            verdicts = vec![before, rosters.contradict(&revocation, at..=at)];
+        }
+    }
+    assert_eq!(verdicts, [true, false]);
 }
