@@ -16,21 +16,39 @@ use crate::{
 
 impl StoreRoster {
     /// Tells whether a device or a paper key can be expected to keep its keys. One that is suspended, or whose user
-    /// has a replacement code out, has probably been lost.
-    fn is_dependable(&self) -> impl Fn(UserId, DeviceId) -> bool {
+    /// has a replacement code out, has probably been lost. So has a device that is silent, as a paper key always is.
+    fn is_dependable(
+        &self,
+        is_silent: impl Fn(DeviceId) -> bool,
+    ) -> impl Fn(UserId, DeviceId) -> bool {
         let replaced = self.being_replaced();
-        move |user, id| !replaced.contains(&user) && !self.is_suspended(id, Rosters::NOW)
+        move |user, id| {
+            let is_device = self.principal(id).is_some_and(|it| it.is_device());
+            !(replaced.contains(&user)
+                || self.is_suspended(id, Rosters::NOW)
+                || is_device && is_silent(id))
+        }
     }
 }
 
 impl CircleRoster {
     /// Whether these users may have a key that no other member can be expected to keep.
     pub fn relies_on(&self, store: &StoreRoster, users: &[UserId]) -> bool {
+        self.relies_on_without(store, users, |_| false)
+    }
+
+    /// The same, if the devices that are silent have been lost.
+    pub(super) fn relies_on_without(
+        &self,
+        store: &StoreRoster,
+        users: &[UserId],
+        is_silent: impl Fn(DeviceId) -> bool,
+    ) -> bool {
         let users = BTreeSet::from_iter(users);
         self.loses_a_key(
             store,
             |user, _| users.contains(&user),
-            store.is_dependable(),
+            store.is_dependable(is_silent),
         )
     }
 
@@ -142,20 +160,16 @@ impl Rosters {
 
     /// The known circles that rely on these devices and paper keys for a key.
     pub fn circles_endangered_by(&self, ending: &BTreeSet<DeviceId>) -> BTreeSet<CircleId> {
-        self.circles_losing_a_key(ending, self.store.is_dependable())
+        self.circles_endangered_without(ending, |_| false)
     }
 
-    /// The same, if the devices that are `silent` have been lost too. A paper key is meant to be silent.
+    /// The same, if the devices that are silent have been lost.
     pub(super) fn circles_endangered_without(
         &self,
         ending: &BTreeSet<DeviceId>,
         is_silent: impl Fn(DeviceId) -> bool,
     ) -> BTreeSet<CircleId> {
-        let is_dependable = self.store.is_dependable();
-        let is_device = |id| self.store.principal(id).is_some_and(|it| it.is_device());
-        self.circles_losing_a_key(ending, |user, id| {
-            is_dependable(user, id) && !(is_device(id) && is_silent(id))
-        })
+        self.circles_losing_a_key(ending, self.store.is_dependable(is_silent))
     }
 
     /// The endangered circles in which not even a device that has probably been lost is known to have that key.

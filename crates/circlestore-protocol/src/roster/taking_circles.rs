@@ -48,19 +48,30 @@ impl Rosters {
         }
     }
 
-    /// What would be wrong with a revocation if the devices that are `silent` had been lost. Only a relay can tell those.
+    /// What would be wrong with a removal or a revocation if the devices that are `silent` had been lost. Only a relay
+    /// can tell those.
     pub fn objection_without(
         &self,
         author: DeviceId,
         roster: &RosterChange,
         is_silent: impl Fn(DeviceId) -> bool,
     ) -> Option<Rejection> {
-        let (Change::Store(change @ StoreChange::Revoke { .. }), None) =
-            (&roster.change, &roster.returned)
-        else {
+        let store = &self.store;
+        let user =
+            (store.acting_user(author, Self::NOW).ok()).filter(|_| roster.returned.is_none())?;
+        if let Change::Circle(CircleChange::Remove {
+            users,
+            destroy: false,
+            ..
+        }) = &roster.change
+        {
+            let circle = self.circle(roster.audience.circle()?)?;
+            return (circle.relies_on_without(store, users, is_silent))
+                .then_some(Rejection::WouldDestroy);
+        }
+        let Change::Store(change @ StoreChange::Revoke { .. }) = &roster.change else {
             return None;
         };
-        let (store, user) = (&self.store, self.store.acting_user(author, Self::NOW).ok()?);
         let ending = store.revoked_by(change);
         let ends_others =
             || (ending.iter().filter_map(|it| store.principal(*it))).any(|it| it.user != user);

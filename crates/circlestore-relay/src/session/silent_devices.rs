@@ -1,8 +1,8 @@
-//! Refusing a revocation that would leave a circle's keys only on devices that may have been lost.
+//! Refusing a removal or a revocation that would leave a circle's keys only on devices that may have been lost.
 //!
 //! A device is **silent** if, for a whole retention, it has logged nothing and has had no session on this relay. One
-//! that only reads, and elsewhere, passes for silent too. That costs little: the author's device then suspends the
-//! same devices, which shuts them out just as soon.
+//! that only reads, and elsewhere, passes for silent too. A revocation then suspends instead, which shuts out just as
+//! soon. A removal needs `destroy`.
 
 use std::{cell::RefCell, collections::BTreeSet};
 

@@ -1,5 +1,5 @@
 //! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key, or
-//! are suspended or have a replacement code out.
+//! are suspended, have a replacement code out, or have long been silent.
 //!
 //! A device judges by its rosters, which may be anywhere from where it made the removal to the head
 //! of the log. So each state of a circle is kept with the position at which it ended.
@@ -9,7 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use circlestore::{Audience, CircleId, DeviceId, Epoch, UserId};
 use circlestore_protocol::{Change, CircleChange, CodeKind, KeyChange, RosterChange};
 
-use super::members::{Members, STILL};
+use circlestore_relay::record::Record;
+
+use super::{
+    Checker,
+    members::{Members, STILL},
+};
 
 #[derive(Default)]
 pub(super) struct KeyHolders(BTreeMap<CircleId, CircleKeys>);
@@ -87,14 +92,41 @@ impl KeyHolders {
         keys.is_some_and(|it| !it.asks.is_disjoint(&it.passed_over))
     }
 
-    /// Whether, at some time since `made_at`, removing these users would have left only members who wait.
-    pub fn explain(&self, circle: CircleId, users: &[UserId], made_at: u64) -> bool {
+    /// Whether, at some time since `made_at`, removing these users would have left only members who wait or are silent.
+    pub fn explain(
+        &self,
+        circle: CircleId,
+        users: &[UserId],
+        made_at: u64,
+        is_silent: impl Fn(UserId) -> bool,
+    ) -> bool {
         let mut states = self.0.get(&circle).into_iter().flat_map(|it| &it.states);
         states.any(|([waiting, holders], until)| {
             *until > made_at
-                && holders.iter().all(|it| users.contains(it))
-                && waiting.iter().any(|it| !users.contains(it))
+                && holders
+                    .iter()
+                    .all(|it| users.contains(it) || is_silent(*it))
+                && waiting.union(holders).any(|it| !users.contains(it))
         })
+    }
+}
+
+impl Checker {
+    /// Whether a user has been without a paper key since `made_at`, and all that she had logged by then is older than the
+    /// retention.
+    pub(super) fn may_have_been_silent(&self, user: UserId, made_at: u64) -> bool {
+        let lacks_paper =
+            |(_, it): &(u64, Members)| it.unused(CodeKind::PaperKey).all(|code| code.2 != user);
+        let now_s = self.log.last().map_or(0, |it| it.record.saved_at);
+        let states = self.states_since(made_at);
+        let is_her_recent = |it: &Record| {
+            it.saved_at + self.trimmed.retention_ms / 1000 >= now_s
+                && states
+                    .iter()
+                    .all(|(_, state)| state.owner(it.entry.author) == Some(user))
+        };
+        states.iter().any(lacks_paper)
+            && !(self.log.iter().take(made_at as usize)).any(|it| is_her_recent(&it.record))
     }
 }
 

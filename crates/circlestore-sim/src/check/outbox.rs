@@ -989,7 +989,11 @@ impl Checker {
             Made::Change { .. }
                 if error == "WouldDestroy"
                     && item.removes.as_ref().is_some_and(|(circle, users)| {
-                        self.key_holders.explain(*circle, users, item.made_at)
+                        self.key_holders
+                            .explain(*circle, users, item.made_at, |it| {
+                                Some(it) != self.watched[phone].user
+                                    && self.may_have_been_silent(it, item.made_at)
+                            })
                     }) =>
             {
                 true

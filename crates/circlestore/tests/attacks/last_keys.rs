@@ -166,3 +166,15 @@ fn a_device_that_has_been_silent_for_a_retention_is_no_safe_copy_of_a_circle() {
         assert_eq!(standings, ["Suspended", "revoked", "revoked"]);
     }
 }
+
+#[test]
+fn a_member_leaves_a_circle_to_a_long_silent_one_only_once_she_has_shown_herself() {
+    let (mut office, [_, ben, cleo, _]) = office(1);
+    office.stage.relay.advance(long_silence());
+    let errors = [(); 2].map(|()| {
+        let leave = ben.leave_circle(office.team).unwrap();
+        office.stage.sync(&[&ben, &cleo]);
+        error_of(&ben, leave)
+    });
+    assert_eq!(errors, [Some("WouldDestroy".into()), None]);
+}
