@@ -485,7 +485,7 @@ impl Composer<'_> {
                 && epochs.asks().is_empty()
                 && (ends > 1 || ends == 1 && was_asked_for)
         };
-        let at_stake = self.rosters.circles_at_stake(roster);
+        let at_stake = self.rosters.circles_at_stake(self.identity.id(), roster);
         match at_stake.first().map(|it| Audience::from(*it)) {
             None => Ok(()),
             Some(audience) if may_be_harmless(&audience) => Err(Unready::NeedsEpoch(audience)),

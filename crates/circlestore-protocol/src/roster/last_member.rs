@@ -29,6 +29,14 @@ impl StoreRoster {
                 || is_device && is_silent(id))
         }
     }
+
+    fn has_a_live_copy(&self, device: DeviceId) -> bool {
+        self.siblings(device).into_iter().any(|it| {
+            self.is_live_and_lasting(it)
+                && self.first_id(it) == self.first_id(device)
+                && self.own_ancestors(it).any(|it| it == device)
+        })
+    }
 }
 
 impl CircleRoster {
@@ -158,18 +166,27 @@ impl Rosters {
             .any(|it| self.circles[&it].relies_on(&self.store, &[user]))
     }
 
-    /// The known circles that rely on these devices and paper keys for a key.
-    pub fn circles_endangered_by(&self, ending: &BTreeSet<DeviceId>) -> BTreeSet<CircleId> {
-        self.circles_endangered_without(ending, |_| false)
+    /// The known circles that rely for a key on the devices and paper keys which `author` would revoke.
+    pub fn circles_endangered_by(
+        &self,
+        author: impl Into<Option<DeviceId>>,
+        ending: &BTreeSet<DeviceId>,
+    ) -> BTreeSet<CircleId> {
+        self.circles_endangered_without(author, ending, |_| false)
     }
 
     /// The same, if the devices that are silent have been lost.
     pub(super) fn circles_endangered_without(
         &self,
+        author: impl Into<Option<DeviceId>>,
         ending: &BTreeSet<DeviceId>,
         is_silent: impl Fn(DeviceId) -> bool,
     ) -> BTreeSet<CircleId> {
-        self.circles_losing_a_key(ending, self.store.is_dependable(is_silent))
+        let author = author.into();
+        // A restored phone takes a new id. Its former one stays enrolled, although no device may have it.
+        let may_be_gone =
+            |id| Some(id) != author && (self.store.has_a_live_copy(id) || is_silent(id));
+        self.circles_losing_a_key(ending, self.store.is_dependable(may_be_gone))
     }
 
     /// The endangered circles in which not even a device that has probably been lost is known to have that key.

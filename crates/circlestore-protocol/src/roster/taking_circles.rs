@@ -26,7 +26,8 @@ impl Rosters {
         let admin = store.acting_user(author, Self::NOW).ok()?;
         let lacks_consent = store.binds_to_consent(admin)
             && !self.has_consent(admin, revocation)
-            && (store.needs_consent(admin, revocation) || self.takes_a_circle(admin, revocation));
+            && (store.needs_consent(admin, revocation)
+                || self.takes_a_circle((author, admin), revocation));
         let is_due =
             lacks_consent || !may_destroy && self.does_unasked_harm((author, admin), revocation);
         is_due.then_some(motion)
@@ -44,7 +45,7 @@ impl Rosters {
             (Change::Store(change), Ok(user)) => {
                 snapshot::spares_circles(roster) && self.does_unasked_harm((author, user), change)
             }
-            _ => !self.circles_at_stake(roster).is_empty(),
+            _ => !self.circles_at_stake(author, roster).is_empty(),
         }
     }
 
@@ -85,16 +86,20 @@ impl Rosters {
         // A guess must not keep a stolen phone in.
         let stands = self.can_suspend(author, &Motion::of(change)?)
             && !self
-                .circles_endangered_without(&ending, is_silent)
+                .circles_endangered_without(author, &ending, is_silent)
                 .is_empty();
         stands.then_some(objection)
     }
 
     /// The circles that a change would cost a key, if it says that it must not.
-    pub(crate) fn circles_at_stake(&self, roster: &RosterChange) -> Vec<CircleId> {
+    pub(crate) fn circles_at_stake(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+    ) -> Vec<CircleId> {
         match &roster.change {
             Change::Store(change) if snapshot::spares_circles(roster) => {
-                Vec::from_iter(self.circles_endangered_by(&self.store.revoked_by(change)))
+                Vec::from_iter(self.circles_endangered_by(author, &self.store.revoked_by(change)))
             }
             Change::Circle(CircleChange::Remove {
                 users,
@@ -119,21 +124,18 @@ impl Rosters {
         revocation: &StoreChange,
     ) -> bool {
         let ending = self.store.revoked_by(revocation);
-        !self.circles_endangered_by(&ending).is_empty()
-            || self.may_be_a_thiefs(author, user, &ending)
-            || !self.has_consent(user, revocation) && self.takes_a_circle(user, revocation)
+        !self.circles_endangered_by(author, &ending).is_empty()
+            || self.may_be_a_thiefs(user, &ending)
+            || !self.has_consent(user, revocation)
+                && self.takes_a_circle((author, user), revocation)
     }
 
-    /// Whether a device ends other devices or paper keys of its own user, on whom a circle relies. It may itself be the
-    /// stolen one. Only another user who is an admin could settle that.
-    fn may_be_a_thiefs(&self, author: DeviceId, user: UserId, ending: &BTreeSet<DeviceId>) -> bool {
-        let store = &self.store;
-        let is_a_sibling = |id: &DeviceId| {
-            (store.principal(*id)).is_some_and(|it| it.is_lasting() && it.user == user)
-                && store.first_id(*id) != store.first_id(author)
-        };
-        ending.iter().any(is_a_sibling)
-            && store.has_confirmed_admin_beside(user)
+    /// Whether a user on whom a circle relies ends a paper key of her own. The device that asks may be a stolen one.
+    /// Only another user who is an admin could settle that.
+    fn may_be_a_thiefs(&self, user: UserId, ending: &BTreeSet<DeviceId>) -> bool {
+        let mut ended = ending.iter().filter_map(|it| self.store.principal(*it));
+        ended.any(|it| it.user == user && it.is_lasting() && !it.is_device())
+            && self.store.has_confirmed_admin_beside(user)
             && self.relies_on(user)
     }
 
@@ -158,7 +160,7 @@ impl Rosters {
                 })
             }
             Change::Store(change) if is_bound => {
-                !self.has_consent(admin, change) && self.takes_a_circle(admin, change)
+                !self.has_consent(admin, change) && self.takes_a_circle((author, admin), change)
             }
             Change::Store(_)
             | Change::Circle(_)
@@ -174,7 +176,7 @@ impl Rosters {
     }
 
     /// Whether a revocation, or the use of a replacement code, would take a circle.
-    fn takes_a_circle(&self, admin: UserId, change: &StoreChange) -> bool {
+    fn takes_a_circle(&self, (author, admin): (DeviceId, UserId), change: &StoreChange) -> bool {
         let store = &self.store;
         let mut users = store.others_ended_by(admin, change);
         let StoreChange::Revoke { .. } = change else {
@@ -194,7 +196,7 @@ impl Rosters {
         }
         // A suspension is never made final in passing.
         others.iter().any(|it| store.is_suspended(**it, Self::NOW))
-            || !self.circles_endangered_by(&ending).is_empty()
+            || !self.circles_endangered_by(author, &ending).is_empty()
             || (self.circles_of_any(&users)).any(|it| self.passes_to(admin, it, &users))
     }
 

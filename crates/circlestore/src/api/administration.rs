@@ -68,7 +68,8 @@ impl Device {
             .find(|it| it.position == proposal)
             .ok_or(Error::UnknownProposal(proposal))?;
         let motion = found.motion.clone();
-        let emptied = rosters.circles_endangered_by(&rosters.store().revoked_by(&motion.change()));
+        let emptied =
+            rosters.circles_endangered_by(self.id(), &rosters.store().revoked_by(&motion.change()));
         self.enqueue(|database, id| {
             let intent = Intent::Consent { proposal, motion };
             let revokes = intent.revocation().is_some();

@@ -127,7 +127,7 @@ pub(crate) fn would_empty(
     if let Some((rosters, (users, devices))) = rosters.zip(intent.revocation()) {
         let (users, devices) = (users.to_vec(), devices.to_vec());
         let ending = (rosters.store()).revoked_by(&StoreChange::Revoke { users, devices });
-        endangered = rosters.circles_endangered_by(&ending);
+        endangered = rosters.circles_endangered_by(device, &ending);
     }
     Ok(had_members
         .into_iter()

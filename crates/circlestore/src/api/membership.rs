@@ -249,7 +249,7 @@ impl Device {
     /// of a circle that she may only read, or end a device of another admin. They are shut out at once, but erase
     /// nothing. The item then lists them as `suspended`, and `circlestore_proposals` has a proposal, which an admin
     /// [consents to](Self::consent_to) or [retracts](Self::retract_proposal). So does a user's revocation of her own
-    /// devices, if it would take a circle's last keys, or ends others than this one while no other user has those.
+    /// devices, if it would take a circle's last keys, or ends a paper key while no other user has those.
     pub fn revoke(&self, users: &[UserId], devices: &[DeviceId]) -> Result<WriteId> {
         self.revoke_keeping(users, devices, &[])
     }

@@ -6,6 +6,7 @@ use circlestore::{Allow, Device};
 use circlestore_relay::Limits;
 
 use crate::{
+    backups::{Ward, take},
     recovery::with_code,
     suspension::{Office, error_of, notes, office, user},
 };
@@ -177,4 +178,18 @@ fn a_member_leaves_a_circle_to_a_long_silent_one_only_once_she_has_shown_herself
         error_of(&ben, leave)
     });
     assert_eq!(errors, [Some("WouldDestroy".into()), None]);
+}
+
+#[test]
+fn a_restored_phones_former_id_keeps_no_circle_alive() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    ward.stage.circle(&ben, &[]);
+    let restored = ward.copy("ben", "restored");
+    take(&ben, 1);
+    ward.stage.sync(&[&ben, &restored, &ada]);
+    assert_ne!(restored.id(), ben.id());
+    let item = ada.revoke(&[], &[restored.id()]).unwrap();
+    ward.stage.sync(&[&ada]);
+    assert_eq!(ada.devices_suspended_by(item).unwrap(), [restored.id()]);
 }

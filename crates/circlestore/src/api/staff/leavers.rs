@@ -124,7 +124,7 @@ impl Planner<'_> {
     fn make_final(&mut self, due: &[(UserId, &str)]) {
         let (rosters, store) = (self.rosters, self.rosters.store());
         let holders = due.iter().flat_map(|(user, _)| store.principals_of(*user));
-        let endangered = rosters.circles_endangered_by(&holders.map(|(id, _)| id).collect());
+        let endangered = rosters.circles_endangered_by(None, &holders.map(|(id, _)| id).collect());
         let operator = self.operator;
         let is_at_stake = |circle: CircleId| {
             endangered.contains(&circle)
