@@ -1,6 +1,7 @@
 //! A device's one SQLite database. Rows, outbox, keys and cursors change in the same transactions,
 //! so a crash at any point leaves them in step, and a second process sees them in step.
 
+pub(crate) mod age_clock;
 mod awaited;
 pub(crate) mod busy;
 pub(crate) mod cancelled_adds;

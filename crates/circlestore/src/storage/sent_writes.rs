@@ -12,7 +12,8 @@ use circlestore_protocol::{
 use circlestore_rows::{Access, Draft, Loss, Undo};
 
 use super::{
-    Database, Item, QueuedWrite, Sql, Task, item::Showing, outbox, parsed, places::Places,
+    Database, Item, QueuedWrite, Sql, Task, age_clock, item::Showing, outbox, parsed,
+    places::Places,
 };
 use crate::{ItemState, Result};
 
@@ -71,7 +72,7 @@ pub(super) fn keep(
     let row = (
         item.seq,
         position.0.cast_signed(),
-        database.unix_ms().cast_signed(),
+        age_clock::now(database)?,
         database.progress.identity.former().len() as i64,
         error.filter(|_| state == ItemState::Lost),
         names_of(&item.task),
@@ -105,7 +106,7 @@ pub(crate) fn keep_finished(
         id.to_string(),
         write_sequence.cast_signed(),
         position.0.cast_signed(),
-        database.unix_ms().cast_signed(),
+        age_clock::now(database)?,
         database.progress.identity.former().len() as i64,
         names_of(&task),
         made_at.0.cast_signed(),
@@ -153,11 +154,8 @@ fn forget_some_old(database: &Database) -> Result<usize> {
     let Some((seq, noted_at)) = first else {
         return Ok(0);
     };
-    let (now, retention) = (
-        database.unix_ms().cast_signed(),
-        database.rows.retention_ms()?,
-    );
-    // A write from a day on which the clock was far ahead must not hold up the others.
+    let (now, retention) = (age_clock::now(database)?, database.rows.retention_ms()?);
+    // A write that an earlier format noted by a clock that was far ahead must not hold up the others.
     let (oldest, newest) = (now - retention, now + retention);
     if (oldest - retention / GRACE_SHARE..=newest).contains(&noted_at) {
         return Ok(0);

@@ -3,7 +3,7 @@
 
 use circlestore_protocol::{Audience, LogTerms, Position, StampedChange, codec::encode};
 
-use super::{Database, Sql};
+use super::{Database, Sql, age_clock};
 use crate::Result;
 
 const TERMS: &str = "terms of the log";
@@ -24,7 +24,7 @@ pub(crate) fn keep(database: &Database, audience: Audience, change: &StampedChan
     let row = (
         change.position.0.cast_signed(),
         audience.to_string(),
-        database.unix_ms().cast_signed(),
+        age_clock::now(database)?,
         encode(change),
     );
     let sql = "REPLACE INTO circlestore__stamped_changes VALUES (?, ?, ?, ?)";
@@ -37,10 +37,7 @@ pub(crate) fn forget_old(database: &Database) -> Result<()> {
                WHERE position IN (SELECT position FROM circlestore__stamped_changes ORDER BY position LIMIT ?1)
                  AND position < (SELECT position FROM circlestore__stamped_changes ORDER BY position DESC LIMIT 1 OFFSET ?2)
                  AND noted_at NOT BETWEEN ?3 - ?4 AND ?3 + ?4";
-    let (now, retention) = (
-        database.unix_ms().cast_signed(),
-        database.rows.retention_ms()?,
-    );
+    let (now, retention) = (age_clock::now(database)?, database.rows.retention_ms()?);
     (database.run(sql, [FORGOTTEN_AT_ONCE, ALWAYS_KEPT, now, retention])).map(drop)
 }
 

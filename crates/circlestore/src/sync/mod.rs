@@ -240,7 +240,9 @@ impl Syncer {
             let Some(message) = self.flow.receive(now_ms, message)? else {
                 continue;
             };
-            self.session.relay_unix_ms = self.greeting.relay_unix_ms(now_ms);
+            if !matches!(message, ToDevice::Challenge { .. }) {
+                self.session.relay_unix_ms = self.greeting.relay_unix_ms(now_ms);
+            }
             // The session passes over changes that the rosters have, and an earlier step may
             // drop a circle's roster.
             if repeats_a_circles_change(&self.sync_state.rosters, &message)
@@ -712,6 +714,9 @@ impl Syncer {
                 database.progress().last.number,
                 database.outbox().items().is_empty(),
             );
+            if self.session.relay_unix_ms > 0 {
+                crate::storage::age_clock::advance(database, self.session.relay_unix_ms)?;
+            }
             let mut batch = ReceiveBatch::new(
                 &self.device,
                 database,
