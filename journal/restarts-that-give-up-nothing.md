@@ -18,6 +18,8 @@ A program that queues both calls together therefore trusts nobody new.
 **A circle whose members are away** used to make the whole store fall back to the backup, so that the circle could be read from the log. Now that circle waits, and the store goes on.
 If none of its members ever returns, it stays closed.
 
+**Silence gives nothing up either.** A circle used to forget a copy whose device had been silent for ten minutes. It now waits for that device or for a person. A plain `restart` does not replace the store's silent source with one that has less.
+
 **What it does not cover.** A device on a history that the log has left cannot be a source under any choice. It is shown as `history`, and holds up nothing, since the log has saved writes of its own.
 The relay takes a circle's copy to rest on all the store's writes that its device had read, so it can wait needlessly. Only a device's latest 256 writes in an audience count as held.
 

@@ -54,9 +54,7 @@ def check(root: Path) -> None:
 
     shown = pairs(ben, TASKS)
     assert (team, "afterwards") in shown, "the circle takes no write"
-    # An ended restart takes nothing back, so a write that only its author had may be listed instead.
-    listed = pairs(cleo, VOIDED) & {(team, "read by nobody else")} if root.name == "ended" else set()
-    assert written <= shown | listed, f"these are lost: {written - shown - listed}"
+    assert written <= shown, f"these are lost: {written - shown}"
     in_the_store = {it for it in shown if it[0] == "store"}
     for device in everyone:
         wanted = shown if device in (ben, cleo, gus) else in_the_store

@@ -19,7 +19,7 @@ pub fn advice(name: &str) -> String {
             "this user has spent a budget at the relay; the outbox goes out when it is renewed, by midnight UTC".into()
         }
         _ if name == OutboxItem::NOT_A_SOURCE => {
-            "that device has not synced since the loss, or its rows do not continue the relay's log; let it sync, or choose another. After an old backup, a circle needs a member with its rows".into()
+            "that device has not synced since the loss, or its rows do not continue the relay's log; let it sync, or choose another. After an old backup, a circle needs a member with its rows. To replace a silent source with one that has less, name that, or add --destroy".into()
         }
         _ => "`circlestore outbox` has its content".into(),
     }

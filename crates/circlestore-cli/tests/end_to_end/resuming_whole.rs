@@ -130,8 +130,8 @@ fn a_suspension_that_the_backup_has_puts_nobody_in_doubt() {
     restore_and_restart(&site, &mut relay, &ada);
 
     let proposals = ada.ok(&["consent", "list"]);
-    let proposal = proposals["proposals"][0]["id"].as_str().unwrap();
-    assert_eq!(ada.change(&["reinstate", proposal]), "applied");
+    let proposal = proposals["proposals"][0]["id"].to_string();
+    assert_eq!(ada.change(&["reinstate", &proposal]), "applied");
     cleo.sync();
     assert_eq!(cleo.count("circlestore_restart WHERE reason = 'doubt'"), 0);
 }

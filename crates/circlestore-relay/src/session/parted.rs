@@ -91,16 +91,13 @@ impl PartedDevice {
         }
     }
 
-    /// A device from before format 7 may only be late for a restart of that time.
+    /// A device that proves nothing may only be late for a restart from before format 7.
     async fn standing(&self, sent: Box<Report>) -> Result<ToDevice, End> {
-        let has_terms = !sent.terms.0.is_empty();
         let answer = *report(&self.store, self.keys, sent).await?.await?;
         let is_unproven =
             matches!(&answer, ToDevice::Standing(it) if it.store == StoreStanding::Unproven);
         match self.store.log.view().state.rosters().restarts().latest() {
-            Some(restart) if is_unproven && !has_terms => {
-                Err(CloseReason::Restarted(restart.id).into())
-            }
+            Some(restart) if is_unproven => Err(CloseReason::Restarted(restart.id).into()),
             Some(_) | None => Ok(answer),
         }
     }

@@ -118,9 +118,16 @@ impl LogState {
 
     fn follow_resume(&mut self, audience: Audience) {
         if audience == Audience::Store {
-            // Every circle now needs another resume, and will choose its source afresh.
+            // Every circle now needs another resume, and will choose its source afresh. Until then its log
+            // cannot be replayed if it has a source's steps that no resume has dropped.
+            let has_steps = |it: &Resumed| {
+                let keeps = |awaited: Resumption| {
+                    (Position::START.next()..=awaited.resume.cut).contains(&it.abandoned)
+                };
+                it.own.is_some() || it.awaited.is_some_and(keeps)
+            };
             let all = self.recovery.audiences.values_mut();
-            all.filter(|it| it.own.is_none())
+            all.filter(|it| !has_steps(it))
                 .for_each(|it| it.awaited = None);
         }
         let resumed = self.recovery.audiences.entry(audience).or_default();

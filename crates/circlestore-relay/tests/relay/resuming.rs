@@ -988,3 +988,27 @@ fn a_member_has_a_circle_held_once_if_the_backup_lacks_the_secret_of_her_stamp()
         doubt.lost.position.0 += 1;
     }
 }
+
+#[test]
+fn a_circle_does_not_resume_below_a_copy_that_was_reported_long_ago() {
+    let (mut world, bob, cy, circle, backup) = backed_up(Limits::default());
+    let behind = world[cy].clone();
+    world.write(bob, &[circle]);
+    world.settle();
+    world[cy] = behind;
+    world.restore(&backup);
+    assert_eq!(world.reconnect(bob), [ToDevice::Parted]);
+    let mut report = world[bob].report();
+    let copies = report
+        .audiences
+        .iter_mut()
+        .filter_map(|it| it.copy.as_mut());
+    copies.for_each(|it| it.own.clear());
+    world.ask_with(bob, report);
+    world.pass(601_000);
+    resume_from_ada(&mut world, &[cy]);
+    assert_eq!(
+        waits_of(&world.report(cy), circle),
+        [Wait::Choice(world[bob].id())]
+    );
+}

@@ -3,13 +3,17 @@
 //! A copy names its table and its columns, as a conflict does. So it outlasts the schema's numbering,
 //! which a reset of the store can change.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Position};
 
 use super::restore::row_of;
 use crate::{
     Result,
-    schema::{LATEST, Table},
+    order::SortKey,
+    schema::{LATEST, Table, TableId},
     state::{
+        changes::Change,
         conflicts::row_content,
         kept::{Content, Redoing},
         tables::Tables,
@@ -45,6 +49,30 @@ impl LooseRow {
         };
         let redo = content.redo("insert", tables, Redoing::Drafting)?;
         Ok((redo.ok().flatten()).map(|it| row_of(tables, self.audience, &it.change)))
+    }
+}
+
+/// The keys of some rows that have changed.
+pub struct ChangedRows<'a> {
+    tables: Tables<'a>,
+    keys: BTreeSet<(TableId, SortKey)>,
+}
+
+impl<'a> ChangedRows<'a> {
+    pub(crate) fn new(tables: Tables<'a>) -> Self {
+        let keys = BTreeSet::new();
+        Self { tables, keys }
+    }
+
+    pub(crate) fn extend(&mut self, changes: Vec<Change>) {
+        (self.keys).extend(changes.into_iter().map(|(table, key, _)| (table, key)));
+    }
+
+    /// Whether a row is known not to be among them.
+    pub fn lack(&self, row: &LooseRow) -> Result<bool> {
+        Ok(row.read(self.tables)?.is_some_and(|(table, row)| {
+            !(self.keys).contains(&(table.id, SortKey::new(table.sort_columns(), &row)))
+        }))
     }
 }
 

@@ -41,7 +41,7 @@ pub use draft::Draft;
 pub use guard::GuardRules;
 pub use history::LogDescriber;
 pub use late_writes::{EarlierEdits, LateWrites};
-pub use loose_rows::{LooseRow, LooseRows};
+pub use loose_rows::{ChangedRows, LooseRow, LooseRows};
 pub use lost_changes::{Comparison, Counterpart, LostChange, LostChanges, Prospect, PuttingBack};
 pub use missed_writes::MissedWrites;
 pub use parents::RestorePlanner;

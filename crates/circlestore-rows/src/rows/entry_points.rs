@@ -537,6 +537,28 @@ impl Rows {
         )
     }
 
+    /// At least those rows that have changed after a position, if the audience has been tracked for so long.
+    pub fn changed_after(
+        &self,
+        audience: Audience,
+        position: Position,
+    ) -> Result<Option<crate::ChangedRows<'_>>> {
+        if self.tracked_since(audience)?.is_none_or(|it| it > position) {
+            return Ok(None);
+        }
+        let (mut changed, mut bookmark) = (
+            crate::ChangedRows::new(self.tables()),
+            Bookmark::after(position),
+        );
+        loop {
+            let (keys, is_last) = self.next_changes(audience, &mut bookmark)?;
+            changed.extend(keys);
+            if is_last {
+                return Ok(Some(changed));
+            }
+        }
+    }
+
     /// The next batch of changed keys, and whether it is the last.
     pub(crate) fn next_changes(
         &self,

@@ -164,10 +164,10 @@ pub fn unconfirmed(device: &Device) -> Checked<Vec<Audience>> {
         .collect())
 }
 
-/// Whether the device says that a restart would give up writes, whichever source it had.
-pub fn is_told_of_a_loss(device: &Device) -> Checked<bool> {
-    let sql = "SELECT 1 FROM circlestore_restart WHERE reason = 'loss'";
-    Ok(!device.query(sql, &[])?.rows.is_empty())
+/// Whether the device gives this reason for which something waits.
+pub fn is_told_of(device: &Device, reason: &str) -> Checked<bool> {
+    let sql = "SELECT 1 FROM circlestore_restart WHERE reason = ?";
+    Ok(!device.query(sql, &[reason.into()])?.rows.is_empty())
 }
 
 fn notes_in(device: &Device, table: &str) -> Checked<Vec<Note>> {

@@ -400,7 +400,9 @@ impl Story {
             self.restart(ADMIN, Audience::Store, None)?;
             self.let_pass(80)?;
             // Everyone who can has reported by now, so no source will keep what she is told would be lost.
-            if turn > 1 && ledger::is_told_of_a_loss(&self.stage.device(ADMIN))? {
+            // After the long silence, neither will a source that has yet to publish.
+            let is_told_of = |reason| ledger::is_told_of(&self.stage.device(ADMIN), reason);
+            if (turn > 1 && is_told_of("loss")?) || (turn > 4 && is_told_of("checkpoint")?) {
                 self.stage.diary.count("resume: a loss is accepted");
                 let restart = |it: &Device| it.restart_store_with(circlestore::Allow::DESTROY);
                 self.ask(ADMIN, "restart at any cost".into(), restart)?;

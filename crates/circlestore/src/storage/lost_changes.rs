@@ -10,7 +10,7 @@ use circlestore_protocol::{Audience, AuthorSequences, Position};
 use circlestore_rows::{Counterpart, LooseRow, LostChange, Prospect};
 use serde::{Deserialize, Serialize};
 
-use super::{Database, Sql, held_over};
+use super::{Database, Sql, held_over, missing_authors};
 use crate::Result;
 
 /// How many rows are in memory at once while they are compared.
@@ -192,6 +192,54 @@ fn last_migration(database: &Database, through: Position) -> Option<Position> {
         .map(|(position, _)| position)
         .filter(|it| *it <= through)
         .max()
+}
+
+/// Notes that the log has an audience's writes up to here, and may lack later ones.
+pub(crate) fn note_loss_after(
+    database: &Database,
+    audience: Audience,
+    position: Position,
+) -> Result<()> {
+    let name = loss_record(audience);
+    let earlier = match missing_authors::count(database, audience)? {
+        0 => position,
+        _ => database.get(&name)?.unwrap_or_default(),
+    };
+    database.put(&name, &position.min(earlier))
+}
+
+fn loss_record(audience: Audience) -> String {
+    format!("start of the loss in {audience}")
+}
+
+/// For a copy that will never be compared, since the device is losing the audience: drops all that no lost write can
+/// have touched. The store's changes are not tracked on most devices, so its rows all stay.
+pub(crate) fn narrow(database: &Database, audience: Audience) -> Result<()> {
+    let copy = database.get::<HeldCopy>(&record(audience))?;
+    let Some((copy, sure)) = copy.zip(database.get::<Position>(&loss_record(audience))?) else {
+        return Ok(());
+    };
+    // An earlier copy is not of the rows in view.
+    if copy.ids.end != next_id(database)? {
+        return Ok(());
+    }
+    let sql = "DELETE FROM circlestore__held_over WHERE audience = ?1 AND id >= ?2
+               AND (change = 'delete' AND position <= ?3 OR error NOT NULL AND (table_name, content) NOT IN
+                 (SELECT table_name, content FROM circlestore_conflicts
+                  WHERE audience = ?1 AND position > ?3 AND table_name NOT NULL))";
+    database.run(
+        sql,
+        (audience.to_string(), copy.ids.start, sure.0.cast_signed()),
+    )?;
+    let changed = database.rows().changed_after(audience, sure)?;
+    // A migration can give the noted keys other values.
+    let Some(changed) = changed.filter(|_| copy.last_migration <= Some(sure)) else {
+        return Ok(());
+    };
+    for_each_listed(database, audience, copy.ids, |it| match &it.change.after {
+        Some(row) if changed.lack(row)? => remove(database, it.id),
+        Some(_) | None => Ok(()),
+    })
 }
 
 /// Drops the listed changes that the rows in view have.

@@ -1,6 +1,6 @@
 //! Following a log that an earlier release has restarted, for a device that had read the part which was lost.
 //!
-//! Nobody gives anything back any more. The device reads that log from the start, and lists as voided the rows
+//! The device reads that log from the start, sends its own writes again, and lists as voided the other rows
 //! that it does not find there.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -158,7 +158,7 @@ fn last_changes(rosters: &Rosters) -> impl Iterator<Item = (Audience, Position)>
     (circles.chain([Audience::Store])).filter_map(|it| Some((it, rosters.chain(it)?.last())))
 }
 
-fn has_read(rosters: &Rosters, restart: WriteId) -> bool {
+pub(in crate::sync) fn has_read(rosters: &Rosters, restart: WriteId) -> bool {
     rosters.restarts().all().iter().any(|it| it.id == restart)
 }
 
@@ -205,7 +205,7 @@ pub(in crate::sync) fn follow_if_restarted(
 }
 
 fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
-    leave_for_restarted_log(batch)?;
+    leave_for_restarted_log(batch, head)?;
     let mut seen = seen(batch.database, &batch.sync_state.rosters)?;
     seen.extend(restored.restarts().all().iter().map(|it| it.id));
     batch.database.put(SEEN, &seen)?;

@@ -105,3 +105,16 @@ fn a_lost_row_that_is_larger_than_a_write_is_restored() {
     let length = "SELECT length(a) + length(b) FROM item WHERE id = 'scan'";
     assert_eq!(column(&ada, length), [Value::from(3_000_000)]);
 }
+
+#[test]
+fn a_revoked_device_lists_only_those_rows_of_a_circle_that_the_lost_writes_touched() {
+    let lost = [
+        "UPDATE item SET a = 1 WHERE id = 'p'",
+        "DELETE FROM item WHERE id = 'r'",
+    ];
+    let (mut stage, [ada, ben, _], _) = after_losing(true, &lost);
+    (ada.revoke_with(&[ben.user().unwrap()], &[], &[], Allow::DESTROY)).unwrap();
+    try_sync(&mut stage, &[&ada, &ben]);
+    assert!(ben.status().unwrap().revoked);
+    assert_eq!(texts(&ben, LISTED), ["p", "r delete"]);
+}

@@ -234,10 +234,10 @@ impl<'a> Candidates<'a> {
                 None => Wait::Reports(self.members_devices()),
             });
         };
-        // The writes that its own device will send again need no source.
+        // The writes that its own device will send again need no source. Others are waited for, however long it is silent.
         let has_more = |it: &Candidate<'_>| {
             let own = it.copy.own.iter().filter(|at| **at > base.cut).count();
-            is_fresh(it) && it.copy.head.length > base.head.length.saturating_add(own as u64)
+            it.copy.head.length > base.head.length.saturating_add(own as u64)
         };
         let undecided = self.undecided.iter().filter(|it| has_more(it));
         let undecided = Vec::from_iter(undecided.map(|it| it.device));

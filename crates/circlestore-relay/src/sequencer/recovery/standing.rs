@@ -42,6 +42,10 @@ impl RecoveryDesk {
         let is_admin = rosters.may_countersign(device, Audience::Store, NOW);
         let is_enrolled = rosters.store().acting_user(device, NOW).is_ok();
         let through = report.roster.position;
+        let mark = match mark {
+            MarkCheck::Lacking if contradicts_an_old_log(state, &report) => MarkCheck::Forked,
+            mark => mark,
+        };
         let (terms, evidence) = match mark {
             MarkCheck::OnTheLog => (history.terms(), Evidence::Genuine),
             MarkCheck::Lacking | MarkCheck::Forked => (
@@ -50,7 +54,9 @@ impl RecoveryDesk {
             ),
         };
         let mut shared = terms.shared_with(history.terms(), through.min(state.tip().position));
-        if mark == MarkCheck::Forked && shared == through {
+        if mark == MarkCheck::Forked
+            && (shared == through || terms.0.is_empty() && contradicts_an_old_log(state, &report))
+        {
             // The two part somewhere inside one term, and have at least its first record in common.
             let term = terms.through(through).last().map(|it| it.first);
             shared = term.filter(|it| *it < through).unwrap_or_default();
@@ -266,7 +272,10 @@ impl RecoveryDesk {
             let (wait, mut resume) = progress(state, &candidates, audience, device, now);
             standing.waiting.push((audience, wait));
             if let Some(from) = report.choice.and_then(|it| chosen(it, audience)) {
+                let is_plain = report.choice == Some(Choice::Store { from: None });
+                let awaited = state.awaited_checkpoint(audience).map(|it| it.resume.cut);
                 match choose(state, &candidates, audience, (device, from), now) {
+                    Ok(it) if is_plain && Some(it.cut) < awaited => unmet = Some(Unmet::NotASource),
                     Ok(it) => (resume, unmet) = (Some(it), None),
                     Err(why) => unmet = unmet.map(|_| why),
                 }
@@ -292,6 +301,23 @@ impl RecoveryDesk {
             audience,
         )
     }
+}
+
+/// Whether a device from before format 7 has missed a restart of that time, which used the lost positions again. It has
+/// no terms to show that, but its roster lacks the restart.
+fn contradicts_an_old_log(state: &LogState, report: &Report) -> bool {
+    let rosters = state.rosters();
+    let own = (report.audiences.iter()).find(|it| it.audience == Audience::Store);
+    let (Some(restart), Some(own), true) =
+        (rosters.restarts().latest(), own, report.terms.0.is_empty())
+    else {
+        return false;
+    };
+    let differs =
+        |it: &circlestore_protocol::Chain| it.last() == own.roster_last && it.head() != own.roster;
+    restart.position <= report.roster.position
+        && (own.roster_last < restart.position
+            || rosters.chain(Audience::Store).is_some_and(differs))
 }
 
 /// What an audience that is resuming waits for, and the resume that `device` may sign by itself.

@@ -251,6 +251,15 @@ impl<'a> ReceiveBatch<'a> {
         self.session
             .sender
             .note_saved(receipt, &mut self.database.progress_mut().last);
+        // An admin who never read her first resume signs the next with the same number, and the log can have both.
+        let last = &mut self.database.progress_mut().last;
+        let mut resumes = self.sync_state.rosters.resumes(Audience::Store).iter();
+        if receipt.stamp.number == last.number
+            && (resumes.rfind(|it| it.author == self.identity.id()))
+                .is_some_and(|it| it.position == receipt.position)
+        {
+            *last = receipt.stamp;
+        }
         Ok(())
     }
 

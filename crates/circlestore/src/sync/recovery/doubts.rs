@@ -127,14 +127,16 @@ pub(super) fn raise(batch: &mut ReceiveBatch<'_>, lost: &[LostChanges]) -> Resul
 pub(super) fn review(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let (rosters, recovery) = (&batch.sync_state.rosters, &mut batch.sync_state.recovery);
     let has_changed = batch.unsaved.has_resumes || !batch.unsaved.rosters.is_empty();
-    if recovery.doubts.is_empty() || !has_changed {
+    if recovery.doubts.is_empty() || (recovery.are_doubts_judged && !has_changed) {
         return Ok(());
     }
     for doubt in &mut recovery.doubts {
         doubt.newcomers = newcomers(doubt, rosters);
     }
     // Half of a relay's changes may show members whom the other half removes, or the reverse.
-    if !batch.session.are_rosters_incomplete() {
+    recovery.are_doubts_judged =
+        batch.session.is_welcome() && !batch.session.are_rosters_incomplete();
+    if recovery.are_doubts_judged || (has_changed && !batch.session.are_rosters_incomplete()) {
         let count = recovery.doubts.len();
         (recovery.doubts).retain(|it| it.audience != Audience::Store || !is_answered(it, rosters));
         if !recovery.is_in_doubt(Audience::Store) {

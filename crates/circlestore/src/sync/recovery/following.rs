@@ -146,7 +146,10 @@ pub(super) fn follow_store(
 }
 
 /// Comes before the device leaves its history for a log that an earlier release has restarted. No position is shared.
-pub(in crate::sync) fn leave_for_restarted_log(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+pub(in crate::sync) fn leave_for_restarted_log(
+    batch: &mut ReceiveBatch<'_>,
+    head: Position,
+) -> Result<()> {
     let parting = Parting {
         shared: Position::START,
         sure: Position::START,
@@ -156,7 +159,8 @@ pub(in crate::sync) fn leave_for_restarted_log(batch: &mut ReceiveBatch<'_>) -> 
     lost_tables::note(batch)?;
     stamped_changes::forget_all(batch.database)?;
     Places(batch.database.connection()).forget()?;
-    sent_writes::forget_positions(batch.database)
+    sent_writes::forget_positions(batch.database)?;
+    own_writes::question(batch, parting, head)
 }
 
 /// Notes the authors of the writes in view that the log may lack.

@@ -38,6 +38,7 @@ pub(super) fn note_authors(
     if last.is_some_and(|it| it <= sure) {
         return Ok(());
     }
+    lost_changes::note_loss_after(batch.database, audience, sure)?;
     let principals = batch.sync_state.rosters.store().principals();
     let devices = principals.filter(|(_, it)| it.is_device());
     let names = BTreeMap::from_iter(devices.map(|(id, it)| (it.span.from, (id, it.user))));
@@ -128,6 +129,7 @@ pub(in crate::sync) fn list_before_the_end(batch: &mut ReceiveBatch<'_>) -> Resu
     if missing_authors::are_in_view(batch.database, Audience::Store)? {
         let position = batch.database.rows_position()?;
         held_over::keep(batch.database, Audience::Store, position)?;
+        lost_changes::narrow(batch.database, Audience::Store)?;
     }
     Ok(())
 }

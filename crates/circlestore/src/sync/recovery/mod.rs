@@ -70,6 +70,8 @@ pub(super) struct Recovery {
     record: Record,
     waiting: Vec<(Audience, Wait)>,
     doubts: Vec<KnownMembers>,
+    /// The doubts have been judged by complete rosters, since those last changed.
+    are_doubts_judged: bool,
     /// The audiences that have missing authors, or rows that were listed for them, with how many those are.
     listed: BTreeMap<Audience, usize>,
     /// The nonce of a resume that the device has left and a relay still serves, until that relay has stopped the store.
@@ -98,6 +100,7 @@ impl Recovery {
             doubts: restart_records::doubts(database)?,
             listed: missing_authors::counts(database)?,
             refused: None,
+            are_doubts_judged: false,
         })
     }
 
@@ -196,6 +199,7 @@ impl Recovery {
     fn is_under_way(&self, rosters: &Rosters) -> bool {
         !rosters.resumes(Audience::Store).is_empty()
             || !self.doubts.is_empty()
+            || self.has_questions()
             || self.record.lost_tables.replaced.is_some()
     }
 

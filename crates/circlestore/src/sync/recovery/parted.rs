@@ -31,6 +31,7 @@ use crate::{
             phase::EndReason,
             session::Session,
         },
+        legacy_restarts,
         receive::{
             batch::ReceiveBatch,
             inbound::{InboundAction, verify},
@@ -409,8 +410,15 @@ impl ResumedLog {
 }
 
 /// Goes on with a log whose rosters have been read up to `head`, if the device may.
-fn follow(syncer: &mut Syncer, log: ResumedLog, head: Mark) -> Result<()> {
+fn follow(syncer: &mut Syncer, mut log: ResumedLog, head: Mark) -> Result<()> {
     let (former, restored) = (&syncer.sync_state.rosters, &log.shown.rosters);
+    // A restart from before format 7 used the lost positions again, and no term tells the relay so.
+    let mut restarts = restored.restarts().all().iter();
+    if restarts
+        .any(|it| it.position <= log.parting.sure && !legacy_restarts::has_read(former, it.id))
+    {
+        (log.parting.shared, log.parting.sure) = (Position::START, Position::START);
+    }
     let record = &syncer.sync_state.recovery.record;
     let is_new = |it: &Resumption| {
         let has_read = former.resumes(Audience::Store).contains(it);

@@ -1,0 +1,13 @@
+# operator-7: after a second loss, a circle's members accuse the relay
+
+**Found by** independent testing of the operator's tools.
+
+**How it showed.** Their syncs failed as `RelayTampered`.
+
+**Cause.** The store's resume made the relay forget the circle's awaited source, so it served that source's earlier pins, which follow a chain that the log lacks.
+
+**Fix.** The source stays awaited while the log has such steps.
+
+**Test.** Only the script that found it.
+
+**Cost.** That circle cannot be loaded until it has resumed.
