@@ -13,10 +13,12 @@ services:
     command:
       - relay
       - --data=/data
+      - --mirror=s3://${MIRROR_BUCKET}/relay
       - --listen=0.0.0.0:7420
       - --tls-cert=/run/secrets/certificate
       - --tls-key=/run/secrets/certificate-key
       - --create-token-file=/run/secrets/create-token
+    environment: [AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION]
     secrets: [certificate, certificate-key, create-token]
     ports: ["7420:7420"]
     volumes: ["relay:/data"]

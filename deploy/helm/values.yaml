@@ -29,6 +29,8 @@ cluster:
 mirror:
   # s3://BUCKET/PREFIX
   place: ""
+  # A single relay does not start without a place, unless this accepts that a lost volume loses saved writes.
+  none: false
   # A Secret of AWS_ variables.
   secret: ""
 

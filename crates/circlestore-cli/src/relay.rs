@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use circlestore_cluster::{ClusterStorage, ClusteredRelay, Peering};
-use circlestore_relay::{Config, Relay, StartError, engine::is_a_url};
+use circlestore_relay::{AllowCreate, Config, Relay, StartError, engine::is_a_url};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -17,6 +17,9 @@ pub struct RelayArguments {
     storage: ClusterStorage,
     #[command(flatten)]
     peering: Peering,
+    /// Serve real users without a mirror, although a lost disk then loses saved writes
+    #[arg(long)]
+    no_mirror: bool,
 }
 
 pub fn run(
@@ -24,6 +27,7 @@ pub fn run(
         config,
         storage,
         peering,
+        no_mirror,
     }: RelayArguments,
     output: Output,
 ) -> Result<()> {
@@ -58,6 +62,10 @@ pub fn run(
             let problem = "--data is a URL, and must be a folder; for a copy in S3, add --mirror";
             return Err(CommandFailure::Usage(problem.into()));
         }
+        if is_for_real_users(&config) && config.mirror.place.is_none() && !no_mirror {
+            let problem = "without a mirror, a lost disk loses saved writes; add --mirror PLACE, or accept that with --no-mirror";
+            return Err(CommandFailure::Usage(problem.into()));
+        }
         let relay = runtime.block_on(Relay::start(config))?;
         let told = stop_on(relay.failure(), &runtime, stopper);
         serve_until_stopped(&relay);
@@ -67,6 +75,14 @@ pub fn run(
         }
     }
     Ok(())
+}
+
+/// Whether other machines can reach the relay, or it is set up as one behind a proxy would be.
+fn is_for_real_users(config: &Config) -> bool {
+    !config.listen.ip().is_loopback()
+        || !config.names.is_empty()
+        || config.create_token_file.is_some()
+        || config.allow_create == Some(AllowCreate::Nobody)
 }
 
 /// Ends the wait for a signal once the relay can serve no more, and passes the reason on.

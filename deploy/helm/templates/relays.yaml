@@ -56,6 +56,9 @@ spec:
             {{- if .Values.createTokenSecret }}
             - --create-token-file=/secrets/create/token
             {{- end }}
+            {{- if .Values.mirror.none }}
+            - --no-mirror
+            {{- end }}
             {{- with .Values.mirror.place }}
             - --mirror={{ . }}
             {{- end }}

@@ -208,7 +208,7 @@ fn a_relay_that_has_been_told_its_names_believes_no_header() {
     let ada = site.store(&relay.url, NOTES);
     relay.stop();
     let names = format!("relay.example,{}", relay.address);
-    let relay = relay.with(&["--name", &names]).started();
+    let relay = relay.with(&["--name", &names, "--no-mirror"]).started();
     ada.sync();
     let forged = |dialled: &str| {
         vec![

@@ -125,7 +125,7 @@ fn the_operator_decides_who_creates_stores() {
     let site = Site::new();
     let token = site.file("token", "sesame\n");
     let relay = Relay::new(site.path("relay"))
-        .with(&["--create-token-file", &token])
+        .with(&["--create-token-file", &token, "--no-mirror"])
         .started();
     let (ada, schema) = (site.device("ada"), site.file("schema.sql", NOTES));
     let init = [

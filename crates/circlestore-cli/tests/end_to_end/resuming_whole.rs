@@ -135,3 +135,17 @@ fn a_suspension_that_the_backup_has_puts_nobody_in_doubt() {
     cleo.sync();
     assert_eq!(cleo.count("circlestore_restart WHERE reason = 'doubt'"), 0);
 }
+
+#[test]
+fn a_relay_for_real_users_needs_a_mirror_unless_that_is_waived() {
+    let site = Site::new();
+    let start = |flags: &[&str]| {
+        crate::rig::Relay::new(site.path("relay"))
+            .with(flags)
+            .try_start()
+    };
+    for flag in ["--name=relay.example", "--allow-create=nobody"] {
+        assert_eq!(start(&[flag]), Err("BadUsage".into()));
+        assert_eq!(start(&[flag, "--no-mirror"]), Ok(()));
+    }
+}
