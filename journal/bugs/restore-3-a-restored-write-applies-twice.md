@@ -6,7 +6,7 @@
 
 **Cause.** The restore was a new write, and the author still found hers missing.
 
-**Fix.** A list with a change to a `sum` column waits until its authors have returned or are out. See [the design](../restoring-lost-changes.md).
+**Fix.** A list with anything but plain inserts waits until its authors have returned or are out. See [the design](../restoring-lost-changes.md).
 
 **Test.** `a_lost_sum_counts_once_whether_or_not_its_author_returns`.
 

@@ -36,10 +36,7 @@ pub enum Prospect {
     /// The rows have it.
     Back,
     /// It can be made again.
-    Open {
-        /// It would count twice if its author then sent her write too.
-        adds_up: bool,
-    },
+    Open,
     /// Another write has since changed what it changes.
     Overtaken,
     /// It no longer fits the schema.
@@ -167,18 +164,20 @@ impl<'a> LostChanges<'a> {
 
     /// Whether the change can be made again.
     pub fn prospect(&self, change: &LostChange) -> Result<Prospect> {
-        let edit = match self.edit_for(change)? {
-            Ok(edit) => edit,
-            Err(prospect) => return Ok(prospect),
-        };
-        let table = &self.tables.catalog().schema()[edit.table];
-        let adds_up = edit.new.is_some_and(|new| {
+        Ok(self.edit_for(change)?.err().unwrap_or(Prospect::Open))
+    }
+
+    /// Whether the change sets a column in which a write counts twice if it is made twice.
+    pub fn adds_up(&self, change: &LostChange) -> Result<bool> {
+        let read =
+            |row: &Option<LooseRow>| row.as_ref().map_or(Ok(None), |it| it.read(self.tables));
+        let before = read(&change.before)?;
+        Ok(read(&change.after)?.is_some_and(|(table, new)| {
             table.changeable_columns(LATEST).any(|id| {
                 table.columns[id].merge.adds_up()
-                    && edit.old.as_ref().is_none_or(|old| old[id] != new[id])
+                    && before.as_ref().is_none_or(|(_, old)| old[id] != new[id])
             })
-        });
-        Ok(Prospect::Open { adds_up })
+        }))
     }
 
     /// The writes that make the open ones of these changes, in order. Of two with one key the later counts.
@@ -306,7 +305,10 @@ impl<'a> LostChanges<'a> {
             (Some(now), Some(row)) => changed.iter().all(|&id| now[id] == row[id]),
             (now, row) => now.is_none() && row.is_none(),
         };
-        if is_now(after) {
+        // Any other write can bring a sum to the same value.
+        let is_an_amount = before.zip(after).is_some()
+            && changed.iter().any(|&id| table.columns[id].merge.adds_up());
+        if is_now(after) && !is_an_amount {
             return Ok(Err(Prospect::Back));
         } else if !is_now(before) {
             return Ok(Err(Prospect::Overtaken));

@@ -16,7 +16,7 @@ use crate::{
 
 /// The device cannot tell what the lost writes did from what later ones have done.
 const UNCOMPARED: &str = "CannotRestore";
-/// An author could still send her write, which would then count twice.
+/// An author could still send her write, which would then apply twice.
 const AUTHOR_MAY_RETURN: &str = "AuthorMayReturn";
 
 impl Device {
@@ -24,7 +24,7 @@ impl Device {
     /// write or several, and none if there is nothing to put back.
     ///
     /// It overwrites nothing that has changed since. What cannot be restored stays listed with an `obstacle`, and is
-    /// counted in `left`. If any change is to a `sum` column, all wait until their authors have returned or been removed.
+    /// counted in `left`. Unless all changes are inserts with no `sum` column, they wait until their authors have returned or been removed.
     pub fn restore_voided_rows(&self, audience: Audience) -> Result<Undone> {
         self.enqueue(|database, first| {
             database.rows().schema().ok_or(Error::NotJoined)?;
@@ -42,6 +42,8 @@ impl Device {
             for (listed, place) in open.iter().zip(places) {
                 if let Some(place) = place {
                     lost_changes::note_obstacle(database, listed.id, refused[place].1)?;
+                } else {
+                    lost_changes::remove(database, listed.id)?;
                 }
             }
             // If one of these writes loses or is rejected, the conflicts or the outbox have its rows.
@@ -112,25 +114,34 @@ struct Queued {
 fn open_changes(database: &Database, audience: Audience) -> Result<Vec<Listed>> {
     let mut changes = database.rows().lost_changes();
     lost_changes::for_each_deleted(database, audience, |row| Ok(changes.note_deleted(&row)?))?;
-    let (mut open, mut may_count_twice) = (Vec::new(), false);
+    let (mut open, mut may_apply_twice) = (Vec::new(), false);
     for listed in lost_changes::listed(database, audience)? {
-        let obstacle = match (changes.prospect(&listed.change)?, listed.compared_at) {
+        let (change, prospect) = (&listed.change, changes.prospect(&listed.change)?);
+        let adds_up = changes.adds_up(change)?;
+        // If its author repeats a plain insert, that loses to the restored row.
+        may_apply_twice |= prospect != Prospect::Back && (adds_up || change.before.is_some());
+        let obstacle = match (prospect, listed.compared_at) {
             (Prospect::Back, _) => continue,
             (Prospect::Unfit, _) => Loss::SchemaChanged.name(),
             (_, None) => UNCOMPARED,
-            (Prospect::Open { adds_up }, Some(at))
-                if !changes.is_deleted_after(&listed.change, at)? =>
+            // The amount may be in a write that has come back, and another may have made up for it.
+            (Prospect::Open, Some(at))
+                if adds_up
+                    && change.before.is_some()
+                    && !lost_changes::is_as_compared(database, audience, at)? =>
             {
-                may_count_twice |= adds_up;
+                UNCOMPARED
+            }
+            (Prospect::Open, Some(at)) if !changes.is_deleted_after(change, at)? => {
                 open.push(listed);
                 continue;
             }
-            (Prospect::Open { .. } | Prospect::Overtaken, Some(_)) => Loss::ChangedSinceRead.name(),
+            (Prospect::Open | Prospect::Overtaken, Some(_)) => Loss::ChangedSinceRead.name(),
         };
         lost_changes::note_obstacle(database, listed.id, obstacle)?;
     }
-    // Restoring the rest alone would make the author's write lose, and its sum with it.
-    if may_count_twice && missing_authors::may_return(database, audience)? {
+    // Restoring the inserts alone would make the author's write lose as a whole.
+    if may_apply_twice && missing_authors::may_return(database, audience)? {
         for listed in open.drain(..) {
             lost_changes::note_obstacle(database, listed.id, AUTHOR_MAY_RETURN)?;
         }

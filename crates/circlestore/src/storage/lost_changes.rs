@@ -122,6 +122,8 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
         place,
     )?;
 
+    let missing = missing_authors::count_writes(database, audience)?;
+    database.put(&missing_record(audience), &(position, missing))?;
     let (mut comparison, at) = (
         database.rows().lost_changes().comparison(),
         position.0.cast_signed(),
@@ -171,6 +173,20 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
         .rows()
         .loose_rows()
         .copy(audience, position, visit)?)
+}
+
+/// Whether the writes that were missing at a comparison are all missing still.
+pub(crate) fn is_as_compared(
+    database: &Database,
+    audience: Audience,
+    at: Position,
+) -> Result<bool> {
+    let missing = missing_authors::count_writes(database, audience)?;
+    Ok(database.get(&missing_record(audience))? == Some((at, missing)))
+}
+
+fn missing_record(audience: Audience) -> String {
+    format!("writes missing from {audience}")
 }
 
 /// Whether the copy had every write that the rows in view have, and the same migrations.
@@ -252,12 +268,12 @@ pub(crate) fn drop_those_back(database: &Database, audience: Audience) -> Result
     for_each_listed(database, audience, 0..i64::MAX, |it| {
         match changes.prospect(&it.change)? {
             Prospect::Back => remove(database, it.id),
-            Prospect::Open { .. } | Prospect::Overtaken | Prospect::Unfit => Ok(()),
+            Prospect::Open | Prospect::Overtaken | Prospect::Unfit => Ok(()),
         }
     })
 }
 
-fn remove(database: &Database, id: i64) -> Result<()> {
+pub(crate) fn remove(database: &Database, id: i64) -> Result<()> {
     database.run(REMOVE, [id]).map(drop)
 }
 

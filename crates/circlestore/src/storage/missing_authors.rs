@@ -74,17 +74,27 @@ pub(crate) fn are_in_view(database: &Database, audience: Audience) -> Result<boo
 /// Whether a listed author could still send her writes: her device is in the audience, which has had fewer writes from
 /// it than the listed rows had.
 pub(crate) fn may_return(database: &Database, audience: Audience) -> Result<bool> {
-    let sql = "SELECT author, writes FROM circlestore__missing_authors AS missing
-               WHERE audience = ?1 AND is_listed AND device IN (SELECT id FROM circlestore_devices)
-                 AND user IN (SELECT user FROM circlestore_members WHERE audience = ?1)";
+    let is_member = "device IN (SELECT id FROM circlestore_devices)
+                     AND user IN (SELECT user FROM circlestore_members WHERE audience = ?1)";
+    Ok(count_writes_where(database, audience, is_member)? > 0)
+}
+
+/// How many of the listed authors' writes the audience lacks.
+pub(crate) fn count_writes(database: &Database, audience: Audience) -> Result<u64> {
+    count_writes_where(database, audience, "TRUE")
+}
+
+fn count_writes_where(database: &Database, audience: Audience, condition: &str) -> Result<u64> {
+    let sql = format!(
+        "SELECT author, writes FROM circlestore__missing_authors WHERE audience = ?1 AND is_listed AND {condition}"
+    );
     let read = |row: &rusqlite::Row<'_>| Ok([row.get(0)?, row.get(1)?].map(i64::cast_unsigned));
-    for [author, writes] in database.select(sql, [audience.to_string()], read)? {
+    let mut count = 0;
+    for [author, writes] in database.select(&sql, [audience.to_string()], read)? {
         let numbers = (database.rows.sequences()).sequence_numbers(audience, Position(author))?;
-        if numbers.write_count < writes {
-            return Ok(true);
-        }
+        count += writes.saturating_sub(numbers.write_count);
     }
-    Ok(false)
+    Ok(count)
 }
 
 /// Those rows are leaving the view. Returns whether there were any such writes.

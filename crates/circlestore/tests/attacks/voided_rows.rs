@@ -50,7 +50,7 @@ fn only_what_the_lost_writes_changed_is_restored_and_later_changes_stand() {
             "UPDATE item SET a = 1 WHERE id IN ('p', 'q')",
             "DELETE FROM item WHERE id = 'r'",
         ];
-        let (mut stage, [ada, ben, _], audience) = after_losing(is_in_circle, &lost);
+        let (mut stage, [ada, ben, cleo], audience) = after_losing(is_in_circle, &lost);
         run(
             &ada,
             "UPDATE item SET b = 2 WHERE id IN ('p', 's'); UPDATE item SET a = 2 WHERE id = 'q'",
@@ -63,6 +63,9 @@ fn only_what_the_lost_writes_changed_is_restored_and_later_changes_stand() {
         stage.sync(&[&ada, &ben]);
         assert_eq!(texts(&ben, LISTED), ["p update", "q update", "r delete"]);
 
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().writes, []);
+        (ada.revoke_with(&[cleo.user().unwrap()], &[], &[], Allow::DESTROY)).unwrap();
+        stage.sync(&[&ada, &ben]);
         assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 1);
         stage.sync(&[&ben, &ada]);
         assert_eq!(
@@ -117,4 +120,20 @@ fn a_revoked_device_lists_only_those_rows_of_a_circle_that_the_lost_writes_touch
     try_sync(&mut stage, &[&ada, &ben]);
     assert!(ben.status().unwrap().revoked);
     assert_eq!(texts(&ben, LISTED), ["p", "r delete"]);
+}
+
+#[test]
+fn a_lost_sum_stays_listed_and_whole_although_another_write_gives_the_same_value() {
+    let take = "UPDATE item SET total = total - 1 WHERE id = 'p';";
+    let lost = format!("{take} DELETE FROM item WHERE id = 'q'");
+    let (mut stage, [ada, ben, cleo], audience) = after_losing(false, &[&lost]);
+    run(&ada, take);
+    stage.sync(&[&ada, &ben, &ben]);
+    assert_eq!(ben.restore_voided_rows(audience).unwrap().writes, []);
+    assert_eq!(
+        texts(&ben, LISTED),
+        ["p update ChangedSinceRead", "q delete AuthorMayReturn"]
+    );
+    stage.sync(&[&cleo, &ada]);
+    assert_eq!(texts(&ada, ITEMS)[..2], ["p 0 0 98", "r 0 0 100"]);
 }
