@@ -103,7 +103,7 @@ fn a_write_that_was_erased_with_a_circle_that_its_author_left_does_not_stay_appl
     stage.sync(&[&cleo]);
     cleo.leave_circle(circle).unwrap();
     stage.sync(&[&cleo]);
-    resume(&mut stage, &backup, &[&ben, &cleo]);
+    crate::resuming::resume_from(&mut stage, &backup, &[&ben, &cleo], Some(&ada));
     try_sync(&mut stage, &[&ben, &cleo]);
     ada.end_restart().unwrap();
     run(&ben, &note(circle, "later"));

@@ -70,12 +70,23 @@ pub fn restore(stage: &mut Stage, backup: &Memory) {
     stage.restart_relay();
 }
 
-/// Restores a backup, lets these devices report, and has Ada resume the store from her own rows.
+/// Restores a backup, lets these devices report, and has Ada resume the store.
 pub fn resume(stage: &mut Stage, backup: &Memory, reporting: &[&Device]) {
+    resume_from(stage, backup, reporting, None);
+}
+
+pub fn resume_from(
+    stage: &mut Stage,
+    backup: &Memory,
+    reporting: &[&Device],
+    source: Option<&Device>,
+) {
     let ada = stage.ada.clone();
     restore(stage, backup);
     try_sync(stage, reporting);
-    let restart = ada.restart(Audience::Store, Some(ada.id())).unwrap();
+    let restart = ada
+        .restart(Audience::Store, source.map(Device::id))
+        .unwrap();
     try_sync(stage, &[&ada]);
     assert_eq!(outcome(&ada, restart), (ItemState::Applied, None));
 }
@@ -162,7 +173,8 @@ fn a_device_that_is_ahead_sends_its_own_writes_again_and_lists_the_others_until_
         (column(&ben, LEFT), texts(&ben, NOTES)),
         (vec![9.into()], vec!["by Ben".into()])
     );
-    assert_eq!(texts(&ben, VOIDED), ["by Cleo", "masks"]);
+    // A sum's value cannot show that its lost change is back.
+    assert_eq!(texts(&ben, VOIDED), ["by Cleo", "gloves", "masks"]);
     assert_eq!(texts(&ben, MISSING), [cleo.id().to_string()]);
 
     settle(&mut stage, &[&cleo, &ben, &ada]);
@@ -235,7 +247,7 @@ fn a_write_whose_receipt_was_lost_with_the_log_applies_once() {
         if source_has_it {
             stage.sync(&[&ada]);
         }
-        resume(&mut stage, &backup, &[&ben]);
+        resume_from(&mut stage, &backup, &[&ben], Some(&ada));
         settle(&mut stage, &[&ben, &cleo, &ada]);
         assert_eq!(outcome(&cleo, dose), (ItemState::Applied, None));
         assert_eq!(
