@@ -359,7 +359,7 @@ fn a_rebuild_with_another_key_erases_only_the_values_that_it_leaves_out() {
     ada.write("INSERT INTO shift VALUES ('mon', 8, 'private')");
     ada.sync();
     migrate(
-        "CREATE TABLE new (a TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, hours INTEGER, PRIMARY KEY (a, id));
+        "CREATE TABLE new (a TEXT NOT NULL REFERENCES circlestore_audiences, day TEXT, hours INTEGER, PRIMARY KEY (a, day));
          INSERT INTO new SELECT 'store', id, hours FROM shift; DROP TABLE shift; ALTER TABLE new RENAME TO shift",
     );
     let after = || batches(&ada)[0]["changes"][0]["after"].clone();

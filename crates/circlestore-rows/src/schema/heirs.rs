@@ -40,7 +40,8 @@ impl Schema {
         })
     }
 
-    /// Whether the column is still there, or a column of that name in the table's heir was filled from it.
+    /// Whether the column is still there, or the table's heir has a plain copy of it, or a column of that name
+    /// that was filled from it.
     pub(crate) fn keeps_values_of(&self, table: &Table, id: ColumnId) -> bool {
         if table.past.dropped.is_none() {
             return table.columns[id].past.dropped.is_none();
@@ -56,7 +57,17 @@ impl Schema {
         let column = heir.and_then(|it| {
             it.column_named(&it.column_in_place_of(table, &table.columns[id])?.name)
         });
-        heir.zip(column)
+        let renamed = || {
+            self.effects_on(table).find_map(|effect| {
+                let SideEffectKind::Copied { conversion, .. } = &effect.kind else {
+                    return None;
+                };
+                let mut outputs = conversion.outputs.iter();
+                let copy = outputs.find(|it| it.only_fills && it.inputs.contains(&id));
+                copy.map(|it| it.column)
+            })
+        };
+        heir.zip(column.or_else(renamed))
             .is_some_and(|(heir, id)| self.keeps_values_of(heir, id))
     }
 
