@@ -531,3 +531,57 @@ fn a_relay_that_is_killed_while_it_creates_its_log_starts_again() {
         }
     }
 }
+
+#[test]
+fn a_restore_and_a_deletion_that_are_killed_at_any_sync_end_when_they_are_repeated() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("saved"));
+    ada.sync();
+    relay.stop();
+    let [original, backup, data] =
+        ["relay", "backup", "new"].map(|it| site.path(it).to_str().unwrap().to_owned());
+    ada.ok(&["backup", &backup, "--data", &original]);
+    let (disk, id) = (FailingDisk::new(&site), ada.field(&["status"], "store"));
+    disk.set_failing(true);
+    let stores = |words: &[&str]| ada.ok(&[&["stores"], words, &["--data", &data]].concat());
+    let is_erased = || {
+        let listed = ada.run(&["stores", "list", "--data", &data]).json();
+        listed["stores"].as_array().is_some_and(Vec::is_empty)
+    };
+    for call in 1.. {
+        let from = call.to_string();
+        let hanging = [
+            ("CALL", "sync"),
+            ("PATH", ".sqlite-wal"),
+            ("FROM", &from),
+            ("HANGS", "1"),
+        ];
+        let was_killed = |words: &[&str], is_done: &dyn Fn() -> bool| {
+            let mut process = disk.spawn(&ada, words, &hanging);
+            eventually("it hangs or is done", || {
+                disk.has_struck() || process.has_ended() || is_done()
+            });
+            disk.has_struck()
+        };
+        let restoring = ["restore", &backup, "--data", &data];
+        let restore_was_killed = was_killed(&restoring, &|| false);
+        ada.ok(&restoring);
+        let whole = ada.ok(&["stores", "list", "--data", &original]);
+        assert_eq!(stores(&["list"]), whole, "killed at sync {call}");
+
+        stores(&["suspend", &id]);
+        stores(&["delete", &id, "--yes"]);
+        let serving = ["relay", "--listen", "127.0.0.1:0", "--data", &data];
+        let relay_was_killed = was_killed(&serving, &is_erased);
+        let mut erasing = Relay::new(data.clone().into()).started();
+        eventually("it is erased", is_erased);
+        erasing.stop();
+        stores(&["reinstate", &id]);
+        if !restore_was_killed && !relay_was_killed {
+            assert!(call > 3);
+            break;
+        }
+    }
+}
