@@ -9,6 +9,8 @@ pub const REQUIRED: &[&str] = &[
     "cache: answers",
     "cache: fails",
     "cache: lies",
+    "files: a row is moved",
+    "files: a sync finds the disk full",
     "files: one is read",
     "files: one is refused",
     "files: the relay goes back to a backup",

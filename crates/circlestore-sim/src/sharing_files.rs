@@ -134,6 +134,7 @@ impl Story {
             }
             16 => self.stage.restart_relay(),
             24 if player != ADMIN => self.leave(player)?,
+            25 => self.stage.fill_disk(player),
             _ => (self.stage).set_online(player, !self.stage.players[player].is_online),
         }
         let steps = self.stage.rng.usize(..=LONGEST_PAUSE);

@@ -22,7 +22,7 @@ use crate::{
     trace::{describe_reply, describe_request},
     violation::{Checked, ensure, violation},
     world::{
-        disk::{Disk, Image},
+        disk::{Disk, DiskFailure, Image},
         entropy::{Clock, DAWN_UNIX_MS, Dice},
     },
 };
@@ -42,6 +42,8 @@ pub struct Player {
     is_refused: bool,
     /// Its disk has been put back to an older image.
     was_restored: bool,
+    /// One of the next writes of its syncer finds the disk full.
+    is_short_of_room: bool,
     disk: Disk,
     dice: Arc<Dice>,
     rules: CheckpointRules,
@@ -149,6 +151,7 @@ impl Stage {
             is_welcome: false,
             is_refused: false,
             was_restored: false,
+            is_short_of_room: false,
             disk,
             dice,
             rules,
@@ -248,6 +251,10 @@ impl Stage {
         }
     }
 
+    pub fn fill_disk(&mut self, player: usize) {
+        self.players[player].is_short_of_room = true;
+    }
+
     pub fn let_pass(&mut self, steps: usize) -> Checked {
         (0..steps).try_for_each(|_| self.step())
     }
@@ -336,7 +343,19 @@ impl Stage {
         if self.accident_odds > 0 && self.rng.u32(..self.accident_odds) == 0 {
             return self.have_an_accident(index);
         }
-        match self.exchange(index) {
+        if self.players[index].is_short_of_room {
+            (self.players[index].disk).set_fuse(Some((DiskFailure::Full, self.rng.u32(..30))));
+        }
+        let outcome = self.exchange(index);
+        let player = &mut self.players[index];
+        let was_full = player.is_short_of_room && player.disk.take_failure().is_some();
+        player.disk.set_fuse(None);
+        player.is_short_of_room &= !was_full;
+        match outcome {
+            Err(error) if was_full && error.name() == "DiskFull" => {
+                self.diary.count("files: a sync finds the disk full");
+                self.hang_up(index);
+            }
             Ok(SyncStatus::Reconnect) | Err(Error::RelayUnreachable(_)) => self.hang_up(index),
             Ok(SyncStatus::Revoked) => {
                 self.hang_up(index);
