@@ -190,7 +190,7 @@ impl Transaction {
             match batch.kind {
                 FeedKind::Schema => {
                     net.write(server, &mut self.layout)?;
-                    self.layout.follow(server, &batch.tables)?;
+                    self.layout.follow(server, &batch)?;
                 }
                 FeedKind::Replace { audience, .. } | FeedKind::Hidden(audience) => {
                     net.clear(audience)

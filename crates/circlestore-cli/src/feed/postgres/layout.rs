@@ -1,14 +1,15 @@
 //! The copy's tables, and the statements by which they follow a migration.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{thread, time::Duration};
 
 pub use circlestore::schema::quote;
-use circlestore::{FeedColumn, FeedTable};
+use circlestore::{FeedBatch, FeedChange, FeedColumn, FeedTable};
 use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
 
 use super::{
     PostgresError, oversize,
+    rows::row_id,
     server::Server,
     values::{ColumnType, literal},
 };
@@ -52,7 +53,8 @@ pub struct CopiedColumn {
 
 impl Layout {
     /// Alters the tables, so that the indexes, grants and views that people have added to them stay.
-    pub fn follow(&mut self, server: &Server, tables: &[Arc<FeedTable>]) -> Result<()> {
+    pub fn follow(&mut self, server: &Server, batch: &FeedBatch) -> Result<()> {
+        let tables = &batch.tables;
         // A rebuild with another key makes a new table, which takes the place of the one with its name.
         for new in tables {
             let is_replaced = |old: &&mut CopiedTable| {
@@ -60,6 +62,7 @@ impl Layout {
             };
             if self.0.iter().all(|it| it.id != new.id)
                 && let Some(old) = self.0.iter_mut().find(is_replaced)
+                && !old.is_referenced(server)?
             {
                 old.reuse_for(server, new)?;
             }
@@ -82,7 +85,7 @@ impl Layout {
                 None => CopiedTable::create(server, new)?,
             };
             table.rename(server, name_for(&new.name))?;
-            table.follow(server, &new.columns)?;
+            table.follow(server, &new.columns, &batch.changes)?;
             self.0.push(table);
         }
         Ok(())
@@ -133,6 +136,11 @@ impl CopiedTable {
         Ok(table)
     }
 
+    /// Whether a foreign key points at it. Deleting a row to put it back could then delete someone else's.
+    pub fn is_referenced(&self, server: &Server) -> Result<bool> {
+        is_referenced(server, &self.path(server), None)
+    }
+
     pub fn empty(&self, server: &Server) -> Result<()> {
         oversize::forget_all(server, self)?;
         server.script(&format!("DELETE FROM {}", self.path(server)))
@@ -176,7 +184,12 @@ impl CopiedTable {
         Ok(())
     }
 
-    fn follow(&mut self, server: &Server, columns: &[FeedColumn]) -> Result<()> {
+    fn follow(
+        &mut self,
+        server: &Server,
+        columns: &[FeedColumn],
+        changes: &[FeedChange],
+    ) -> Result<()> {
         oversize::follow(server, self, columns)?;
         let (path, mut kept) = (self.path(server), Vec::new());
         for new in columns {
@@ -185,8 +198,13 @@ impl CopiedTable {
             };
             if self.columns.iter().all(|it| it.id != new.id)
                 && let Some(old) = self.columns.iter_mut().find(is_replaced)
+                && !is_referenced(server, &path, Some(&old.name))?
             {
-                old.reuse_for(server, &path, new)?;
+                let own = changes.iter().filter(|it| it.table.id == self.id);
+                let id = |it: &FeedChange| {
+                    Some(row_id(it.audience, &it.table, it.before.as_ref()?).concat())
+                };
+                old.reuse_for(server, &path, new, &Vec::from_iter(own.filter_map(id)))?;
             }
         }
         for mut old in std::mem::take(&mut self.columns) {
@@ -234,12 +252,26 @@ impl CopiedColumn {
         }
     }
 
-    fn reuse_for(&mut self, server: &Server, table: &str, new: &FeedColumn) -> Result<()> {
+    /// The rows that are `about_to_change` get NULL, which no unique index minds.
+    fn reuse_for(
+        &mut self,
+        server: &Server,
+        table: &str,
+        new: &FeedColumn,
+        about_to_change: &[Vec<u8>],
+    ) -> Result<()> {
         self.id = new.id.clone();
         self.declare(server, table, ColumnType::declared_as(&new.declared_type))?;
         self.change_type(server, table, self.actual.widened_for(&new.earlier_value))?;
-        let earlier = literal(new.earlier_value.clone());
-        server.script(&format!("UPDATE {table} SET {} = {earlier}", self.name))
+        let (name, kind, earlier) = (
+            &self.name,
+            self.actual.sql(),
+            literal(new.earlier_value.clone()),
+        );
+        let update = format!(
+            "UPDATE {table} SET {name} = CASE WHEN {ROW_ID} <> ALL ($1) THEN {earlier}::{kind} END"
+        );
+        server.query(&update, &[&about_to_change]).map(drop)
     }
 
     fn declare(&mut self, server: &Server, table: &str, declared: ColumnType) -> Result<()> {
@@ -298,6 +330,13 @@ fn wait_for_readers(server: &Server) -> Result<()> {
         )?;
     }
     server.script("SET LOCAL lock_timeout = 0")
+}
+
+/// Whether a foreign key points at the table, or at this quoted column of it.
+fn is_referenced(server: &Server, table: &str, column: Option<&str>) -> Result<bool> {
+    let select = "SELECT FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
+        WHERE confrelid = to_regclass($1) AND (attname = (parse_ident($2))[1]) IS NOT FALSE";
+    Ok(!server.query(select, &[&table, &column])?.is_empty())
 }
 
 fn key_name(table: &str) -> String {

@@ -7,6 +7,7 @@ use circlestore_protocol::codec::encode;
 use tokio_postgres::{error::SqlState, types::ToSql};
 
 use super::{
+    PostgresError,
     layout::{CopiedTable, Layout, ROW_ID},
     oversize,
     server::Server,
@@ -137,6 +138,12 @@ fn upsert(
             continue;
         };
         if failure == SqlState::UNIQUE_VIOLATION {
+            if table.is_referenced(server)? {
+                return Err(PostgresError::Refused(format!(
+                    "a unique index of {path} fails while its rows change, and a foreign key keeps them from being \
+                     replaced (drop one of the two)"
+                )).into());
+            }
             // An index is checked row by row, so a value that passes between two rows must be freed first.
             delete(server, &path, &ids[piece.start..])?;
             are_deleted = true;
@@ -169,7 +176,7 @@ fn take_value(change: &mut FeedChange, place: usize, column: &str) -> Option<Val
     change.after.as_mut()?.get_mut(place).map(std::mem::take)
 }
 
-fn row_id(audience: Audience, table: &FeedTable, row: &[Value]) -> RowId {
+pub fn row_id(audience: Audience, table: &FeedTable, row: &[Value]) -> RowId {
     // A migration can change the columns' order.
     let key = table.columns.iter().zip(row).filter(|(it, _)| it.is_key);
     let key = BTreeMap::from_iter(key.map(|(column, value)| (&column.id, value)));

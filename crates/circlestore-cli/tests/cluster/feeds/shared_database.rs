@@ -13,6 +13,7 @@ fn the_copy_stays_true_in_a_database_that_others_use() {
         a_change_of_type_waits_for_a_report,
         a_step_outlasts_a_timeout_and_stops_if_it_keeps_failing,
         a_suspension_empties_the_copy,
+        a_replaced_column_keeps_its_unique_index_and_no_swap_cascades,
         a_row_that_is_too_large_is_kept_apart,
     ]);
 }
@@ -216,4 +217,23 @@ fn a_row_that_is_too_large_is_kept_apart(target: &Target) {
         target.rows("SELECT words FROM item WHERE id = 1"),
         ["short"]
     );
+}
+
+fn a_replaced_column_keeps_its_unique_index_and_no_swap_cascades(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    agency.write("INSERT INTO item VALUES (1, 'a'), (2, 'b')");
+    target.once(&agency.ben).ok();
+    target.rows(
+        "CREATE UNIQUE INDEX ON item (body); CREATE TABLE remark (item bytea REFERENCES item ON DELETE CASCADE);
+         INSERT INTO remark SELECT circlestore_row FROM item",
+    );
+    agency.migrate(
+        "ALTER TABLE item DROP COLUMN body; ALTER TABLE item ADD COLUMN body TEXT DEFAULT 'b';
+         UPDATE item SET body = 'c' WHERE id = 2",
+    );
+    target.once(&agency.ben).ok();
+    assert_eq!(target.rows("SELECT body FROM item ORDER BY id"), ["b", "c"]);
+    agency.write("UPDATE item SET body = iif(id = 1, 'c', 'b')");
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    assert_eq!(target.rows("SELECT count(*) FROM remark"), ["2"]);
 }
