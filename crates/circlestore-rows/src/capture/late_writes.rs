@@ -245,8 +245,9 @@ impl Converting<'_> {
                 builds_on.extend(self.earlier.0.get(&(key.clone(), id)).into_iter().flatten());
             }
             if *change != converted.change {
-                originals.push((index as u32, std::mem::replace(change, converted.change)));
+                originals.push((index as u32, change.clone()));
             }
+            *change = converted.change;
             put(&mut terms.additions.expected, index, converted.expected);
             if is_copied {
                 let (table, row) = row_of(tables, audience, change);
