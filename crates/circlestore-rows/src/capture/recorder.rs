@@ -27,8 +27,8 @@ use super::{
 use crate::{
     Error, Result, Value,
     key::Key,
-    local::{LocalTables, Touches, WantedRowids, sides},
-    schema::{ColumnId, OnDelete, Rowid, Table, TableId},
+    local::{LocalTables, Touches, WantedRowids, kept_rowids, sides},
+    schema::{ColumnId, KeptRowid, OnDelete, Rowid, Table, TableId},
     state::{self, catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
@@ -46,6 +46,7 @@ pub(super) struct Recording {
     pub(super) assignments: Assignments,
     pub(super) actions: DeleteActions,
     local: Touches,
+    pub(super) kept_rowids: BTreeSet<KeptRowid>,
     unreadable_key: bool,
     pub(super) strict: bool,
     pub(super) stage: WriteStage,
@@ -265,6 +266,7 @@ pub(crate) fn start_capture(
         assignments: Assignments::default(),
         actions: DeleteActions::default(),
         local: local_tables.touches(),
+        kept_rowids: BTreeSet::new(),
         unreadable_key: false,
         strict: false,
         stage: WriteStage::App,
@@ -359,6 +361,7 @@ pub(super) fn take_edits(
     let taken_back = take_back_capture(tables.connection(), restarts).and(rowids_read);
     let (after, (), reached, ()) = (after?, departures_read?, reached?, taken_back?);
     local?.put_back(tables.connection())?;
+    kept_rowids::save(tables.connection(), &Vec::from_iter(recording.kept_rowids))?;
     sandbox.state().rowids.add(rowids);
     let ticks = sandbox.state().new_keys.take_unsaved();
     new_keys::save_last_ticks(tables.connection(), ticks)?;

@@ -159,6 +159,7 @@ impl Sandbox {
         sandbox.watch(connection, true)?;
         functions::register(connection, &sandbox, entropy)?;
         counters::register(connection, &sandbox)?;
+        crate::local::register_gathering(connection)?;
         Ok(sandbox)
     }
 

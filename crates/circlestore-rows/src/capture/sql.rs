@@ -179,10 +179,18 @@ pub(crate) fn check_query(
 /// Refuses statements that would store one of this device's own rowids in a synced column, or match it with one.
 pub(crate) fn check_rowids(tables: Tables<'_>, sandbox: &Sandbox, sql: &str) -> Result<()> {
     let last_insert = sandbox.state().counters.table_of_a_local_rowid();
-    match tables.catalog().misused_rowid(sql, last_insert) {
-        Some(table) => Err(StatementRefusal::LocalRowid(table.name.clone()).into()),
-        None => Ok(()),
+    let mut local = crate::local::kept_rowids::origins_for(tables.connection(), sql)?;
+    if let Some(table) = tables.catalog().misused_rowid(sql, last_insert, &mut local) {
+        return Err(StatementRefusal::LocalRowid(table.name.clone()).into());
     }
+    // The write's next statement must know already. This is taken back with the statements, and then saved again.
+    if super::recorder::is_capturing(tables.connection(), sandbox) {
+        crate::local::kept_rowids::save(tables.connection(), &local.kept)?;
+    }
+    if let Some(recording) = &mut sandbox.state().recording {
+        recording.kept_rowids.extend(local.kept);
+    }
+    Ok(())
 }
 
 pub(crate) fn run_app_sql(

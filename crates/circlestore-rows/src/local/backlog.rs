@@ -12,6 +12,8 @@ use crate::{
 
 /// Listed once every row has been either indexed or listed. Without it the whole index is in doubt.
 const SURVEYED: i64 = -1;
+/// The key under which that is listed. An index that a library before format 8 has filled has another, and is compared again.
+const BY_THESE_FEEDS: u8 = 8;
 
 /// A feed's number, and the primary key of one row of its table.
 pub(super) type FeedRow = (u32, Row);
@@ -25,18 +27,27 @@ pub(super) struct Backlog<'a> {
 impl Backlog<'_> {
     pub(super) fn is_empty(&self) -> Result<bool> {
         let select = format!("SELECT min(feed) IS {SURVEYED} FROM {}", self.keys);
-        Ok((self.db.prepare_cached(&select)?).query_one([], |row| row.get(0))?)
+        Ok(
+            (self.db.prepare_cached(&select)?).query_one([], |row| row.get(0))?
+                && self.is_surveyed()?,
+        )
     }
 
     pub(super) fn is_surveyed(&self) -> Result<bool> {
-        let select = format!("SELECT 1 FROM {} WHERE feed = {SURVEYED}", self.keys);
-        Ok(self.db.prepare_cached(&select)?.exists([])?)
+        let select = format!(
+            "SELECT 1 FROM {} WHERE feed = {SURVEYED} AND key = ?",
+            self.keys
+        );
+        Ok(self
+            .db
+            .prepare_cached(&select)?
+            .exists([[BY_THESE_FEEDS]])?)
     }
 
     pub(super) fn clear(&self) -> Result<()> {
         let delete = format!("DELETE FROM {} WHERE feed < {SURVEYED}", self.keys);
         self.db.execute(&delete, [])?;
-        self.list(SURVEYED, Vec::new())
+        self.list(SURVEYED, vec![BY_THESE_FEEDS])
     }
 
     pub(super) fn push(&self, (feed, key): &FeedRow) -> Result<()> {

@@ -5,8 +5,11 @@
 
 mod backlog;
 pub(crate) mod declaration;
+mod doubts;
 pub(crate) mod edits;
+mod entries;
 mod external_content;
+pub(crate) mod kept_rowids;
 mod rowids;
 pub(crate) mod search;
 mod tables;
@@ -14,6 +17,7 @@ mod touches;
 
 pub(crate) use self::{
     edits::LocalEdits,
+    entries::register_gathering,
     external_content::{CommittedText, Occasion},
     rowids::{LocalRowids, WantedRowids},
     search::{Searches, create_planned},

@@ -7,7 +7,7 @@
 //! other way. An index that [keeps no copy of its text](super::external_content) has its own way.
 //!
 //! A commit has only so many steps for this. The rows that it leaves go to a [backlog](super::backlog),
-//! and an index that has one cannot be searched.
+//! and an index that has one cannot be searched. Nor can one that has [doubts](super::doubts).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,14 +17,20 @@ use serde::{Deserialize, Serialize};
 use super::{
     CommittedText, Occasion, Touches,
     backlog::{Backlog, FeedRow, read_source},
+    doubts::{Doubts, FIRST_MARK, Mark, possible_holders},
+    entries::entries_of,
     external_content::ExternalContent,
     touches::KeyShape,
 };
 use crate::{
     Error, Loss, Result, Value,
+    key::canonical,
     schema::{
-        ColumnId, Schema, Table, TableId, quote,
-        search::{Feed, SearchPlan, create_keys_sql, drop_sql, is_mentioned, is_named, keys_table},
+        Collation, ColumnId, Schema, Table, TableId, quote,
+        search::{
+            Feed, OnTaken, SearchPlan, create_keys_sql, drop_sql, is_mentioned, is_named,
+            keys_table,
+        },
     },
     state::{
         self,
@@ -39,10 +45,8 @@ use crate::{
 /// SQLite's steps, and so many more for each row that it looks up.
 const STEPS_A_COMMIT: u64 = 200_000_000;
 const STEPS_A_ROW: u64 = 3000;
-/// The most entries that one run of a feed gives, since they are held in memory.
-const ENTRIES_A_ROW: usize = 5_000_000;
 
-const DAMAGED: Error = Error::Damaged("list of search indexes");
+pub(super) const DAMAGED: Error = Error::Damaged("list of search indexes");
 
 /// What an index that the app added is of. Numbers, unlike names, outlast a migration.
 #[derive(Serialize, Deserialize)]
@@ -63,10 +67,20 @@ struct SearchIndex {
     name: String,
     /// None while the store loads, and once the table is dropped.
     feeds: Vec<Feed>,
+    /// For each feed, those of its table's primary key.
+    collations: Vec<Vec<Collation>>,
     /// Quoted.
     keys: String,
     content: Option<ExternalContent>,
     steps: StepLimit,
+}
+
+/// What comes of running a feed for one row.
+enum Entries {
+    Are(Vec<Row>),
+    /// They are too much work for now.
+    TooCostly,
+    Fail,
 }
 
 /// The primary keys of the changed rows, by table name.
@@ -80,7 +94,16 @@ impl Searches {
     ) -> Result<Self> {
         let mut all = Vec::new();
         let mut add = |name: &str, feeds: Vec<Feed>, content: Option<ExternalContent>| {
+            let key = |feed: &Feed| {
+                feed.table
+                    .into_iter()
+                    .flat_map(|it| &catalog.schema()[it].primary_key)
+            };
             all.push(SearchIndex {
+                collations: (feeds
+                    .iter()
+                    .map(|it| key(it).map(|it| it.collation).collect()))
+                .collect(),
                 name: name.to_owned(),
                 feeds: if catalog.installed() {
                     feeds
@@ -176,6 +199,7 @@ impl Searches {
                 Some(sources) => search.level_sources(db, sources)?,
                 None => search.level_all(db, schema)?,
             }
+            search.settle_shared_rowids(db)?;
         }
         Ok(())
     }
@@ -192,11 +216,15 @@ impl Searches {
     /// Fails if `sql` may read an index that lacks rows.
     pub(crate) fn require_whole(&self, db: &Connection, sql: &str) -> Result<()> {
         for search in self.named_in(sql) {
-            if !search.feeds.is_empty()
-                && !search.backlog(db).is_empty()?
-                && is_named(&search.name, sql)
-            {
+            if search.feeds.is_empty() {
+                continue;
+            } else if !search.backlog(db).is_empty()? && is_named(&search.name, sql) {
                 return Err(Error::IndexIncomplete(search.name.clone()));
+            } else if !search.doubts(db).is_empty()? && is_named(&search.name, sql) {
+                return Err(Loss::CheckFailed.because(format!(
+                    "the search index {} lacks a row, since its trigger fails on that or gives it another's rowid",
+                    search.name
+                )));
             }
         }
         Ok(())
@@ -219,6 +247,7 @@ impl Searches {
                 }
                 has_advanced = true;
             }
+            has_advanced |= search.settle_shared_rowids(db)?;
         }
         Ok(has_advanced)
     }
@@ -275,6 +304,24 @@ impl SearchIndex {
         }
     }
 
+    fn doubts<'a>(&'a self, db: &'a Connection) -> Doubts<'a> {
+        Doubts {
+            db,
+            keys: &self.keys,
+        }
+    }
+
+    /// Names a row by the one spelling of its key, so that it has its entries only once.
+    fn source(&self, number: u32, key: &Row) -> FeedRow {
+        let values = key.iter().zip(&self.collations[number as usize]);
+        (
+            number,
+            values
+                .map(|(it, &by)| canonical(it, by).unwrap_or_else(|| it.clone()))
+                .collect(),
+        )
+    }
+
     fn tables(&self) -> impl Iterator<Item = TableId> {
         let feeds = self.feeds.iter();
         feeds.flat_map(|feed| feed.table.iter().chain(&feed.also_reads).copied())
@@ -290,8 +337,10 @@ impl SearchIndex {
         let mut sources = Vec::new();
         for (number, feed) in (0..).zip(&self.feeds) {
             let keys = feed.table.as_ref().and_then(keys_in).into_iter().flatten();
-            sources.extend(keys.map(|key| (number, key.clone())));
+            sources.extend(keys.map(|key| self.source(number, key)));
         }
+        let mut seen = BTreeSet::new();
+        sources.retain(|it| seen.insert(pack(Vec::new(), it)));
         Some(sources)
     }
 
@@ -312,8 +361,11 @@ impl SearchIndex {
     /// little memory.
     fn level_all(&self, db: &Connection, schema: &Schema) -> Result<()> {
         self.backlog(db).clear()?;
+        for source in self.doubts(db).failed()? {
+            self.keep_or_remove(db, &source)?;
+        }
         let indexed = format!(
-            "SELECT DISTINCT feed, key FROM {} WHERE feed >= 0",
+            "SELECT DISTINCT feed, key FROM {} WHERE feed >= 0 AND feed < {FIRST_MARK}",
             self.keys
         );
         let sources =
@@ -321,7 +373,7 @@ impl SearchIndex {
         self.level_sources(db, sources)?;
         for (number, feed) in (0..).zip(&self.feeds) {
             let add_if_new = |key: Row| {
-                let source = (number, key);
+                let source = self.source(number, &key);
                 match self.indexed_hash(db, &source)? {
                     Some(_) => Ok(()),
                     None => self.add(db, &source).map(drop),
@@ -344,12 +396,12 @@ impl SearchIndex {
 
     /// Whether the source's entries are as they should be. If not, it has none afterwards.
     fn keep_or_remove(&self, db: &Connection, source: &FeedRow) -> Result<bool> {
+        let has_failed = self.doubts(db).remove(Mark::Failed(source))?;
         let Some(indexed) = self.indexed_hash(db, source)? else {
             return Ok(false);
         };
-        if self
-            .entries(db, source)?
-            .is_some_and(|it| hash(&it) == indexed)
+        if !has_failed
+            && matches!(self.entries(db, source)?, Entries::Are(it) if hash(&it) == indexed)
         {
             return Ok(true);
         }
@@ -361,73 +413,131 @@ impl SearchIndex {
             .prepare_cached(&forget)?
             .query_map((source.0, pack(Vec::new(), &source.1)), |row| row.get(0))?
             .collect::<Result<_, _>>()?;
-        let delete = format!("DELETE FROM {} WHERE rowid = ?", quote(&self.name));
         for id in ids {
-            db.prepare_cached(&delete)?.execute([id])?;
+            self.delete_entry(db, id)?;
+            if self.doubts(db).remove(Mark::Shared(id))? {
+                self.doubts(db).add(Mark::Unsettled(id))?;
+            }
         }
         Ok(false)
     }
 
-    /// An entry that FTS refuses is left out, as one is whose rowid is taken or is no integer. Returns false if the
-    /// source has gone to the backlog instead.
+    /// Returns false if the source has gone to the backlog instead. A row that cannot be indexed stops searches and no
+    /// commit, since another device may have written it.
     fn add(&self, db: &Connection, source: &FeedRow) -> Result<bool> {
-        let Some(entries) = self.entries(db, source)? else {
-            return self.backlog(db).push(source).map(|()| false);
+        let (entries, feed) = match (self.entries(db, source)?, self.feed(source)) {
+            (Entries::Are(entries), Some(feed)) => (entries, feed),
+            (Entries::Are(_), None) => return Ok(true),
+            (Entries::TooCostly, _) => return self.backlog(db).push(source).map(|()| false),
+            (Entries::Fail, _) => return self.doubts(db).add(Mark::Failed(source)).map(|()| true),
         };
-        let Some(feed) = self.feed(source).filter(|_| !entries.is_empty()) else {
-            return Ok(true);
+        let note = format!("INSERT OR IGNORE INTO {} VALUES (?, ?, ?, ?)", self.keys);
+        let taken = format!("SELECT rowid FROM {} WHERE rowid = ?", quote(&self.name));
+        let (key, hash) = (pack(Vec::new(), &source.1), hash(&entries));
+        for entry in &entries {
+            let rowid = feed.rowid_place().map(|at| &entry[at]);
+            let id = if self.insert_entry(db, feed, entry)? {
+                db.last_insert_rowid()
+            } else if let Some(id) = db
+                .prepare_cached(&taken)?
+                .query_row([rowid], |row| row.get(0))
+                .optional()?
+            {
+                self.doubts(db).add(Mark::Unsettled(id))?;
+                id
+            } else {
+                self.doubts(db).add(Mark::Failed(source))?;
+                continue;
+            };
+            db.prepare_cached(&note)?
+                .execute((source.0, &key, id, hash))?;
+        }
+        Ok(true)
+    }
+
+    /// Gives each rowid whose claimants have changed its entry, if that is sure. Returns whether any was.
+    fn settle_shared_rowids(&self, db: &Connection) -> Result<bool> {
+        let (doubts, mut has_settled) = (self.doubts(db), false);
+        let select = format!(
+            "SELECT feed, key FROM {} WHERE id = ? AND +feed >= 0 AND +feed < {FIRST_MARK}",
+            self.keys
+        );
+        for id in doubts.unsettled()? {
+            let claimants: Vec<_> = (db
+                .prepare_cached(&select)?
+                .query_and_then([id], read_source)?)
+            .collect::<Result<_>>()?;
+            let (mut claims, mut is_sure) = (Vec::new(), true);
+            if claimants.len() > 1 {
+                doubts.add(Mark::Shared(id))?;
+            }
+            for source in possible_holders(claimants, |it| {
+                self.feed(it).map_or(OnTaken::Fail, Feed::on_taken)
+            }) {
+                let claim = self.claim_of(db, &source, id)?;
+                is_sure &= claim.is_some();
+                claims.extend(claim);
+            }
+            claims.dedup_by(|a, b| (&a.0.columns, &a.1) == (&b.0.columns, &b.1));
+            if is_sure && claims.len() < 2 {
+                self.delete_entry(db, id)?;
+                if claims.pop().map_or(Ok(true), |(feed, entry)| {
+                    self.insert_entry(db, feed, &entry)
+                })? {
+                    has_settled |= doubts.remove(Mark::Unsettled(id))?;
+                }
+            }
+        }
+        Ok(has_settled)
+    }
+
+    /// The entry with this rowid that a row gives, unless that cannot be told now.
+    fn claim_of(&self, db: &Connection, source: &FeedRow, id: i64) -> Result<Option<(&Feed, Row)>> {
+        let (Entries::Are(entries), Some(feed)) = (self.entries(db, source)?, self.feed(source))
+        else {
+            return Ok(None);
         };
+        // FTS also takes a rowid that is spelled as text or as a real.
+        let is_the_only_one = entries.len() == 1;
+        let has_it = |it: &Row| {
+            is_the_only_one
+                || feed
+                    .rowid_place()
+                    .is_some_and(|at| it[at] == Value::Integer(id))
+        };
+        Ok(entries.into_iter().find(has_it).map(|it| (feed, it)))
+    }
+
+    /// Returns false if FTS refuses it, as it does if its rowid is taken or is no integer.
+    fn insert_entry(&self, db: &Connection, feed: &Feed, entry: &Row) -> Result<bool> {
         let columns: Vec<_> = feed.columns.iter().map(|it| quote(it)).collect();
         let (values, columns) = (vec!["?"; columns.len()].join(", "), columns.join(", "));
         let insert = format!(
             "INSERT INTO {} ({columns}) VALUES ({values})",
             quote(&self.name)
         );
-        let note = format!("INSERT INTO {} VALUES (?, ?, ?, ?)", self.keys);
-        let (key, hash) = (pack(Vec::new(), &source.1), hash(&entries));
-        for entry in &entries {
-            let insert = || db.prepare_cached(&insert)?.execute(params_from_iter(entry));
-            if unless_refused(insert().map_err(Error::from))?.is_some() {
-                let id = db.last_insert_rowid();
-                db.prepare_cached(&note)?
-                    .execute((source.0, &key, id, hash))?;
-            }
-        }
-        Ok(true)
+        let insert = || db.prepare_cached(&insert)?.execute(params_from_iter(entry));
+        Ok(unless_refused(insert().map_err(Error::from))?.is_some())
     }
 
-    /// `None` if they are too much work for now. A row for which the feed fails has no entries: another device may have
-    /// written it, and it must not stop this one's commits.
-    fn entries(&self, db: &Connection, source: &FeedRow) -> Result<Option<Vec<Row>>> {
-        let Some(feed) = self.feed(source) else {
-            return Ok(Some(Vec::new()));
+    fn delete_entry(&self, db: &Connection, id: i64) -> Result<()> {
+        let delete = format!("DELETE FROM {} WHERE rowid = ?", quote(&self.name));
+        Ok(db.prepare_cached(&delete)?.execute([id]).map(drop)?)
+    }
+
+    fn entries(&self, db: &Connection, source: &FeedRow) -> Result<Entries> {
+        // Any other key is of a table that this one has replaced, or is another spelling of a row's.
+        let is_a_rows = |_: &&Feed| {
+            self.collations[source.0 as usize].len() == source.1.len()
+                && self.source(source.0, &source.1) == *source
         };
-        // FTS would refuse a rowid's second entry. A join that lacks its condition gives enough of them to fill the memory.
-        let rowid = (feed.columns.iter()).position(|it| it.eq_ignore_ascii_case("rowid"));
-        let mut taken = BTreeSet::new();
-        let mut is_first = |entry: &Row| match rowid.and_then(|at| entry.get(at)) {
-            Some(Value::Integer(id)) => taken.insert(*id),
-            _ => true,
-        };
-        let select = || {
-            let mut select = db.prepare_cached(&feed.select)?;
-            // Such a key is of a table that this one has replaced.
-            if select.parameter_count() != source.1.len() {
-                return Ok(Vec::new());
-            }
-            let mut rows = select.query_and_then(params_from_iter(&source.1), read_row)?;
-            let entries = (rows.by_ref().take(ENTRIES_A_ROW))
-                .filter(|entry| entry.as_ref().map_or(true, &mut is_first))
-                .collect::<Result<_>>()?;
-            match rows.next() {
-                None => Ok(entries),
-                Some(_) => Err(Loss::TooCostly.because("one row has too many entries")),
-            }
+        let Some(feed) = self.feed(source).filter(is_a_rows) else {
+            return Ok(Entries::Are(Vec::new()));
         };
         self.steps.add(STEPS_A_ROW);
-        match self.steps.run(select) {
-            Err(error) if error.name() == Loss::TooCostly.name() => Ok(None),
-            outcome => Ok(Some(unless_refused(outcome)?.unwrap_or_default())),
+        match self.steps.run(|| entries_of(db, feed, &source.1)) {
+            Err(error) if error.name() == Loss::TooCostly.name() => Ok(Entries::TooCostly),
+            outcome => Ok(unless_refused(outcome)?.map_or(Entries::Fail, Entries::Are)),
         }
     }
 

@@ -43,6 +43,7 @@ impl Rows {
             self.schema_version = known;
             return Ok(());
         }
+        crate::local::kept_rowids::forget_dropped(&self.connection)?;
         self.load_catalog()
     }
 

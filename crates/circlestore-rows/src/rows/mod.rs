@@ -71,8 +71,8 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// The one table of this crate that the app's writes change for good, and that no log gives again.
-    pub const LAST_TICKS: &str = "circlestore__last_ticks";
+    /// The tables of this crate that the app's writes change for good, and that no log gives again.
+    pub const LASTING_TABLES: [&str; 2] = ["circlestore__last_ticks", "circlestore__kept_rowids"];
 
     /// Takes over a connection, to a new database or to one that was used before.
     pub fn open(mut connection: Connection, entropy: Arc<dyn Entropy>) -> Result<Self> {

@@ -31,6 +31,8 @@ pub(super) struct DeclaredSchema {
     pub position: Position,
     /// Whether that text does nothing but set write rules. Its rebuilds then change no row.
     pub only_sets_rules: bool,
+    /// Whether the feeds of all the triggers that it creates are [checked](super::search::feeds::unchecked).
+    pub checks_every_feed: bool,
 }
 
 impl DeclaredSchema {

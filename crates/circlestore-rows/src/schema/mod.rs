@@ -61,7 +61,7 @@ mod write_rules;
 
 pub(crate) use migrate::replaced_views::ReplacedViews;
 pub(crate) use rewrite::as_written;
-pub(crate) use rowids::{REFUSING_FUNCTION, RowidUses};
+pub(crate) use rowids::{KeptRowid, LocalOrigins, REFUSING_FUNCTION, RowidUses};
 use std::{borrow::Cow, collections::BTreeSet};
 
 pub(crate) use self::check::checker::{SchemaChecker, TextRules};
@@ -356,7 +356,11 @@ impl Schema {
 
     /// The bytes in which a device stores it.
     pub(crate) fn encode(&self) -> Vec<u8> {
-        crate::value::pack(Vec::new(), &(self, &self.side_effects, &self.read_closely))
+        let feeds = self.search_plans.iter().flat_map(|it| &it.feeds);
+        let bytes = crate::value::pack(Vec::new(), &(self, &self.side_effects, &self.read_closely));
+        feeds
+            .map(|it| &it.as_triggered)
+            .fold(bytes, crate::value::pack)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
@@ -365,7 +369,13 @@ impl Schema {
             (schema.side_effects, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            schema.read_closely = postcard::from_bytes(rest).ok()?;
+            (schema.read_closely, rest) = postcard::take_from_bytes(rest).ok()?;
+            for feed in schema.search_plans.iter_mut().flat_map(|it| &mut it.feeds) {
+                (feed.as_triggered, rest) = postcard::take_from_bytes(rest).ok()?;
+            }
+        } else if !schema.search_plans.is_empty() {
+            // A library before format 8 has stored it, with other feeds.
+            schema.search_plans = SchemaChecker::default().search_plans_of(&schema);
         }
         Some(schema)
     }

@@ -122,8 +122,13 @@ impl Catalog {
 
     /// A table whose rowids are each device's own, and that an app's statements store in a synced column or match with
     /// one. `last_insert` is such a table, if `last_insert_rowid()` is one of its rowids.
-    pub(crate) fn misused_rowid(&self, sql: &str, last_insert: Option<TableId>) -> Option<&Table> {
-        let id = (self.rowid_uses).misused_by(&self.schema, sql, last_insert)?;
+    pub(crate) fn misused_rowid(
+        &self,
+        sql: &str,
+        last_insert: Option<TableId>,
+        local: &mut crate::schema::LocalOrigins,
+    ) -> Option<&Table> {
+        let id = (self.rowid_uses).misused_by(&self.schema, sql, last_insert, local)?;
         self.schema.table(id)
     }
 

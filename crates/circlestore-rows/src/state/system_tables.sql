@@ -209,6 +209,14 @@ CREATE TABLE IF NOT EXISTS circlestore__indexed_early (name TEXT, id INTEGER, en
 -- The tick of the last key that this device made for each table. See new_keys.rs.
 CREATE TABLE IF NOT EXISTS circlestore__last_ticks (table_id INTEGER PRIMARY KEY, tick INTEGER NOT NULL);
 
+-- The columns of local tables in which the app has kept this device's own rowids of a synced table. See kept_rowids.rs.
+CREATE TABLE IF NOT EXISTS circlestore__kept_rowids (
+  local_table TEXT NOT NULL,
+  local_column TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  PRIMARY KEY (local_table, local_column)
+) WITHOUT ROWID;
+
 -- The migrations that have taken circles' stored rows through new expressions or constraints.
 CREATE TABLE IF NOT EXISTS circlestore_circle_migrations (
   position   INTEGER NOT NULL,

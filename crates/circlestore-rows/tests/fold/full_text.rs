@@ -168,6 +168,10 @@ fn an_entry_follows_its_triggers_condition_and_the_other_tables_that_it_reads() 
         &[],
     );
     device.write(r#"INSERT INTO note VALUES (1, '{"text":"fox"}', 0), (2, '{"text":"fox"}', 1), (3, '{fox', 0)"#);
+    device.commit();
+    let refusal = device.rows.query("SELECT * FROM fts('fox')", &[]);
+    assert_eq!(refusal.unwrap_err().name(), "CheckFailed");
+    device.write("DELETE FROM note WHERE id = 3");
     assert_eq!(found(&mut device, "fox"), ["1"]);
     device.write("UPDATE note SET draft = 0");
     assert_eq!(found(&mut device, "fox"), ["1", "2"]);

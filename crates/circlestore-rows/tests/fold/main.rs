@@ -49,6 +49,7 @@ mod sandbox;
 mod spanning;
 mod storage;
 mod store_indexes;
+mod triggered_searches;
 mod undeleting;
 mod undoing_too_much;
 mod upserts;

@@ -308,3 +308,28 @@ fn a_view_does_not_pass_one_of_the_devices_own_rowids_to_a_search_index() {
     device.commit();
     assert_eq!(device.read("SELECT rowid FROM found"), ["7"]);
 }
+
+#[test]
+fn a_rowid_is_followed_through_defaults_local_tables_own_indexes_and_recursion() {
+    let link = "CREATE TABLE link (id TEXT PRIMARY KEY, page DEFAULT (last_insert_rowid()))";
+    let mut device = Device::new(&format!("{SCHEMA}{link}"), &[A]);
+    let local = "CREATE TABLE local__open (page_row); CREATE TABLE local__tab (title, page_row);
+        CREATE VIRTUAL TABLE search__page USING fts5(body, content = page)";
+    device.rows.declare_local(local).unwrap();
+    device
+        .draft("INSERT INTO local__tab SELECT slug, rowid FROM page")
+        .unwrap();
+    device.commit();
+    for sql in [
+        "INSERT INTO page (slug) VALUES ('b'); INSERT INTO link (id) VALUES ('b')",
+        "INSERT INTO log VALUES (0); INSERT INTO link VALUES ('a', 0), ('b', last_insert_rowid())",
+        "INSERT INTO local__open SELECT rowid FROM page; INSERT INTO log SELECT * FROM local__open",
+        "INSERT INTO log SELECT page_row FROM local__tab",
+        "INSERT INTO log SELECT rowid FROM search__page('fox')",
+        "WITH c (x, y, z) AS (SELECT rowid, 0, 0 FROM page UNION SELECT 0, x, y FROM c) INSERT INTO log SELECT z FROM c",
+    ] {
+        assert_refused(&mut device, sql, "rowid");
+    }
+    device.write("INSERT INTO log SELECT title FROM local__tab JOIN page ON page.rowid = page_row");
+    device.write("INSERT INTO log VALUES (0); INSERT INTO link (id) VALUES ('b')");
+}

@@ -92,7 +92,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/capture/actions.rs", "if !history.deleted_by_app &&", "if history.changed_by_action || !history.deleted_by_app &&"),
     ]},
     Mutant { name: "an-index-keeps-stale-entries", breaks: Agreement, edits: &[
-        edit("circlestore-rows/src/local/search.rs", ".is_some_and(|it| hash(&it) == indexed)", ".is_none_or(|it| true || hash(&it) == indexed)"),
+        edit("circlestore-rows/src/local/search.rs", "if hash(&it) == indexed)", "if true || hash(&it) == indexed)"),
     ]},
     Mutant { name: "late-writes-are-not-converted", breaks: Agreement, edits: &[
         edit(LATE_WRITES, "*change = converted.change;", ""),

@@ -287,7 +287,7 @@ fn carried_tables() -> Result<Vec<String>> {
         .query_map([], |row| row.get(0))?
         .collect::<Result<_, _>>()?;
     names.retain(|name| !DOWNLOADS.contains(&name.as_str()));
-    names.push(circlestore_rows::Rows::LAST_TICKS.into());
+    names.extend(circlestore_rows::Rows::LASTING_TABLES.map(String::from));
     names.extend(circlestore_rows::Rows::FEED_TABLES.map(String::from));
     Ok(names)
 }

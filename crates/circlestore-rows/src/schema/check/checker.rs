@@ -157,6 +157,14 @@ impl SchemaChecker {
         Ok((next, taken))
     }
 
+    /// The plans of a schema's search indexes, worked out again from its history.
+    pub(in crate::schema) fn search_plans_of(
+        &mut self,
+        schema: &Schema,
+    ) -> Vec<crate::schema::SearchPlan> {
+        feeds::plans(&self.take_progress(schema).reader.draft)
+    }
+
     fn take_progress(&mut self, schema: &Schema) -> Box<CheckedHistory> {
         let history = &schema.history;
         let afresh = || CheckedHistory {

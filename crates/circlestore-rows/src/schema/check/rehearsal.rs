@@ -162,7 +162,8 @@ impl Rehearsal {
         // An index shows what its feeds read, just as a view would.
         for (search, plan) in draft.searches.iter().zip(feeds::plans(draft)) {
             let mut footprint = Footprint::default();
-            for feed in &plan.feeds {
+            let unchecked = feeds::unchecked(draft, search);
+            for feed in plan.feeds.iter().filter(|it| !unchecked.contains(it)) {
                 let compiled = compile_feed(&self.scratch, search, feed);
                 let objects = compiled.map(|it| resolver.footprint(&it).objects);
                 let objects = objects.map(|it| {
@@ -176,7 +177,9 @@ impl Rehearsal {
                 attempt(search.at, objects);
             }
             let name = search.name.to_ascii_lowercase();
-            let triggers = feeds::from_triggers(draft, search).into_iter();
+            let triggers = feeds::from_triggers(draft, search)
+                .into_iter()
+                .filter(|it| !unchecked.contains(&it.1));
             let triggers =
                 triggers.map(|(it, _)| Object::Trigger(it.name.to_ascii_lowercase(), it.since));
             let own = Object::View(name.clone(), search.since);

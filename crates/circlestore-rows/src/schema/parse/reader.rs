@@ -69,6 +69,7 @@ impl StatementReader {
     /// Reads a schema file (at [`Position::START`]) or a migration.
     pub fn read(&mut self, source: &SchemaSource, position: Position) {
         self.draft.position = position;
+        self.draft.checks_every_feed = self.reads_closely;
         self.draft.only_sets_rules =
             (source.definitions(position).iter()).all(|it| it.sets_rules());
         self.migration = MigrationSoFar::on_top_of(&self.draft);

@@ -20,7 +20,10 @@ use sqlite3_parser::{
     lexer::sql::Parser,
 };
 
-use self::{relations::Relation, tracing::Tracer};
+use self::{
+    relations::{Origin, Relation},
+    tracing::Tracer,
+};
 use super::{
     Rowid, Schema, TableId, install::StepKind, may_name, rewrite::mentions, search::SearchPlan,
     trigger,
@@ -35,6 +38,40 @@ pub(crate) const REFUSING_FUNCTION: &str = "circlestore_misused_rowid";
 pub(crate) struct RowidUses {
     are_in_definitions: OnceLock<bool>,
     definitions: OnceLock<Definitions>,
+}
+
+/// A local table, its column, and the synced table whose rowids that holds.
+pub(crate) type KeptRowid = (String, String, TableId);
+
+/// What the device's local tables and own indexes hold. All names are in lower case.
+#[derive(Default)]
+pub(crate) struct LocalOrigins {
+    relations: BTreeMap<String, Relation>,
+    /// What the statements that have been traced put there.
+    pub(crate) kept: Vec<KeptRowid>,
+}
+
+impl LocalOrigins {
+    /// Whether `sql` could take a rowid to or from something whose name has this prefix.
+    pub(crate) fn may_matter(
+        sql: &str,
+        prefix: &str,
+        has_kept_any: impl Fn() -> rusqlite::Result<bool>,
+    ) -> rusqlite::Result<bool> {
+        Ok(mentions(sql, prefix) && (names_a_rowid(sql) || has_kept_any()?))
+    }
+
+    /// A table's columns must come in their order.
+    pub(crate) fn add_column(&mut self, table: String, column: String, kept: Option<TableId>) {
+        let table = self.relations.entry(table).or_default();
+        table.columns.push((column, Origin::of_rowid(kept)));
+        table.rowid = Some(Origin::default());
+    }
+
+    /// Each device numbers the entries of its own index over a table.
+    pub(crate) fn add_index(&mut self, name: String, table: TableId) {
+        self.relations.entry(name).or_default().rowid = Some(Origin::of_rowid(Some(table)));
+    }
 }
 
 /// All names are in lower case.
@@ -54,21 +91,25 @@ impl RowidUses {
         schema: &Schema,
         sql: &str,
         mut last_insert: Option<TableId>,
+        local: &mut LocalOrigins,
     ) -> Option<TableId> {
         let reads_a_definition = || {
             let mut relations = self.definitions(schema).relations.iter();
             relations.any(|(name, it)| it.passes_a_rowid_on() && may_name(sql, name))
+                || tables_with_such_defaults(schema).any(|it| may_name(sql, &it.name))
         };
         let may_misuse = has_own_rowids(schema)
             && (names_a_rowid(sql) || self.are_in_definitions(schema) && reads_a_definition());
         // A text that is too deep or does not parse fails when it is run.
-        if !may_misuse || !is_shallow(sql) {
+        if !may_misuse && local.relations.is_empty() || !is_shallow(sql) {
             return None;
         }
         let (relations, mut misused) = (&self.definitions(schema).relations, None);
         each_statement(sql, |statement| {
             let mut tracer = Tracer::new(schema, relations, last_insert);
+            std::mem::swap(&mut tracer.local, local);
             tracer.statement(statement);
+            std::mem::swap(&mut tracer.local, local);
             misused = misused.or(tracer.misused);
             last_insert = tracer.last_insert;
         });
@@ -106,7 +147,9 @@ impl RowidUses {
             let feeds = schema.search_plans.iter().flat_map(|it| &it.feeds);
             let steps = schema.install.iter().rev().zip(schema.views_and_triggers());
             let mut texts = steps.map(|it| it.0).chain(feeds.map(|it| &it.select));
-            has_own_rowids(schema) && texts.any(|it| names_a_rowid(it))
+            has_own_rowids(schema)
+                && (texts.any(|it| names_a_rowid(it))
+                    || tables_with_such_defaults(schema).next().is_some())
         })
     }
 
@@ -181,6 +224,12 @@ fn triggers(schema: &Schema) -> impl Iterator<Item = (&str, &str)> {
         StepKind::Trigger(name) => Some((name.as_str(), sql.as_str())),
         _ => None,
     })
+}
+
+/// Those in which a column's default may be a rowid.
+fn tables_with_such_defaults(schema: &Schema) -> impl Iterator<Item = &super::Table> {
+    (schema.tables.iter())
+        .filter(|it| (it.columns.iter()).any(|it| it.default.as_deref().is_some_and(names_a_rowid)))
 }
 
 fn has_own_rowids(schema: &Schema) -> bool {

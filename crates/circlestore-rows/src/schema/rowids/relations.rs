@@ -4,8 +4,8 @@ use std::ops::BitOr;
 
 use crate::schema::{Rowid, Table, TableId};
 
-/// What a value may be made from. A literal, a parameter and a local table's column are made from neither.
-#[derive(Clone, Copy, Default)]
+/// What a value may be made from. A literal and a parameter are made from neither.
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Origin {
     /// A device's own rowid of this table.
     pub rowid: Option<TableId>,

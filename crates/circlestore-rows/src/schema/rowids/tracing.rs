@@ -10,7 +10,10 @@ use sqlite3_parser::ast::{
     Set, Stmt, TriggerCmd, TriggerEvent, TriggerTime, Upsert, UpsertDo, With,
 };
 
-use super::relations::{Origin, Relation};
+use super::{
+    LocalOrigins,
+    relations::{Origin, Relation},
+};
 use crate::schema::{Schema, TableId, unquote};
 
 /// Relations, each under the name that a statement knows it by.
@@ -19,6 +22,7 @@ type Named = Vec<(String, Relation)>;
 pub(super) struct Tracer<'s> {
     schema: &'s Schema,
     definitions: &'s BTreeMap<String, Relation>,
+    pub local: LocalOrigins,
     common_tables: Named,
     /// What each enclosing query reads, the innermost last.
     scopes: Vec<Named>,
@@ -72,6 +76,7 @@ impl<'s> Tracer<'s> {
         Self {
             schema,
             definitions,
+            local: LocalOrigins::default(),
             common_tables: Vec::new(),
             scopes: Vec::new(),
             last_insert,
@@ -102,8 +107,11 @@ impl<'s> Tracer<'s> {
                 ..
             } => {
                 self.define(with);
-                if let InsertBody::Select(rows, upsert) = body {
-                    self.insert(tbl_name, columns, rows, *upsert);
+                match body {
+                    InsertBody::Select(rows, upsert) => {
+                        self.insert(tbl_name, columns, rows, *upsert)
+                    }
+                    InsertBody::DefaultValues => self.store_defaults(tbl_name, &[]),
                 }
                 self.note_insert(tbl_name);
             }
@@ -199,7 +207,19 @@ impl<'s> Tracer<'s> {
             (None, None) => target.columns.iter().map(|it| it.0.clone()).collect(),
         };
         for (column, value) in columns.iter().zip(self.select(rows).origins()) {
-            self.store(value, &target, &column.to_ascii_lowercase());
+            self.store(value, (table, &target), &column.to_ascii_lowercase());
+        }
+        self.store_defaults(table, &columns);
+        // For a list's later rows, the last insert is the row before.
+        if let OneSelect::Values(listed) = &rows.body.select {
+            for row in listed.iter().skip(1) {
+                self.note_insert(table);
+                for (column, value) in columns.iter().zip(row.iter()) {
+                    let value = self.value(value);
+                    self.store(value, (table, &target), &column.to_ascii_lowercase());
+                }
+                self.store_defaults(table, &columns);
+            }
         }
         self.scopes.push(vec![("excluded".into(), target)]);
         for upsert in std::iter::successors(upsert, |it| it.next) {
@@ -208,6 +228,26 @@ impl<'s> Tracer<'s> {
             }
         }
         self.scopes.pop();
+    }
+
+    /// Follows the defaults of the columns that an insert has not `given`.
+    fn store_defaults(&mut self, table: &QualifiedName<'_>, given: &[String]) {
+        let columns = self
+            .schema
+            .table_named(&name(table.name.0))
+            .into_iter()
+            .flat_map(|it| &it.columns);
+        for column in columns.filter(|it| it.past.dropped.is_none()) {
+            if let Some(default) = column
+                .default
+                .as_deref()
+                .filter(|it| super::names_a_rowid(it))
+                && !given.iter().any(|it| it.eq_ignore_ascii_case(&column.name))
+            {
+                let value = self.text(&format!("SELECT {default}")).origins();
+                self.misused = self.misused.or(value.first().and_then(|it| it.rowid));
+            }
+        }
     }
 
     fn note_insert(&mut self, table: &QualifiedName<'_>) {
@@ -238,13 +278,23 @@ impl<'s> Tracer<'s> {
         self.values(condition);
         for set in sets {
             for (column, value) in set.col_names.iter().zip(self.row(&set.expr)) {
-                self.store(value, &target, &name(column.0));
+                self.store(value, (table, &target), &name(column.0));
             }
         }
         self.scopes.pop();
     }
 
-    fn store(&mut self, value: Origin, target: &Relation, column: &str) {
+    fn store(
+        &mut self,
+        value: Origin,
+        (table, target): (&QualifiedName<'_>, &Relation),
+        column: &str,
+    ) {
+        let table = name(table.name.0);
+        if let Some((local, rowid)) = self.local.relations.get_mut(&table).zip(value.rowid) {
+            local.feed(column, Origin::of_rowid(Some(rowid)));
+            self.local.kept.push((table, column.to_owned(), rowid));
+        }
         let misused = value.misused_with(target.column(column).unwrap_or_default());
         self.misused = self.misused.or(misused);
     }
@@ -262,7 +312,11 @@ impl Tracer<'_> {
     /// A table, a view or an index.
     fn stored(&mut self, table: &QualifiedName<'_>) -> Relation {
         let table = name(table.name.0);
-        if let Some(defined) = self.definitions.get(&table) {
+        if let Some(defined) = self
+            .definitions
+            .get(&table)
+            .or(self.local.relations.get(&table))
+        {
             self.misused = self.misused.or(defined.misused);
             return defined.clone();
         }
@@ -307,9 +361,16 @@ impl Tracer<'_> {
         let outer = self.common_tables.len();
         self.define(&select.with);
         let mut rows = self.term(&select.body.select);
-        for term in select.body.compounds.iter().flatten() {
-            self.common_tables.extend(itself(&rows));
-            rows.append(self.term(&term.select).origins());
+        // Each round can take a value one column further.
+        loop {
+            let before = rows.origins();
+            for term in select.body.compounds.iter().flatten() {
+                self.common_tables.extend(itself(&rows));
+                rows.append(self.term(&term.select).origins());
+            }
+            if rows.origins() == before || itself(&rows).is_none() {
+                break;
+            }
         }
         self.common_tables.truncate(outer);
         rows

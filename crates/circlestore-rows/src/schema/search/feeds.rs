@@ -6,7 +6,10 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::{ContentColumns, Feed, SearchPlan, declaration::DeclaredSearch, from_row};
+use super::{
+    ContentColumns, Feed, GATHER, OnTaken, SearchPlan, TriggeredQuery, declaration::DeclaredSearch,
+    from_row, own_row::selects_own_row,
+};
 use crate::schema::{
     ColumnId, ROWID, Rowid, Table, TableId,
     check::{limits::ROW_WORK, weight::Linear},
@@ -136,11 +139,30 @@ pub(in crate::schema) fn is_fed(draft: &DeclaredSchema, search: &DeclaredSearch)
 /// The feeds that triggers give, each with its trigger.
 ///
 /// A trigger that first deletes an entry only brings up to date what another has inserted, and so
-/// does one on an UPDATE. Those count only if there is no other.
+/// does one on an UPDATE. Those count only if no other gives their table's rows their entries.
 pub(in crate::schema) fn from_triggers<'d>(
     draft: &'d DeclaredSchema,
     search: &DeclaredSearch,
 ) -> Vec<(&'d Trigger, Feed)> {
+    let (mut best, further) = best_and_further(draft, search);
+    best.extend(further);
+    best
+}
+
+/// The feeds that decide no verdict on the present text. Before format 8 only the triggers of the best rank in any
+/// table fed an index, so the others are checked only by a migration that creates them.
+pub(in crate::schema) fn unchecked(draft: &DeclaredSchema, search: &DeclaredSearch) -> Vec<Feed> {
+    let further = best_and_further(draft, search).1.into_iter();
+    let older = further.filter(|it| !draft.checks_every_feed || it.0.since < draft.position);
+    older.map(|it| it.1).collect()
+}
+
+type TriggerFeeds<'d> = Vec<(&'d Trigger, Feed)>;
+
+fn best_and_further<'d>(
+    draft: &'d DeclaredSchema,
+    search: &DeclaredSearch,
+) -> (TriggerFeeds<'d>, TriggerFeeds<'d>) {
     let mut found = Vec::new();
     for trigger in draft.triggers.iter().filter(|it| it.event != TK_DELETE) {
         let Some(table) = draft.position_of(&trigger.target) else {
@@ -159,20 +181,45 @@ pub(in crate::schema) fn from_triggers<'d>(
             let table = &draft.tables[table].table;
             // An UPDATE trigger's condition is about the change, and not about the row.
             let condition = condition.filter(|_| trigger.event == TK_INSERT);
-            match from_insert(draft, (search, table), statement, condition) {
-                Some(feed) => found.push(((trigger.event != TK_INSERT, refreshes), trigger, feed)),
+            match from_insert(draft, (search, table), statement, condition, refreshes) {
+                Some(feed) => {
+                    let is_about_its_row = qualified_by(statement, "new").any(|at| {
+                        let name = statement.name(at + 2);
+                        (table.column_named(&name))
+                            .map_or(Rowid::is_name(&name), |id| table.is_key(id))
+                    });
+                    found.push((
+                        (trigger.event != TK_INSERT, refreshes),
+                        trigger,
+                        feed,
+                        is_about_its_row,
+                    ))
+                }
                 None => refreshes = true,
             }
         }
     }
-    let best = found.iter().map(|(rank, ..)| *rank).min();
-    let mut feeds: Vec<(&Trigger, Feed)> = Vec::new();
-    for (_, trigger, feed) in found.into_iter().filter(|it| Some(it.0) == best) {
-        if !feeds.iter().any(|(_, other)| *other == feed) {
-            feeds.push((trigger, feed));
+    found.sort_by_key(|it| it.0);
+    let (mut chosen, mut ranks): (TriggerFeeds, Vec<_>) = Default::default();
+    for (rank, trigger, feed, is_about_its_row) in found {
+        // It only refreshes another's entries if each reads the other's table, or if one does and it names no row of its own.
+        let is_covered = chosen.iter().zip(&ranks).any(|((_, other), other_rank)| {
+            let reads = |one: &Feed, other: &Feed| {
+                other.table.is_some_and(|it| one.also_reads.contains(&it))
+            };
+            let is_followed = reads(other, &feed) && (reads(&feed, other) || !is_about_its_row);
+            let could_double =
+                reads(&feed, other) && !is_about_its_row && feed.rowid_place().is_none();
+            (&other.select, &other.columns) == (&feed.select, &feed.columns)
+                || *other_rank < rank && (other.table == feed.table || is_followed || could_double)
+        });
+        if !is_covered {
+            chosen.push((trigger, feed));
+            ranks.push(rank);
         }
     }
-    feeds
+    let further = chosen.split_off(ranks.partition_point(|it| *it == ranks[0]));
+    (chosen, further)
 }
 
 fn from_insert(
@@ -180,6 +227,7 @@ fn from_insert(
     (search, table): (&DeclaredSearch, &Table),
     statement: Statement,
     condition: Option<Statement>,
+    refreshes: bool,
 ) -> Option<Feed> {
     let insert = Insert::after(statement, statement.find(TK_INTO)?);
     let columns = insert.column_names().unwrap_or(search.column_names());
@@ -198,22 +246,17 @@ fn from_insert(
         return Some(from_content(draft, search, content, search.content_rowid()));
     }
     let over_the_row = |text: Statement| {
-        let mut replacements = Replacements::default();
-        for index in qualified_by(text, "new") {
-            let (span, column) = (text.slice(index..index + 3).span(), text.name(index + 2));
-            let value = format!("(SELECT {} {})", column_sql(&column), from_row(table));
-            replacements.replace(span.start - text.at()..span.end - text.at(), value);
-        }
-        replacements.apply(text.text()).into_owned()
+        with_new_replaced(text, |column| {
+            format!("(SELECT {} {})", column_sql(column), from_row(table))
+        })
     };
-    // In `INSERT … SELECT … FROM table WHERE id = new.id`, that mention is of the row itself.
-    let mut own_mentions = usize::from(insert.rows.is(0, TK_SELECT));
+    let mut own_mentions = usize::from(selects_own_row(insert.rows, table));
     let mut also_reads = tables_in(draft, insert.rows);
     also_reads.retain(|&id| id != table.id || std::mem::take(&mut own_mentions) == 0);
     also_reads.extend(condition.into_iter().flat_map(|it| tables_in(draft, it)));
     let is_docid = |name: &String| name.eq_ignore_ascii_case("docid") && !search.is_fts5();
     let columns = columns.into_iter();
-    Some(Feed {
+    let mut feed = Feed {
         table: Some(table.id),
         select: format!(
             "SELECT * FROM ({}) WHERE EXISTS (SELECT 1 {}) AND ({})",
@@ -225,7 +268,68 @@ fn from_insert(
             .map(|it| if is_docid(&it) { "rowid".into() } else { it })
             .collect(),
         also_reads,
-    })
+        as_triggered: None,
+    };
+    let clause = statement.slice(0..statement.find(TK_INTO)?);
+    let on_taken = match (clause.find(TK_REPLACE), clause.find(TK_IGNORE)) {
+        (None, Some(_)) if !refreshes => OnTaken::Ignore,
+        (None, None) if !refreshes => OnTaken::Fail,
+        _ => OnTaken::Replace,
+    };
+    feed.as_triggered = Some(as_triggered(
+        (&feed, table),
+        insert.rows,
+        condition,
+        on_taken,
+    ));
+    Some(feed)
+}
+
+/// In a trigger, `new.column` has its column's collation, and no affinity unless it is the rowid. A subquery has it the
+/// other way round, and a COLLATE would overrule the other operand's. So the row is an outer query's, read through `+`.
+fn as_triggered(
+    (feed, table): (&Feed, &Table),
+    rows: Statement,
+    condition: Option<Statement>,
+    on_taken: OnTaken,
+) -> TriggeredQuery {
+    let mut values = vec!["1".to_owned()];
+    let mut stand_in = |column: &str| {
+        let name = format!("circlestore_new_{}", values.len());
+        values.push(format!("{} AS {name}", column_sql(column)));
+        if is_rowid_of(table, column) {
+            name
+        } else {
+            format!("(+{name})")
+        }
+    };
+    let rows = with_new_replaced(rows, &mut stand_in);
+    let condition = condition.map_or("1".into(), |it| with_new_replaced(it, &mut stand_in));
+    let columns = Vec::from_iter((0..feed.columns.len()).map(|it| format!("c{it}"))).join(", ");
+    let rowid = feed
+        .rowid_place()
+        .map_or("NULL".into(), |it| it.to_string());
+    let select = format!(
+        "SELECT (WITH circlestore_entry ({columns}) AS ({rows}) SELECT {GATHER}({rowid}, {}, {columns}) FROM circlestore_entry) \
+         FROM (SELECT {} {}) WHERE ({condition})",
+        u8::from(on_taken == OnTaken::Replace),
+        values.join(", "),
+        from_row(table),
+    );
+    TriggeredQuery { select, on_taken }
+}
+
+/// The text with something else in the place of each `new.column`.
+fn with_new_replaced(text: Statement, mut value: impl FnMut(&str) -> String) -> String {
+    let mut replacements = Replacements::default();
+    for index in qualified_by(text, "new") {
+        let span = text.slice(index..index + 3).span();
+        replacements.replace(
+            span.start - text.at()..span.end - text.at(),
+            value(&text.name(index + 2)),
+        );
+    }
+    replacements.apply(text.text()).into_owned()
 }
 
 fn from_content(
@@ -245,6 +349,7 @@ fn from_content(
             select: format!("SELECT {} FROM {}", values.join(", "), quote(content)),
             columns,
             also_reads: tables_in(draft, SchemaSource::new(&quote(content)).whole()),
+            as_triggered: None,
         },
     }
 }

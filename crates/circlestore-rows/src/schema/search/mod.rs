@@ -5,11 +5,13 @@
 //!
 //! - `declaration` reads `CREATE VIRTUAL TABLE`.
 //! - `feeds` works out which queries over synced tables give an index its entries.
+//! - `own_row` tells whether a trigger's query reads no other row of the trigger's table.
 //! - `replacements` finds the table and the columns that an app's own index follows after a rebuild.
 //! - `writes` replaces the statements by which the app and its triggers would write to an index.
 
 pub(super) mod declaration;
 pub(super) mod feeds;
+mod own_row;
 mod replacements;
 pub(super) mod writes;
 
@@ -53,7 +55,30 @@ pub(crate) struct Feed {
     pub(crate) columns: Vec<String>,
     /// The tables in which a change to any row can change the result for any key.
     pub(crate) also_reads: Vec<TableId>,
+    /// For a trigger's feed, what a device runs in the place of `select`. A schema stores these after all the rest.
+    #[serde(skip)]
+    pub(crate) as_triggered: Option<TriggeredQuery>,
 }
+
+/// A trigger's INSERT as a query, in which `new.column` compares just as it does in the trigger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TriggeredQuery {
+    /// Its one value, if it has any, is what [`GATHER`] makes of the entries.
+    pub(crate) select: String,
+    pub(crate) on_taken: OnTaken,
+}
+
+/// What becomes of an entry whose rowid an earlier one has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum OnTaken {
+    Fail,
+    Ignore,
+    Replace,
+}
+
+/// The aggregate function that packs a row's entries into one value. It takes the place of the rowid among an entry's
+/// values, whether a later entry replaces one with that rowid, and then the values.
+pub(crate) const GATHER: &str = "circlestore_entries";
 
 impl SearchPlan {
     pub(crate) fn has_column(&self, name: &str) -> bool {
@@ -74,7 +99,19 @@ impl Feed {
             select: format!("SELECT {} {}", values.join(", "), from_row(table)),
             columns,
             also_reads: Vec::new(),
+            as_triggered: None,
         }
+    }
+
+    /// The place of the rowid among its values, if it gives one.
+    pub(crate) fn rowid_place(&self) -> Option<usize> {
+        (self.columns.iter()).position(|it| it.eq_ignore_ascii_case("rowid"))
+    }
+
+    pub(crate) fn on_taken(&self) -> OnTaken {
+        self.as_triggered
+            .as_ref()
+            .map_or(OnTaken::Fail, |it| it.on_taken)
     }
 }
 
@@ -89,7 +126,7 @@ pub(crate) fn keys_table(index: &str) -> String {
 pub(crate) fn create_keys_sql(index: &str) -> String {
     format!(
         "CREATE TABLE IF NOT EXISTS {} (feed INTEGER, key BLOB, id INTEGER, hash INTEGER, \
-         PRIMARY KEY (feed, key, id)) WITHOUT ROWID",
+         PRIMARY KEY (feed, key, id), UNIQUE (id, feed, key)) WITHOUT ROWID",
         keys_table(index)
     )
 }
@@ -101,11 +138,11 @@ pub(crate) fn drop_sql(index: &str) -> String {
 
 /// `FROM … WHERE …` for the row whose primary key is the statement's parameters.
 fn from_row(table: &Table) -> String {
-    // The first comparison finds the row. The second keeps another spelling of its key from
+    // The first comparison finds the row. The second keeps a key from before a change of its type from
     // indexing it twice.
     let terms = (1..).zip(&table.primary_key).map(|(at, key)| {
         let (column, collation) = (quote(&table.columns[key.column].name), key.collation.sql());
-        format!("{column} = ?{at} COLLATE {collation} AND +{column} = ?{at} COLLATE BINARY")
+        format!("{column} = ?{at} COLLATE {collation} AND +{column} = ?{at} COLLATE {collation}")
     });
     let terms = terms.collect::<Vec<_>>().join(" AND ");
     format!("FROM main.{} WHERE {terms}", quote(&table.name))
