@@ -26,6 +26,7 @@ def read_body(body, is_of_store, format):
             content["additions"] = cursor.read("Additions")
         if cursor.has_more():
             content["handovers"] = cursor.read("Handovers")
+            content["carried_over"] = cursor.read("CarriedOver")
     assert not cursor.has_more()
     return kind, content
 

@@ -25,6 +25,8 @@ pub enum Subject {
     Table(u16),
     /// In format 6: that the store's part brings back deleted rows or nulled references.
     Undo,
+    /// A table with an audience column, in which the store's part may take a key or a unique value.
+    Claims(u16),
 }
 
 /// A [`Subject`] as a relay sees it. Equal subjects have equal tags within an epoch. Different ones
@@ -44,6 +46,7 @@ impl Tag {
             Subject::UniqueValue(_) => Self(key.short_hash(subject) >> 4),
             Subject::Table(table) => Self::of_table(*table),
             Subject::Undo => Self::UNDO,
+            Subject::Claims(table) => Self::of_claims(*table),
         };
         let mut tags: Vec<_> = subjects.iter().map(tag).collect();
         tags.sort_unstable();
@@ -54,6 +57,11 @@ impl Tag {
     /// A table's tag needs no key, so that it outlasts the store's epochs.
     pub fn of_table(table: u16) -> Self {
         Self(table.into())
+    }
+
+    /// That of [`Subject::Claims`].
+    pub fn of_claims(table: u16) -> Self {
+        Self((2 << 16) + u32::from(table))
     }
 }
 
@@ -124,6 +132,7 @@ impl StoreGuard {
     pub fn of_a_current_author(after: Position, mut tables: Vec<Tag>) -> Self {
         if tables.len() < limits::TAGS {
             tables.push(Self::OF_A_CURRENT_AUTHOR);
+            tables.sort_unstable();
         }
         Self { after, tables }
     }

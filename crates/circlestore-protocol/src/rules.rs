@@ -138,6 +138,10 @@ rules! {
     // Deletes and undos.
     /// The fold files deleted rows, and an undo names them.
     deleted_rows_are_state: SEVEN,
+    /// The store's summary also lists the tables with an audience column in which its part inserts or updates.
+    summaries_list_claims: EIGHT,
+    /// A restore can leave some conflicts out, which are then filed again under its own position.
+    restores_carry_conflicts_over: EIGHT,
     /// Any writer of a circle may set again a reference that a delete in the store has nulled in an append-only row.
     anyone_relinks_appended_rows: EIGHT,
     /// A cleared reference is filed only if its write deletes a row. Before, updating the keys of very many rows counted too.

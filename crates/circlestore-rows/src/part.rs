@@ -98,9 +98,13 @@ pub struct Additions {
     /// For each row whose key it updates, the indexes of the changes to the old key and to the new one. That row has not
     /// been deleted, so no undo brings it back.
     pub rekeyed: Vec<(u32, u32)>,
-    /// From format 8. It travels after the rest, and only if there are any.
+    /// From format 8. This and the next travel after the rest, and only if there are any.
     #[serde(skip)]
     pub handovers: Handovers,
+    /// From format 8, for a restore: the ordinals, in ascending order, of the conflicts that it cannot restore. Readers file
+    /// them again as its own.
+    #[serde(skip)]
+    pub carried_over: Vec<u32>,
 }
 
 /// The updates of keys that a part's net changes do not show, because a key names one row before it and another after it.
@@ -390,8 +394,13 @@ impl OpenedPart {
         if self.has_additions() {
             bytes = pack(bytes, &self.terms.additions);
         }
-        if self.has_handovers() {
-            bytes = pack(bytes, &self.terms.additions.handovers);
+        if self.is_of_format_8() {
+            let Additions {
+                handovers,
+                carried_over,
+                ..
+            } = &self.terms.additions;
+            bytes = pack(bytes, &(handovers, carried_over));
         }
         bytes
     }
@@ -399,6 +408,15 @@ impl OpenedPart {
     /// Whether it says that it gives some row another primary key.
     pub fn updates_keys(&self) -> bool {
         !self.terms.additions.rekeyed.is_empty() || self.has_handovers()
+    }
+
+    pub(crate) fn is_of_format_8(&self) -> bool {
+        self.has_handovers() || !self.terms.additions.carried_over.is_empty()
+    }
+
+    /// How many conflicts a restore has readers handle without carrying them.
+    pub(crate) fn conflicts_named(&self) -> usize {
+        self.terms.purpose.named_rows() + self.terms.additions.carried_over.len()
     }
 
     pub(crate) fn has_handovers(&self) -> bool {
@@ -443,7 +461,8 @@ impl OpenedPart {
             part.terms.additions = take(&mut bytes)?;
         }
         if !bytes.is_empty() {
-            part.terms.additions.handovers = take(&mut bytes)?;
+            let additions = &mut part.terms.additions;
+            (additions.handovers, additions.carried_over) = take(&mut bytes)?;
         }
         if bytes.is_empty() {
             Ok(part)

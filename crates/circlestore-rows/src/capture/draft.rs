@@ -79,8 +79,10 @@ impl Draft {
         }
         let additions = self.parts.values().map(|part| &part.terms.additions);
         let bytes = pack(additions.clone().fold(bytes, pack), &self.passage);
-        match self.parts.values().any(OpenedPart::has_handovers) {
-            true => additions.map(|it| &it.handovers).fold(bytes, pack),
+        match self.parts.values().any(OpenedPart::is_of_format_8) {
+            true => additions.fold(bytes, |bytes, it| {
+                pack(bytes, &(&it.handovers, &it.carried_over))
+            }),
             false => bytes,
         }
     }
@@ -100,7 +102,8 @@ impl Draft {
         (draft.passage, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         if !rest.is_empty() {
             for additions in draft.parts.values_mut().map(|it| &mut it.terms.additions) {
-                (additions.handovers, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+                ((additions.handovers, additions.carried_over), rest) =
+                    postcard::take_from_bytes(rest).map_err(damaged)?;
             }
         }
         Ok(draft)

@@ -101,13 +101,21 @@ impl<'a> GuardRules<'a> {
 
     /// Adds to a move's `guards` what makes a relay refuse it if the store has had a delete since `after`
     /// that could reach its rows. The orphan rule would set them aside both where they were and where
-    /// they go.
+    /// they go. A move to the store is also refused if a write may have taken its keys there, since everyone would
+    /// be sent its rows even though it lost.
     pub fn guard_move(
         &self,
         draft: &Draft,
         guards: &mut BTreeMap<Audience, Guard<Subject>>,
         after: Position,
     ) {
+        let arrivals = draft
+            .parts
+            .get(&Audience::Store)
+            .into_iter()
+            .flat_map(|it| &it.changes);
+        let arrivals = arrivals.filter(|it| matches!(it, RowChange::Insert { .. }));
+        let claims = BTreeSet::from_iter(arrivals.map(|it| Tag::of_claims(it.table().0)));
         for (&audience, guard) in guards {
             let part = draft
                 .parts
@@ -115,8 +123,14 @@ impl<'a> GuardRules<'a> {
                 .filter(|it| it.terms.purpose == WritePurpose::Move);
             let tables = part
                 .and_then(|it| self.store_tables_needed((audience, it), true, &BTreeSet::new()));
+            let tables = tables.map(|it| {
+                Vec::from_iter(
+                    it.iter()
+                        .map(|it| Tag::of_table(it.0))
+                        .chain(claims.iter().copied()),
+                )
+            });
             if let Some(tables) = tables.filter(|it| (1..=limits::TAGS).contains(&it.len())) {
-                let tables = tables.iter().map(|it| Tag::of_table(it.0)).collect();
                 guard.store = Some(StoreGuard::of_a_current_author(after, tables));
             }
         }

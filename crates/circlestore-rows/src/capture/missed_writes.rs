@@ -73,7 +73,7 @@ impl MissedWrites {
 fn key_of(subject: &Subject) -> Option<&Vec<u8>> {
     match subject {
         Subject::PrimaryKey(key) | Subject::UniqueValue(key) => Some(key),
-        Subject::Table(_) | Subject::Undo => None,
+        Subject::Table(_) | Subject::Undo | Subject::Claims(_) => None,
     }
 }
 

@@ -33,6 +33,7 @@ mod retrying;
 mod sandbox;
 pub(crate) mod splitting;
 pub(crate) mod sql;
+mod stranded;
 mod undeleting;
 
 pub use counters::AppCounters;

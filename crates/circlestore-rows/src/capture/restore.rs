@@ -18,7 +18,8 @@ use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
 use super::{
-    Draft, dependencies::Assumptions, meaning::Rekeyed, retried_keys, undeleting::Recorded,
+    Draft, dependencies::Assumptions, meaning::Rekeyed, retried_keys, stranded::take_stranded,
+    undeleting::Recorded,
 };
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
@@ -113,6 +114,16 @@ impl<'a> ConflictResolver<'a> {
     /// were set aside, with the store rows that they need. If those may be too many, see
     /// [`RestorePlanner::plan_parents`](crate::RestorePlanner::plan_parents).
     pub fn draft_restoration(&self, write: WriteId, audience: Option<Audience>) -> Result<Draft> {
+        self.draft_return(write, audience, None)
+    }
+
+    /// The same. For an undo, which says what keys have `passed`, only the rows that were set aside come back.
+    pub(super) fn draft_return(
+        &self,
+        write: WriteId,
+        audience: Option<Audience>,
+        passed: Option<&PassedKeys>,
+    ) -> Result<Draft> {
         let (position, audiences) = find_conflicts(self.tables.connection(), write, audience)?;
         let in_doubt =
             "SELECT 1 FROM circlestore_conflicts WHERE write = ? AND position = ? AND error = ?";
@@ -136,6 +147,17 @@ impl<'a> ConflictResolver<'a> {
         let count = kept.len();
         tables.leave_out_deleted_since(&mut kept)?;
         let has_left_out = kept.len() < count;
+        let mut carried_over =
+            Vec::from_iter(kept.extract_if(.., |it| passed.is_some() && !it.is_set_aside()));
+        carried_over.extend(take_stranded(
+            tables,
+            &mut kept,
+            passed.unwrap_or(&PassedKeys::default()),
+        )?);
+        if kept.is_empty() && !carried_over.is_empty() {
+            return Err(Loss::ParentMissing
+                .because("each row to be restored references one that does not exist"));
+        }
 
         let mut restoration = Restoration::new(tables);
         // A lost change may be to a row that the same write set aside.
@@ -185,6 +207,12 @@ impl<'a> ConflictResolver<'a> {
         }
         let recorded = Recorded::rows_at(tables, Audience::Store, position)?;
         recorded.name_in(tables, &mut draft);
+        carried_over.sort_by_key(|it| it.ordinal);
+        for conflict in carried_over {
+            let terms = &mut draft.parts.entry(conflict.audience).or_default().terms;
+            terms.additions.carried_over.push(conflict.ordinal);
+            conflict.as_of(tables, LATEST)?.ok_or(UNREADABLE)?;
+        }
         let name_all =
             |parts: &BTreeMap<Audience, OpenedPart>, only_set_aside: bool| -> BTreeMap<_, _> {
                 let chosen: BTreeMap<_, _> = nameable
@@ -316,6 +344,7 @@ fn naming(
         rewrites_seen: part.terms.rewrites_seen,
         ..crate::PartConditions::default()
     };
+    (terms.additions.carried_over).clone_from(&part.terms.additions.carried_over);
     if let WritePurpose::Restore(Some(Restored { named, .. })) = &mut terms.purpose {
         let mut own: Vec<_> = chosen
             .values()
@@ -346,7 +375,7 @@ fn naming(
 
 /// The part, with the padding that it needs in a write of so many parts.
 fn padded(mut part: OpenedPart, part_count: usize) -> OpenedPart {
-    let bytes = Restored::padding_for(part.terms.purpose.named_rows(), part_count);
+    let bytes = Restored::padding_for(part.conflicts_named(), part_count);
     if let WritePurpose::Restore(Some(restored)) = &mut part.terms.purpose {
         restored.padding = vec![0; bytes];
     }

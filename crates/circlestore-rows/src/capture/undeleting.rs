@@ -371,17 +371,20 @@ impl<'a> UndoPlanner<'a> {
     }
 
     /// The write that puts back the rows which the delete set aside in a circle. There is none if they
-    /// need rows that the store still lacks, or if changes that lost would come back with them.
+    /// need rows that the store still lacks. The delete's other conflicts, and the rows that cannot come back, become that write's.
     pub fn draft_return_of_set_aside(
         &self,
         undo: &Undeleting,
         audience: Audience,
     ) -> Result<Option<Draft>> {
-        let (set_aside, all) = self.count_conflicts(undo, audience)?;
-        if set_aside == 0 || set_aside < all {
+        if self.count_set_aside(undo, audience)? == 0 {
             return Ok(None);
         }
-        match ConflictResolver::new(self.tables).draft_restoration(undo.write, Some(audience)) {
+        match ConflictResolver::new(self.tables).draft_return(
+            undo.write,
+            Some(audience),
+            Some(&undo.passed),
+        ) {
             Ok(draft) => Ok(Some(draft).filter(|it| !it.parts.contains_key(&Audience::Store))),
             Err(Error::Rule(_) | Error::CannotRestore(_)) => Ok(None),
             Err(error) => Err(error),
@@ -429,28 +432,31 @@ impl<'a> UndoPlanner<'a> {
     /// How many of the audience's rows are still gone, or still have a nulled reference.
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience, WHOLE)?;
-        let in_conflicts = self.count_conflicts(undo, audience)?.0;
+        let in_conflicts = self.count_set_aside(undo, audience)?;
         Ok(missing.rows.len() + missing.references.len() + missing.out_of_reach + in_conflicts)
     }
 
-    /// How many rows [`Self::draft_return_of_set_aside`] leaves out, because later writes have deleted them too.
-    /// Ask before that write is queued, since it takes away the conflicts that tell of them.
-    pub fn count_deleted_again(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
+    /// How many rows the `draft` of [`Self::draft_return_of_set_aside`] leaves out, because they lack a parent or later writes have
+    /// deleted them too. Ask before that write is queued, since it takes away the conflicts that tell of them.
+    pub fn count_left_out(
+        &self,
+        undo: &Undeleting,
+        audience: Audience,
+        draft: &Draft,
+    ) -> Result<usize> {
         let mut kept = self.tables.kept(audience, undo.position, &deletions::ALL)?;
-        let all = kept.len();
         self.tables.leave_out_deleted_since(&mut kept)?;
-        Ok(all - kept.len())
+        let carried_over = &draft.parts[&audience].terms.additions.carried_over;
+        kept.retain(|it| it.is_set_aside() && carried_over.binary_search(&it.ordinal).is_err());
+        Ok(self.count_set_aside(undo, audience)? - kept.len())
     }
 
-    /// How many rows the delete has set aside in the audience, and how many conflicts it has left.
-    fn count_conflicts(&self, undo: &Undeleting, audience: Audience) -> Result<(usize, usize)> {
+    fn count_set_aside(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let mut select = self.tables.connection().prepare_cached(
-            "SELECT count(*) FILTER (WHERE error = 'ParentDeleted'), count(*) FROM circlestore_conflicts \
-             WHERE audience = ? AND position = ?",
+            "SELECT count(*) FROM circlestore_conflicts WHERE audience = ? AND position = ? AND error = 'ParentDeleted'",
         )?;
         let place = (audience.to_string(), sql(undo.position));
-        let (set_aside, all): (u32, u32) = select.query_one(place, |row| row.try_into())?;
-        Ok((set_aside as usize, all as usize))
+        Ok(select.query_one(place, |row| row.get::<_, u32>(0))? as usize)
     }
 
     fn missing(&self, undo: &Undeleting, audience: Audience, slice: Slice) -> Result<Missing> {

@@ -225,7 +225,9 @@ impl<'a> Fold<'a> {
             || part.is_some_and(OpenedPart::has_additions)
                 && !self.tables.rules_at(self.position)?.parts_have_additions
             || part.is_some_and(OpenedPart::has_handovers)
-                && !self.rules()?.key_updates_carry_identity;
+                && !self.rules()?.key_updates_carry_identity
+            || part.is_some_and(|it| !it.terms.additions.carried_over.is_empty())
+                && !self.rules()?.restores_carry_conflicts_over;
         let is_of_format_7 = part.is_some_and(|it| {
             matches!(
                 it.terms.purpose,
@@ -356,7 +358,8 @@ impl<'a> Fold<'a> {
         merge.follow_handovers(&part.terms.additions.handovers)?;
         merge.permit_new_parents()?;
         merge.settle_references(store_deaths)?;
-        merge.permit_resolving(&part.terms.purpose)?;
+        merge.conflicts.extend(self.carried_over(audience, part)?);
+        merge.permit_resolving(&part.terms)?;
         let reasserted = merge.reasserted_references(part)?;
         let merged = Merged {
             reasserted,

@@ -17,7 +17,7 @@ use rusqlite::Connection;
 
 use super::{Fold, merge::RowMerge};
 use crate::{
-    Error, Loss, Result, RowChange, Value, WritePurpose,
+    Error, Loss, PartConditions, Result, RowChange, Value,
     key::Key,
     schema::{ColumnId, Roles, Table, WriteRules},
     state::kept::Kept,
@@ -210,7 +210,8 @@ impl RowMerge<'_> {
     ///
     /// A row that was set aside and does not come back is then gone for good, which takes the right to
     /// delete it. A manager has that right too, or nobody could ever dismiss an append-only row.
-    pub(super) fn permit_resolving(&mut self, purpose: &WritePurpose) -> Result<()> {
+    pub(super) fn permit_resolving(&mut self, terms: &PartConditions) -> Result<()> {
+        let purpose = &terms.purpose;
         let positions = BTreeSet::from_iter(purpose.resolved());
         if positions.is_empty()
             || !self.catalog.schema().has_write_rules_at(self.fold.position)
@@ -230,6 +231,12 @@ impl RowMerge<'_> {
                 it.is_a_former_row()
                     && !purpose.names(position, it.ordinal)
                     && !deleted.contains(&it.ordinal)
+                    && (purpose.restored() != [position]
+                        || terms
+                            .additions
+                            .carried_over
+                            .binary_search(&it.ordinal)
+                            .is_err())
             };
             for conflict in conflicts.iter().filter(is_left) {
                 // Whose row it is can be told by the older rules even if it cannot be restored.

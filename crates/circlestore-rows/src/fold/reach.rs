@@ -32,7 +32,7 @@ impl Reach {
     pub(super) fn of(part: &OpenedPart) -> Self {
         // An empty part is how a circle follows the store's deletes, which it may not refuse.
         let purpose = &part.terms.purpose;
-        let rows = part.changes.len() + purpose.named_rows() + purpose.undone_rows();
+        let rows = part.changes.len() + part.conflicts_named() + purpose.undone_rows();
         let is_empty = rows == 0 && purpose.resolved().is_empty();
         let free = match is_empty {
             true => usize::MAX,

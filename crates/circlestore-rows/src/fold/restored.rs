@@ -5,14 +5,18 @@
 use circlestore_protocol::Audience;
 
 use super::{Fold, permission::Source};
-use crate::{Loss, OpenedPart, Restored, Result, RowChange, WritePurpose, state::kept::Redoing};
+use crate::{
+    Loss, OpenedPart, Restored, Result, RowChange, WritePurpose,
+    state::{conflicts::Conflict, kept::Redoing},
+};
 
 /// Refuses a restore that has not paid for the rows that it names, before any of them is read.
 pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> {
     let purpose = &part.terms.purpose;
     match purpose {
         WritePurpose::Restore(Some(restored))
-            if restored.padding.len() < Restored::padding_for(purpose.named_rows(), part_count) =>
+            if restored.padding.len()
+                < Restored::padding_for(part.conflicts_named(), part_count) =>
         {
             Err(Loss::Malformed
                 .because("a restore has too little padding for the rows that it names"))
@@ -34,6 +38,39 @@ pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> 
 }
 
 impl Fold<'_> {
+    /// The conflicts that a restore [leaves out](crate::Additions::carried_over), as they are to be filed again.
+    pub(super) fn carried_over(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Result<Vec<Conflict>> {
+        let (ordinals, mut conflicts) = (&part.terms.additions.carried_over, Vec::new());
+        let malformed =
+            || Loss::Malformed.because("a write carries over conflicts that it does not resolve");
+        if !ordinals.is_sorted_by(|a, b| a < b) {
+            return Err(malformed());
+        }
+        for &ordinal in ordinals {
+            let position = *part
+                .terms
+                .purpose
+                .restored()
+                .first()
+                .ok_or_else(malformed)?;
+            let mut kept =
+                self.tables
+                    .kept(audience, position, &(ordinal..ordinal.saturating_add(1)))?;
+            let again = kept
+                .pop()
+                .ok_or_else(malformed)?
+                .as_of(self.tables, self.position)?;
+            conflicts.push(again.ok_or_else(|| {
+                Loss::SchemaChanged.because("a conflict that it leaves out cannot be converted")
+            })?);
+        }
+        Ok(conflicts)
+    }
+
     /// One item for each named conflict, in order. It is `None` where a migration has dropped all
     /// that there was, or a write has deleted the row since.
     pub(super) fn named_changes(

@@ -186,7 +186,12 @@ impl Fold<'_> {
                 additions,
             } = &part.terms;
             let asked = (&part.changes, reads, strict, purpose, rewrites_seen);
-            (asked, additions, &additions.handovers)
+            (
+                asked,
+                additions,
+                &additions.handovers,
+                &additions.carried_over,
+            )
         }
         let parts = write.by_audience().into_iter();
         let asked: Vec<_> = parts.map(|(of, part)| (of, part.map(asked))).collect();

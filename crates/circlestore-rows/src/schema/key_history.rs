@@ -4,7 +4,7 @@
 //! must agree with those that read it at the time, so each summary names the migration whose keys it
 //! lists, and the keys of each such migration are kept.
 
-use circlestore_protocol::{Audience, Position, Subject, Summary, limits};
+use circlestore_protocol::{Audience, Position, Rules, Subject, Summary, limits};
 use serde::{Deserialize, Serialize};
 
 use super::{Collation, ColumnId, KeyColumn, LATEST, Schema, Table, TableId};
@@ -142,16 +142,26 @@ fn summarise_circle(
     Some(Summary { keys_since, tags })
 }
 
-/// A restore can delete rows that it does not name.
-fn summarise_store(part: &OpenedPart) -> Option<Summary<Subject>> {
+/// A restore can delete rows that it does not name. Claims are listed in the tables that rows `can_move_to`.
+fn summarise_store(
+    part: &OpenedPart,
+    can_move_to: impl Fn(TableId) -> bool,
+) -> Option<Summary<Subject>> {
     let deletes = part.changes.iter().filter_map(|change| match change {
         RowChange::Delete { table, .. } => Some(table.0),
         RowChange::Insert { .. } | RowChange::Update { .. } => None,
     });
     let tables: std::collections::BTreeSet<_> = deletes.collect();
-    (part.terms.purpose.restored().is_empty() && tables.len() <= limits::TAGS).then(|| Summary {
+    let claims = (part.changes.iter())
+        .filter(|it| !matches!(it, RowChange::Delete { .. }) && can_move_to(it.table()));
+    let claims = std::collections::BTreeSet::from_iter(claims.map(|it| it.table().0));
+    let tags = Vec::from_iter(
+        (tables.into_iter().map(Subject::Table)).chain(claims.into_iter().map(Subject::Claims)),
+    );
+    // An undo inserts rows that it does not name either, and its guard is not told of those.
+    (part.terms.purpose.restored().is_empty() && tags.len() <= limits::TAGS).then_some(Summary {
         keys_since: Position::START,
-        tags: tables.into_iter().map(Subject::Table).collect(),
+        tags,
     })
 }
 
@@ -171,9 +181,14 @@ impl Schema {
     /// The summary that a part is sent with, if it can have one.
     pub fn summarise(&self, audience: Audience, part: &OpenedPart) -> Option<Summary<Subject>> {
         match audience {
-            Audience::Store => summarise_store(part),
+            Audience::Store => summarise_store(part, |it| self.can_move_to(it, LATEST)),
             Audience::Circle(_) => summarise_circle(&self.key_history.changes, part, |_| false),
         }
+    }
+
+    /// Whether a move could bring a circle's row into this table's rows of the store.
+    fn can_move_to(&self, table: TableId, position: Position) -> bool {
+        (self.table(table)).is_some_and(|it| it.since <= position && it.audience.is_some())
     }
 
     /// What a circle's part would list, without the keys that hold a value which `is_own`.
@@ -192,11 +207,14 @@ impl Schema {
         (audience, position): (Audience, Position),
         part: &OpenedPart,
         keys_since: Position,
+        rules: Rules,
     ) -> TrueSummary {
         let changes = &self.key_history.changes;
         let named = changes.binary_search_by_key(&keys_since, |change| change.position);
         let summary = match (audience, named) {
-            (Audience::Store, _) => summarise_store(part),
+            (Audience::Store, _) => summarise_store(part, |it| {
+                rules.summaries_list_claims && self.can_move_to(it, position)
+            }),
             (Audience::Circle(_), Ok(last)) if keys_since < position => {
                 summarise_circle(&changes[..=last], part, |_| false)
             }

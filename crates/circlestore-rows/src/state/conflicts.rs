@@ -56,12 +56,12 @@ pub struct NewConflicts {
 /// One change that had no effect, or one row that was removed from under its readers.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Conflict {
-    error: Cow<'static, str>,
-    table: Option<String>,
-    change: Option<Cow<'static, str>>,
-    content: String,
+    pub(super) error: Cow<'static, str>,
+    pub(super) table: Option<String>,
+    pub(super) change: Option<Cow<'static, str>>,
+    pub(super) content: String,
     /// In how many audiences the write's conflicts must be restored together.
-    parts: usize,
+    pub(super) parts: usize,
 }
 
 impl Conflict {

@@ -10,6 +10,7 @@ use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
 use serde_json::{Map, Value as Json};
 
 use super::{
+    conflicts::Conflict,
     converting::Since,
     sql,
     tables::{Tables, read_row},
@@ -149,6 +150,38 @@ impl Kept {
     /// Whether it is an insert that had no effect, or a row that a migration has set aside.
     pub(crate) fn is_an_insert(&self) -> bool {
         self.change.as_deref() == Some("insert")
+    }
+
+    /// It as a conflict of a later position. `None` if its content cannot be given that position's names and values.
+    pub(crate) fn as_of(self, tables: Tables<'_>, now: Position) -> Result<Option<Conflict>> {
+        if self.is_set_aside() {
+            let redo = self
+                .redo(tables, Redoing::Folding(now, tables.format_at(now)?))?
+                .ok()
+                .flatten();
+            let row = redo.and_then(|it| tables.row_changed_by(self.audience, now, &it.change));
+            return Ok(row.map(|(table, row)| Conflict::parent_deleted(table, now, &row)));
+        }
+        let schema = tables.catalog().schema();
+        let table = self
+            .table
+            .as_ref()
+            .and_then(|it| schema.table_named_at(it, self.position));
+        let is_renamed = table.is_some_and(|table| {
+            table.name_at(self.position) != table.name_at(now)
+                || (table.columns.iter()).any(|it| it.name_at(self.position) != it.name_at(now))
+        });
+        let means_the_same =
+            !is_renamed && schema.migrations_between(self.position, now).is_empty();
+        Ok(
+            (means_the_same && self.parts == 1 && !self.is_by_a_migration).then(|| Conflict {
+                error: self.error.into(),
+                table: self.table,
+                change: self.change.map(Into::into),
+                content: self.content,
+                parts: 1,
+            }),
+        )
     }
 
     /// The change that restores it.

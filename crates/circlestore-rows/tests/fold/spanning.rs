@@ -267,8 +267,14 @@ fn a_summary_is_judged_by_the_keys_that_it_names_whatever_migrations_have_follow
     let ddl = "CREATE UNIQUE INDEX one_note ON note (circle, visit)";
     let (later, _) = first.migrate(ddl, Position(50)).unwrap();
     for schema in [first, &later] {
-        let at =
-            |position, named| schema.true_summary((A.into(), Position(position)), &part, named);
+        let at = |position, named| {
+            schema.true_summary(
+                (A.into(), Position(position)),
+                &part,
+                named,
+                circlestore_protocol::Rules::NEWEST,
+            )
+        };
         assert_eq!(at(10, Position::START), TrueSummary::Is(summary.clone()));
         assert_eq!(at(10, Position(50)), TrueSummary::Unknown);
     }

@@ -42,6 +42,8 @@ pub struct Opened {
     /// The former rows that it takes back from conflicts, and those that it takes away with them.
     pub returned: BTreeMap<Audience, Vec<KeptRow>>,
     pub discarded: BTreeMap<Audience, Vec<KeptRow>>,
+    /// The conflicts that a restore leaves out, and must keep as its own.
+    pub carried_over: Vec<(Audience, Owed)>,
     pub withdrawn: bool,
     /// `None` is a part that does not open or parse, or whose epoch was given up.
     pub parts: BTreeMap<Audience, Option<OpenedPart>>,
@@ -78,7 +80,7 @@ pub enum ConflictKind {
 }
 
 /// Something that an audience's conflicts must keep, and the texts that its content must hold.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Owed {
     pub kind: ConflictKind,
     pub texts: Vec<String>,

@@ -684,6 +684,10 @@ impl Checker {
             manages: self.managed.get(&position).cloned().unwrap_or_default(),
             returned: former_rows(true),
             discarded: former_rows(false),
+            carried_over: (parts.iter())
+                .filter_map(|(of, part)| Some(self.carried_over(*of, part.as_ref()?)))
+                .flatten()
+                .collect(),
             undone: (parts.iter())
                 .filter_map(|(of, part)| Some((*of, self.undone_by(position, *of, part.as_ref()?))))
                 .collect(),

@@ -8,7 +8,7 @@ use circlestore_rows::{OpenedPart, RowChange, WritePurpose};
 
 use super::{
     Checker,
-    expected::{ConflictKind, Expected, ExpectedVerdicts, Opened},
+    expected::{ConflictKind, Expected, ExpectedVerdicts, Opened, Owed},
 };
 use crate::{
     catalog::{ModelRow, select},
@@ -20,6 +20,7 @@ use crate::{
 pub struct ShownConflict {
     table: String,
     content: String,
+    error: String,
     /// Whether it is a row that a delete or a migration took away, and not a change that lost.
     is_a_former_row: bool,
 }
@@ -120,6 +121,12 @@ impl Expected {
         write: &Opened,
         verdicts: &ExpectedVerdicts,
     ) {
+        for (audience, owed) in write.carried_over.iter().filter(|it| verdicts[&it.0]) {
+            self.owed
+                .entry((position, *audience))
+                .or_default()
+                .push(owed.clone());
+        }
         for (&audience, part) in write
             .parts
             .iter()
@@ -160,6 +167,34 @@ impl Checker {
             .collect()
     }
 
+    /// Each conflict that a restore leaves out, with the markers that it must go on holding.
+    pub(super) fn carried_over(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Vec<(Audience, Owed)> {
+        let shown = (part.terms.purpose.resolved().first())
+            .and_then(|at| self.restoring.get(&(at.0, audience)));
+        let owed = |&ordinal: &u32| {
+            let conflict = shown?.get(ordinal as usize)?;
+            let content: serde_json::Value = serde_json::from_str(&conflict.content).ok()?;
+            let kind = match conflict.error.as_str() {
+                "ParentDeleted" => ConflictKind::ParentDeleted,
+                "RowDeleted" => ConflictKind::RowDeleted,
+                "TableDropped" | "ColumnDropped" => ConflictKind::Dropped,
+                _ => ConflictKind::Lost,
+            };
+            let texts = Vec::from_iter(content["origin"].as_str().map(str::to_owned));
+            Some((audience, Owed { kind, texts }))
+        };
+        part.terms
+            .additions
+            .carried_over
+            .iter()
+            .filter_map(owed)
+            .collect()
+    }
+
     /// The former rows whose conflicts a part takes away: those that it names, or those that it does not.
     pub(super) fn former_rows(
         &self,
@@ -176,7 +211,9 @@ impl Checker {
         let mut rows = Vec::new();
         for at in part.terms.purpose.resolved() {
             let shown = (0..).zip(self.restoring.get(&(at.0, audience)).into_iter().flatten());
+            let carried_over = &part.terms.additions.carried_over;
             let wanted = shown
+                .filter(|(ordinal, _)| !carried_over.contains(ordinal))
                 .filter(|(ordinal, it)| it.is_a_former_row && is_named(at, *ordinal) == are_named);
             rows.extend(wanted.map(|(_, it)| (at.0, [it.table.clone(), it.content.clone()])));
         }
@@ -226,6 +263,7 @@ impl Checker {
                     table,
                     content,
                     is_a_former_row: is_a_migration || error == "ParentDeleted",
+                    error,
                 });
         }
         self.restoring.extend(shown);
@@ -328,6 +366,7 @@ mod tests {
             manages: BTreeSet::new(),
             returned: BTreeMap::new(),
             discarded: BTreeMap::new(),
+            carried_over: Vec::new(),
             withdrawn: false,
             parts: [
                 (Audience::Store, Some(part_with(in_store))),

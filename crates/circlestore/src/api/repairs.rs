@@ -75,13 +75,13 @@ impl Device {
             database.rows().schema().ok_or(Error::NotJoined)?;
             let user = (database.user()?, database.directory().is_admin(database.user()?)?);
             let undo = database.rows().undo_planner().start_undeleting(write, audience, user, &undecided_key_updates(database)?)?;
-            let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new(), deleted_again: 0 };
+            let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new(), left_out: 0 };
             let mut left = 0;
             for &audience in undo.audiences() {
                 queue.undo_in(&undo, audience)?;
                 left += queue.database.rows().undo_planner().count_still_deleted(&undo, audience)?;
             }
-            left += queue.deleted_again;
+            left += queue.left_out;
             if !queue.writes.is_empty() {
                 undo.audiences().iter().try_for_each(|&it| queue.rely_on_what_is_passed_over(&undo, it))?;
             }
@@ -150,8 +150,8 @@ struct UndoQueue<'a> {
     writes: Vec<WriteId>,
     /// The undecided writes that those depend on.
     named: BTreeSet<WriteId>,
-    /// How many rows that were set aside stay gone, because later writes have deleted them too.
-    deleted_again: usize,
+    /// How many rows that were set aside stay gone, although their conflicts are resolved.
+    left_out: usize,
 }
 
 impl UndoQueue<'_> {
@@ -202,11 +202,11 @@ impl UndoQueue<'_> {
         let Some(draft) = planner.draft_return_of_set_aside(undo, audience)? else {
             return Ok(());
         };
-        let deleted_again = planner.count_deleted_again(undo, audience)?;
+        let left_out = planner.count_left_out(undo, audience, &draft)?;
         match self.push(draft) {
             // The rows stay among the conflicts, for somebody who has the right.
             Err(error) if error.name() == Loss::NotPermitted.name() => Ok(()),
-            outcome => outcome.map(|()| self.deleted_again += deleted_again),
+            outcome => outcome.map(|()| self.left_out += left_out),
         }
     }
 

@@ -300,7 +300,12 @@ impl SyncState {
         let (Some(changes), Some(schema), Some(key)) = (body.changes(), schema, key) else {
             return true;
         };
-        match schema.true_summary((part.audience, position), changes, summary.keys_since) {
+        match schema.true_summary(
+            (part.audience, position),
+            changes,
+            summary.keys_since,
+            format.rules(),
+        ) {
             TrueSummary::Is(mut true_summary) => {
                 // Logs have undos from before this tag, so it may be absent.
                 if summary.tags.contains(&Tag::UNDO)

@@ -1,5 +1,7 @@
 //! A delete, and its undo, take back no later write and leave out no row without need.
 
+use circlestore_protocol::message::ToRelay;
+
 use crate::{
     backups::outcome,
     lost_predecessors::{CIRCLE, Pair, write},
@@ -125,4 +127,76 @@ fn a_row_that_is_too_large_to_convert_follows_a_copy_that_leaves_its_long_values
     );
     assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 0);
     assert_eq!(it.read("SELECT ref, length(c) FROM scan"), "s-x 1500000");
+}
+
+#[test]
+fn a_row_that_cannot_come_back_keeps_no_other_out_and_stays_listed() {
+    let schema = format!(
+        "CREATE TABLE visit (id PRIMARY KEY); CREATE TABLE drug ({CIRCLE}, id, name, PRIMARY KEY (circle, id));
+         CREATE TABLE dose ({CIRCLE}, id, visit REFERENCES visit ON DELETE CASCADE, drug, PRIMARY KEY (circle, id),
+           FOREIGN KEY (circle, drug) REFERENCES drug ON DELETE CASCADE)"
+    );
+    for undoes in [true, false] {
+        let mut it = Pair::new(
+            &schema,
+            "INSERT INTO visit VALUES (1); INSERT INTO drug VALUES ($, 1, ''); INSERT INTO dose VALUES ($, 'a', 1, NULL), ($, 'b', 1, 1)",
+        );
+        let delete = write(&it.ada, "DELETE FROM visit");
+        let on_purpose = write(&it.ada, "DELETE FROM drug");
+        it.sync();
+        match undoes {
+            true => assert_eq!(it.ben.undo_delete(delete, None).unwrap().left, 1),
+            false => drop(it.ben.restore_conflicts(delete, None).unwrap()),
+        }
+        it.sync();
+        assert_eq!(it.read("SELECT id FROM dose"), "a");
+        it.ada.undo_delete(on_purpose, None).unwrap();
+        let rest = it
+            .read("SELECT write FROM circlestore_conflicts")
+            .parse()
+            .unwrap();
+        it.ada.restore_conflicts(rest, None).unwrap();
+        it.sync();
+        assert_eq!(it.read("SELECT id FROM dose"), "a b");
+    }
+}
+
+#[test]
+fn a_move_that_another_write_overtakes_in_the_store_goes_out_without_its_rows() {
+    let schema = "CREATE TABLE task (audience TEXT NOT NULL REFERENCES circlestore_audiences, id, title, PRIMARY KEY (audience, id))";
+    let mut it = Pair::new(schema, "INSERT INTO task VALUES ($, 1, 'private')");
+    let moved = it
+        .ben
+        .move_row(
+            "task",
+            &[1.into()],
+            it.team.into(),
+            circlestore::Audience::Store,
+        )
+        .unwrap();
+    let (mut rival, mut submissions) = (Some(it.ada.clone()), 0);
+    let overtake = |stage: &mut crate::stage::Stage, messages: &mut Vec<ToRelay>| {
+        submissions += messages
+            .iter()
+            .filter(|it| matches!(it, ToRelay::Submit { .. }))
+            .count();
+        if let Some(ada) = rival.take_if(|_| submissions > 0) {
+            write(&ada, "INSERT INTO task VALUES ('store', 1, 'gloves')");
+            stage.sync(&[&ada]);
+        }
+    };
+    it.stage.sync_with(&it.ben, overtake).unwrap();
+    assert_eq!(outcome(&it.ben, moved), "lost DuplicateKey");
+    // The relay refuses the first, and the second is withdrawn.
+    assert_eq!(submissions, 2);
+}
+
+#[test]
+fn a_reference_still_counts_as_left_once_a_migration_has_given_its_rows_key_to_another() {
+    let mut it = Pair::new(TROLLEYS, &format!("{A_TROLLEY}, (2, 'west', NULL)"));
+    let delete = write(&it.ada, "DELETE FROM ward WHERE id = 'east'");
+    assert_eq!(it.migrate("UPDATE trolley SET id = id - 1"), "applied");
+    write(&it.ada, "UPDATE trolley SET ward = NULL");
+    it.sync();
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 1);
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{COLUMNS, DAMAGED, Deleted, Filing, Kind, Record, table_for};
 use crate::{
     Result, RowChange, Value,
-    schema::{ColumnId, LATEST, OnDelete, Reference, Table, TableId},
+    schema::{ColumnId, LATEST, OnDelete, Reference, Schema, SideEffectKind, Table, TableId},
     state::{edit::RowEdit, sql, tables::Tables},
     value::{Row, pack},
 };
@@ -144,6 +144,9 @@ impl Tables<'_> {
             };
             for start in Deleted::starts_of_updates(table, row).take_while(|_| has_any) {
                 for record in self.updates_starting(place, start, usize::MAX)? {
+                    if may_have_new_keys(schema, table, (record.origin.position, place.1)) {
+                        continue;
+                    }
                     let rest = record.without_columns(*self, &cleared);
                     changed.extend(rest.map(|_| (record, cleared.clone())));
                 }
@@ -205,6 +208,20 @@ impl Record {
             false => self.holding(tables, self.kind, &deleted),
         })
     }
+}
+
+/// Whether a migration of format 8 between two positions has assigned to the table's key, so that an older record's
+/// key may be another row's.
+fn may_have_new_keys(
+    schema: &Schema,
+    table: &Table,
+    (after, before): (Position, Position),
+) -> bool {
+    schema.side_effects().iter().any(|it| {
+        (it.table, &it.kind) == (table.id, &SideEffectKind::KeyAssigned)
+            && (after..before).contains(&it.position)
+            && schema.has_read_closely(it.position)
+    })
 }
 
 /// What these edits clear. Their inserts `are_new_rows`, unless they bring rows back or move them.
