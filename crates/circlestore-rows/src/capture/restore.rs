@@ -211,7 +211,7 @@ impl<'a> ConflictResolver<'a> {
         for conflict in carried_over {
             let terms = &mut draft.parts.entry(conflict.audience).or_default().terms;
             terms.additions.carried_over.push(conflict.ordinal);
-            conflict.as_of(tables, LATEST)?.ok_or(UNREADABLE)?;
+            conflict.carried_to(tables, LATEST)?.ok_or(UNREADABLE)?;
         }
         let name_all =
             |parts: &BTreeMap<Audience, OpenedPart>, only_set_aside: bool| -> BTreeMap<_, _> {

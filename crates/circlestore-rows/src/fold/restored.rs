@@ -63,7 +63,7 @@ impl Fold<'_> {
             let again = kept
                 .pop()
                 .ok_or_else(malformed)?
-                .as_of(self.tables, self.position)?;
+                .carried_to(self.tables, self.position)?;
             conflicts.push(again.ok_or_else(|| {
                 Loss::SchemaChanged.because("a conflict that it leaves out cannot be converted")
             })?);

@@ -153,7 +153,7 @@ impl Kept {
     }
 
     /// It as a conflict of a later position. `None` if its content cannot be given that position's names and values.
-    pub(crate) fn as_of(self, tables: Tables<'_>, now: Position) -> Result<Option<Conflict>> {
+    pub(crate) fn carried_to(self, tables: Tables<'_>, now: Position) -> Result<Option<Conflict>> {
         if self.is_set_aside() {
             let redo = self
                 .redo(tables, Redoing::Folding(now, tables.format_at(now)?))?

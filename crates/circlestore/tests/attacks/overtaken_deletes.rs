@@ -200,3 +200,27 @@ fn a_reference_still_counts_as_left_once_a_migration_has_given_its_rows_key_to_a
     it.sync();
     assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 1);
 }
+
+#[test]
+fn no_child_returns_to_a_row_that_has_taken_a_deleted_parents_key() {
+    let schema = format!(
+        "CREATE TABLE bed (id PRIMARY KEY, patient); CREATE TABLE drip (id PRIMARY KEY, bed REFERENCES bed);
+         CREATE TABLE note ({CIRCLE} PRIMARY KEY, bed REFERENCES bed ON DELETE CASCADE)"
+    );
+    let mut it = Pair::new(
+        &schema,
+        "INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO drip VALUES (1, 1); INSERT INTO note VALUES ($, 1)",
+    );
+    let [of_child, of_parent] =
+        ["drip", "bed"].map(|table| write(&it.ada, &format!("DELETE FROM {table}")));
+    write(&it.ada, "INSERT INTO bed VALUES (1, 'Omar')");
+    it.sync();
+    assert_eq!(
+        it.ada.undo_delete(of_child, None).unwrap_err().name(),
+        "NothingToUndo"
+    );
+    assert_eq!(
+        it.ada.undo_delete(of_parent, None).unwrap_err().name(),
+        "NothingToUndo"
+    );
+}

@@ -130,12 +130,21 @@ impl PassedKeys {
         audience: Audience,
         position: Position,
     ) -> Result<()> {
-        for record in tables.unused_records(audience, position, "is_state AND change = 'delete'") {
-            let Some((table, row)) = tables.row_of_record(&record?, LATEST)? else {
+        // A later write may have deleted the parent. Only the first row to leave a key is the one that had it.
+        let mut records = tables.records_where(
+            audience,
+            "is_state AND change = 'delete' AND NOT is_undoing",
+        );
+        records.next.0 = sql(position);
+        let mut compared = BTreeSet::new();
+        for record in records {
+            let record = record?;
+            let Some((table, row)) = tables.row_of_record(&record, LATEST)? else {
                 continue;
             };
             let key = Key::primary(table, &row);
             match tables.row(table, &row)? {
+                Some(_) if !compared.insert(key.clone()) => {}
                 Some(shown)
                     if table
                         .changeable_columns(LATEST)
@@ -144,7 +153,9 @@ impl PassedKeys {
                     (self.taken).extend(tables.catalog().referenced_values(table.id, &row));
                     self.taken.insert(key);
                 }
-                None if self.origins.contains_key(&key) => drop(self.free.insert(key)),
+                None if record.origin.position == position && self.origins.contains_key(&key) => {
+                    self.free.insert(key);
+                }
                 Some(_) | None => {}
             }
         }
