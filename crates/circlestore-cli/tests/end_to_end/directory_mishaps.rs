@@ -249,6 +249,21 @@ fn a_run_takes_back_no_revocation_or_suspension_of_a_persons() {
 }
 
 #[test]
+fn a_run_does_not_reinstate_its_leaver_once_a_person_has_revoked_him_too() {
+    let agency = Agency::new();
+    let (dan, _) = agency.branch_manager(TEAMS);
+    dan.change(&["circle", "create", "own"]);
+    agency.ada.sync();
+    let others = TEAMS.lines().filter(|it| !it.contains("Dan"));
+    let others = Vec::from_iter(others).join("\n") + "\n";
+    agency.apply(&others, &["--revoke", "--force"]);
+    assert_eq!(dan.error(&["sync"]), "Suspended");
+    agency.ada.change(&["revoke", "Dan"]);
+    assert_warns(&agency.apply(TEAMS, &[]), "Dan (1) is suspended");
+    assert_eq!(dan.error(&["sync"]), "Suspended");
+}
+
+#[test]
 fn two_devices_of_one_admin_at_once_make_each_circle_once() {
     let agency = Agency::new();
     let laptop = agency.ada.link("laptop");

@@ -312,6 +312,7 @@ impl Device {
                     },
                 }
             };
+            super::staff::history::note_revoked_by_a_person(database, users)?;
             // To revoke someone who has yet to join is to cancel her invite, with all that its use brings.
             let sql = "SELECT id FROM circlestore_codes WHERE kind = 'invite' AND admin";
             let mut invites: Vec<DeviceId> = database.select(sql, [], |row| parsed(row, 0))?;

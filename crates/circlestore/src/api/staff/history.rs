@@ -37,3 +37,17 @@ impl DirectoryHistory {
         database.put(KEY, self)
     }
 }
+
+/// A person has revoked these users, so no run may reinstate them, even if a run had suspended them first.
+pub(in crate::api) fn note_revoked_by_a_person(
+    database: &Database,
+    users: &[UserId],
+) -> Result<()> {
+    let mut history = DirectoryHistory::load(database)?;
+    let before = history.shut_out.len();
+    history.shut_out.retain(|user, _| !users.contains(user));
+    if history.shut_out.len() < before {
+        history.save(database)?;
+    }
+    Ok(())
+}

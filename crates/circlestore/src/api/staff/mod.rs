@@ -4,7 +4,7 @@
 //! plan. A plan is queued in one transaction, with its codes.
 
 mod circles;
-mod history;
+pub(super) mod history;
 mod leavers;
 mod names;
 mod plan;
