@@ -118,21 +118,26 @@ fn a_clusters_mirror_of_version_7_restores_whole() {
     let site = unpack_archive("version-7/cluster-mirror");
     let facts: Value = serde_json::from_slice(&fs::read(site.path("facts.json")).unwrap()).unwrap();
     let fact = |name: &str| facts[name].as_str().unwrap();
-    let mut restore = circlestore(&["restore", "--json", "--nothing-lost", "--from-mirror"]);
+    let mut restore = circlestore(&["restore", "--json", "--from-mirror"]);
     restore
         .arg(site.path("mirror"))
         .arg("--data")
         .arg(site.path("relay"));
     Process::spawn(&mut restore).wait().ok();
     let (relay, spare) = (site.relay(), site.device("spare"));
-    spare.ok(&[
-        "join",
-        "--expect",
-        "paper",
-        fact("paper_key"),
-        "--relay",
-        &relay.url,
-    ]);
+    assert_eq!(
+        spare.error(&[
+            "join",
+            "--expect",
+            "paper",
+            fact("paper_key"),
+            "--relay",
+            &relay.url,
+        ]),
+        "RelayRolledBack"
+    );
+    spare.ok(&["restart"]);
+    spare.sync();
     assert_eq!(digests(&spare)["store"], facts["digest"]);
     let photo = site.path("photo");
     spare.ok(&[
