@@ -33,8 +33,8 @@ struct CircleKeys {
     entered: BTreeMap<UserId, u64>,
     /// Who has entered with a pass that lacks the newest key, while nobody has asked for that one.
     yet_to_ask: BTreeSet<UserId>,
-    /// The members who were waiting, and those who were not, and until where.
-    states: Vec<([BTreeSet<UserId>; 2], u64)>,
+    /// The members who were waiting, those who were not, those who may have had some key, and until where.
+    states: Vec<([BTreeSet<UserId>; 3], u64)>,
 }
 
 impl KeyHolders {
@@ -101,8 +101,9 @@ impl KeyHolders {
         is_silent: impl Fn(UserId) -> bool,
     ) -> bool {
         let mut states = self.0.get(&circle).into_iter().flat_map(|it| &it.states);
-        states.any(|([waiting, holders], until)| {
+        states.any(|([waiting, holders, with_a_key], until)| {
             *until > made_at
+                && users.iter().any(|it| with_a_key.contains(it))
                 && holders
                     .iter()
                     .all(|it| users.contains(it) || is_silent(*it))
@@ -157,11 +158,19 @@ impl CircleKeys {
         };
         let (mut waiting, mut holders): (BTreeSet<_>, BTreeSet<_>) =
             listed.into_iter().partition(is_waiting);
+        let has_an_earlier_key =
+            |it: &&UserId| self.entered[*it] < self.opened || !self.breaks.is_empty();
+        let with_a_key = waiting
+            .iter()
+            .filter(has_an_earlier_key)
+            .chain(&holders)
+            .copied()
+            .collect();
         let mut replaced =
             BTreeSet::from_iter(members.unused(CodeKind::Replacement).map(|it| it.2));
         replaced.extend(holders.iter().filter(|it| members.is_suspended(**it)));
         waiting.extend(holders.extract_if(.., |it| replaced.contains(it)));
-        let state = [waiting, holders];
+        let state = [waiting, holders, with_a_key];
         match self.states.last_mut() {
             Some((last, _)) if *last == state => return,
             Some((_, until)) => *until = position,

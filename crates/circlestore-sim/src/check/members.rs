@@ -590,17 +590,16 @@ impl Members {
             CircleChange::Remove { users, .. } => {
                 let is_manager = self.may_admit(author, circle);
                 let leaver = self.owner(author).filter(|it| users.contains(it));
-                if let Some(user) = leaver.filter(|it| self.holds.has(circle.into(), *it)) {
-                    self.removed_from_outside
-                        .extend(users.iter().map(|it| (circle, *it)));
-                    self.removed_by_an_admin.remove(&(circle, user));
-                } else if is_manager || self.is_admin(author) {
+                if is_manager || self.is_admin(author) {
                     for &user in users {
                         set(&mut self.removed_from_outside, (circle, user), !is_manager);
                         if is_manager && self.is_admin(author) {
                             self.removed_by_an_admin.insert((circle, user), position);
                         }
                     }
+                }
+                if let Some(user) = leaver.filter(|it| self.holds.has(circle.into(), *it)) {
+                    self.removed_from_outside.insert((circle, user));
                 }
                 self.circles
                     .entry(circle)

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{CircleId, DeviceId, UserId};
+use circlestore::{Audience, CircleId, DeviceId, UserId};
 use circlestore_protocol::{Change, CircleChange};
 
 use super::{
@@ -19,8 +19,10 @@ use super::{
 enum Waiter {
     /// It has kept the user's place, or an admin from outside has removed her.
     Circle(CircleId),
-    /// It manages such a circle.
+    /// It can confirm her in some circle that has kept her place.
     Manager(DeviceId),
+    /// It manages a circle from which she was removed without its word, and none that has let her in since.
+    BypassedManager(DeviceId),
 }
 
 /// Who has been waiting to confirm whose new keys, and until where.
@@ -42,17 +44,27 @@ impl UnconfirmedKeys {
         let has_new_keys = |(_, user): &&(CircleId, UserId)| members.changed_hands(*user).is_some();
         let mut waiting = BTreeSet::new();
         let held = members.holds.all().into_iter();
+        let held = held.filter(|(_, user)| !members.holds.has(Audience::Store, *user));
         let held = Vec::from_iter(held.filter_map(|(of, user)| Some((of.circle()?, user))));
-        let places = (members.absent.keys())
-            .chain(&held)
-            .chain(&members.removed_from_outside);
-        for &(circle, user) in places.filter(has_new_keys) {
+        let managers = |circle| {
+            (members.devices.keys().copied()).filter(move |it| members.manages(*it, circle))
+        };
+        for &(circle, user) in members.absent.keys().chain(&held).filter(has_new_keys) {
             waiting.insert((Waiter::Circle(circle), user));
-            let managers = members
-                .devices
-                .keys()
-                .filter(|it| members.manages(**it, circle));
-            waiting.extend(managers.map(|it| (Waiter::Manager(*it), user)));
+            waiting.extend(managers(circle).map(|it| (Waiter::Manager(it), user)));
+        }
+        for &(circle, user) in members.removed_from_outside.iter().filter(has_new_keys) {
+            // A circle's first member may have created it.
+            let has_let_her_in = |manager: DeviceId| {
+                (members.circles.iter()).any(|(other, all)| {
+                    members.manages(manager, *other)
+                        && all.iter().skip(1).any(|it| it.0 == user)
+                        && !members.holds.has((*other).into(), user)
+                })
+            };
+            waiting.insert((Waiter::Circle(circle), user));
+            let bypassed = managers(circle).filter(|it| !has_let_her_in(*it));
+            waiting.extend(bypassed.map(|it| (Waiter::BypassedManager(it), user)));
         }
         for until in self.0.values_mut().filter(|until| **until == STILL) {
             *until = position;
@@ -61,7 +73,14 @@ impl UnconfirmedKeys {
     }
 
     /// Whether there is a reason to reject a change that `author` made at `made_at`.
-    pub fn explain(&self, members: &Members, author: DeviceId, goal: &Goal, made_at: u64) -> bool {
+    pub fn explain(
+        &self,
+        members: &Members,
+        author: DeviceId,
+        goal: &Goal,
+        made_at: u64,
+        has_vouched: impl Fn(CircleId, UserId, u64) -> bool,
+    ) -> bool {
         goal.trusted_users().iter().any(|&user| {
             let Some(changed) = members.changed_hands(user) else {
                 return false;
@@ -77,12 +96,36 @@ impl UnconfirmedKeys {
             changed > made_at
                 || has_waited(Waiter::Circle(circle))
                 || has_waited(Waiter::Manager(author))
+                || has_waited(Waiter::BypassedManager(author))
+                    && !has_vouched(circle, user, changed)
                 || has_old_roster && members.ever_listed.contains(&(circle, user))
         })
     }
 }
 
 impl Checker {
+    /// Whether a device had removed a user from a circle that it manages, after `changed` and by `made_at`, and the
+    /// circle still remembers that.
+    pub(super) fn has_vouched(
+        &self,
+        device: DeviceId,
+        (circle, user): (CircleId, UserId),
+        (changed, made_at): (u64, u64),
+    ) -> bool {
+        let since = changed.max(self.latest_snapshot(circle.into()).1);
+        self.entries().any(|(at, entry)| {
+            let removes_her = |it: &circlestore_protocol::RosterChange| {
+                it.audience == circle.into()
+                    && matches!(&it.change, Change::Circle(CircleChange::Remove { users, .. }) if users.contains(&user))
+            };
+            since < at
+                && at <= made_at
+                && entry.author == device
+                && entry.roster().is_some_and(removes_her)
+                && self.states_since(at)[0].1.manages(device, circle)
+        })
+    }
+
     /// Whether an add names someone with new keys whom an admin removed before the circle's horizon. The
     /// roster may have forgotten that the admin then managed the circle.
     pub(super) fn may_pass_for_removed_from_outside(&self, goal: &Goal) -> bool {

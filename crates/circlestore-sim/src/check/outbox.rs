@@ -748,7 +748,7 @@ impl Checker {
         if let Goal::Added { users, .. } = &mut goal {
             users.retain(|it| !cancelled.contains(it));
         }
-        let is_partial = goal.trusted_users().len() < item.users().len();
+        let is_partial = (1..item.users().len()).contains(&goal.trusted_users().len());
         is_partial && (self.states_since(item.made_at).iter()).any(|(_, it)| goal.is_met(it))
     }
 
@@ -887,11 +887,13 @@ impl Checker {
         let secrets = self.watched.iter().flat_map(|it| it.dice.secrets());
         let author = (secrets.map(Identity::from_seed)).find(|it| it.id() == entry.author);
         let author = author.ok_or_else(|| violation!(Secrecy, "{} has no seed", entry.author))?;
-        // That such an item's goal has been met is checked when it shows as applied.
         let needless = author.item_of_notice(entry.stamp.id, None);
         let mut is_known = false;
         for phone in Vec::from_iter(self.holders_of(entry.author, needless)) {
-            is_known = !self.positions.contains_key(&(entry.author, needless));
+            let item = &self.watched[phone].items[&needless];
+            is_known |=
+                (item.was_goal_met || item.was_needless || self.was_the_rest_in(phone, item))
+                    && !self.positions.contains_key(&(entry.author, needless));
             if let Some(item) = self.watched[phone].items.get_mut(&needless) {
                 item.noticed_by = Some(entry.author);
             }
@@ -974,9 +976,15 @@ impl Checker {
             }
             Made::Change { .. } if error == "KeysChanged" => {
                 item.goal.as_ref().is_some_and(|goal| {
-                    self.unconfirmed_keys
-                        .explain(members, device, goal, item.made_at)
-                        || self.may_pass_for_removed_from_outside(goal)
+                    self.unconfirmed_keys.explain(
+                        members,
+                        device,
+                        goal,
+                        item.made_at,
+                        |circle, user, changed| {
+                            self.has_vouched(device, (circle, user), (changed, item.made_at))
+                        },
+                    ) || self.may_pass_for_removed_from_outside(goal)
                 })
             }
             Made::Change { .. }
@@ -1033,7 +1041,7 @@ impl Checker {
                         && members.admins.iter().any(|it| members.is_suspended(*it));
                 (!is_entitled || may_have_lost_a_right)
                     && self.shows_cause(&request, is_entitled, error)
-                    || error == "Superseded" && self.meets_another_pass(&request)
+                    || error == "Superseded" && self.meets_another_pass(device, &request)
             }
         }
     }

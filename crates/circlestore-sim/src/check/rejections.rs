@@ -223,19 +223,33 @@ impl Checker {
         is_undone || circle.is_none() && !is_entitled && has_a_proposal_ended
     }
 
-    /// Whether it is an add of people who all have places, and one of whom has yet to show an earlier add's pass.
-    pub(super) fn meets_another_pass(&self, request: &Request) -> bool {
+    /// Whether it is an add of people who all have places, and one of whom has yet to show another device's pass.
+    pub(super) fn meets_another_pass(&self, device: DeviceId, request: &Request) -> bool {
         let (Some(circle), "add") = (request.circle(), request.kind) else {
             return false;
         };
         let users = request.users();
-        self.states_since(request.made_at).iter().any(|(_, state)| {
-            let has_a_place = |it: &UserId| {
-                state.is_member(circle, *it) || state.absent.contains_key(&(circle, *it))
+        let is_anothers = |user: UserId, through: u64| {
+            let gives_a_pass = |it: &circlestore_protocol::RosterChange| {
+                it.audience == circle.into()
+                    && matches!(&it.change, Change::Circle(CircleChange::Add { passes, .. }) if passes.iter().any(|it| it.user == user))
             };
-            users.iter().all(has_a_place)
-                && users.iter().any(|it| state.barred.contains(&(circle, *it)))
-        })
+            let adds = self
+                .entries()
+                .filter(|(at, it)| *at <= through && it.roster().is_some_and(gives_a_pass));
+            adds.last().is_some_and(|(_, it)| it.author != device)
+        };
+        self.states_since(request.made_at)
+            .iter()
+            .any(|(at, state)| {
+                let has_a_place = |it: &UserId| {
+                    state.is_member(circle, *it) || state.absent.contains_key(&(circle, *it))
+                };
+                users.iter().all(has_a_place)
+                    && users
+                        .iter()
+                        .any(|it| state.barred.contains(&(circle, *it)) && is_anothers(*it, *at))
+            })
     }
 
     /// The members as they were at a position, and after each later change.
