@@ -180,9 +180,7 @@ impl Story {
             Some(ItemState::Applied) => notes.iter().all(|it| verdict(it) != Some(Verdict::Lost)),
             Some(ItemState::Lost) => !applies,
             Some(ItemState::Rejected) => {
-                !applies
-                    || self.losses.len() > 1
-                    || self.losses.iter().any(|it| it.how == Restore::CopiedBack)
+                !applies || self.losses.iter().any(|it| it.how == Restore::CopiedBack)
             }
             Some(ItemState::Saved | ItemState::Unknown) => {
                 let error = item.as_ref().and_then(|it| it.error.as_deref());
