@@ -112,6 +112,16 @@ fn an_undo_leaves_alone_what_has_been_set_since() {
 }
 
 #[test]
+fn an_undo_leaves_alone_a_different_row_under_a_deleted_ones_key() {
+    let mut device = with_rows();
+    let delete = device.write(DELETE);
+    device.write("INSERT INTO ward (id, name) VALUES ('w', 'New')");
+    let before = device.all_rows();
+    assert_eq!(device.undo(&delete, BEN), (0, 6));
+    assert_eq!(device.all_rows(), before);
+}
+
+#[test]
 fn a_repeated_undo_leaves_alone_what_has_been_moved_deleted_or_nulled_since_the_first() {
     let mut device = with_rows();
     device.write("INSERT INTO chart VALUES ('store', 'moved', NULL, 'w')");

@@ -499,7 +499,12 @@ impl Checker {
                 (Some(before), Some(now)) => {
                     let has_every_value = markers(&made) == markers(&content);
                     has_every_value
-                        && (before.len() == now.len() || lacks_only_cascades(before, now))
+                        && (before.len() == now.len()
+                            || lacks_only_cascades(
+                                &self.expecting()?.at(item.made_at).catalog.tables,
+                                before,
+                                now,
+                            ))
                         || is_its_key_update(before, now)
                 }
                 _ => kept == item.content,
@@ -1159,10 +1164,35 @@ impl Checker {
 }
 
 /// A rejected strict write does not keep the deletes that followed from its own.
-fn lacks_only_cascades(made: &[serde_json::Value], kept: &[serde_json::Value]) -> bool {
-    let others =
-        |all: &[serde_json::Value]| all.iter().filter(|it| it["change"] != "delete").count();
-    others(made) == others(kept) && (others(kept) + 1..made.len()).contains(&kept.len())
+fn lacks_only_cascades(
+    tables: &[crate::catalog::ModelTable],
+    made: &[serde_json::Value],
+    kept: &[serde_json::Value],
+) -> bool {
+    let is_a_delete = |it: &&serde_json::Value| it["change"] == "delete";
+    let deletes_from = |table: &str| {
+        made.iter()
+            .filter(is_a_delete)
+            .any(|it| it["table"] == table)
+    };
+    let may_follow = |change: &serde_json::Value| {
+        let table = tables.iter().filter(|it| change["table"] == it.name);
+        (table.flat_map(|it| &it.references))
+            .any(|it| it.on_delete == "CASCADE" && deletes_from(&it.parent))
+    };
+    let is_kept = |change: &serde_json::Value| {
+        let key = crate::catalog::key_in(&change["content"]);
+        kept.iter()
+            .filter(is_a_delete)
+            .any(|it| crate::catalog::key_in(&it["content"]) == key)
+    };
+    let others = |all: &[serde_json::Value]| all.len() - all.iter().filter(is_a_delete).count();
+    others(made) == others(kept)
+        && (others(kept) + 1..made.len()).contains(&kept.len())
+        && made
+            .iter()
+            .filter(is_a_delete)
+            .all(|it| is_kept(it) || may_follow(it))
 }
 
 /// A rejected update of a key keeps the two keys, and nothing else of the row or its children.
@@ -1173,5 +1203,6 @@ fn is_its_key_update(made: &[serde_json::Value], kept: &[serde_json::Value]) -> 
     };
     let [update] = kept else { return false };
     let keys = crate::catalog::key_in(&update["content"]);
-    has("delete", &keys["from"]) && has("insert", &keys["to"])
+    let count = |kind: &str| made.iter().filter(|it| it["change"] == kind).count();
+    count("delete") == count("insert") && has("delete", &keys["from"]) && has("insert", &keys["to"])
 }
