@@ -34,6 +34,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Large deletes](large-deletes.md) | current |
 | [A search is right, or fails by name](search-backlog.md) | current |
 | [A device's own rowids](rowids.md) | current |
+| [Keys that pass to other rows](passed-keys.md) | current |
+| [Reading migrations closely](reading-migrations-closely.md) | current |
 
 ## Syncing
 
@@ -83,6 +85,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [What a code names, and what it opens after its use](codes-and-their-keys.md) | current |
 | [Files beside the rows](files.md) | current |
 | [The last gaps in resuming](last-gaps-in-resuming.md) | current |
+| [Who keeps a circle's keys](last-keys.md) | current |
+| [A restart gives up nothing unasked](restarts-that-give-up-nothing.md) | current |
+| [Restoring only what was lost](restoring-lost-changes.md) | current |
 
 ## Catching up and storage
 
@@ -110,6 +115,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
 | [Where a large load's time goes](large-loads.md) | current |
 | [Where the time goes when an app opens](opening-timelines.md) | current |
+| [Files that last, and reach only their readers](files-that-last.md) | current |
 
 ## Relays and clusters
 
@@ -136,6 +142,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Quotas and suspensions](restricting-stores.md) | current |
 | [A mirror for a cluster](cluster-mirror.md) | current |
 | [Where the fleet's slowest writes wait](tails-of-the-fleet.md) | current |
+| [A relay for real users needs a mirror](a-mirror-by-default.md) | current |
+| [What a copy must contain](what-a-copy-must-contain.md) | current |
+| [The histories of a cluster](histories-of-a-cluster.md) | current |
 
 ## SDKs and the command line
 
@@ -148,6 +157,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A browser that clears its storage, and a phone's key](cleared-storage-and-phone-keys.md) | current |
 | [Tabs that hand over, and live queries that skip](tabs-and-live-queries.md) | current |
 | [Suspending on a phone, and React Native](suspending-and-react-native.md) | current |
+| [One migration for a DB-API transaction](one-migration-for-a-transaction.md) | current |
+| [A directory that can be wrong](a-directory-that-can-be-wrong.md) | current |
+| [The PostgreSQL copy trusts nothing between transactions](postgres-copy-transactions.md) | current |
 
 ## Testing and measuring
 
@@ -181,6 +193,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Earlier measurements, and the causes of their misses](earlier-measurements.md) | current |
 | [Attacks on checkpoints, feeds and the directory](attacks-on-checkpoints-feeds-and-the-directory.md) | current |
 | [Attacks tried](attacks-tried.md) | current |
+| [Independent testing of format 8](independent-testing.md) | current |
 
 ## The code's shape
 
@@ -192,4 +205,4 @@ A page is written at the time and then left as it is, so older ones use words an
 ## Bugs
 
 Each file `ID-….md` in [bugs](bugs/) says how one bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Its second line gives its status.
-A line that starts with "Attacked" says how someone else tried to break the fix. Many fixes have none yet. [The known issues](../docs/reference/known-issues.md) list those that are open.
+A line that starts with "Attacked" says how someone else tried to break the fix. Many fixes have none yet. [The known issues](../README.md#known-issues) list those that are open.
