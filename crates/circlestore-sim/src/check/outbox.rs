@@ -743,18 +743,22 @@ impl Checker {
         Ok(())
     }
 
-    /// Whether an add has lost users to a removal, and any others have been in without it.
+    /// Whether an add has lost some of its users to a removal, and the others have been in without it.
     fn was_the_rest_in(&self, phone: usize, item: &ObservedItem) -> bool {
-        let Some(mut goal @ Goal::Added { .. }) = item.goal.clone().filter(|_| !item.was_goal_met)
+        let Some(goal @ Goal::Added { .. }) = item.goal.as_ref().filter(|_| !item.was_goal_met)
         else {
             return false;
         };
+        // These may have been taken out. At least one user must have stayed.
         let cancelled = self.cancelled_in(phone, item);
-        if let Goal::Added { users, .. } = &mut goal {
-            users.retain(|it| !cancelled.contains(it));
-        }
-        let is_partial = (1..item.users().len()).contains(&goal.trusted_users().len());
-        is_partial && (self.states_since(item.made_at).iter()).any(|(_, it)| goal.is_met(it))
+        item.users().into_iter().any(|kept| {
+            let mut rest = goal.clone();
+            if let Goal::Added { users, .. } = &mut rest {
+                users.retain(|it| *it == kept || !cancelled.contains(it));
+            }
+            rest.trusted_users().len() < item.users().len()
+                && (self.states_since(item.made_at).iter()).any(|(_, it)| rest.is_met(it))
+        })
     }
 
     /// What is rejected is in the log under no id of its device. Only another phone's entry can be so
