@@ -710,13 +710,14 @@ impl Checker {
     /// The one lie that members tell here is to list nothing. A part that deletes in the store, or
     /// inserts in a circle, has something to list.
     fn has_false_summary(&self, part: &circlestore_protocol::Part, changes: &OpenedPart) -> bool {
-        let must_be_listed = if part.audience == Audience::Store {
-            "delete"
-        } else {
-            "insert"
+        let is_in_circles =
+            |table| (self.expected.iter()).any(|it| it.numbering.is_in_circles(table));
+        let must_be_listed = |change: &circlestore_rows::RowChange| match part.audience {
+            Audience::Store => change.kind() == "delete" || is_in_circles(change.table()),
+            Audience::Circle(_) => change.kind() == "insert",
         };
         part.summary.as_ref().is_some_and(|it| it.tags.is_empty())
-            && changes.changes.iter().any(|it| it.kind() == must_be_listed)
+            && changes.changes.iter().any(must_be_listed)
     }
 
     /// An audit must tell of a write's changes and of its verdict as the checker has them.

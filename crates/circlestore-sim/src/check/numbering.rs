@@ -76,6 +76,11 @@ impl Numbering {
         usize::from(table.0) < self.0.len()
     }
 
+    /// Whether the table with this number, even a dropped one, has an audience column.
+    pub fn is_in_circles(&self, table: TableId) -> bool {
+        (self.0.get(usize::from(table.0))).is_some_and(|it| it.table.in_circles)
+    }
+
     /// The table with this number, unless it is dropped.
     pub fn numbered(&self, number: usize) -> Option<&Numbered> {
         self.0.get(number).filter(|it| !it.is_dropped)
