@@ -203,8 +203,20 @@ fn commit(
     is_forbidden: bool,
     make: impl FnOnce(&Device) -> circlestore::Result<WriteId>,
 ) -> Checked<bool> {
+    const PENDING: &str = "SELECT id FROM circlestore_outbox WHERE state = 'pending' ORDER BY seq";
+    let queued = select::<1>(world.phones[phone].device(), PENDING, &[])?;
     match world.use_app(phone, make)? {
         Some(Ok(id)) => {
+            // A restore may queue writes ahead of its own, which bring back its parents in the store.
+            for item in select(world.phones[phone].device(), PENDING, &[])? {
+                let ahead = item[0].parse().unwrap_or_default();
+                if kind == "restore" && ahead != id && !queued.contains(&item) {
+                    let made = Made::Repair {
+                        audiences: vec![Audience::Store],
+                    };
+                    (world.checker).app_made(phone, world.phones[phone].device(), ahead, made)?;
+                }
+            }
             world
                 .diary
                 .note(|| format!("d{phone} commits {id}: {kind} of {what}"));
