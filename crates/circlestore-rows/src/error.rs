@@ -163,11 +163,6 @@ pub enum Error {
     /// A new store would not hold what an existing database does.
     #[error("cannot import the database: {0}")]
     SourceDiffers(String),
-    /// An audit asks for a table's rows in an audience that can have none.
-    #[error(
-        "{0} can have no rows in that audience; name a circle for a table of circles, and none for a table of the store"
-    )]
-    NoRowsInAudience(String),
     /// An existing database lacks something that the new store's schema has.
     #[error("cannot import the database: {0}; give a schema that leaves that out")]
     SourceMismatch(String),
@@ -202,7 +197,7 @@ impl Error {
             Self::Rule(failure) => failure.loss.name(),
             Self::KeyIsImmutable { .. } => "KeyIsImmutable",
             Self::ReferenceOutsideAudience { .. } => "ReferenceOutsideAudience",
-            Self::NotAMember { .. } | Self::NoRowsInAudience(_) => "NotAMember",
+            Self::NotAMember { .. } => "NotAMember",
             Self::NoSuchConflict(_) => "NoSuchConflict",
             Self::UnknownCursor => "UnknownCursor",
             Self::CannotRestore(_) => "CannotRestore",

@@ -209,7 +209,7 @@ fn a_log_follows_rebuilds_and_proves_no_row_whose_key_may_have_changed() {
 }
 
 #[test]
-fn a_log_finds_a_blob_key_and_refuses_an_audience_that_has_no_such_rows() {
+fn a_log_finds_a_blob_key_and_proves_nothing_in_an_audience_that_has_no_such_rows() {
     let site = Site::new();
     let relay = site.relay();
     let ada = site.store(
@@ -220,7 +220,7 @@ fn a_log_finds_a_blob_key_and_refuses_an_audience_that_has_no_such_rows() {
     for key in ["00ab", "X'00AB'"] {
         assert_eq!(log(&ada, &["tag", key]), ["ada applied insert"]);
     }
-    assert_eq!(ada.error(&["log", "note"]), "NotAMember");
+    assert_eq!(ada.ok(&["log", "note"])["proven_whole"], false);
 }
 
 #[test]

@@ -70,20 +70,14 @@ impl<'a> LogDescriber<'a> {
         })
     }
 
-    /// Fails if no row of the audience could ever pass the filter.
-    pub fn check_audience(&self, filter: &RowFilter, audience: Audience) -> Result<()> {
-        let tables = || {
-            filter
-                .tables
-                .iter()
-                .map(|(id, _)| &self.catalog.schema()[*id])
-        };
-        match tables().next() {
-            Some(table) if !tables().any(|it| it.can_hold(audience)) => {
-                Err(Error::NoRowsInAudience(table.name.clone()))
-            }
-            _ => Ok(()),
-        }
+    /// Whether the rows that pass the filter can only be in other audiences. This one's log may still have
+    /// writes that asked for them, and lost.
+    pub fn are_elsewhere(&self, filter: &RowFilter, audience: Audience) -> bool {
+        let mut tables = filter
+            .tables
+            .iter()
+            .map(|(id, _)| &self.catalog.schema()[*id]);
+        !filter.passes_all() && !tables.any(|it| it.can_hold(audience))
     }
 
     /// Whether the migration at `position` may have changed rows that pass the filter.

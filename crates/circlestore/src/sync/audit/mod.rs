@@ -76,6 +76,8 @@ pub struct Audit {
     mark: Mark,
     trail: Trail,
     filter: RowFilter,
+    /// Whether writes to the rows that are asked for may be under other keys, or in another audience.
+    may_miss_rows: bool,
     /// Whether the write at a position has a delete that passes the filter. One that has been read and is
     /// not here has none.
     deletes: BTreeMap<Position, bool>,
@@ -107,10 +109,11 @@ impl Audit {
                     database.rows().log_describer().row_filter(table, key)?,
                 ),
             };
-            database
-                .rows()
-                .log_describer()
-                .check_audience(&filter, query.audience)?;
+            let may_miss_rows = filter.may_mistake_rows()
+                || database
+                    .rows()
+                    .log_describer()
+                    .are_elsewhere(&filter, query.audience);
             let earliest = match trail {
                 Trail::Roster(_) => Position::START,
                 Trail::Writes(audience) => database.rows().losses().verdicts_start(audience)?,
@@ -126,6 +129,7 @@ impl Audit {
                 mark: database.progress().roster,
                 trail,
                 filter,
+                may_miss_rows,
                 deletes: BTreeMap::new(),
                 waiting: VecDeque::new(),
                 earliest,
@@ -214,7 +218,7 @@ impl Audit {
             return Err(Tampering::Fork.into());
         }
         Ok(Log {
-            is_proven_whole: is_proven_whole && !self.filter.may_mistake_rows(),
+            is_proven_whole: is_proven_whole && !self.may_miss_rows,
             lost_through,
             ..self.log
         })
