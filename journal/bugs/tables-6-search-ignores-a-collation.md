@@ -11,3 +11,5 @@
 **Test.** `fold/triggered_searches.rs`, which compares generated writes with SQLite's own triggers.
 
 **Cost.** Indexes are compared once after the upgrade. Until its next migration, an older folder with an FTS table reads its schema's history at each start.
+
+The first version kept one entry for each rowid only in a trigger's feed. `a_search_index_holds_no_more_text_if_its_join_lacks_a_condition` showed that a view's needs it too.

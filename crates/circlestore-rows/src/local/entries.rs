@@ -32,10 +32,13 @@ pub(super) fn entries_of(db: &Connection, feed: &Feed, key: &Row) -> Result<Vec<
         }
     } else {
         let rows = select.query_and_then(params_from_iter(key), read_row)?;
-        Some(rows.take(ENTRIES_A_ROW + 1).collect::<Result<_>>()?)
+        let mut gathered = Gathered::default();
+        for entry in rows.take(ENTRIES_A_ROW + 1) {
+            gathered.add(entry?, feed.rowid_place(), false);
+        }
+        gathered.finish()
     };
-    (entries.filter(|it| it.len() <= ENTRIES_A_ROW))
-        .ok_or_else(|| Loss::TooCostly.because("one row has too many entries"))
+    entries.ok_or_else(|| Loss::TooCostly.because("one row has too many entries"))
 }
 
 pub(crate) fn register_gathering(connection: &Connection) -> rusqlite::Result<()> {
@@ -53,13 +56,36 @@ struct Gathered {
     count: usize,
 }
 
+impl Gathered {
+    /// `place` is that of the rowid among the entry's values.
+    fn add(&mut self, entry: Row, place: Option<usize>, replaces: bool) {
+        self.count += 1;
+        if let Some(Value::Integer(id)) = place.and_then(|at| entry.get(at)) {
+            match self.places.entry(*id) {
+                Entry::Vacant(free) => drop(free.insert(self.entries.len())),
+                Entry::Occupied(taken) => {
+                    if replaces {
+                        self.entries[*taken.get()] = entry;
+                    }
+                    return;
+                }
+            }
+        }
+        self.entries.push(entry);
+    }
+
+    /// `None` if there were too many.
+    fn finish(self) -> Option<Vec<Row>> {
+        (self.count <= ENTRIES_A_ROW).then_some(self.entries)
+    }
+}
+
 impl Aggregate<Gathered, Vec<u8>> for Gather {
     fn init(&self, _: &mut Context<'_>) -> rusqlite::Result<Gathered> {
         Ok(Gathered::default())
     }
 
     fn step(&self, call: &mut Context<'_>, gathered: &mut Gathered) -> rusqlite::Result<()> {
-        gathered.count += 1;
         if gathered.count > ENTRIES_A_ROW || call.len() < 2 {
             return Ok(());
         }
@@ -69,18 +95,7 @@ impl Aggregate<Gathered, Vec<u8>> for Gather {
         let entry =
             entry.ok_or_else(|| rusqlite::Error::UserFunctionError(Error::InvalidText.into()))?;
         let (place, replaces): (Option<u32>, bool) = (call.get(0)?, call.get(1)?);
-        if let Some(Value::Integer(id)) = place.and_then(|at| entry.get(at as usize)) {
-            match gathered.places.entry(*id) {
-                Entry::Vacant(free) => drop(free.insert(gathered.entries.len())),
-                Entry::Occupied(taken) => {
-                    if replaces {
-                        gathered.entries[*taken.get()] = entry;
-                    }
-                    return Ok(());
-                }
-            }
-        }
-        gathered.entries.push(entry);
+        gathered.add(entry, place.map(|it| it as usize), replaces);
         Ok(())
     }
 
@@ -89,10 +104,6 @@ impl Aggregate<Gathered, Vec<u8>> for Gather {
         _: &mut Context<'_>,
         gathered: Option<Gathered>,
     ) -> rusqlite::Result<Vec<u8>> {
-        let Gathered { entries, count, .. } = gathered.unwrap_or_default();
-        Ok(pack(
-            Vec::new(),
-            &(count <= ENTRIES_A_ROW).then_some(entries),
-        ))
+        Ok(pack(Vec::new(), &gathered.unwrap_or_default().finish()))
     }
 }
