@@ -56,7 +56,7 @@ class HostedStore(DefaultStore):
         while "error" in ben.insist("sync") and time.monotonic() < deadline:
             time.sleep(0.5)
             # The order may have gone to a dead relay's folder, just before a copy with the restriction replaced that.
-            if self.run.servers.is_restricted(store):
+            if not is_restricted() and self.run.servers.is_restricted(store):
                 self.run.servers.restrict(*end)
         self.sync(ada)
         arrived = self.labels(ada)

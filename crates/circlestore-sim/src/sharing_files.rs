@@ -65,11 +65,11 @@ pub fn play(seed: u64, diary: &Diary) -> Checked {
     let mut rng = Rng::with_seed(seed.rotate_left(40)).fork();
     let mut story = Story::begin(Stage::new(rng.fork(), diary.clone()))?;
     story.stage.accident_odds = [0, 100, 25][rng.usize(..3)];
-    (0..rng.usize(10..30)).try_for_each(|_| story.step())?;
+    (0..rng.usize(13..39)).try_for_each(|_| story.step())?;
     if rng.bool() {
         story.lose_the_relay()?;
     }
-    (0..rng.usize(..15)).try_for_each(|_| story.step())?;
+    (0..rng.usize(..20)).try_for_each(|_| story.step())?;
     story.check_everyone()?;
     if !story.stage.trims {
         story.lose_a_new_file_unnoticed(rng.usize(..PLAYERS))?;
