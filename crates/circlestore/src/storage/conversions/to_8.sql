@@ -63,3 +63,10 @@ CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audie
 CREATE VIEW circlestore_voided_rows AS
   SELECT audience, position, table_name, content, error, change, before, obstacle FROM circlestore__held_over WHERE is_voided;
 CREATE INDEX circlestore__finished_in_question ON circlestore__finished (seq) WHERE in_question;
+
+CREATE TABLE circlestore__kept_rowids (
+  local_table TEXT NOT NULL,
+  local_column TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  PRIMARY KEY (local_table, local_column)
+) WITHOUT ROWID;
