@@ -142,10 +142,20 @@ async fn a_crash_loses_nothing_and_a_truncated_file_is_refused_by_name() {
 #[tokio::test]
 #[ignore = "fills the disk that holds the folder SMALL_DISK, such as a tmpfs of 6 MB"]
 async fn a_full_disk_is_named_loses_nothing_and_writes_resume_once_there_is_room() {
+    // A copy writes before and after its record. Each page of ballast moves the write that fails.
+    let mut was_record_kept = std::collections::BTreeSet::new();
+    for pages in 0..24 {
+        was_record_kept.insert(fill_the_disk_and_resume((3 << 20) + pages * 4096).await);
+    }
+    assert_eq!(was_record_kept, [false, true].into());
+}
+
+/// Returns whether the copy that found the disk full had already stored its record.
+async fn fill_the_disk_and_resume(ballast_bytes: usize) -> bool {
     let folder = tempfile::tempdir_in(std::env::var("SMALL_DISK").unwrap()).unwrap();
     let (mut world, ballast) = (World::new(), folder.path().join("ballast"));
     let (store, embedded) = (world[ADA].store(), Embedded::open(folder.path()).unwrap());
-    fs::write(&ballast, vec![1; 3 << 20]).unwrap();
+    fs::write(&ballast, vec![1; ballast_bytes]).unwrap();
     let error = loop {
         world.write(ADA, &[STORE]);
         if let Err(error) = transfer(store, &world.engine, &embedded).await {
@@ -159,12 +169,14 @@ async fn a_full_disk_is_named_loses_nothing_and_writes_resume_once_there_is_room
         ),
         "{error}"
     );
-    assert_eq!(
-        embedded.head(store).await.unwrap().position.next(),
-        world.head()
-    );
+    let kept = embedded.head(store).await.unwrap();
+    let was_record_kept = kept == world.engine.head(store).await.unwrap();
+    if !was_record_kept {
+        assert_eq!(kept.position.next(), world.head());
+    }
     fs::remove_file(ballast).unwrap();
     let end = transfer(store, &world.engine, &embedded).await.unwrap();
+    assert_eq!(end.position, world.head());
     embedded.close().await;
     assert_eq!(
         transfer(
@@ -176,6 +188,7 @@ async fn a_full_disk_is_named_loses_nothing_and_writes_resume_once_there_is_room
         .unwrap(),
         end
     );
+    was_record_kept
 }
 
 #[tokio::test]
