@@ -17,8 +17,18 @@ Rank 1 is a loss of confirmed data, a wrong answer or a leak. The record of clie
 **Not attacked yet:** whatever came after those three commits in its part, such as the second batch of fixes to search, the mirror by default, and the fixes of these finds.
 Nor were the example app, the browser's fixes, the histories of a cluster, React Native or Swift.
 
-**Changed tests.** The three later testers also read every change to an existing test or checker up to their commits. They found 13 looser than before, and most were then tightened.
-Nobody has read those tightenings. `is_masked`, in the story of converting, still excuses any assignment that changes nothing.
+**Changed tests.** The three later testers also read every change to an existing test or checker up to their commits. A fourth reader covered the rest, to 3bd16a22, and the tightenings that had followed.
+Two more were then mended as that reader proposed. These are still looser than at 81ace2fc:
+
+| where | what would mend it |
+| --- | --- |
+| the simulation's `check/key_holders.rs` takes newcomers and members who only sync for silent | Require an entry older than the retention, and no recent connection. |
+| its `restoring/people.rs` passes `--destroy` whenever the status says `checkpoint` or `loss` | Require that the source cannot publish, or lacks a write that was read. |
+| its `is_its_key_update` and `lacks_only_cascades` | Require the write's own markers, a strict write, and each row's descent from a kept delete. |
+| its `is_masked` excuses any assignment that changes nothing | Require that the assignment matters without the migration. |
+| `attacks/resuming.rs` expects a returned change to a sum to be listed still | Unlist by the write's id. |
+| `attacks/repeated_undos.rs` | Add a case in which a rebase changes a queued undo's view. |
+| the promise check's `record.py`, and `check_restarts.py` for version 6, always pass `--destroy` | Try a plain `restart` first. |
 
 **A gap in the evidence.** Each bug's script failed at 81ace2fc. Most of the project's new tests were not run against that code.
 

@@ -184,8 +184,12 @@ impl Rows {
         // SQLite may have rolled the last transaction back by itself, after an I/O error.
         self.drop_caches();
         self.forget_touches();
-        self.refresh_schema()
-            .or_else(|error| self.run("ROLLBACK").and(Err(error)))
+        let refreshed = self.refresh_schema();
+        // An I/O error has ended the transaction already, and a failed rollback would hide that error.
+        if refreshed.is_err() && self.in_transaction() {
+            self.run("ROLLBACK")?;
+        }
+        refreshed
     }
 
     /// Makes the transaction durable. If that fails, it is rolled back.

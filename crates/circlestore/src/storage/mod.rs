@@ -434,8 +434,12 @@ impl Database {
             let result = query(&mut self.rows);
             let seen = self.seen_version();
             let has_seen_nothing_new = result.is_ok() && seen.is_some() && seen == self.in_step_at;
+            let is_replaced = || match in_use::is_replaced(self.connection()) {
+                Err(error) if in_use::is_removed(&error) => Ok(true),
+                known => known,
+            };
             if has_seen_nothing_new
-                || (!in_use::is_replaced(self.connection())?
+                || (!is_replaced()?
                     && self.rows.is_schema_current()?
                     && !suspension::is_suspended(self)?)
             {
