@@ -30,6 +30,9 @@ Two more were then mended as that reader proposed. These are still looser than a
 | `attacks/repeated_undos.rs` | Add a case in which a rebase changes a queued undo's view. |
 | the promise check's `record.py`, and `check_restarts.py` for version 6, always pass `--destroy` | Try a plain `restart` first. |
 
+The full-disk test was wrong: it took for granted that the disk fills at a copy's record, and not at its closing mark. It now tries 40 sizes of ballast.
+A fifth reader checked that, and had the case of a bare import added.
+
 **A gap in the evidence.** Each bug's script failed at 81ace2fc. Most of the project's new tests were not run against that code.
 
 **A change of promise.** P12 said that a late write goes through a migration as if just before it or just after. In known-16 both orders would be worse for the nurse than what happens.

@@ -5,10 +5,11 @@ use std::{fs, path::Path};
 use circlestore_protocol::{Position, message::*};
 use circlestore_relay::{
     Limits, TransferError,
-    engine::{Embedded, Engine},
+    engine::{Embedded, Engine, EngineError, Trimming},
     testing::{Memory, contract},
     transfer,
 };
+use futures_util::StreamExt;
 use tempfile::{TempDir, tempdir};
 
 use crate::world::*;
@@ -144,10 +145,38 @@ async fn a_crash_loses_nothing_and_a_truncated_file_is_refused_by_name() {
 async fn a_full_disk_is_named_loses_nothing_and_writes_resume_once_there_is_room() {
     // A copy writes before and after its record. Each page of ballast moves the write that fails.
     let mut was_record_kept = std::collections::BTreeSet::new();
-    for pages in 0..24 {
+    for pages in 0..40 {
         was_record_kept.insert(fill_the_disk_and_resume((3 << 20) + pages * 4096).await);
     }
     assert_eq!(was_record_kept, [false, true].into());
+    fill_the_disk_by_imports_and_resume().await;
+}
+
+/// An import that fails has stored nothing.
+async fn fill_the_disk_by_imports_and_resume() {
+    let folder = tempfile::tempdir_in(std::env::var("SMALL_DISK").unwrap()).unwrap();
+    let (mut world, ballast) = (World::new(), folder.path().join("ballast"));
+    let (store, embedded) = (world[ADA].store(), Embedded::open(folder.path()).unwrap());
+    fs::write(&ballast, vec![1; 3 << 20]).unwrap();
+    let mut confirmed = transfer(store, &world.engine, &embedded).await.unwrap();
+    let (refused, error) = loop {
+        world.write(ADA, &[STORE]);
+        let mut batches = world.engine.follow(store, confirmed.position);
+        let batch = batches.next().await.unwrap().unwrap();
+        match embedded.import(store, batch.clone()).await {
+            Ok(()) => confirmed = world.engine.head(store).await.unwrap(),
+            Err(error) => break (batch, error),
+        }
+    };
+    assert!(matches!(error, EngineError::Full), "{error}");
+    assert_eq!(embedded.head(store).await.unwrap(), confirmed);
+    assert_eq!(confirmed.position.next(), world.head());
+    fs::remove_file(ballast).unwrap();
+    embedded.import(store, refused).await.unwrap();
+    embedded.close().await;
+    let reopened = Embedded::open(folder.path()).unwrap();
+    let end = transfer(store, &reopened, &Memory::default()).await;
+    assert_eq!(end.unwrap(), world.engine.head(store).await.unwrap());
 }
 
 /// Returns whether the copy that found the disk full had already stored its record.
@@ -163,10 +192,7 @@ async fn fill_the_disk_and_resume(ballast_bytes: usize) -> bool {
         }
     };
     assert!(
-        matches!(
-            error,
-            TransferError::Destination(circlestore_relay::engine::EngineError::Full)
-        ),
+        matches!(error, TransferError::Destination(EngineError::Full)),
         "{error}"
     );
     let kept = embedded.head(store).await.unwrap();
