@@ -80,7 +80,7 @@ pub fn run(
 /// Whether other machines can reach the relay, or it is set up as one behind a proxy would be.
 fn is_for_real_users(config: &Config) -> bool {
     !config.listen.ip().is_loopback()
-        || !config.names.is_empty()
+        || config.names.iter().any(|name| !name.is_loopback())
         || config.create_token_file.is_some()
         || config.allow_create == Some(AllowCreate::Nobody)
 }

@@ -148,4 +148,7 @@ fn a_relay_for_real_users_needs_a_mirror_unless_that_is_waived() {
         assert_eq!(start(&[flag]), Err("BadUsage".into()));
         assert_eq!(start(&[flag, "--no-mirror"]), Ok(()));
     }
+    assert_eq!(start(&["--name=localhost,127.0.0.1:443,[::1]"]), Ok(()));
+    let mixed = start(&["--name=localhost,10.0.0.7"]);
+    assert_eq!(mixed, Err("BadUsage".into()));
 }

@@ -50,6 +50,15 @@ impl FromStr for RelayName {
 }
 
 impl RelayName {
+    /// Whether it names the machine of whoever dials it.
+    pub fn is_loopback(&self) -> bool {
+        match &self.host {
+            Host::Domain(name) => name == "localhost",
+            Host::Ipv4(address) => address.is_loopback(),
+            Host::Ipv6(address) => address.is_loopback(),
+        }
+    }
+
     fn covers(&self, url: &Url) -> bool {
         url.host().is_some_and(|host| host == self.host)
             && self
