@@ -37,3 +37,12 @@ A fifth reader checked that, and had the case of a bare import added.
 
 **A change of promise.** P12 said that a late write goes through a migration as if just before it or just after. In known-16 both orders would be worse for the nurse than what happens.
 P12 now states the guide's rule. That is no fix, and its script still fails.
+
+**What the fixes cost.** `./run bench --set bench.visible_writes=900`, at 81ace2fc and 61ec1863 in turn, on an idle machine with 32 cores. These are medians of three runs, with their ranges.
+
+| | 81ace2fc | 61ec1863 |
+| --- | --- | --- |
+| a local commit, ms | 0.39 (0.38 to 0.43) | 0.42 (0.39 to 0.49) |
+| a commit until it is visible in the store, ms | 3.10 (2.87 to 3.11) | 3.09 (2.98 to 3.24) |
+| writes applied a second | 10,493 (10,456 to 10,946) | 10,360 (9,900 to 12,542) |
+| the relay's peak, MB | 78.6 (78.4 to 78.8) | 83.1 (82.5 to 83.2) |

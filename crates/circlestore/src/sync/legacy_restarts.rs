@@ -132,8 +132,7 @@ pub(in crate::sync) fn looks_at_restart_among(
             continue;
         };
         if roster.change.begins_a_restart() && !has_read(rosters, entry.stamp.id) {
-            // On this log it would have been sent that before any later change.
-            if last_changes(rosters).any(|(_, last)| last >= *position) {
+            if has_passed(rosters, *position) {
                 return look_at_restored_log(syncer, Some(entry.stamp.id)).map(|()| true);
             }
             unread = Some(entry.stamp.id);
@@ -150,6 +149,21 @@ pub(in crate::sync) fn looks_at_restart_among(
         Some(restart) => require_read(syncer, restart).map(|()| true),
         None => Ok(false),
     }
+}
+
+/// Whether these rosters have a change from an unread restart's position on. That shows them to be another log's,
+/// since this one would have sent the restart first.
+fn has_passed(rosters: &Rosters, restart: Position) -> bool {
+    last_changes(rosters).any(|(_, last)| last >= restart)
+}
+
+/// A log's latest restart, if the device has yet to leave its own history for it.
+pub(in crate::sync) fn missed_in(syncer: &Syncer, restored: &Rosters) -> Result<Option<WriteId>> {
+    let former = &syncer.sync_state.rosters;
+    Ok(match restored.restarts().latest() {
+        Some(it) if has_passed(former, it.position) && !has_seen(syncer, it.id)? => Some(it.id),
+        _ => None,
+    })
 }
 
 /// Where each roster's last change is.

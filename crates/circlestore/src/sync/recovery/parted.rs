@@ -411,6 +411,10 @@ impl ResumedLog {
 
 /// Goes on with a log whose rosters have been read up to `head`, if the device may.
 fn follow(syncer: &mut Syncer, mut log: ResumedLog, head: Mark) -> Result<()> {
+    // A snapshot stands in for the entry that would have shown this sooner.
+    if let Some(restart) = legacy_restarts::missed_in(syncer, &log.shown.rosters)? {
+        return legacy_restarts::look_at_restored_log(syncer, Some(restart));
+    }
     let (former, restored) = (&syncer.sync_state.rosters, &log.shown.rosters);
     // A restart from before format 7 used the lost positions again, and no term tells the relay so.
     let mut restarts = restored.restarts().all().iter();
