@@ -33,6 +33,8 @@ Two more were then mended as that reader proposed. These are still looser than a
 The full-disk test was wrong: it took for granted that the disk fills at a copy's record, and not at its closing mark. It now tries 40 sizes of ballast.
 A fifth reader checked that, and had the case of a bare import added.
 
+The test of two admins' first directory runs was wrong too. In a rare order its nurse needs a pass, as the guide says. It now uses that, and checks who gets one.
+
 **A gap in the evidence.** Each bug's script failed at 81ace2fc. Most of the project's new tests were not run against that code.
 
 **A change of promise.** P12 said that a late write goes through a migration as if just before it or just after. In known-16 both orders would be worse for the nurse than what happens.

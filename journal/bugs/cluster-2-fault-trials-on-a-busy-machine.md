@@ -14,6 +14,8 @@ Status: partly fixed.
 **Fix.** The program has mimalloc return freed memory after 10 ms. Nine runs with a delay of 0 or 10 ms peaked at 147 to 174 MB. The load is the same as before, and is then followed by writes at a quarter of its rate,
 until the timetable has been gone through. Processes are listed once for each signal. The trials run alone. No limit or assertion has changed.
 
+The bound on memory can still be passed on a busy machine. At 61ec1863, beside a compiler, `overload` peaked at 292 MB and lost nothing. At 9e42994e it peaked at 189 MB.
+
 What remains is the long wait on a starved machine. Rolling upgrades were run four at a time on three cores of a machine that was itself overloaded, and all four failed.
 In the history that was examined no acknowledged write was lost, and the full devices were still advancing, but more slowly than the log had grown. A write that needs a current device waits until its device has caught up, and the
 later ones wait behind it. So the wait is the devices' lack of processor time. With all cores of the same busy machine, the longest stall in that trial was 5 s.

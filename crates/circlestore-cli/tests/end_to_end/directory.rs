@@ -166,7 +166,19 @@ fn two_admins_first_runs_at_once_make_each_person_and_circle_once() {
     assert!(circles == [6, 0] || circles == [0, 6], "{circles:?}");
 
     let nurse = agency.site.device("nurse");
-    nurse.ok(&["join", &BTreeMap::from_iter(all)["7"]]);
+    let all = BTreeMap::from_iter(all);
+    nurse.ok(&["join", &all["7"]]);
+    // Exactly those whom the other admin has invited need a pass.
+    let maker = &replies[usize::from(circles[0] == 0)];
+    let passes = maker["passes"].as_array().unwrap().iter();
+    let passes: BTreeMap<_, _> = passes
+        .map(|it| (it["id"].as_str().unwrap(), it["pass"].as_str().unwrap()))
+        .collect();
+    let others = all.keys().filter(|id| !codes(maker).contains_key(*id));
+    assert!(others.eq(passes.keys()), "{replies:?}");
+    if let Some(pass) = passes.get("7") {
+        nurse.change(&["circle", "enter", pass]);
+    }
     assert_eq!(
         nurse.rows("SELECT name FROM circlestore_circles"),
         ["team 3"]
