@@ -4,6 +4,7 @@ import { CirclestoreError } from "./error.js";
 import type { Command, Failure, Host } from "./host.js";
 import { Turns } from "./turns.js";
 import type { Arrays, Parameter, Result, Transaction, Written } from "./types.js";
+import { UnhandledRejections } from "./unhandled.js";
 import { decodeResult, encodeValue, type JsonRows } from "./values.js";
 
 /** An open transaction holds up syncing and every other call, so one that does nothing for this long is ended. */
@@ -65,8 +66,11 @@ class OpenTransaction implements Transaction {
   #hasEnded = false;
   /** The first error of a statement that the callback did not wait for, and so cannot have handled. */
   #lateError?: unknown;
-  /** The errors of the statements that have failed while nothing waited for them. */
+  /** The errors of the statements that have failed. */
   readonly #failed = new Map<Outcome<unknown>, unknown>();
+  /** Those since the first failure. A statement may be awaited only by a function that nothing awaits. */
+  #unhandled?: UnhandledRejections;
+  #isClosed = false;
 
   constructor(host: Host) {
     this.#host = host;
@@ -83,7 +87,8 @@ class OpenTransaction implements Transaction {
   #followed<V>(running: Promise<V>): Promise<V> {
     const outcome: Outcome<V> = new Outcome((resolve, reject) =>
       running.then(resolve, (error) => {
-        if (!outcome.isAwaited) this.#failed.set(outcome, error);
+        this.#failed.set(outcome, error);
+        if (!this.#isClosed) this.#unhandled ??= new UnhandledRejections();
         reject(error);
       }),
     );
@@ -107,7 +112,11 @@ class OpenTransaction implements Transaction {
   async finishStatements(): Promise<void> {
     this.#hasEnded = true;
     if (!this.#turns.isIdle) await this.#turns.take(nextTask);
-    for (const [outcome, error] of this.#failed) if (!outcome.isAwaited) throw error;
+    // A browser queues its report only once this task is over, so the first timer could come before it.
+    if (this.#unhandled) await nextTask().then(nextTask);
+    for (const [outcome, error] of this.#failed) {
+      if (!outcome.isAwaited || this.#unhandled?.include(error)) throw error;
+    }
     if (this.#lateError) throw this.#lateError;
   }
 
@@ -123,6 +132,8 @@ class OpenTransaction implements Transaction {
 
   end(command: "commit" | "rollback"): Promise<unknown> {
     this.#hasEnded = true;
+    this.#isClosed = true;
+    this.#unhandled?.stop();
     return this.#turns.take(() => {
       clearTimeout(this.#timer);
       return this.#host.run({ command });

@@ -135,6 +135,34 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         },
       ));
 
+    test("a failure inside a function that nothing awaits rolls back, unless something handles it", () =>
+      returns(
+        [
+          ["DuplicateKey", "DuplicateKey", "no error", "no error"],
+          [["a2"], ["a3"], ["gloves"]],
+        ],
+        async ({ ada, nameOf }) => {
+          const add = async (on, name) => await on.execute("INSERT INTO supply VALUES (?, 1)", [name]);
+          const wrap = (cause) => Promise.reject(new Error("an ORM's own", { cause }));
+          const beginnings = [
+            (on) => void add(on, "gloves"),
+            (on) => void add(on, "gloves").catch(wrap),
+            (on) => void add(on, "gloves").catch(() => {}),
+            (on, failing = add(on, "gloves")) => on.query("SELECT 1").then(() => failing.catch(() => {})),
+          ];
+          // The test runner's own listener would fail the test. A server's only logs.
+          const runners = globalThis.process?.listeners("unhandledRejection") ?? [];
+          globalThis.process?.removeAllListeners("unhandledRejection").on("unhandledRejection", () => {});
+          const names = [];
+          for (const [at, begin] of beginnings.entries()) {
+            names.push(await nameOf(ada.transaction(async (on) => (await begin(on), add(on, `a${at}`)))));
+          }
+          globalThis.process?.removeAllListeners("unhandledRejection");
+          for (const listener of runners) process.on("unhandledRejection", listener);
+          return [names, (await ada.queryArrays("SELECT name FROM supply ORDER BY name")).rows];
+        },
+      ));
+
     test("a write that waited behind an idle transaction does not apply without it", () =>
       returns(["RolledBack", [{ name: "gloves" }]], async ({ ada, nameOf }) => {
         const stuck = ada.transaction(async (transaction) => {

@@ -1,0 +1,37 @@
+/** Hearing from the platform which rejections nothing has handled. No promise can tell that of those that follow it. */
+
+export class UnhandledRejections {
+  /** Each reason, under its promise where the platform names that. */
+  readonly #reasons = new Map<unknown, unknown>();
+  readonly #listening = new AbortController();
+
+  /** Listens until `stop`, without changing what the platform does about them. */
+  constructor() {
+    const { signal } = this.#listening;
+    const note = (reason: unknown, promise: unknown) => void this.#reasons.set(promise, reason);
+    const forget = (promise: unknown) => void this.#reasons.delete(promise);
+    if (globalThis.process?.versions?.node) {
+      const on = (event: string, listener: (first: unknown, second: unknown) => void) => {
+        process.on(event, listener);
+        signal.addEventListener("abort", () => process.off(event, listener));
+      };
+      on("rejectionHandled", forget);
+      on("uncaughtExceptionMonitor", (reason) => note(reason, reason));
+      // An only listener would keep Node from ending the process.
+      if (process.listenerCount("unhandledRejection")) on("unhandledRejection", note);
+    }
+    globalThis.addEventListener?.("unhandledrejection", (it) => note(it.reason, it.promise), { signal });
+    globalThis.addEventListener?.("rejectionhandled", (it) => forget(it.promise), { signal });
+  }
+
+  /** Whether it is one of them, or the cause of one, as when an ORM wraps its driver's errors. */
+  include(error: unknown): boolean {
+    const causes = new Set(this.#reasons.values());
+    for (const it of causes) if (it instanceof Error) causes.add(it.cause);
+    return causes.has(error);
+  }
+
+  stop(): void {
+    this.#listening.abort();
+  }
+}
