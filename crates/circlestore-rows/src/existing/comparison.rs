@@ -1,11 +1,11 @@
 //! What a store computes and does not copy must come out as the existing database holds it: generated
-//! columns, and the search indexes that triggers feed.
+//! columns, values that take another type, and the search indexes that triggers feed.
 
 use rusqlite::Connection;
 
-use super::source::read_lossily;
+use super::{batch::shown, source::read_lossily};
 use crate::{
-    Error, Result, Rows,
+    Error, Result, Rows, Value,
     schema::{
         ROWID, Schema, quote,
         search::{DeclaredSearch, SearchPlan},
@@ -57,6 +57,26 @@ pub(super) fn expectations(source: &Connection, schema: &Schema) -> Result<Vec<E
         }
     }
     Ok(all)
+}
+
+/// Fails unless a value reads the same in its column's type here, as `'7'` does in an integer column and `'007'` does not.
+pub(super) fn check_retyped(column: &str, given: &Value, stored: &Value) -> Result<()> {
+    let reads_the_same = match (given, stored) {
+        (Value::Text(text), Value::Integer(integer)) => *text == integer.to_string(),
+        (Value::Text(text), Value::Real(real)) => [real.to_string(), shown(stored)].contains(text),
+        (Value::Real(real), Value::Text(text)) => text.parse() == Ok(*real),
+        (Value::Integer(integer), Value::Real(real)) => i128::from(*integer) == *real as i128,
+        // SQLite makes no other conversion that loses anything.
+        _ => true,
+    };
+    match reads_the_same {
+        true => Ok(()),
+        false => Err(Error::SourceDiffers(format!(
+            "{column} holds {}, which would become {}; change that value, or the type of this column or of the one that it references",
+            shown(given),
+            shown(stored)
+        ))),
+    }
 }
 
 /// `None` unless the database has an FTS table of that name.

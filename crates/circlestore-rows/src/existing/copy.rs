@@ -1,11 +1,13 @@
 //! Writing an existing database's rows to a new store's tables, and checking them.
 
+use std::cell::OnceCell;
+
 use circlestore_protocol::Audience;
 use rusqlite::{OptionalExtension, ToSql, params_from_iter};
 
 use super::{
     batch::{CopiedDigest, RowBatch, blame, shown},
-    comparison::Expectation,
+    comparison::{Expectation, check_retyped},
     source::{CopyPlan, ExistingDatabase, check},
 };
 use crate::{
@@ -36,6 +38,8 @@ pub struct RowCopy {
     /// rules SQLite reports, so they are created again in the same one.
     indexes: Vec<(TableId, String)>,
     expectations: Vec<Expectation>,
+    /// The first value that its new type has altered. A rule that this breaks is reported ahead of it.
+    altered: OnceCell<Error>,
 }
 
 impl RowCopy {
@@ -69,6 +73,7 @@ impl RowCopy {
             RowCopy {
                 indexes,
                 expectations,
+                altered: OnceCell::new(),
             },
             plan,
         ))
@@ -118,7 +123,16 @@ impl RowCopy {
                     other => other?,
                 }
                 if !is_plain {
-                    *row = target.last_inserted(row)?;
+                    let stored = target.last_inserted(row)?;
+                    let is_copied = |id: &usize| batch.defaults.iter().all(|(it, _)| it != id);
+                    for id in (0..row.len()).filter(is_copied) {
+                        if let Err(cause) =
+                            check_retyped(&table.columns[id].name, &row[id], &stored[id])
+                        {
+                            self.altered.get_or_init(|| blame(table, row, rowid, cause));
+                        }
+                    }
+                    *row = stored;
                 }
             }
         }
@@ -150,6 +164,9 @@ impl RowCopy {
             for (id, reference) in table.references_with_ids() {
                 check_reference(tables, id, reference)?;
             }
+        }
+        if let Some(error) = self.altered.into_inner() {
+            return Err(error);
         }
         for expectation in self.expectations {
             expectation.check(rows)?;

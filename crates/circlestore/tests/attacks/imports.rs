@@ -54,3 +54,35 @@ fn an_import_matches_the_columns_of_an_fts_table_by_name() {
         );
     }
 }
+
+#[test]
+fn an_import_retypes_a_reference_only_if_its_value_reads_the_same() {
+    for (parent, child, value, is_kept) in [
+        ("INTEGER", "TEXT", "'7'", true),
+        ("INTEGER", "TEXT", "'007'", false),
+        ("INTEGER", "TEXT", "'7.0'", false),
+        ("INTEGER", "REAL", "7.0", true),
+        ("REAL", "TEXT", "'7'", true),
+        ("REAL", "TEXT", "'1.5'", true),
+        ("REAL", "TEXT", "'1.50'", false),
+        ("REAL", "INTEGER", "9007199254740993", false),
+        ("TEXT", "INTEGER", "7", true),
+        ("TEXT", "REAL", "7.0", true),
+    ] {
+        let memory = || rusqlite::Connection::open_in_memory().unwrap();
+        let (existing, entropy) = (memory(), std::sync::Arc::new(circlestore::SystemEntropy));
+        let sql = format!(
+            "PRAGMA foreign_keys = OFF;
+             CREATE TABLE staff (id {parent} PRIMARY KEY); INSERT INTO staff VALUES ({value});
+             CREATE TABLE badge (staff {child} REFERENCES staff); INSERT INTO badge VALUES ({value})"
+        );
+        existing.execute_batch(&sql).unwrap();
+        let new = crate::stage::new_store("");
+        let outcome = circlestore::Device::import_in(memory(), entropy, &new, existing);
+        assert_eq!(
+            outcome.err().map(|it| it.name()),
+            (!is_kept).then_some("UnsupportedSchema"),
+            "{value} from {child} to {parent}"
+        );
+    }
+}
