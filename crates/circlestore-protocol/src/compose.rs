@@ -722,16 +722,19 @@ impl Composer<'_> {
                 (store, Change::Store(motion.change()))
             }
             Intent::RevokeLineage {
-                users,
+                mut users,
                 mut devices,
                 keep,
             }
             | Intent::RevokeForGood {
-                users,
+                mut users,
                 mut devices,
                 keep,
             } => {
                 let (roster, author) = (self.rosters.store(), self.identity.id());
+                // The end of an expired invite names only its code. Naming its holder shows that a person has ended it.
+                let holders = devices.iter().map(|it| UserId::enrolled_by(*it));
+                users.extend(holders.filter(|it| self.rosters.is_invited(*it)));
                 devices.extend(roster.lineage(author, &devices, &keep));
                 let revocation = StoreChange::Revoke {
                     users: distinct(users),

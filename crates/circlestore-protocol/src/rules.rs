@@ -117,6 +117,8 @@ rules! {
     proposals_suspend: SEVEN,
     /// Any user can suspend devices of her own.
     users_suspend_their_own: EIGHT,
+    /// A suspension is logged although another device of its user has made the same one.
+    each_device_suspends: EIGHT,
     /// A revocation that was proposed also ends what has descended from its devices since.
     consents_take_later_descendants: EIGHT,
     /// A circle's wait for a paper key's confirmation outlasts a later suspension, and a snapshot after her removal.
@@ -134,6 +136,8 @@ rules! {
     /// Late writes and erasures go by that. It must also leave no rule behind with a former name, and its `ALTER TABLE`s
     /// count against no later migration.
     reads_migrations_closely: EIGHT,
+    /// A migration can state the rows that it was computed from, and loses if they have changed.
+    migrations_state_their_reads: EIGHT,
 
     // Deletes and undos.
     /// The fold files deleted rows, and an undo names them.

@@ -319,3 +319,59 @@ fn a_manager_who_becomes_a_member_keeps_her_unsent_writes() {
     assert_eq!(agency.ada.rows("SELECT body FROM note"), ["offline"]);
     assert_eq!(dan.rows(PLACES)[0], "north Dan member");
 }
+
+#[test]
+fn a_run_does_not_reinstate_a_leaver_whom_its_admin_has_revoked_on_another_device() {
+    // Alone, his two suspensions are the same motion. With Eve they differ.
+    for (others, is_eve_back) in [
+        ("2,Eve,north,\n3,Fay,south,\n", false),
+        ("3,Fay,south,\n", true),
+    ] {
+        let agency = Agency::new();
+        let (dan, reply) = agency.branch_manager(TEAMS);
+        let eve = agency.join(&reply, "2");
+        dan.change(&["circle", "create", "own"]);
+        let phone = agency.ada.link("phone");
+        agency.apply(others, &["--revoke", "--force"]);
+        phone.sync();
+        phone.change(&["revoke", "Dan"]);
+        let reply = agency.apply(TEAMS, &[]);
+        assert_warns(&reply, "Dan (1) is suspended");
+        assert_eq!(reply["reinstated"], u64::from(is_eve_back));
+        assert_eq!(dan.error(&["sync"]), "Suspended");
+        eve.sync();
+    }
+}
+
+#[test]
+fn revoking_one_leaver_by_hand_does_not_keep_another_from_coming_back() {
+    let agency = Agency::new();
+    let (dan, reply) = agency.branch_manager(TEAMS);
+    let eve = agency.join(&reply, "2");
+    dan.change(&["circle", "create", "own"]);
+    agency.apply("3,Fay,south,\n", &["--revoke", "--force"]);
+    agency.ada.change(&["revoke", "Dan"]);
+    assert_eq!(agency.apply(TEAMS, &[])["reinstated"], 1);
+    assert_eq!(dan.error(&["sync"]), "Suspended");
+    eve.sync();
+}
+
+#[test]
+fn someone_who_was_listed_by_her_user_id_is_a_leaver_like_any_other() {
+    let agency = Agency::new();
+    let zed = agency.ada.invite("Zed");
+    let id = &(agency.ada).rows("SELECT id FROM circlestore_users WHERE name = 'Zed'")[0];
+    let with_zed = format!("{TEAMS}{id},Zed,north,\n");
+    agency.apply(&with_zed, &[]);
+    assert_eq!(agency.apply(TEAMS, &[])["leavers"], 1);
+    assert_eq!(agency.apply(TEAMS, &["--revoke"])["revoked"], 1);
+    assert_eq!(zed.error(&["sync"]), "Suspended");
+    assert_eq!(agency.apply(&with_zed, &[])["reinstated"], 1);
+    zed.sync();
+
+    let apply = ["directory", "apply", &agency.file(TEAMS), "--revoke"];
+    assert_warns(
+        &agency.ada.link("laptop").ok(&apply),
+        "still reads the store",
+    );
+}

@@ -258,7 +258,12 @@ impl StoreRoster {
                         || !suspended.is_empty(),
                     Denial::Stale,
                 )?;
-                require(own().all(|it| it.motion != *motion), Denial::Unchanged)?;
+                // The other device's may be a directory's, which its next run can take back.
+                let stands_alone = self.rules().each_device_suspends && !suspended.is_empty();
+                let mut same = own().filter(|it| it.motion == *motion);
+                let is_new = same
+                    .all(|it| stands_alone && self.first_id(it.device) != self.first_id(author));
+                require(is_new, Denial::Unchanged)?;
                 require(own().count() < limits::PROPOSALS, Rejection::NeedsConsent)
             }
             StoreChange::Anchor(anchor) => self.decide_anchor(store, author, anchor),

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{CircleId, UserId};
+use circlestore_protocol::{CircleId, StoreRoster, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,6 +26,10 @@ pub(super) struct DirectoryHistory {
     pub shut_out: BTreeMap<UserId, u64>,
     /// The people whose invites a person has revoked, by their ids. Later the roster shows only an expired invite.
     pub uninvited: BTreeMap<String, UserId>,
+    /// Those whom a revocation has named since the last run, before they had joined.
+    pub revoked_invitees: BTreeSet<UserId>,
+    /// The users whom no directory has enrolled, and whom a listing has had by their user ids, with their names there.
+    pub adopted: BTreeMap<UserId, String>,
 }
 
 impl DirectoryHistory {
@@ -50,4 +54,19 @@ pub(in crate::api) fn note_revoked_by_a_person(
         history.save(database)?;
     }
     Ok(())
+}
+
+/// Follows a revocation in the log. The roster does not keep whether an invite was revoked or has expired.
+pub(crate) fn note_revoked_invites(
+    database: &Database,
+    store: &StoreRoster,
+    users: &[UserId],
+) -> Result<()> {
+    let invitees = Vec::from_iter(users.iter().filter(|it| store.user(**it).is_none()));
+    if invitees.is_empty() || !database.user().is_ok_and(|it| store.is_admin(it)) {
+        return Ok(());
+    }
+    let mut history = DirectoryHistory::load(database)?;
+    history.revoked_invitees.extend(invitees);
+    history.save(database)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{CircleId, Intent, Motion, Position, Role, Rosters, UserId};
+use circlestore_protocol::{CircleId, Intent, Motion, Position, Role, Rosters, UserId, limits};
 
 use super::{
     names::name_key,
@@ -24,14 +24,31 @@ impl Planner<'_> {
             named.contains(user) || store.user(*user).is_none() && !rosters.is_invited(*user)
         });
 
+        let is_ours = |device| store.first_id(device) == store.first_id(self.device);
+        let (ours, others): (Vec<_>, Vec<_>) =
+            (store.consent().proposals().iter()).partition(|it| is_ours(it.device));
+        let held_by_others = others.iter().flat_map(|it| store.suspended_by(it.position));
+        let held_by_others = BTreeSet::from_iter(held_by_others);
+        let is_held_by_others = |user| {
+            let mut live = (store.principals_of(user)).filter(|(_, it)| it.span.until.is_none());
+            live.all(|(id, _)| held_by_others.contains(&id))
+        };
         let mut returning = BTreeSet::new();
         for (proposal, users) in proposals {
             let present = users.iter().copied().filter(|it| self.is_present(*it));
-            let (back, still_out): (Vec<_>, Vec<_>) =
-                present.partition(|it| self.ids.contains_key(it) && !self.renamed.contains(it));
-            if back.is_empty()
-                || !(users.iter()).all(|it| self.plan.history.shut_out.contains_key(it))
-            {
+            let (back, still_out): (Vec<_>, Vec<_>) = present.partition(|it| {
+                self.ids.contains_key(it)
+                    && !self.renamed.contains(it)
+                    && self.plan.history.shut_out.contains_key(it)
+                    && !is_held_by_others(*it)
+            });
+            if back.is_empty() || ours.iter().all(|it| it.position != proposal) {
+                continue;
+            }
+            // The retraction would free the others too, if their new suspension were one proposal too many.
+            let open = ours.iter().chain(&others);
+            let open = open.filter(|it| it.user == self.operator).count();
+            if !still_out.is_empty() && open >= limits::PROPOSALS {
                 continue;
             }
             // A proposal ends as a whole, so the others are suspended again first.
@@ -49,7 +66,14 @@ impl Planner<'_> {
     pub fn match_leavers(&mut self, enrolled: &[Enrolled], now_ms: u64) {
         let being_replaced = self.rosters.store().being_replaced();
         let has_a_way_in = |user| self.is_present(user) || being_replaced.contains(&user);
-        let leavers = Vec::from_iter(enrolled.iter().filter(|it| {
+        let adopted = (self.plan.history.adopted.iter()).map(|(user, name)| Enrolled {
+            user: *user,
+            id: user.to_string(),
+            name: name.clone(),
+            inviter: None,
+        });
+        let adopted = Vec::from_iter(adopted);
+        let leavers = Vec::from_iter(enrolled.iter().chain(&adopted).filter(|it| {
             !self.ids.contains_key(&it.user) && !self.is_fixed(it.user) && has_a_way_in(it.user)
         }));
         let is_still_in = |it: &&Enrolled| !self.suspended.contains(&it.user);
@@ -58,6 +82,9 @@ impl Planner<'_> {
             true => self.shut_out(&leavers, now_ms),
             false => BTreeSet::new(),
         };
+        if self.options.revokes_leavers {
+            self.note_never_listed(&leavers);
+        }
         self.plan.summary.leavers = still_in.len();
         self.plan.summary.revoked = losers.len();
 
@@ -74,6 +101,20 @@ impl Planner<'_> {
             Some(((*by_name.get(&name_key(name))?).clone(), id.clone()))
         };
         self.plan.renumbered = self.plan.invites.iter().filter_map(renumbered).collect();
+    }
+
+    /// Another device may have had them in its listings, by their user ids.
+    fn note_never_listed(&mut self, leavers: &[&Enrolled]) {
+        let removed = self.plan.circles.iter().flat_map(|it| &it.removed);
+        let mut removed = BTreeSet::from_iter(removed.copied());
+        for leaver in leavers {
+            removed.remove(&leaver.user);
+        }
+        for user in removed {
+            if !self.ids.contains_key(&user) && self.is_present(user) {
+                self.remark(&user.to_string(), Remark::NeverListed);
+            }
+        }
     }
 
     /// Returns those who lose their access by it.

@@ -4,7 +4,7 @@
 //! plan. A plan is queued in one transaction, with its codes.
 
 mod circles;
-pub(super) mod history;
+pub(crate) mod history;
 mod leavers;
 mod names;
 mod plan;
@@ -110,7 +110,7 @@ impl Device {
             if (database.outbox().items().iter()).any(|it| it.task.is_roster_change()) {
                 return Err(Error::ChangesQueued);
             }
-            let plan = Plan::new(database, self.store(), listing, options)?;
+            let plan = Plan::new(database, (self.store(), self.id()), listing, options)?;
             if !plan.invites.is_empty() || !plan.store_changes.is_empty() {
                 membership::require_admin(database)?;
             }

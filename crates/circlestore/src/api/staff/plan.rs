@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, CircleId, Intent, Position, PublicKeys, Rejection, Role, Rosters, StoreId, UserId,
-    limits,
+    Audience, CircleId, DeviceId, Intent, Position, PublicKeys, Rejection, Role, Rosters, StoreId,
+    UserId, limits,
 };
 
 use super::{
@@ -100,6 +100,8 @@ pub enum Remark {
     Uninvited,
     /// She is suspended, and not by this device's runs. She is put in no circle.
     Suspended,
+    /// She loses a circle, and stays in the store since this device has never seen her in a listing.
+    NeverListed,
     /// She has joined, and has yet to enter a circle with her pass.
     AwaitsPass,
     /// She is a leaver whose revocation waits for an admin's consent.
@@ -180,7 +182,7 @@ impl Plan {
 
     pub(super) fn new(
         database: &Database,
-        store: StoreId,
+        (store, device): (StoreId, DeviceId),
         listing: &Listing,
         options: Options,
     ) -> Result<Self> {
@@ -190,7 +192,9 @@ impl Plan {
         let operator = database.user()?;
         let mut history = DirectoryHistory::load(database)?;
         let known = present::circles(&rosters, &keyring, operator, &history);
-        (history.uninvited).extend(present::uninvited(&rosters, &keyring, database.unix_ms()));
+        let revoked = std::mem::take(&mut history.revoked_invitees);
+        let uninvited = present::uninvited(&rosters, &keyring, &revoked, database.unix_ms());
+        history.uninvited.extend(uninvited);
         (history.uninvited).retain(|_, user| !history.shut_out.contains_key(user));
         for person in &enrolled {
             history.uninvited.remove(&person.id);
@@ -198,6 +202,7 @@ impl Plan {
         let mut planner = Planner {
             rosters: &rosters,
             operator,
+            device,
             options,
             people: BTreeMap::new(),
             ids: BTreeMap::new(),
@@ -236,6 +241,8 @@ impl Plan {
 pub(super) struct Planner<'a> {
     pub rosters: &'a Rosters,
     pub operator: UserId,
+    /// The one that makes the plan.
+    pub device: DeviceId,
     pub options: Options,
     /// Who each of the listing's ids is.
     pub people: BTreeMap<&'a str, Person>,
@@ -266,6 +273,7 @@ impl<'a> Planner<'a> {
 
     fn match_people(&mut self, listing: &'a Listing, enrolled: &[Enrolled]) -> Result<()> {
         let by_id = BTreeMap::from_iter(enrolled.iter().map(|it| (&it.id, it)));
+        let enrolled_users = BTreeSet::from_iter(enrolled.iter().map(|it| it.user));
         let store = self.rosters.store();
         for (id, name) in &listing.people {
             let is_a_user = |it: &UserId| store.user(*it).is_some() || self.rosters.is_invited(*it);
@@ -283,6 +291,9 @@ impl<'a> Planner<'a> {
             }
             self.people.insert(id, Person::Known(user));
             self.plan.summary.kept += 1;
+            if !enrolled_users.contains(&user) {
+                self.plan.history.adopted.insert(user, name.clone());
+            }
             if let Some(known) = known.filter(|it| name_key(&it.name) != name_key(name)) {
                 self.renamed
                     .extend((!self.options.trusts_new_names).then_some(user));

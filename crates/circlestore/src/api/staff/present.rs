@@ -86,10 +86,11 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
     Ok(people)
 }
 
-/// The people whose latest invite was revoked before its time ran out, by their ids.
+/// The people whose latest invite a person has revoked, by their ids.
 pub(super) fn uninvited(
     rosters: &Rosters,
     keyring: &Keyring,
+    revoked: &BTreeSet<UserId>,
     now_ms: u64,
 ) -> BTreeMap<String, UserId> {
     let store = rosters.store();
@@ -107,7 +108,7 @@ pub(super) fn uninvited(
             // An invite also ends with the device that made it, and with its maker's time as an admin.
             let ended_with_maker = (store.principal(*maker))
                 .is_some_and(|it| it.span.until == Some(end) || !store.is_admin_at(it.user, end));
-            match ended_with_maker || code.has_expired(now_ms) {
+            match (ended_with_maker || code.has_expired(now_ms)) && !revoked.contains(&code.user) {
                 true => people.remove(&id),
                 false => people.insert(id, code.user),
             };

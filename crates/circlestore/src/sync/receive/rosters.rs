@@ -312,6 +312,10 @@ fn read_change(
         Change::Key(KeyChange::Open(opening)) => give_up_epochs(batch, *audience, &opening.void),
         Change::Snapshot(_) => snapshots::follow_snapshot(batch, *audience),
         Change::Recovery(_) => Ok(()),
+        Change::Store(StoreChange::Revoke { users, .. }) => {
+            let store = batch.sync_state.rosters.store();
+            crate::staff::history::note_revoked_invites(batch.database, store, users)
+        }
         Change::Store(StoreChange::Invite {
             keys,
             invitee: Invitee::PaperKey,
@@ -322,7 +326,6 @@ fn read_change(
         }
         Change::Store(
             StoreChange::Invite { .. }
-            | StoreChange::Revoke { .. }
             | StoreChange::Keeper { .. }
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)

@@ -1,0 +1,57 @@
+//! A staff directory renews an invite that has expired, and never one that a person has revoked.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use circlestore::{Device, Entropy, SystemEntropy, UserId, staff::Listing};
+use rusqlite::Connection;
+
+use crate::stage::{SCHEMA, Stage, new_store};
+
+const TODAY_MS: u64 = 1_800_000_000_000;
+const TOMORROW_MS: u64 = TODAY_MS + 24 * 60 * 60 * 1000;
+
+struct Clock(AtomicU64);
+
+impl Entropy for Clock {
+    fn fill(&self, bytes: &mut [u8]) {
+        SystemEntropy.fill(bytes);
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+#[test]
+fn a_revoked_invite_is_not_renewed_although_no_run_came_before_it_expired() {
+    let clock = Arc::new(Clock(TODAY_MS.into()));
+    let database = Connection::open_in_memory().unwrap();
+    let ada = Device::create_in(database, clock.clone(), &new_store(SCHEMA)).unwrap();
+    let mut stage = Stage::with_default_settings(ada.clone());
+    stage.relay.set_unix_ms(TODAY_MS);
+    let phone = stage.link(&ada);
+
+    let mut listing = Listing::default();
+    for name in ["Dan", "Eve", "Fay"] {
+        listing.people.insert(name.into(), name.into());
+    }
+    let plan = || ada.plan_directory(&listing, Default::default()).unwrap();
+    (ada.queue_directory(&plan(), Duration::from_secs(3600))).unwrap();
+    stage.sync(&[&ada, &phone]);
+    let codes = ada.directory_codes().unwrap();
+    let (eves, fays) = (codes[1].1.id(), codes[2].1.id());
+    phone.revoke(&[UserId::enrolled_by(eves)], &[]).unwrap();
+    phone.revoke(&[], &[fays]).unwrap();
+    stage.sync(&[&phone]);
+
+    clock.0.store(TOMORROW_MS, Ordering::Relaxed);
+    stage.relay.set_unix_ms(TOMORROW_MS);
+    stage.sync(&[&ada, &ada]);
+    assert_eq!(plan().invites, [("Dan".into(), "Dan".into())]);
+}
