@@ -133,15 +133,28 @@ impl Sql {
         })
     }
 
-    /// Queues a migration that was written for that schema, and returns its id in the outbox.
-    fn migrate_from(&self, python: Python<'_>, ddl: &str, schema: &str) -> PyResult<String> {
+    /// Identifies the store's rows in those of these names that are tables or views.
+    fn rows_read(&self, python: Python<'_>, names: Vec<String>) -> PyResult<RowsRead> {
+        call(python, || {
+            Ok(RowsRead(self.device.native()?.device().rows_read(&names)?))
+        })
+    }
+
+    /// Queues a migration that was written for that schema and those rows, and returns its id in the outbox.
+    fn migrate_from(
+        &self,
+        python: Python<'_>,
+        ddl: &str,
+        schema: &str,
+        read: &RowsRead,
+    ) -> PyResult<String> {
         call(python, || {
             let schema = schema.parse().map_err(Failure::bad_argument)?;
             Ok(self
                 .device
                 .native()?
                 .device()
-                .migrate_from(ddl, schema)?
+                .migrate_from(ddl, schema, read.0.as_ref())?
                 .to_string())
         })
     }
@@ -196,3 +209,7 @@ impl Sql {
         ))
     }
 }
+
+/// The rows that a migration was computed from, if any.
+#[pyclass(frozen)]
+struct RowsRead(Option<circlestore::RowsRead>);

@@ -60,7 +60,7 @@ pub use part::{
     Read, ReadThrough, Restored, RowChange, Undisputed, Undone, WritePurpose,
 };
 pub use refusal::{BadLocal, StatementRefusal};
-pub use rows::Rows;
+pub use rows::{Rows, rows_read::RowsRead};
 pub use state::conflicts::NewConflicts;
 pub use state::deletions::forgetting::Expired;
 pub use state::feed::{

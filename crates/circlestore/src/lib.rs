@@ -61,6 +61,8 @@ pub use circlestore_protocol::file::{BadFileReference, FileReference};
 pub use circlestore_protocol::{
     Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Pass, Position, StoreId, UserId, WriteId,
 };
+#[doc(hidden)]
+pub use circlestore_rows::RowsRead;
 pub use circlestore_rows::{
     AppCounters, Entropy, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage,
     FeedTable, LoggedChange, NewConflicts, ResultSet, Value, schema,

@@ -126,14 +126,19 @@ class Migration:
         # An addition erases nothing that its author had not seen.
         if self.only_adds:
             self.schema = self._device._sql.schema_head()
-        self._require_fresh_reads()
-        write: str = self._device._sql.migrate_from(script, self.schema)
+        # This comes first, so that no write can arrive between the two unnoticed.
+        telling = self.steps[: self._end_of_telling_reads()]
+        read = self._device._sql.rows_read(list({name for it in telling for name in statements.names(it.statement.sql)}))
+        self._require_fresh_reads(telling)
+        write: str = self._device._sql.migrate_from(script, self.schema, read)
         while self._sync_until(deadline) is not None and not self._is_decided(write):
             if time.monotonic() >= deadline:
                 message = f"the migration {write} is still queued, and may yet apply; see its verdict"
                 raise CirclestoreError.WaitTimeout(message)
             time.sleep(_PAUSE_AFTER_A_FAILED_SYNC)
         item = self._device.verdict(write)
+        if item.error == "ChangedSinceRead":
+            raise _read_is_stale()
         if item.error is not None:
             raise getattr(CirclestoreError, item.error)(f"the migration was {item.state}, and has changed nothing")
         return write
@@ -164,17 +169,17 @@ class Migration:
         gives_all_keys = sizes and not any(it.change and it.change.makes_keys for it in self.steps)
         return script + "/* keys: continue */" if gives_all_keys else script
 
-    def _require_fresh_reads(self) -> None:
+    def _require_fresh_reads(self, telling: list[Step]) -> None:
         """The app may have computed its changes from what it read, on a device that was behind."""
         again = Migration(self._device, self.schema, self._idle_timeout)
         try:
-            for step in self.steps[: self._end_of_telling_reads()]:
+            for step in telling:
                 if step.statement.kind is Kind.SCHEMA:
                     again.change_schema(step.statement)
                 elif step.change:
                     again.run(statements.read(" ".join(step.change.tokens)), ())
                 elif Step.of(step.statement, (), again.run(step.statement, step.values)).answer != step.answer:
-                    raise CirclestoreError.Busy("rows that this migration read have changed since; run it again")
+                    raise _read_is_stale()
         finally:
             again.end_rehearsal()
 
@@ -212,6 +217,10 @@ def _spelt(step: Step, transaction: Any) -> Step:
     if change.makes_keys and step.answer is not None:
         raise _keys_were_seen()
     return step._replace(change=change)
+
+
+def _read_is_stale() -> CirclestoreError:
+    return CirclestoreError.Busy("rows that this migration read have changed since; run it again")
 
 
 def _keys_were_seen() -> CirclestoreError:

@@ -130,6 +130,30 @@ class Migrations(RelayCase):
             self.ada.execute("UPDATE dose SET label = ? WHERE id = ?", [f"{grams} g", key])
         self.assert_refused("Busy", self.commit, "ALTER TABLE dose DROP grams")
 
+    def label_doses_while_bo_writes(self, sql):
+        """Bo's write is saved after the commit's first sync, and so just ahead of the migration."""
+        device, sync = self.ada.device, self.ada.device.sync
+
+        def sync_and_fall_behind(*timeout):
+            sync(*timeout)
+            device.sync = sync
+            self.bo_writes(sql)
+
+        self.ada.execute("BEGIN")
+        for key, grams in self.ada.execute("SELECT id, grams FROM dose").fetchall():
+            self.ada.execute("UPDATE dose SET label = ? WHERE id = ?", [f"{grams} g", key])
+        device.sync = sync_and_fall_behind
+        self.commit("ALTER TABLE dose DROP grams")
+
+    def test_computed_values_lose_to_a_write_that_arrives_during_the_commit(self):
+        with self.assertRaises(dbapi.Error) as raised:
+            self.label_doses_while_bo_writes("UPDATE dose SET grams = 3")
+        self.assertEqual(raised.exception.name, "Busy")
+        self.assertEqual(self.bo_reads("SELECT grams, label FROM dose"), [[3, "morning"]])
+        self.ada.rollback()
+        self.label_doses_while_bo_writes("INSERT INTO named VALUES ('in a table that it has not read')")
+        self.assertEqual(self.bo_reads("SELECT * FROM dose"), [[1, "3 g"]])
+
     def test_a_failed_change_of_rows_leaves_nothing_of_the_change_before_it(self):
         self.assert_refused("InvalidSql", self.commit, "ALTER TABLE dose RENAME grams TO mg", "UPDATE dose SET grams = 1")
 

@@ -30,6 +30,7 @@ mod local;
 mod migration;
 mod purge;
 mod refused_triggers;
+pub(crate) mod rows_read;
 mod scrub;
 mod soundness;
 mod strangers;

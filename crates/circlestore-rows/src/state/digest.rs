@@ -130,6 +130,11 @@ impl Sum {
         lanes
     }
 
+    pub(crate) fn hash(mut self, context: &str) -> Hash {
+        let lanes = self.settle().map(u16::to_le_bytes);
+        Hash(blake3::derive_key(context, lanes.as_flattened()))
+    }
+
     /// It must have been [added to](Self::add) or settled last, so that few elements are pending.
     fn to_stored(&self) -> Stored {
         let mut stored = [0; STORED_SIZE];

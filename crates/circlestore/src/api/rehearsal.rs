@@ -1,7 +1,7 @@
 //! What a driver needs to make one migration of a transaction, whose statements it is given one at a time.
 
 use circlestore_protocol::{Anchor, Hash};
-use circlestore_rows::schema::Schema;
+use circlestore_rows::{RowsRead, schema::Schema};
 
 use super::{membership, transaction};
 use crate::{Device, OpenTransaction, Result, storage::Database};
@@ -14,6 +14,12 @@ impl Device {
     #[doc(hidden)]
     pub fn schema_head(&self) -> Result<SchemaHead> {
         self.lock().read(|database| applied_head(database))
+    }
+
+    /// Identifies the store's rows in those of these names that are tables or views.
+    #[doc(hidden)]
+    pub fn rows_read(&self, names: &[String]) -> Result<Option<RowsRead>> {
+        (self.lock()).read(|database| Ok(database.rows().rows_read(names)?))
     }
 
     /// Begins a transaction that sees the rows as a migration would leave them. It cannot be committed.

@@ -3,7 +3,7 @@
 use circlestore_protocol::{
     Anchor, Audience, CircleId, DeviceId, Hash, MigrationTerms, WriteId, limits,
 };
-use circlestore_rows::{Draft, Loss, LossDetail, ResultSet, Rows, Value, schema::Schema};
+use circlestore_rows::{Draft, Loss, LossDetail, ResultSet, Rows, RowsRead, Value, schema::Schema};
 
 use super::membership;
 use crate::{
@@ -131,14 +131,20 @@ impl Device {
     /// As [`Self::migrate`]. With [`Allow::DESTROY`] it may erase data in every circle, seen or
     /// not.
     pub fn migrate_with(&self, ddl: &str, allow: Allow) -> Result<WriteId> {
-        self.queue_migration(ddl, allow, None)
+        self.queue_migration(ddl, allow, None, None)
     }
 
     /// As [`Self::migrate`], for statements that were written for an earlier [`Self::schema_head`]. It fails as
-    /// `SchemaChanged` if another migration has applied since, or is queued.
+    /// `SchemaChanged` if another migration has applied since, or is queued. It loses as `ChangedSinceRead` unless it
+    /// meets the same [rows](Self::rows_read) in the log.
     #[doc(hidden)]
-    pub fn migrate_from(&self, ddl: &str, schema: SchemaHead) -> Result<WriteId> {
-        self.queue_migration(ddl, Allow::default(), Some(schema))
+    pub fn migrate_from(
+        &self,
+        ddl: &str,
+        schema: SchemaHead,
+        read: Option<&RowsRead>,
+    ) -> Result<WriteId> {
+        self.queue_migration(ddl, Allow::default(), Some(schema), read)
     }
 
     fn queue_migration(
@@ -146,6 +152,7 @@ impl Device {
         ddl: &str,
         Allow { destroy }: Allow,
         written_for: Option<SchemaHead>,
+        read: Option<&RowsRead>,
     ) -> Result<WriteId> {
         let (written, ddl) = (
             ddl,
@@ -180,13 +187,17 @@ impl Device {
                 migrated.check_spares_circles(ddl)?;
             }
             file_store::mentions::note_migration(database, ddl)?;
+            let queued = QueuedMigration {
+                ddl: ddl.to_owned(),
+                terms: MigrationTerms::chained(destroy, follows, salt),
+            };
+            if let Some(read) = read {
+                queued.keep_rows_read(database, read)?;
+            }
             outbox::push(
                 database,
                 id,
-                Task::Migrate(QueuedMigration {
-                    ddl: ddl.to_owned(),
-                    terms: MigrationTerms::chained(destroy, follows, salt),
-                }),
+                Task::Migrate(queued),
                 &serde_json::json!({ "ddl": ddl, "destroy": destroy }).to_string(),
             )?;
             Ok(id)

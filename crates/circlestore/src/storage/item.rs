@@ -5,10 +5,11 @@ use circlestore_protocol::{
     Audience, CircleId, Identity, Intent, Migration, MigrationTerms, Position, Rosters, WriteId,
     WritesHash,
 };
-use circlestore_rows::{Draft, Loss, RowChange, Tentative, WritePurpose};
+use circlestore_rows::{Draft, Loss, RowChange, RowsRead, Tentative, WritePurpose};
 use serde::{Deserialize, Serialize};
 
-use super::{NewCode, lanes::Turn};
+use super::{Database, NewCode, Sql, lanes::Turn};
+use crate::Result;
 
 /// What an item asks for.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -85,6 +86,21 @@ pub(crate) struct QueuedMigration {
 impl QueuedMigration {
     pub fn sign(&self, rosters: &Rosters, identity: &Identity) -> Migration {
         Migration::sign(rosters.id(), identity, &self.ddl, self.terms)
+    }
+
+    /// The rows that it was computed from, if its author has stated any.
+    pub fn rows_read(&self, database: &Database) -> Result<Option<RowsRead>> {
+        database.get(&self.name_of_rows_read())
+    }
+
+    /// They outlast the item, since a relay's loss can bring that back to the outbox.
+    pub fn keep_rows_read(&self, database: &Database, read: &RowsRead) -> Result<()> {
+        database.put(&self.name_of_rows_read(), read)
+    }
+
+    fn name_of_rows_read(&self) -> String {
+        let head = self.terms.head_after(&self.ddl).unwrap_or_default();
+        format!("rows read by the migration {head}")
     }
 }
 

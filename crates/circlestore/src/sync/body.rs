@@ -8,7 +8,7 @@ use circlestore_protocol::{
     codec::{decode_canonical, encode},
 };
 use circlestore_rows::{
-    Correction, Loss, OpenedPart, ReplacedParents, Undisputed,
+    Correction, Loss, OpenedPart, ReplacedParents, RowsRead, Undisputed,
     schema::{Schema, SchemaMark},
 };
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ const RETIRING_CHANGES: u8 = 9;
 /// The body that ends a restating, behind the time of the latest write of each author whom it covers.
 const COVERING: u8 = 10;
 const RETURNED_TO_RESTATED: u8 = 11;
+/// A migration, and the rows that it was computed from.
+const COMPUTED_MIGRATION: u8 = 12;
 /// It leaves room for further kinds of body.
 const MARKED: u8 = 16;
 
@@ -181,7 +183,7 @@ impl ReturnedPart {
 #[allow(clippy::large_enum_variant, reason = "nearly every body is changes")]
 pub(super) enum PartBody {
     Changes(OpenedPart),
-    Migration(Migration),
+    Migration(Migration, Option<RowsRead>),
     Contents(Box<SealedManifest>),
     /// Changes or contents that [only some schemas](Self::under) may read.
     Marked(SchemaMark, Box<Self>),
@@ -225,8 +227,11 @@ impl PartBody {
         schema.mark(migrations.filter(|it| !rosters.store().has_settled(*it))?)
     }
 
-    pub fn of_migration(migration: &Migration) -> Vec<u8> {
-        encode(&(MIGRATION, migration))
+    pub fn of_migration(migration: &Migration, read: Option<RowsRead>) -> Vec<u8> {
+        match read {
+            Some(read) => encode(&(COMPUTED_MIGRATION, migration, read)),
+            None => encode(&(MIGRATION, migration)),
+        }
     }
 
     /// The reverse of [`Self::covering`], if the part is of that kind.
@@ -319,6 +324,13 @@ impl PartBody {
                     })
                 })
             }
+            [COMPUTED_MIGRATION, rest @ ..]
+                if write.format.rules().migrations_state_their_reads =>
+            {
+                decode_canonical(rest).map_or(Self::Malformed, |(migration, read)| {
+                    Self::Migration(migration, Some(read))
+                })
+            }
             _ => Self::decode(bytes),
         };
         match body {
@@ -345,7 +357,7 @@ impl PartBody {
         match bytes {
             [CHANGES, part @ ..] => OpenedPart::decode(part).map_or(Self::Malformed, Self::Changes),
             [MIGRATION, migration @ ..] => {
-                decode_canonical(migration).map_or(Self::Malformed, Self::Migration)
+                decode_canonical(migration).map_or(Self::Malformed, |it| Self::Migration(it, None))
             }
             [CONTENTS, contents @ ..] => {
                 decode_canonical(contents).map_or(Self::Malformed, Self::Contents)

@@ -414,7 +414,7 @@ impl Audit {
                 (!changes.is_empty() || self.filter.passes_all())
                     .then_some(AuditAction::Rows(changes))
             }
-            PartBody::Migration(it) => rows
+            PartBody::Migration(it, _) => rows
                 .log_describer()
                 .lists_migration(position, &self.filter)
                 .then_some(AuditAction::Migration(it.ddl)),

@@ -3,7 +3,7 @@
 use circlestore_protocol::{
     Anchor, Audience, Migration, Position, Rejection, VerifiedEntry, Write, WriteKind,
 };
-use circlestore_rows::Loss;
+use circlestore_rows::{Loss, RowsRead};
 
 use super::batch::ReceiveBatch;
 use crate::{
@@ -46,6 +46,7 @@ pub(super) fn migrate(
     entry: &VerifiedEntry,
     write: &Write,
     migration: &Migration,
+    read: Option<&RowsRead>,
 ) -> Result<Option<&'static str>> {
     late_writes::prepare_for_migration(batch.database, batch.identity.id(), position)?;
     batch.take_writes_off()?;
@@ -72,6 +73,10 @@ pub(super) fn migrate(
         Some(Loss::SchemaChanged.name())
     } else if terms.destroys() && store.forbids_destroying(admin, position, is_given_back) {
         Some(Rejection::NeedsConsent.name())
+    } else if let Some(read) = read
+        && !rows.still_has(read)?
+    {
+        Some(Loss::ChangedSinceRead.name())
     } else {
         let outcome = rows.migrate_among(position, &migration.ddl, terms, &|it| {
             store

@@ -236,10 +236,10 @@ fn fold(
     if opened.is_empty() && own_entries::await_unseen(batch, position, entry, write)? {
         return Ok(());
     }
-    if let [(Audience::Store, PartBody::Migration(migration))] = &opened[..]
+    if let [(Audience::Store, PartBody::Migration(migration, read))] = &opened[..]
         && migrations::may_migrate(batch.sync_state, position, entry, write, migration)
     {
-        let error = migrations::migrate(batch, position, entry, write, migration)?;
+        let error = migrations::migrate(batch, position, entry, write, migration, read.as_ref())?;
         return conclude(
             batch,
             position,

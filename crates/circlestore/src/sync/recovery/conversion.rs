@@ -90,7 +90,7 @@ fn keep_own_writes(batch: &ReceiveBatch<'_>) -> Result<()> {
             let (_, task, parts) = kept.or_insert((place, None, Vec::new()));
             match body {
                 Some(PartBody::Changes(part)) => parts.push((audience, part)),
-                Some(PartBody::Migration(it)) => {
+                Some(PartBody::Migration(it, _)) => {
                     *task = Some(Task::Migrate(QueuedMigration {
                         ddl: it.ddl,
                         terms: it.terms,

@@ -265,7 +265,7 @@ impl Planner<'_> {
             Task::Migrate(_) if !self.is_current() => None,
             Task::Migrate(queued) => {
                 let migration = queued.sign(&self.sync_state.rosters, self.identity);
-                let body = PartBody::of_migration(&migration);
+                let body = PartBody::of_migration(&migration, queued.rows_read(self.database)?);
                 let part = plain_part((self.database, self.sync_state), Audience::Store, body);
                 Some(SendPlan::as_it_is(item, vec![part]))
             }
