@@ -118,6 +118,6 @@ only from its enrolment on.
 
 ## What is left
 
-- A write that was being sent when the other copy's arrived is set aside, although an honest relay has discarded it.
+- A write that was being sent when the other copy's arrived was set aside. [Now every write moves](listed-writes.md).
 - The times in a checkpoint are [its publisher's word](../docs/internals/security.md#limits). No vouch covers them.
 - A copy that writes to an audience more often than once in a round trip can keep the other's moved writes waiting.

@@ -1,6 +1,6 @@
 # check-10: a restored backup's write never gets its verdict
 
-Status: undone on purpose. Such a write now ends as `unknown` ([format 7](../format-7.md)). The rest of this page is from before that.
+Status: fixed. The fix on this page was undone in [format 7](../format-7.md), and [K64](K64-a-backups-write-ends-unknown.md) has the present one.
 
 **How it shows.** Every party is honest.
 

@@ -1,6 +1,6 @@
 # seeds-13: a backup shows `unknown` for a write whose entry it has folded
 
-Status: fixed, unless the load is interrupted. The write applies once, and the rows are right.
+Status: fixed.
 
 **How it showed.** Seed 4669 at e96bb40f. A copy of a device was backed up while it was taking a new id, with a write to a circle queued. It logged that write under the new id, and then another to the same circle.
 The backup was restored after the log had been trimmed. It showed the first write as `unknown`, with `DeviceCopied`.
@@ -12,4 +12,6 @@ The checker allows `unknown` only where a checkpoint of the same audience has pa
 **Fix.** The load notes verdicts for the next id too. `sync/copies/early_verdicts.rs` keeps them until that id's receipts have come.
 To finish the writes at once would count them under the old id, and ahead of earlier ones to the store. With this change alone, the seed holds at e96bb40f.
 
-**What is left.** A staging copy does not save these verdicts, because its record must keep the bytes of format 6. If the process ends in the middle of such a load, the writes that it had folded can still end as `unknown`.
+**What was left (K65).** A staging copy does not save these verdicts, because its record must keep the bytes of format 6. If the process ends in the middle of such a load, the writes that it had folded can still end as `unknown`.
+
+**Second fix.** [The relay's lists](../listed-writes.md) replace those verdicts. They are on disk before the load begins. `a_backup_from_the_middle_of_a_change_of_id_gets_its_verdicts_however_often_it_is_killed`, in `copies_verdicts.rs`, has this.

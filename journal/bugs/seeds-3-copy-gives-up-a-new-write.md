@@ -26,7 +26,7 @@ lacked for three seconds. The write was given up at once. There are two rules fo
 
 The last two tests of `unreadable_circles.rs` and `a_backups_new_write_is_not_given_up_although_its_circle_was_trimmed_for_a_false_checkpoint` have these.
 
-**The limit.** After that wait the write ends as `unknown`, with its content kept. So it does if the numbers have no time to tell two writes apart, as for rows that were restated after a restart of format 6, or a write of format 5.
+**The limit (K66), since lifted.** After that wait the write ended as `unknown`, with its content kept. So it does if the numbers have no time to tell two writes apart, as for rows that were restated after a restart of format 6, or a write of format 5.
 The device cannot tell this history from one in which a third copy has logged the write and the relay hides that. Each way out costs more:
 
 | option | cost |
@@ -36,6 +36,9 @@ The device cannot tell this history from one in which a third copy has logged th
 | Have the relay state the hash, and the last id in it | Readers do not require ids to rise. So a relay with three copies can hide the write behind an older one, and have it applied twice. |
 | Send it unnamed, and let readers compare times | A verdict would depend on the times in checkpoints, which no vouch covers. One member could make readers diverge. |
 | Have relays keep every id | 8 bytes a write for ever. |
+
+Now it goes by [the relay's list](../listed-writes.md) of the other ids' writes. The device cannot check that list, but readers do, since the write names its hash. The list has every id, so it cannot hide the write.
+`a_write_that_waits_for_such_a_circle_does_not_stop_one_to_the_store` ended with `unknown` before, and now with `applied`.
 
 **Attacked.** By reading only, and before checkpoints and restarts were counted. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
 A relay cannot get that by hiding, adding or reordering entries, since the hash covers each write's id in order. Nothing was found.

@@ -4,7 +4,7 @@
 //! ```text
 //! relay   Challenge
 //! device  Hello                      or Enrol, answered by Saved or Refused, which ends the connection
-//! relay   Rosters*  (Own | OwnProofs)*  Welcome    the keys are current: the device may now Submit
+//! relay   Rosters*  (Own | OwnProofs | OwnWrites)*  Welcome    the keys are current: the device may now Submit
 //! relay   (Rosters*  Private?  Block)*   from the device's data cursor to the head, then live
 //! ```
 //!
@@ -71,6 +71,17 @@ pub struct EntryReceipt {
     pub stamp: Stamp,
     /// Where it is.
     pub position: Position,
+}
+
+/// A relay's word that a write is in its author's [hash](crate::SequenceNumbers::writes_hash) for some audiences.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedWrite {
+    /// The write's id.
+    pub id: WriteId,
+    /// Its [entry's sequence number](Stamp::number).
+    pub number: u64,
+    /// Those that it has a part for.
+    pub audiences: Vec<Audience>,
 }
 
 /// A device, or an unused code, says who it is and how far it has read.
@@ -556,4 +567,6 @@ pub enum ToDevice {
     Kept(Vec<crate::KeptWrites>),
     /// Answers `File`.
     File(crate::file::FileReply),
+    /// Comes before `Welcome`: the next of the writes that one of the device's ids has made since its data cursor.
+    OwnWrites(crate::DeviceId, Vec<ListedWrite>),
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use circlestore_protocol::{Chunk, Position, message::EntryReceipt};
 use circlestore_relay::{
     engine::{
-        Chunks, Engine, Trimming, Upload,
+        Chunks, Engine, EntryKind, FiledReceipt, Trimming, Upload,
         mirror::{MirrorError, Mirrored, Objects, Settings, forging},
     },
     testing::Faulty,
@@ -104,7 +104,16 @@ async fn edit(engine: &Mirrored) {
         position: record.position(),
     };
     engine
-        .keep_receipts(store, &[(publisher, receipt)])
+        .keep_receipts(
+            store,
+            &[(
+                publisher,
+                FiledReceipt {
+                    receipt,
+                    kind: EntryKind::Unsequenced,
+                },
+            )],
+        )
         .await
         .unwrap();
     engine.trim(store, &[record]).await.unwrap();

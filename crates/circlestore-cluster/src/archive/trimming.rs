@@ -4,12 +4,15 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode, message::EntryReceipt};
-use circlestore_relay::{engine::RECEIPTS, record::Record};
+use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
+use circlestore_relay::{
+    engine::{FiledReceipt, RECEIPTS},
+    record::Record,
+};
 
 use super::{
     Archive, ArchiveConnection, AtLeast, BULK_PACE, Edition, bytes_in, index_rows, number,
-    pieces::Whole, value_in,
+    pieces::Whole,
 };
 use crate::fault::Fault;
 
@@ -22,8 +25,8 @@ const FILE: &str =
     ON CONFLICT DO NOTHING";
 const FORGET: &str = "DELETE FROM receipts WHERE ctid = ANY(ARRAY(
     SELECT old.ctid FROM unnest($2::bytea[], $3::bigint[]) AS forgotten (device, through), LATERAL (
-        SELECT ctid FROM receipts WHERE store = $1 AND device = forgotten.device AND number <= through OFFSET 0) AS old))";
-const FILED: &str = "SELECT receipt FROM receipts WHERE store = $1 AND device = $2 AND position > $3 AND position <= $4 ORDER BY number";
+        SELECT ctid FROM receipts WHERE store = $1 AND device = forgotten.device AND number BETWEEN 0 AND through OFFSET 0) AS old))";
+const FILED: &str = "SELECT receipt FROM receipts WHERE store = $1 AND device = $2 AND position > $3 AND position <= $4 ORDER BY abs(number)";
 const TRIM_RECORDS: &str = "DELETE FROM records WHERE store = $1 AND position = ANY($2)";
 const TRIM_WRAPS: &str = "DELETE FROM wraps WHERE store = $1 AND position = ANY($2)";
 const DROP_WRAPS: &str =
@@ -79,32 +82,30 @@ impl Archive {
     pub async fn keep_receipts(
         &self,
         store: StoreId,
-        receipts: &[(DeviceId, EntryReceipt)],
+        receipts: &[(DeviceId, FiledReceipt)],
     ) -> Result<((), Edition), Fault> {
-        let (devices, numbers, positions, encoded): &(Vec<_>, Vec<_>, Vec<_>, Vec<_>) = &receipts
+        let (devices, keys, positions, encoded): &(Vec<_>, Vec<_>, Vec<_>, Vec<_>) = &receipts
             .iter()
             .map(|(device, it)| {
                 (
                     &device.0[..],
-                    it.stamp.number as i64,
-                    number(it.position),
+                    it.key(),
+                    number(it.receipt.position),
                     encode(it),
                 )
             })
             .collect();
         let mut latest = BTreeMap::new();
-        for (device, number) in devices.iter().zip(numbers) {
-            latest
-                .entry(*device)
-                .and_modify(|it: &mut i64| *it = *number.max(it))
-                .or_insert(*number);
+        for (device, filed) in receipts {
+            let highest: &mut i64 = latest.entry(&device.0[..]).or_default();
+            *highest = (filed.receipt.stamp.number as i64).max(*highest);
         }
         let (forgetful, through): &(Vec<_>, Vec<_>) = &latest
             .into_iter()
             .map(|(device, number)| (device, number - RECEIPTS as i64))
             .unzip();
         let change = |node: ArchiveConnection| async move {
-            node.query(FILE, &[&&store.0[..], devices, numbers, positions, encoded])
+            node.query(FILE, &[&&store.0[..], devices, keys, positions, encoded])
                 .await?;
             node.query(FORGET, &[&&store.0[..], forgetful, through])
                 .await
@@ -119,12 +120,14 @@ impl Archive {
         device: DeviceId,
         after: Position,
         through: Position,
-    ) -> Result<Vec<EntryReceipt>, Fault> {
+    ) -> Result<Vec<FiledReceipt>, Fault> {
         let (store, after, through) = (&at_least.store.0[..], number(after), number(through));
         let rows = self
             .look(at_least, FILED, &[&store, &&device.0[..], &after, &through])
             .await?;
-        rows.iter().map(|row| value_in(row, |_| true)).collect()
+        rows.iter()
+            .map(|row| FiledReceipt::decode(row.try_get(0)?).or(Err(Fault::DamagedCopy)))
+            .collect()
     }
 
     pub async fn trim(&self, store: StoreId, records: &[Record]) -> Result<((), Edition), Fault> {

@@ -6,9 +6,9 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId, message::EntryReceipt};
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId};
 use circlestore_relay::{
-    engine::{Batch, Chunks, EngineError, Trimming, Upload},
+    engine::{Batch, Chunks, EngineError, FiledReceipt, Trimming, Upload},
     record::Record,
 };
 use futures_util::future::try_join_all;
@@ -226,7 +226,7 @@ impl Trimming for Clustered {
     async fn keep_receipts(
         &self,
         store: StoreId,
-        receipts: &[(DeviceId, EntryReceipt)],
+        receipts: &[(DeviceId, FiledReceipt)],
     ) -> Result<(), EngineError> {
         self.logs.etcd.check_is_converted().await?;
         self.logs
@@ -243,7 +243,7 @@ impl Trimming for Clustered {
         device: DeviceId,
         after: Position,
         through: Position,
-    ) -> Result<Vec<EntryReceipt>, EngineError> {
+    ) -> Result<Vec<FiledReceipt>, EngineError> {
         let latest = self.logs.latest(store).await?;
         if latest.edition == Edition::default() {
             return Ok(Vec::new());

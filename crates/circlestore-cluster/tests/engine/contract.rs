@@ -4,9 +4,9 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use circlestore_cluster::{ClusterStorage, Clustered};
-use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId, message::EntryReceipt};
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId};
 use circlestore_relay::{
-    engine::{Batch, Chunks, Engine, EngineError, LogRange, Page, Trimming, Upload},
+    engine::{Batch, Chunks, Engine, EngineError, FiledReceipt, LogRange, Page, Trimming, Upload},
     record::{FiledWrap, Record, Tip},
     testing::contract,
 };
@@ -165,7 +165,7 @@ impl Trimming for Archiving {
     async fn keep_receipts(
         &self,
         store: StoreId,
-        receipts: &[(DeviceId, EntryReceipt)],
+        receipts: &[(DeviceId, FiledReceipt)],
     ) -> Result<()> {
         self.engine.keep_receipts(store, receipts).await
     }
@@ -176,7 +176,7 @@ impl Trimming for Archiving {
         device: DeviceId,
         after: Position,
         through: Position,
-    ) -> Result<Vec<EntryReceipt>> {
+    ) -> Result<Vec<FiledReceipt>> {
         self.engine.receipts(store, device, after, through).await
     }
 

@@ -563,7 +563,15 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
         }]))
         + &line(ToRelay::OutboxWaits)
         + &line(ToRelay::AskCircleReservation(Default::default()))
-        + &vectors_of_files();
+        + &vectors_of_files()
+        + &line(ToDevice::OwnWrites(
+            Default::default(),
+            vec![circlestore_protocol::message::ListedWrite {
+                id: circlestore_protocol::WriteId([3; 8]),
+                number: 300,
+                audiences: vec![STORE],
+            }],
+        ));
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

@@ -90,7 +90,7 @@ impl ClusterMirror {
         self.put(&layout::contents(store, copy), &contents).await?;
         let mut receipts = original.receipts(&trim_points);
         while let Some(some) = receipts.next().await? {
-            self.put_piece(original, copy, Piece::Receipts(some))
+            self.put_piece(original, copy, Piece::FiledReceipts(some))
                 .await?;
         }
         copy.end = log.tip();

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::ClusterMirror;
 pub(super) use crate::engine::mirror::CLUSTER as OWNER;
 use crate::{
-    engine::{Batch, Restriction, Upload, mirror::MirrorError},
+    engine::{Batch, FiledReceipt, Restriction, Upload, mirror::MirrorError},
     record::Tip,
 };
 
@@ -52,11 +52,13 @@ pub(super) struct FullCopy {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Piece {
     Records(Batch),
+    /// Only a copy from before format 8 has this.
     Receipts(Vec<(DeviceId, EntryReceipt)>),
     /// With the anchor.
     TrimPoints(Bytes, Option<Bytes>),
     /// Says that the copy has [`Contents`]. One from before format 8 gets them with its next filing.
     HasContents,
+    FiledReceipts(Vec<(DeviceId, FiledReceipt)>),
 }
 
 /// What a filing has left of a store beside its full copy. A listing cannot show what is missing, and this does.

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     TransferError::Destination,
-    engine::{Batch, Engine, EngineError, Restriction, Upload, mirror::MirrorError},
+    engine::{Batch, Engine, EngineError, FiledReceipt, Restriction, Upload, mirror::MirrorError},
     record::{FullRecord, LogHash},
 };
 
@@ -342,7 +342,11 @@ async fn extend(
 async fn apply(store: StoreId, piece: Piece, into: &dyn Engine) -> Result<(), EngineError> {
     match piece {
         Piece::Records(records) => into.import(store, records).await,
-        Piece::Receipts(receipts) => into.keep_receipts(store, &receipts).await,
+        Piece::Receipts(bare) => {
+            into.keep_receipts(store, &FiledReceipt::all_bare(&bare))
+                .await
+        }
+        Piece::FiledReceipts(receipts) => into.keep_receipts(store, &receipts).await,
         Piece::TrimPoints(points, anchor) => into.raise_trim_points(store, 0, points, anchor).await,
         Piece::HasContents => Ok(()),
     }

@@ -8,6 +8,7 @@ mod embedded;
 mod erasing;
 pub mod mirror;
 mod page;
+mod receipts;
 mod restrictions;
 mod trimming;
 
@@ -23,8 +24,9 @@ pub use self::{
     chunks::{Chunks, Upload},
     embedded::{Embedded, OpenError, OperatedFolder, is_a_url},
     page::{LogRange, Page},
+    receipts::{EntryKind, FiledReceipt, RECEIPTS},
     restrictions::{Restriction, Restrictions, StoreSize},
-    trimming::{RECEIPTS, Trimming},
+    trimming::Trimming,
 };
 use crate::record::{FiledWrap, FullRecord, Record, Tip};
 

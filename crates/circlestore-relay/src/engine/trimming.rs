@@ -2,13 +2,10 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, Position, StoreId, message::EntryReceipt};
+use circlestore_protocol::{DeviceId, Position, StoreId};
 
-use super::{Batch, EngineError};
+use super::{Batch, EngineError, FiledReceipt};
 use crate::record::Record;
-
-/// How many receipts of trimmed entries are kept for each device.
-pub const RECEIPTS: u64 = 4096;
 
 /// The half of an [`super::Engine`] that lets a log be trimmed. Each change is as durable as the
 /// log when its call returns, and every later call sees it.
@@ -44,12 +41,12 @@ pub trait Trimming: Send + Sync + 'static {
     /// lost.
     async fn anchor(&self, store: StoreId) -> Result<Option<Bytes>, EngineError>;
 
-    /// Files receipts under their devices, by number. Adding one deletes those [`RECEIPTS`] or more
-    /// numbers before it.
+    /// Files receipts under their devices, by [key](FiledReceipt::key). Adding one deletes those whose keys are
+    /// positive, and [`super::RECEIPTS`] or more below its number.
     async fn keep_receipts(
         &self,
         store: StoreId,
-        receipts: &[(DeviceId, EntryReceipt)],
+        receipts: &[(DeviceId, FiledReceipt)],
     ) -> Result<(), EngineError>;
 
     /// A device's filed receipts with positions after `after` and up to `through`, in order.
@@ -59,7 +56,7 @@ pub trait Trimming: Send + Sync + 'static {
         device: DeviceId,
         after: Position,
         through: Position,
-    ) -> Result<Vec<EntryReceipt>, EngineError>;
+    ) -> Result<Vec<FiledReceipt>, EngineError>;
 
     /// Deletes some records with their wraps, at most a megabyte's worth and one more, which `read` and
     /// `follow` then pass over. None is the log's last record. Some may be gone already.

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use circlestore_protocol::{Audience, DeviceId, Position, SequenceProof, message::EntryReceipt};
+use circlestore_protocol::{Audience, DeviceId, Position, SequenceProof};
 
 use super::StoreLog;
 use crate::{
     Alarm, Unserved,
     context::page_cache::SharedPage,
-    engine::{LogRange, Page},
+    engine::{FiledReceipt, LogRange, Page},
     limits::{ReadLane, ReadTurn},
     record::{Record, RecordStream},
     state::TrimPoints,
@@ -162,7 +162,7 @@ impl StoreLog {
         after: Position,
         through: Position,
         lane: ReadLane,
-    ) -> Result<(Vec<EntryReceipt>, Vec<SequenceProof>, Position), Unserved> {
+    ) -> Result<(Vec<FiledReceipt>, Vec<SequenceProof>, Position), Unserved> {
         let mut log_range = LogRange {
             stream: RecordStream::Author(device),
             after,
@@ -179,7 +179,7 @@ impl StoreLog {
             page => (page?, true),
         };
         let end = page.reach(log_range.through);
-        let mut receipts: Vec<_> = page.items.iter().map(Record::receipt).collect();
+        let mut receipts: Vec<_> = page.items.iter().map(FiledReceipt::of).collect();
         if !is_whole {
             // A receipt is filed before its record goes, so reading in this order misses none.
             receipts.extend(
@@ -190,8 +190,8 @@ impl StoreLog {
                     )
                     .await?,
             );
-            receipts.sort_by_key(|receipt| receipt.position);
-            receipts.dedup();
+            receipts.sort_by_key(|it| it.receipt.position);
+            receipts.dedup_by_key(|it| it.receipt);
         }
         let proofs = page
             .items

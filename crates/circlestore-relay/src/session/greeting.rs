@@ -13,6 +13,7 @@ use super::{
     feed::{Feed, Stream},
     offers,
     parted::{PartedDevice, check_mark, lacks},
+    receipts::{send_other_ids_writes, send_own},
     replies::Replies,
     requests::Requests,
     revoked,
@@ -136,6 +137,7 @@ pub(super) async fn greet(
         outlet,
     )
     .await?;
+    send_other_ids_writes(log, reader, hello.data.position, head.position, outlet).await?;
     // An offer takes up to a second on a slow link, and a write would wait for it. A device that is in
     // reach of the tail is advised to load afterwards instead.
     let is_in_reach = log.view().tail.reaches_back_to(hello.data.position);
@@ -357,40 +359,4 @@ fn earlier_restart(log: &StoreLog, hello: &Hello, is_live: bool) -> Option<Write
     let restart =
         restarts.rfind(|it| it.position <= cursor || (is_live && cursor > Position::START));
     restart.filter(|_| is_unchecked).map(|it| it.id)
-}
-
-pub(super) async fn send_own(
-    log: &StoreLog,
-    reader: Reader,
-    mut after: Position,
-    through: Position,
-    outlet: &mut Outlet<'_>,
-) -> Result<(), End> {
-    // A device takes the last proof to be its latest write's, which is not known of one that has been forgotten.
-    let knows_latest = log.view().state.last_write_sequence(reader.id).is_some();
-    // The record of the latest write may have been trimmed, but the state keeps its proof.
-    let mut latest = {
-        let view = log.view();
-        let has_news = view
-            .state
-            .last(reader.id)
-            .is_some_and(|last| last.position > after);
-        view.state
-            .last_write_sequence(reader.id)
-            .filter(|_| has_news)
-    };
-    while after < through {
-        let receipts = log.receipts(reader.id, after, through, outlet.lane(ReadLane::Greeting));
-        let (receipts, mut proofs, end) = outlet.await_read(receipts).await?;
-        if !receipts.is_empty() {
-            outlet.send(&ToDevice::Own(receipts)).await?;
-        }
-        latest = latest.filter(|latest| !proofs.contains(latest));
-        proofs.extend(latest.take_if(|_| end >= through));
-        if knows_latest && !proofs.is_empty() {
-            outlet.send(&ToDevice::OwnProofs(proofs)).await?;
-        }
-        after = end;
-    }
-    Ok(())
 }

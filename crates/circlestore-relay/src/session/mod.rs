@@ -22,6 +22,7 @@ mod offers;
 mod outlet;
 mod parted;
 mod pieces;
+mod receipts;
 mod replies;
 mod requests;
 mod resting;

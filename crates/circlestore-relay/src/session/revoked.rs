@@ -15,7 +15,7 @@ use circlestore_protocol::{
 };
 
 use super::{
-    End, Outlet, Reader, greeting::send_own, outlet::DataKind, rosters::send_changes_alone,
+    End, Outlet, Reader, outlet::DataKind, receipts::send_own, rosters::send_changes_alone,
 };
 use crate::{
     Unserved,

@@ -1,6 +1,6 @@
 //! Reading a store that is being copied, while its relays append to it and trim it.
 
-use circlestore_protocol::{Audience, DeviceId, Position, StoreId, message::EntryReceipt};
+use circlestore_protocol::{Audience, DeviceId, Position, StoreId};
 use futures_util::{StreamExt, stream::BoxStream};
 
 use super::{
@@ -8,7 +8,7 @@ use super::{
     TransferError::{self, Damaged, Diverged, Incomplete, Source},
 };
 use crate::{
-    engine::{Batch, Engine, EngineError, LogRange, RECEIPTS},
+    engine::{Batch, Engine, EngineError, FiledReceipt, LogRange, RECEIPTS},
     record::{Record, RecordStream, Tip},
     state::TrimPoints,
 };
@@ -135,8 +135,8 @@ impl LogReader<'_> {
 }
 
 impl ReceiptReader<'_> {
-    /// A few thousand at most.
-    pub async fn next(&mut self) -> Result<Option<Vec<(DeviceId, EntryReceipt)>>, TransferError> {
+    /// Those of whole devices, until there are a few thousand.
+    pub async fn next(&mut self) -> Result<Option<Vec<(DeviceId, FiledReceipt)>>, TransferError> {
         let (Original { store, engine }, trimmed) = (self.original, self.changes.through);
         let mut receipts = Vec::new();
         while receipts.len() < RECEIPTS as usize {

@@ -4,6 +4,7 @@ use circlestore_protocol::Audience;
 
 use crate::{
     Unserved,
+    engine::FiledReceipt,
     engine::LogRange,
     limits::ReadLane,
     log::StoreLog,
@@ -84,7 +85,7 @@ impl<'a> Doomed<'a> {
         }
         let receipts: Vec<_> = records
             .iter()
-            .map(|record| (record.entry.author, record.receipt()))
+            .map(|record| (record.entry.author, FiledReceipt::of(record)))
             .collect();
         context
             .engine()

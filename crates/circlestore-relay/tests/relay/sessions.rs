@@ -280,15 +280,17 @@ fn a_device_learns_which_of_its_entries_are_in_the_log_before_it_is_welcomed() {
     assert!(
         matches!(told.pop(), Some(ToDevice::Welcome { head, .. }) if head.position == world.head())
     );
-    let (mut own, mut proven) = (Vec::new(), Vec::new());
+    let (mut own, mut proven, mut listed) = (Vec::new(), Vec::new(), Vec::new());
     for message in told {
         match message {
             ToDevice::Own(page) => own.extend(page),
+            ToDevice::OwnWrites(_, writes) => listed.extend(writes.iter().map(|write| write.id)),
             ToDevice::OwnProofs(proofs) => proven.extend(proofs.iter().map(|proof| proof.id)),
             other => panic!("{other:?}"),
         }
     }
     assert_eq!(own, receipts);
+    assert_eq!(listed, proven);
     assert_eq!(
         proven,
         receipts

@@ -223,6 +223,7 @@ fn a_device_away_for_longer_than_the_retention_gets_a_cover_and_its_receipts() {
         [
             ToDevice::Own(_),
             ToDevice::OwnProofs(_),
+            ToDevice::OwnWrites(..),
             ToDevice::Welcome { .. }
         ]
     ));

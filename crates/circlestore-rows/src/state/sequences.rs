@@ -173,6 +173,29 @@ impl<'a> Sequences<'a> {
         Ok(select.exists((audience.to_string(), sql(author), sequence, time))?)
     }
 
+    /// The time up to which the author's writes [may be in the outbox](Self::may_have).
+    pub fn unchecked_time(&self, audience: Audience, author: Position) -> Result<u64> {
+        let mut select = self.prepare(
+            "SELECT made_unchecked FROM circlestore__numbers WHERE audience = ? AND author = ?",
+        )?;
+        let found = select.query_row((audience.to_string(), sql(author)), |row| row.get(0));
+        Ok(found.optional()?.map_or(0, i64::cast_unsigned))
+    }
+
+    /// Replaces [that time](Self::unchecked_time), once a checkpoint's writes have been compared with the outbox after all.
+    pub fn set_unchecked_time(
+        &self,
+        audience: Audience,
+        author: Position,
+        time: u64,
+    ) -> Result<()> {
+        let mut update = self.prepare(
+            "UPDATE circlestore__numbers SET made_unchecked = ? WHERE audience = ? AND author = ?",
+        )?;
+        update.execute((time.cast_signed(), audience.to_string(), sql(author)))?;
+        Ok(())
+    }
+
     /// When the latest of the author's writes in the audience was made, in the ticks of its device's clock. That may be
     /// the word of a checkpoint's publisher.
     pub fn latest_write_time(&self, audience: Audience, author: Position) -> Result<u64> {

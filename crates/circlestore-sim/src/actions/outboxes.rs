@@ -23,6 +23,9 @@ pub fn begin(world: &mut World, seed: u64) {
     let (dismisses, has_gaps) = (seed % 5 == 3, seed % 7 == 5);
     if has_gaps {
         world.relays.engine.keep_fewer_receipts(FEW_RECEIPTS);
+        if seed % 14 == 5 {
+            world.relays.engine.keep_no_receipt_for_good();
+        }
         world.checker.receipts_kept = Some(FEW_RECEIPTS);
     }
     world.outbox_habits = Some(OutboxHabits {

@@ -412,10 +412,11 @@ pub const MUTANTS: &[Mutant] = &[
         edit(COPIES, "if identity::is_by_another_copy(batch.database, &proof)?", "if false"),
     ]},
     Mutant { name: "a-copy-resends-what-another-took", breaks: Order, edits: &[
-        edit(IDENTITY, "item.saved.is_none() && *sequence <= successor.last_made && !is_moved", "false && is_moved"),
+        edit(COPIES, "if is_final {", "if is_final && false {"),
+        edit("circlestore/src/sync/send/plan/shared_writes.rs", "if !others.moved().iter().any(may_hold_it) {", "if true || others.moved().iter().any(may_hold_it) {"),
     ]},
     Mutant { name: "a-copy-gives-up-its-new-writes", breaks: Outcome, edits: &[
-        edit(IDENTITY, "was_not_shared && !item.may_be_signed", "was_not_shared && false"),
+        edit(IDENTITY, "(!is_moved || is_unaccounted(database, item))", "(!is_moved || true)"),
     ]},
     Mutant { name: "a-copy-rejects-what-another-logged", breaks: Outcome, edits: &[
         edit(COPIES, "identity::is_unaccounted(database, item) || copies.any(may_hold_it)", "false && copies.any(may_hold_it)"),
@@ -431,7 +432,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-relay/src/trimming/sweep.rs", "&& !trim_points.stands_on(audience, position)", ""),
     ]},
     Mutant { name: "load-takes-own-writes-as-applied", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/receive/verdicts.rs", "audiences.iter().map(|it| it.0))?", "audiences.iter().map(|it| it.0).take(0))?"),
+        edit("circlestore/src/sync/receive/verdicts.rs", "audiences.iter().map(|it| it.0);", "audiences.iter().map(|it| it.0).take(0);"),
     ]},
     Mutant { name: "a-user-seconds-her-own-full_checkpoint", breaks: Saved, edits: &[
         edit("circlestore-relay/src/trimming/trim_basis.rs", "full_checkpoint.user != second.user", "full_checkpoint.position != second.position"),

@@ -113,9 +113,8 @@ fn a_write_that_was_rejected_is_rejected_again_by_a_backup_that_has_nothing_behi
     });
 }
 
-/// The migration is given up at once, out of its turn, while the write is still to be withdrawn.
 #[test]
-fn a_write_in_doubt_is_kept_as_a_conflict_although_a_migration_behind_it_is_given_up() {
+fn a_backup_sends_a_write_and_a_migration_that_a_lost_copy_had_taken_along() {
     stage(2, |world, _| {
         world.back_up(FOUNDER);
         world.insert(FOUNDER, &[Store])?;
@@ -130,14 +129,14 @@ fn a_write_in_doubt_is_kept_as_a_conflict_although_a_migration_behind_it_is_give
         world.settle()?;
         let sql = "SELECT state, error FROM circlestore_outbox WHERE kind = 'migrate'";
         let migration = world.phones[FOUNDER].device().query(sql, &[])?.rows;
-        assert_eq!(migration, [["unknown", "DeviceCopied"].map(Value::from)]);
-        assert_eq!(world.states_of_writes(FOUNDER), ["unknown".into()]);
+        assert_eq!(migration, [["applied".into(), Value::Null]]);
+        assert_eq!(world.states_of_writes(FOUNDER), ["applied".into()]);
         world.crash(FOUNDER, DiskFailure::Kill)?;
         world.insert(FOUNDER, &[Store])?;
         world.settle()?;
         assert_eq!(
             world.states_of_writes(FOUNDER),
-            ["unknown", "applied"].map(Value::from)
+            ["applied"; 2].map(Value::from)
         );
         Ok(())
     });

@@ -209,10 +209,9 @@ fn a_write_that_was_rejected_stays_so_in_an_older_backup_although_its_right_is_b
     });
 }
 
-/// The first copy loads past the original's later writes, and so cannot rule the migration out. The
-/// second replays them and can, but the write behind the migration is in the log by then.
+/// The first copy loads past the original's later writes, and the second replays them.
 #[test]
-fn a_moved_migration_that_another_copy_under_the_same_id_has_given_up_ends_in_doubt() {
+fn a_moved_migration_that_two_copies_hold_under_one_id_applies() {
     stage_with_checkpoints(2, NEVER, |world, _| {
         let nurse = world.user(NURSE);
         world.change(FOUNDER, |device| device.set_admin(nurse, true))?;
@@ -240,7 +239,7 @@ fn a_moved_migration_that_another_copy_under_the_same_id_has_given_up_ends_in_do
             world.settle()?;
             let sql = "SELECT state, error FROM circlestore_outbox WHERE kind = 'migrate'";
             let migration = world.phones[phone].device().query(sql, &[])?.rows;
-            assert_eq!(migration, [["unknown", "DeviceCopied"].map(Value::from)]);
+            assert_eq!(migration, [["applied".into(), Value::Null]]);
         }
         Ok(())
     });

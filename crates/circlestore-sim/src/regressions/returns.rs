@@ -45,7 +45,13 @@ impl World {
         panic!("the rosters forget nothing");
     }
 
+    /// As relays before format 8 would have, which kept none for good.
     fn keep_two_receipts(&mut self) {
+        self.relays.engine.keep_no_receipt_for_good();
+        self.keep_two_receipts_of_writes();
+    }
+
+    fn keep_two_receipts_of_writes(&mut self) {
         self.relays.engine.keep_fewer_receipts(2);
         self.checker.receipts_kept = Some(2);
     }
@@ -397,8 +403,24 @@ fn forget_a_change_behind_a_write_and_restore(
     has_write: bool,
     make_entry: impl Fn(&mut World, usize) -> Checked,
 ) {
+    restore_long_after_a_change(World::keep_two_receipts, has_write, make_entry, "unknown");
+}
+
+/// So it does not have to judge by its clock whether the change is a new one.
+#[test]
+fn a_backup_of_any_age_gets_the_receipt_of_a_change_that_its_original_has_logged() {
+    let write = |world: &mut World, _| world.insert(NURSE, &[Store]);
+    restore_long_after_a_change(World::keep_two_receipts_of_writes, false, write, "saved");
+}
+
+fn restore_long_after_a_change(
+    limit_receipts: fn(&mut World),
+    has_write: bool,
+    make_entry: impl Fn(&mut World, usize) -> Checked,
+    state: &str,
+) {
     stage_with_checkpoints(4, SOON, |world, circle| {
-        world.keep_two_receipts();
+        limit_receipts(world);
         let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
         world.hire_a_witness()?;
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
@@ -428,10 +450,7 @@ fn forget_a_change_behind_a_write_and_restore(
         world.phones[NURSE].offline_until = 0;
         world.settle()?;
         let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'grant'";
-        assert_eq!(
-            select(world.phones[NURSE].device(), sql, &[])?,
-            [["unknown"]]
-        );
+        assert_eq!(select(world.phones[NURSE].device(), sql, &[])?, [[state]]);
         Ok(())
     });
 }

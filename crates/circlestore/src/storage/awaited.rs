@@ -51,6 +51,12 @@ impl<'a> AwaitedVerdicts<'a> {
         })
     }
 
+    /// Each write, with each circle that it waits for.
+    pub fn all(&self) -> Result<Vec<(CircleId, WriteId)>> {
+        let sql = "SELECT circle, id FROM circlestore__awaited";
+        (self.0).select(sql, [], |row| Ok((parsed(row, 0)?, parsed(row, 1)?)))
+    }
+
     pub fn circles_awaited_for(&self, id: WriteId) -> Result<Vec<CircleId>> {
         self.0.select(
             "SELECT circle FROM circlestore__awaited WHERE id = ?",

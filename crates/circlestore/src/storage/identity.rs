@@ -1,18 +1,12 @@
 //! A device that finds itself to be a copy becomes a new device. This file decides which queued
 //! writes go with it.
 //!
-//! Readers take each sequence number of a device once, but cannot compare two devices' writes. So a
-//! write may apply under the new id only if nobody can have signed it under the old one. That takes
-//! two facts, and neither is a relay's word:
+//! It takes along all those that have no receipt, and its enrolment says which they are. Readers then take such a write,
+//! under any of the device's ids, only if it names all that the others have written: see [`OtherCopies`]. So it applies
+//! once, whoever else holds it or has signed it. `sync/send/plan/shared_writes.rs` decides how it is sent.
 //!
-//! - This copy has not signed it. Its outbox records that, durably, before any signature is made.
-//! - The other copy never had it. A [`SequenceProof`] of a write that this copy did not make shows
-//!   that the two had parted by that write's sequence number, and by the time in its id.
-//!
-//! Any other queued write goes out withdrawn, as `DeviceCopied`: it keeps its content, and cannot
-//! apply.
-//!
-//! A third copy can still hold a write that is taken along. `sync/send/shared_writes.rs` deals with that.
+//! Only a write whose receipt a relay may have forgotten is given up here, since another copy may have rejected it. It goes
+//! out withdrawn, as `DeviceCopied`: it keeps its content, and cannot apply.
 
 use std::collections::BTreeSet;
 
@@ -216,13 +210,10 @@ pub(super) fn forget_rejected_before(connection: &Connection, sequence: Option<u
         .map(drop)
 }
 
-/// Starts the change, given the earliest known write of the other copy.
-pub(crate) fn begin_identity_change(
-    database: &mut Database,
-    other: &SequenceProof,
-    new: &Identity,
-) {
-    let can_move = |(item, sequence): &(&Item, u64)| is_only_here(database, item, *sequence, other);
+/// Starts the change.
+pub(crate) fn begin_identity_change(database: &mut Database, new: &Identity) {
+    let can_move =
+        |(item, _): &(&Item, u64)| item.saved.is_none() && !outbox::is_passed(database, item);
     let moving: Vec<_> = database
         .outbox
         .writes()
@@ -257,18 +248,14 @@ pub(crate) fn may_hold(
         && !database.outbox.has_another_write_as(first.0, first.1)
 }
 
-/// The queued writes that must not apply under the successor's id, given what other copies have
-/// taken along.
-pub(crate) fn doubtful_writes(
-    database: &Database,
-    successor: &Successor,
-    by_others: &[MovedWrites],
-) -> Vec<WriteId> {
+/// The queued writes that must not apply under the successor's id.
+pub(crate) fn doubtful_writes(database: &Database, successor: &Successor) -> Vec<WriteId> {
     let is_doubtful = |(item, sequence): &(&Item, u64)| {
-        let may_hold = |moved| may_hold(database, moved, item.id, *sequence);
         let is_moved =
-            successor.moved.as_ref().is_some_and(may_hold) && !by_others.iter().any(may_hold);
-        item.saved.is_none() && *sequence <= successor.last_made && !is_moved
+            (successor.moved).is_some_and(|it| may_hold(database, &it, item.id, *sequence));
+        item.saved.is_none()
+            && *sequence <= successor.last_made
+            && (!is_moved || is_unaccounted(database, item))
     };
     database
         .outbox

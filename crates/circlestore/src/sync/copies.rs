@@ -13,10 +13,10 @@
 //! Each step follows from what is on disk and in the roster, so after a crash the device goes on
 //! where it was.
 
-pub(super) mod early_verdicts;
 pub(super) mod hidden_circles;
+pub(super) mod listed_writes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use circlestore_protocol::{
     Audience, Change, CircleId, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position,
@@ -37,7 +37,7 @@ use super::{
 use crate::{
     Error, Event, ItemState, OutboxItem, Result, Tampering,
     storage::{
-        Database, Durability, IdCipher, Item, Seed, Settings, Sql, Successor, Task, identity,
+        Database, Durability, IdCipher, Item, Lane, Seed, Settings, Sql, Successor, Task, identity,
         outbox, overtaken, retries, traces,
     },
 };
@@ -207,17 +207,15 @@ pub(in crate::sync) fn read_returned_proof(
 
 /// Starts to become a new device, if another copy has been noticed.
 pub(in crate::sync) fn notice_other_copy(batch: &mut ReceiveBatch<'_>) {
-    let Some(other) = batch.session.own_signatures.foreign else {
-        return;
-    };
     // A revoked id cannot enrol another.
-    if batch.database.progress().identity.successor().is_none()
+    if batch.session.own_signatures.has_shown_another_copy()
+        && batch.database.progress().identity.successor().is_none()
         && !batch.database.progress().revoked
         && !revocation::is_revoked_by(batch.sync_state, &batch.identity, Rosters::NOW)
     {
         let new = Identity::generate(&mut batch.random);
         tracing::warn!(device = %batch.identity.id(), new = %new.id(), "this device is a copy, and takes a new id");
-        identity::begin_identity_change(batch.database, &other, &new);
+        identity::begin_identity_change(batch.database, &new);
         batch.session.sender.stop_signing();
     }
 }
@@ -320,7 +318,6 @@ pub(in crate::sync) fn settle_new_identity(batch: &mut ReceiveBatch<'_>) -> Resu
     }
     batch.database.progress_mut().identity.settle();
     batch.take_writes_off()?;
-    early_verdicts::take(batch)?;
     verdicts::learn_loaded_verdicts(batch, batch.database.progress().data.position)
 }
 
@@ -387,8 +384,7 @@ fn take_identity(
 ) -> Result<()> {
     let (original, device) = (batch.identity.id(), successor.id());
     batch.take_writes_off()?;
-    let moved_by_others = batch.sync_state.rosters.store().moved_before(device);
-    let mut doubtful = identity::doubtful_writes(batch.database, successor, &moved_by_others);
+    let mut doubtful = identity::doubtful_writes(batch.database, successor);
     let retries = retries::queued(batch.database)?;
     let retries = (retries.iter()).filter_map(|seq| batch.database.outbox().item_at(*seq));
     doubtful.extend(retries.filter(|it| it.saved.is_none()).map(|it| it.id));
@@ -528,7 +524,7 @@ pub(in crate::sync) fn is_own_in_block(
 }
 
 /// Whether an entry is for a queued item, and bears the id that this device is about to take.
-pub(in crate::sync) fn is_successors(database: &Database, author: DeviceId, id: WriteId) -> bool {
+fn is_successors(database: &Database, author: DeviceId, id: WriteId) -> bool {
     let successor = database.progress().identity.successor();
     successor.is_some_and(|it| it.id() == author) && database.outbox().index_of(id).is_some()
 }
@@ -551,8 +547,7 @@ pub(in crate::sync) fn is_in_doubt(
 /// takes an enrolment since the item was made.
 fn is_shared_with_another_id(sync_state: &SyncState, identity: &Identity, item: &Item) -> bool {
     let (roster, me) = (sync_state.rosters.store(), identity.id());
-    let mut ids = roster.siblings(me);
-    ids.retain(|id| roster.first_id(*id) == roster.first_id(me));
+    let ids = roster.ids_of(me);
     let is_new = |id: &DeviceId| {
         *id != roster.first_id(me) && sync_state.rosters.enrolment(*id) > item.made_at
     };
@@ -715,8 +710,8 @@ pub(in crate::sync) fn adopt_verdict(
     let is_final = match batch.database.outbox().item(id) {
         // The other copy did not know either.
         _ if error == Some(Loss::DeviceCopied.name()) => false,
-        // The other copy may have withdrawn it, while an entry of this one's is on its way to apply.
-        Some(item) => state == ItemState::Applied || (!item.may_be_signed && item.saved.is_none()),
+        // An entry of this copy's that is still on its way has not named that one, and will be refused.
+        Some(item) => state == ItemState::Applied || item.saved.is_none(),
         None => state == ItemState::Applied && outbox::is_unknown(batch.database, id)?,
     };
     if is_final {
@@ -726,4 +721,44 @@ pub(in crate::sync) fn adopt_verdict(
         }
     }
     Ok(())
+}
+
+/// [Adopts](adopt_verdict) the verdicts on the queued writes that a load has shown to be logged under other ids.
+pub(in crate::sync) fn adopt_loaded_verdicts(
+    batch: &mut ReceiveBatch<'_>,
+    reached: Position,
+) -> Result<()> {
+    // A write under the id that this device has, or is about to take, gets a receipt.
+    let successor = batch
+        .database
+        .progress()
+        .identity
+        .successor()
+        .map(Successor::id);
+    let (mut proven, mut ended) = (BTreeMap::new(), Vec::new());
+    for item in batch.database.outbox().pending(Lane::Writes, 0) {
+        let in_view = (item.losses_seen.iter()).filter(|it| !listed_writes::is_hidden(batch, it.0));
+        let (mut author, mut has_losses) = (None, true);
+        for &(audience, seen) in in_view.clone() {
+            if let Entry::Vacant(place) = proven.entry(audience) {
+                place.insert(listed_writes::proven_in(batch.database, audience)?);
+            }
+            author = author.or(proven[&audience].get(&item.id).copied());
+            has_losses &= batch
+                .database
+                .rows()
+                .losses()
+                .has_losses_since(audience, seen)?;
+        }
+        if let Some(author) = author.filter(|it| *it != batch.identity.id() && author != successor)
+        {
+            let loss =
+                verdicts::loss_by(batch, &[author], item.id, reached, in_view.map(|it| it.0))?;
+            ended.extend((has_losses || loss.is_some()).then_some((item.id, loss)));
+        }
+    }
+    ended.into_iter().try_for_each(|(id, loss)| {
+        let state = loss.map_or(ItemState::Applied, |_| ItemState::Lost);
+        adopt_verdict(batch, id, state, loss.map(|it| it.name()))
+    })
 }

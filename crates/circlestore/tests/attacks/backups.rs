@@ -155,6 +155,7 @@ impl Ward {
         self.stage.lie = Box::new(|message| match message {
             ToDevice::Own(receipts) => drop(receipts.drain(..receipts.len() - 1)),
             ToDevice::OwnProofs(proofs) => drop(proofs.drain(..proofs.len() - 1)),
+            ToDevice::OwnWrites(_, writes) => drop(writes.drain(..writes.len() - 1)),
             _ => {}
         });
     }
@@ -240,8 +241,8 @@ fn a_backup_that_loads_past_its_originals_last_write_gets_its_verdict() {
 }
 
 #[test]
-fn a_backup_cannot_tell_whether_a_checkpoint_has_its_write_if_its_original_has_written_on() {
-    assert_eq!(outcome_of_a_shared_write(true), "unknown DeviceCopied");
+fn so_does_one_whose_original_has_written_on() {
+    assert_eq!(outcome_of_a_shared_write(true), "applied");
 }
 
 #[test]

@@ -57,6 +57,7 @@ impl ThreeCopies {
         self.ward.stage.lie = Box::new(move |message| match message {
             ToDevice::OwnProofs(proofs) => *proofs = vec![proof],
             ToDevice::Own(receipts) => receipts.retain(|it| it.stamp.id != shared),
+            ToDevice::OwnWrites(_, writes) => writes.retain(|it| it.id != shared),
             _ => {}
         });
     }

@@ -140,6 +140,7 @@ fn a_copy_withdraws_a_shared_write_that_only_the_numbers_in_a_checkpoint_show() 
     team.sync_without_the_key(&mover, move |message| match message {
         ToDevice::OwnProofs(proofs) => *proofs = Vec::from_iter(proof),
         ToDevice::Own(receipts) => receipts.retain(|it| it.stamp.id != shared),
+        ToDevice::OwnWrites(_, writes) => writes.retain(|it| it.id != shared),
         _ => trim(message, logged_at),
     });
     assert_eq!(team.gloves(&mover), Value::from(1101));
@@ -185,9 +186,6 @@ fn a_write_that_waits_for_such_a_circle_does_not_stop_one_to_the_store() {
         team.sync_without_the_key(&copy, move |message| trim(message, head));
     }
     assert_eq!(outcome(&copy, later), "applied");
-    assert_eq!(team.gloves(&copy), Value::from(11));
-    assert_eq!(
-        [write, later].map(|id| outcome(&copy, id)),
-        ["unknown DeviceCopied", "applied"]
-    );
+    assert_eq!(team.gloves(&copy), Value::from(111));
+    assert_eq!(outcome(&copy, write), "applied");
 }

@@ -99,6 +99,7 @@ impl Light {
             | ToDevice::EarlierRestart(_)
             | ToDevice::Kept(_)
             | ToDevice::OwnProofs(_)
+            | ToDevice::OwnWrites(..)
             | ToDevice::SnapshotsDue(_) => {}
             ToDevice::Behind => return Ok(Heard::Again),
             ToDevice::Bye(CloseReason::Unavailable | CloseReason::Stopping) => {

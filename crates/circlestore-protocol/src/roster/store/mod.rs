@@ -21,8 +21,8 @@ use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
 use crate::{
-    CodeKind, DeviceId, Invitee, MovedWrites, Position, PublicKeys, Rejection, Right, Rules,
-    Sealed, StoreFormat, UserId, limits,
+    CodeKind, DeviceId, Invitee, Position, PublicKeys, Rejection, Right, Rules, Sealed,
+    StoreFormat, UserId, limits,
 };
 
 /// Everyone who is or was in the store.
@@ -108,29 +108,11 @@ impl StoreRoster {
             .map_or(device, |origin| origin.first_id)
     }
 
-    /// The writes that other copies of the same original had taken along when `copy` enrolled.
-    pub fn moved_before(&self, copy: DeviceId) -> Vec<MovedWrites> {
-        let Some(Principal {
-            user,
-            span,
-            origin: Some(own),
-            ..
-        }) = self.principal(copy)
-        else {
-            return Vec::new();
-        };
-        let principals = self
-            .user(*user)
-            .into_iter()
-            .flat_map(|user| &user.principals);
-        let earlier = principals
-            .filter_map(|id| self.principal(*id))
-            .filter(|principal| principal.span.from < span.from);
-        let origins = earlier.filter_map(|principal| principal.origin.as_ref());
-        origins
-            .filter(|origin| origin.original == own.original)
-            .filter_map(|origin| origin.moved)
-            .collect()
+    /// The ids that a device and all its copies have had.
+    pub fn ids_of(&self, device: DeviceId) -> Vec<DeviceId> {
+        let mut ids = self.siblings(device);
+        ids.retain(|id| self.first_id(*id) == self.first_id(device));
+        ids
     }
 
     /// The codes that have not ended.

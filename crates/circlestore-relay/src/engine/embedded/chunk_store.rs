@@ -5,17 +5,13 @@ use std::{collections::BTreeMap, path::Path};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{
-    Chunk, DeviceId, Hash, Position, StoreId,
-    codec::{decode, encode},
-    message::EntryReceipt,
-};
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId, codec::encode};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::{Embedded, EmbeddedInner, folder::Counted, tables, writer::DatabaseEdit};
 use crate::{
-    engine::{Batch, Chunks, EngineError, RECEIPTS, Trimming, Upload},
+    engine::{Batch, Chunks, EngineError, FiledReceipt, RECEIPTS, Trimming, Upload},
     record::Record,
 };
 
@@ -367,23 +363,23 @@ impl Trimming for Embedded {
     async fn keep_receipts(
         &self,
         store: StoreId,
-        receipts: &[(DeviceId, EntryReceipt)],
+        receipts: &[(DeviceId, FiledReceipt)],
     ) -> Result<(), EngineError> {
         let receipts = receipts.to_vec();
         self.change(move |connection| {
             let mut file =
                 connection.prepare_cached("REPLACE INTO receipts VALUES (?, ?, ?, ?, ?)")?;
             let mut forget = connection.prepare_cached(
-                "DELETE FROM receipts WHERE store = ? AND device = ? AND number <= ?",
+                "DELETE FROM receipts WHERE store = ? AND device = ? AND number BETWEEN 0 AND ?",
             )?;
-            for (device, receipt) in receipts {
-                let number = receipt.stamp.number as i64;
+            for (device, filed) in receipts {
+                let number = filed.receipt.stamp.number as i64;
                 file.execute(params![
                     store.0,
                     device.0,
-                    number,
-                    receipt.position.0 as i64,
-                    encode(&receipt)
+                    filed.key(),
+                    filed.receipt.position.0 as i64,
+                    encode(&filed)
                 ])?;
                 forget.execute(params![store.0, device.0, number - RECEIPTS as i64])?;
             }
@@ -398,11 +394,11 @@ impl Trimming for Embedded {
         device: DeviceId,
         after: Position,
         through: Position,
-    ) -> Result<Vec<EntryReceipt>, EngineError> {
+    ) -> Result<Vec<FiledReceipt>, EngineError> {
         let found = self.look(move |connection| {
             let mut query = connection.prepare_cached(
                 "SELECT receipt FROM receipts WHERE store = ? AND device = ? AND position > ? AND position <= ?
-                 ORDER BY number",
+                 ORDER BY abs(number)",
             )?;
             let bounds = params![store.0, device.0, after.0 as i64, through.0 as i64];
             query.query_map(bounds, |row| blob(row, 0))?.collect::<Result<Vec<_>, _>>()
@@ -410,7 +406,7 @@ impl Trimming for Embedded {
         found
             .await?
             .iter()
-            .map(|bytes| decode(bytes).map_err(EngineError::corrupt))
+            .map(|bytes| FiledReceipt::decode(bytes).map_err(EngineError::corrupt))
             .collect()
     }
 

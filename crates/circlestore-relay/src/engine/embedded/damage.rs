@@ -5,11 +5,13 @@ use std::hash::{BuildHasher, RandomState};
 use circlestore_protocol::{
     Chunk, StoreId,
     codec::{decode, encode},
-    message::EntryReceipt,
 };
 use rusqlite::{Connection, Row};
 
-use crate::record::{FiledWrap, Record, RecordStream};
+use crate::{
+    engine::FiledReceipt,
+    record::{FiledWrap, Record, RecordStream},
+};
 
 /// How many rows and indexes are damaged.
 pub(super) fn count_damage(log: &Connection, chunk_store: &Connection) -> rusqlite::Result<u64> {
@@ -56,8 +58,8 @@ fn in_chunk_store(chunk_store: &Connection) -> rusqlite::Result<u64> {
     });
     let receipts = "SELECT receipt, number, position FROM receipts";
     let receipts = count_unless(chunk_store, receipts, |bytes, row| {
-        let receipt = decode::<EntryReceipt>(bytes).ok()?;
-        Some((receipt.stamp.number, receipt.position.0) == (number(row, 1)?, number(row, 2)?))
+        let filed = FiledReceipt::decode(bytes).ok()?;
+        Some((filed.key(), filed.receipt.position.0) == (row.get(1).ok()?, number(row, 2)?))
     });
     Ok(chunks? + receipts?)
 }

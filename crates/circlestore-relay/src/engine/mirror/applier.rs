@@ -17,7 +17,9 @@ use super::{
     packs::Pack,
     sender::{Closed, LONGEST_PAUSE, PUTS_AT_ONCE},
 };
-use crate::engine::{Chunks, Embedded, EngineError, Trimming, embedded::DatabaseEdit};
+use crate::engine::{
+    Chunks, Embedded, EngineError, FiledReceipt, Trimming, embedded::DatabaseEdit,
+};
 
 /// What the folder said to an edit. It is false only for chunks that could not be held.
 type Outcome = Result<bool, EngineError>;
@@ -73,7 +75,12 @@ async fn edit_chunk_store(
         }
         Edit::PutChunk(upload, bytes) => local.put_chunk(store, *upload, bytes.clone()).await,
         Edit::DropChunks(uploads) => local.drop_chunks(store, uploads).await,
-        Edit::KeepReceipts(receipts) => local.keep_receipts(store, receipts).await,
+        Edit::KeepReceipts(bare) => {
+            local
+                .keep_receipts(store, &FiledReceipt::all_bare(bare))
+                .await
+        }
+        Edit::FileReceipts(receipts) => local.keep_receipts(store, receipts).await,
         Edit::NoteRestrictions(all) => local.note_mirrored_restrictions(all).await,
         Edit::RaiseTrimPoints(known, trim_points, anchor) => {
             local

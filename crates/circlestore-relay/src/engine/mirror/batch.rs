@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::{self, BATCHES, ObjectHash};
 use crate::{
     engine::{
-        Batch, EngineError, Restrictions, Upload,
+        Batch, EngineError, FiledReceipt, Restrictions, Upload,
         embedded::{DatabaseEdit, MirrorRow},
     },
     record::{Tip, encoded_len},
@@ -28,9 +28,11 @@ pub(super) enum Edit {
     HoldChunks(DeviceId, Vec<Chunk>, u64),
     DropChunks(Vec<Upload>),
     RaiseTrimPoints(u64, Bytes, Option<Bytes>),
+    /// Only a mirror from before format 8 has this.
     KeepReceipts(Vec<(DeviceId, EntryReceipt)>),
     /// Those of every store, so it is filed under none.
     NoteRestrictions(Restrictions),
+    FileReceipts(Vec<(DeviceId, FiledReceipt)>),
 }
 
 impl Edit {

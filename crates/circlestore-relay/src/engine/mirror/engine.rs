@@ -2,14 +2,14 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId, message::EntryReceipt};
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId};
 use futures_util::stream::BoxStream;
 
 use super::{Mirrored, batch::Edit, sender::Task};
 use crate::{
     engine::{
-        Batch, Chunks, Embedded, Engine, EngineError, LogRange, Page, Restrictions, StoreSize,
-        Trimming, Upload, embedded::DatabaseEdit, erasing::thin_out,
+        Batch, Chunks, Embedded, Engine, EngineError, FiledReceipt, LogRange, Page, Restrictions,
+        StoreSize, Trimming, Upload, embedded::DatabaseEdit, erasing::thin_out,
     },
     record::{FiledWrap, Record, Tip},
 };
@@ -205,9 +205,9 @@ impl Trimming for Mirrored {
     async fn keep_receipts(
         &self,
         store: StoreId,
-        receipts: &[(DeviceId, EntryReceipt)],
+        receipts: &[(DeviceId, FiledReceipt)],
     ) -> Result<(), EngineError> {
-        self.edit(store, Edit::KeepReceipts(receipts.to_vec()))
+        self.edit(store, Edit::FileReceipts(receipts.to_vec()))
             .await
     }
 
@@ -217,7 +217,7 @@ impl Trimming for Mirrored {
         device: DeviceId,
         after: Position,
         through: Position,
-    ) -> Result<Vec<EntryReceipt>, EngineError> {
+    ) -> Result<Vec<FiledReceipt>, EngineError> {
         self.local().receipts(store, device, after, through).await
     }
 

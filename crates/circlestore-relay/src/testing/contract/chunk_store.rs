@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 
 use super::{ALL, ANN, BOB, STORE, SampleLog, WARD};
 use crate::{
-    engine::{EngineError, LogRange, RECEIPTS, Upload},
+    engine::{EngineError, EntryKind, FiledReceipt, LogRange, RECEIPTS, Upload},
     record::RecordStream,
 };
 
@@ -199,12 +199,18 @@ pub(super) async fn one_of_many_racing_trim_points_wins(
 pub(super) async fn each_device_keeps_its_latest_receipts(
     SampleLog { engine, store, .. }: SampleLog<'_>,
 ) {
-    let receipt = |number| EntryReceipt {
-        stamp: Stamp {
-            number,
-            ..Stamp::default()
+    let receipt = |number| FiledReceipt {
+        receipt: EntryReceipt {
+            stamp: Stamp {
+                number,
+                ..Stamp::default()
+            },
+            position: Position(2 * number),
         },
-        position: Position(2 * number),
+        kind: match number {
+            3 | 5 | 22 => EntryKind::Unsequenced,
+            _ => EntryKind::Write(vec![STORE, WARD]),
+        },
     };
     let filed = async |device, after, through| {
         engine
@@ -218,7 +224,8 @@ pub(super) async fn each_device_keeps_its_latest_receipts(
     for receipts in [&[(BOB, receipt(1))], &anns[..20], &anns[..20], &anns[20..]] {
         engine.keep_receipts(store, receipts).await.expect("room");
     }
-    assert!(filed(ANN, 0, 1 << 20).await == (11..=RECEIPTS + 10).map(receipt).collect::<Vec<_>>());
+    let kept = [3, 5].into_iter().chain(11..=RECEIPTS + 10);
+    assert!(filed(ANN, 0, 1 << 20).await == kept.map(receipt).collect::<Vec<_>>());
     assert_eq!(filed(ANN, 40, 44).await, [receipt(21), receipt(22)]);
     assert_eq!(filed(BOB, 0, 44).await, [receipt(1)]);
 }

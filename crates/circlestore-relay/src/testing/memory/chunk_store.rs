@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId, message::EntryReceipt};
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId};
 
 use super::{Memory, MemoryStore};
 use crate::{
-    engine::{Batch, Chunks, EngineError, RECEIPTS, Trimming, Upload},
+    engine::{Batch, Chunks, EngineError, FiledReceipt, RECEIPTS, Trimming, Upload},
     record::Record,
 };
 
@@ -19,7 +19,7 @@ pub(super) struct MemoryChunks {
     trim_points: Bytes,
     is_frozen: bool,
     anchor: Option<Bytes>,
-    receipts: BTreeMap<DeviceId, BTreeMap<u64, EntryReceipt>>,
+    receipts: BTreeMap<DeviceId, BTreeMap<i64, FiledReceipt>>,
 }
 
 impl Memory {
@@ -192,14 +192,21 @@ impl Trimming for Memory {
     async fn keep_receipts(
         &self,
         store: StoreId,
-        receipts: &[(DeviceId, EntryReceipt)],
+        receipts: &[(DeviceId, FiledReceipt)],
     ) -> Result<(), EngineError> {
         let kept = self.disk.lock().fewer_receipts.unwrap_or(RECEIPTS);
+        let forgets_all = self.disk.lock().keeps_none_for_good;
         self.change(store, |MemoryStore { chunk_store, .. }| {
-            for &(device, receipt) in receipts {
-                let filed = chunk_store.receipts.entry(device).or_default();
-                filed.insert(receipt.stamp.number, receipt);
-                *filed = filed.split_off(&receipt.stamp.number.saturating_sub(kept - 1));
+            for (device, new) in receipts {
+                let filed = chunk_store.receipts.entry(*device).or_default();
+                let key = if forgets_all {
+                    new.key().abs()
+                } else {
+                    new.key()
+                };
+                filed.insert(key, new.clone());
+                let old = 0..=new.receipt.stamp.number.saturating_sub(kept).cast_signed();
+                filed.extract_if(old, |_, _| true).for_each(drop);
             }
         })
     }
@@ -210,7 +217,7 @@ impl Trimming for Memory {
         device: DeviceId,
         after: Position,
         through: Position,
-    ) -> Result<Vec<EntryReceipt>, EngineError> {
+    ) -> Result<Vec<FiledReceipt>, EngineError> {
         self.look(store, |kept| {
             let filed = kept
                 .chunk_store
@@ -218,10 +225,11 @@ impl Trimming for Memory {
                 .get(&device)
                 .into_iter()
                 .flat_map(BTreeMap::values);
-            filed
-                .filter(|receipt| after < receipt.position && receipt.position <= through)
-                .copied()
-                .collect()
+            let within =
+                |it: &&FiledReceipt| (after.next()..=through).contains(&it.receipt.position);
+            let mut found = Vec::from_iter(filed.filter(within).cloned());
+            found.sort_by_key(|it| it.receipt.stamp.number);
+            found
         })
     }
 

@@ -89,6 +89,7 @@ struct MemoryDisk {
     unreachable: bool,
     reads_left: Option<usize>,
     fewer_receipts: Option<u64>,
+    keeps_none_for_good: bool,
 }
 
 /// Logs in memory, for simulations. Clones share them, as relays share a cluster or a restarted one
@@ -103,6 +104,11 @@ impl Memory {
     /// From now on, whether appends wait for [`Self::commit`] or [`Self::discard`].
     pub fn hold_appends(&self, holding: bool) {
         self.disk.lock().holding = holding;
+    }
+
+    /// From now on it forgets the receipts of changes and notices like any others, as relays did before format 8.
+    pub fn keep_no_receipt_for_good(&self) {
+        self.disk.lock().keeps_none_for_good = true;
     }
 
     /// From now on it keeps only so many receipts of each device, so that a short history has gaps.

@@ -10,11 +10,11 @@ mod storage_that_changes;
 use std::{path::Path, time::Duration};
 
 use bytes::Bytes;
-use circlestore_protocol::{Chunk, DeviceId, Position, StoreId, message::EntryReceipt};
+use circlestore_protocol::{Chunk, DeviceId, Position, StoreId};
 use circlestore_relay::{
     Limits,
     engine::{
-        Batch, Chunks, Engine, EngineError, Trimming, Upload,
+        Batch, Chunks, Engine, EngineError, FiledReceipt, Trimming, Upload,
         mirror::{Mirrored, Objects, Settings},
     },
     testing::{Faulty, contract},
@@ -198,7 +198,7 @@ struct Contents {
     chunks: Vec<(Upload, Option<Bytes>)>,
     trim_points: Option<(u64, Bytes)>,
     anchor: Option<Bytes>,
-    receipts: Vec<EntryReceipt>,
+    receipts: Vec<FiledReceipt>,
 }
 
 async fn contents(engine: &dyn Engine, store: StoreId) -> Contents {

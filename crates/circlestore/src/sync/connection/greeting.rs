@@ -261,7 +261,11 @@ impl Greeting {
             }
 
             (
-                ToDevice::Own(_) | ToDevice::OwnProofs(_) | ToDevice::Offer(_) | ToDevice::Probe(_),
+                ToDevice::Own(_)
+                | ToDevice::OwnProofs(_)
+                | ToDevice::OwnWrites(..)
+                | ToDevice::Offer(_)
+                | ToDevice::Probe(_),
                 ConnectionPurpose::RestoredLog(_),
                 true,
             ) => GreetingStep::Nothing,

@@ -304,6 +304,9 @@ impl Session {
                 Ok(None)
             }
             (ToDevice::Own(receipts), false) => step(InboundAction::Receipts(receipts), vec![]),
+            (ToDevice::OwnWrites(author, writes), false) => {
+                step(InboundAction::OwnWrites(author, writes), vec![])
+            }
             (ToDevice::OwnProofs(proofs), false) => step(InboundAction::OwnProofs(proofs), vec![]),
             (
                 ToDevice::Welcome {

@@ -7,7 +7,8 @@
 //!
 //! Numbers that lack an entry do no harm. The write then names too little, and is refused.
 //!
-//! If there are no such numbers, the write [waits](outbox_waits) for the circle.
+//! If there are no such numbers, the write [waits](outbox_waits) a while for the circle. It then goes by
+//! [the relay's lists](listed_writes). If those are false it is refused, so it still cannot apply twice.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
@@ -17,6 +18,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
+use super::listed_writes;
 use crate::{
     Result,
     storage::{Database, Item, Sql},
@@ -71,6 +73,28 @@ impl Tally {
         transfer.filter(|it| it.is_downloaded() && it.through.position > reached)
     }
 
+    /// Goes on to `cursor` by what the relay has listed.
+    fn follow_lists(
+        &mut self,
+        database: &Database,
+        rosters: &Rosters,
+        circle: CircleId,
+        cursor: Position,
+    ) -> Result<()> {
+        let mut numbers = BTreeMap::from_iter(self.numbers.iter());
+        for (author, (ids, hash)) in listed_writes::claims(database, circle.into())? {
+            numbers
+                .entry(rosters.enrolment(author))
+                .or_default()
+                .writes_hash = hash;
+            self.logged.extend(ids);
+        }
+        self.numbers = numbers.into_iter().collect();
+        self.through = cursor;
+        self.is_cut_off = false;
+        Ok(())
+    }
+
     /// Goes on from the end of a load plan.
     fn start_from(
         &mut self,
@@ -85,7 +109,9 @@ impl Tally {
             return Ok(());
         };
         let own = Vec::from_iter(
-            own_ids(rosters, me)
+            rosters
+                .store()
+                .ids_of(me)
                 .into_iter()
                 .map(|id| rosters.enrolment(id)),
         );
@@ -146,14 +172,6 @@ fn cut_off_at(database: &Database) -> Result<BTreeMap<CircleId, u64>> {
     Ok(database.get(CUT_OFF_AT)?.unwrap_or_default())
 }
 
-/// The ids that the device and its copies have had.
-fn own_ids(rosters: &Rosters, me: DeviceId) -> Vec<DeviceId> {
-    let store = rosters.store();
-    let mut ids = store.siblings(me);
-    ids.retain(|id| store.first_id(*id) == store.first_id(me));
-    ids
-}
-
 fn kept(database: &Database) -> Result<Kept> {
     Ok(database.get(RECORD)?.unwrap_or_default())
 }
@@ -167,7 +185,7 @@ pub(in crate::sync) fn keep_tally(
     let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
     let (sequences, losses) = (database.rows().sequences(), database.rows().losses());
     let (audience, mut numbers, mut logged) = (circle.into(), Vec::new(), BTreeSet::new());
-    for id in own_ids(rosters, batch.identity.id()) {
+    for id in rosters.store().ids_of(batch.identity.id()) {
         let author = rosters.enrolment(id);
         numbers.push((author, sequences.sequence_numbers(audience, author)?));
         for item in writes_to(database, circle) {
@@ -180,9 +198,21 @@ pub(in crate::sync) fn keep_tally(
             }
         }
     }
+    listed_writes::start_all_again(batch, audience)?;
     let mut kept = kept(database)?;
     kept.insert(circle, (folded, numbers.into_iter().collect(), logged));
     database.put(RECORD, &kept)
+}
+
+/// An id's numbers when the circle left the view, and the time up to which their writes may be in the outbox.
+pub(super) fn last_in_view(
+    database: &Database,
+    circle: CircleId,
+    author: Position,
+) -> Result<(SequenceNumbers, u64)> {
+    let (_, numbers, logged) = kept(database)?.remove(&circle).unwrap_or_default();
+    let times = logged.into_iter().map(|id| database.time_of_write(id));
+    Ok((numbers.of(author), times.max().unwrap_or(0)))
 }
 
 /// The circle is back in view, or has been purged.
@@ -261,6 +291,9 @@ pub(in crate::sync) fn fetch(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
                 tally.is_overdue = left == 0;
                 if left > 0 {
                     session.wake_by(now_ms + left);
+                } else if tally.is_cut_off && tally.rounds < MOST_ROUNDS {
+                    tally.rounds += 1;
+                    tally.follow_lists(database, rosters, circle, through)?;
                 }
             }
             if through >= needed
@@ -291,7 +324,7 @@ pub(in crate::sync) fn read_page(
     let Some(tally) = tallies.get_mut(&circle).filter(|it| it.through == after) else {
         return Ok(());
     };
-    let ids = own_ids(rosters, batch.identity.id());
+    let ids = rosters.store().ids_of(batch.identity.id());
     for (_, entry, _) in &writes {
         let (author, next) = (rosters.enrolment(entry.author), SequenceNumbers::of(entry));
         // The kept numbers may reach into the block in which the circle left the view.

@@ -12,7 +12,7 @@ use crate::{
     storage::{Sql, staging, traces},
     sync::{
         connection::phase::EndReason,
-        copies::{early_verdicts, hidden_circles},
+        copies::hidden_circles,
         publish::{unvouched, witness},
         receive::{batch::ReceiveBatch, circles, verdicts},
         recovery,
@@ -33,7 +33,6 @@ pub(super) fn arrive(batch: &mut ReceiveBatch<'_>, outcome: Outcome) -> Result<(
     for (id, loss) in outcome.verdicts {
         verdicts::take_loaded_verdict(batch, id, outcome.target, loss)?;
     }
-    early_verdicts::keep(batch.database, outcome.successors_verdicts)?;
     for (audience, position, publisher) in outcome.divergences {
         let error = Error::Diverged {
             audience,
@@ -99,7 +98,7 @@ fn show(batch: &mut ReceiveBatch<'_>, circle: CircleId, cursor: Position) -> Res
     batch.database.rows_mut().track(audience, cursor)?;
     batch.session.publisher.consider([audience]);
     batch.session.vouching.review([audience]);
-    verdicts::learn_awaited_verdicts(batch, circle, cursor)?;
+    verdicts::learn_verdicts_in(batch, circle, cursor)?;
     batch.events.push(Event::Circle {
         id: circle,
         state: AudienceState::Ready,

@@ -85,10 +85,6 @@ pub(super) struct Outcome {
     pub has_scrubbed: bool,
     /// This device's writes in the tails.
     pub verdicts: Vec<(WriteId, Option<Loss>)>,
-    /// Its queued writes there that bear the id which it is about to take. They are not saved, since the
-    /// record of a load that an earlier version began must still be read.
-    #[serde(skip)]
-    pub successors_verdicts: Vec<(WriteId, Option<Loss>)>,
     /// The checkpoints in the tails that differ from the rows: each one's audience, pin and
     /// publisher. They are reported last, since a staging copy may yet turn out to be damaged.
     pub divergences: Vec<(Audience, Position, DeviceId)>,
@@ -478,8 +474,6 @@ impl CircleWork {
             entry.sequence_proof().is_some() || batch.database.outbox().item(id).is_none();
         if is_whole && copies::is_own(batch.database, &batch.identity, entry.actor(), id) {
             outcome.verdicts.push((id, verdicts.loss()));
-        } else if is_whole && copies::is_successors(batch.database, entry.actor(), id) {
-            outcome.successors_verdicts.push((id, verdicts.loss()));
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ use crate::{
     },
     sync::{
         connection::{handshake, session::Session},
-        copies::{self, hidden_circles},
+        copies::{self, hidden_circles, listed_writes},
         legacy_restarts,
         load::{download, loader, offer, shortcuts, size::SizeRule, tails, transfer},
         recovery, revocation, send,
@@ -120,6 +120,7 @@ impl<'a> ReceiveBatch<'a> {
                 }
                 Ok(())
             }
+            InboundAction::OwnWrites(author, writes) => listed_writes::note(self, author, &writes),
             InboundAction::Welcome(head, retention_s) => {
                 self.database.rows().set_retention(retention_s)?;
                 recovery::forget_old(self.database)?;
@@ -414,6 +415,7 @@ impl<'a> ReceiveBatch<'a> {
             copies::reject_passed_writes(self, &gap)?;
         }
         copies::finish_given_up_changes(self)?;
+        listed_writes::forget_unneeded(self)?;
 
         let user = self.own_user()?;
         self.database.set_user(user);

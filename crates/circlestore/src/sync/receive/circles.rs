@@ -14,7 +14,7 @@ use crate::{
     storage::{CheckpointState, Sql, held_over, lost_changes, missing_authors},
     sync::{
         body::PartBody,
-        copies::hidden_circles,
+        copies::{hidden_circles, listed_writes},
         load::{first_trim_points, loader, retry_state, tails, transfer},
         revocation,
         scope::Scope,
@@ -315,6 +315,7 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
     hidden_circles::forget_tally(batch, circle)?;
+    listed_writes::forget(batch.database, Some(circle.into()))?;
     first_trim_points::forget_circle(batch.database, circle)?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;

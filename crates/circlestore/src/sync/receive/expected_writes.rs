@@ -17,6 +17,7 @@ use super::{batch::ReceiveBatch, verdicts::shows_past};
 use crate::{
     Result,
     storage::{Database, Item, Sql, outbox},
+    sync::copies::listed_writes,
 };
 
 /// How the name of each audience's record starts.
@@ -442,12 +443,14 @@ fn has_restarted(batch: &ReceiveBatch<'_>) -> bool {
 
 /// For a device that leaves its log for one that lacks some of its writes.
 pub(in crate::sync) fn forget(database: &Database) -> Result<()> {
+    listed_writes::forget(database, None)?;
     let sql = "DELETE FROM circlestore__meta WHERE name GLOB ? || '*'";
     database.run(sql, [EXPECTED]).map(drop)
 }
 
 /// Makes the numbers say nothing until the device next goes on from the audience's state.
 pub(in crate::sync) fn lose_count(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+    listed_writes::forget(batch.database, Some(audience))?;
     let unknown = Expected {
         restarts: None,
         ..Expected::nothing(batch)

@@ -6,7 +6,7 @@ use circlestore_protocol::{
     Change, ChangeStamp, CircleId, DeviceId, Entry, Hash, LogTerms, Offer, Position, PublicKeys,
     Rosters, SequenceProof, SnapshotCopy, StoreChange, VerifiedEntry, Wrap, WriteId,
     map_batches_on_a_few_cores,
-    message::{EntryReceipt, Mark, PositionedEntry},
+    message::{EntryReceipt, ListedWrite, Mark, PositionedEntry},
 };
 
 use crate::Tampering;
@@ -22,6 +22,7 @@ pub(in crate::sync) enum InboundAction {
     Snapshots(Vec<SnapshotCopy>),
     Receipts(Vec<EntryReceipt>),
     OwnProofs(Vec<SequenceProof>),
+    OwnWrites(DeviceId, Vec<ListedWrite>),
     /// This entry was refused for a budget.
     OverBudget(WriteId),
     /// With the retention in seconds.

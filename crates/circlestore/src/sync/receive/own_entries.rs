@@ -1,11 +1,16 @@
 //! What a block's writes mean for the outbox, if this device or a [copy](copies) of it has made them.
 
 use circlestore_protocol::{
-    Audience, Position, VerifiedEntry, Write, WriteKind, message::EntryReceipt,
+    Audience, Position, VerifiedEntry, Write, WriteKind,
+    message::{EntryReceipt, ListedWrite},
 };
 
 use super::{batch::ReceiveBatch, expected_writes, verdicts};
-use crate::{ItemState, Result, storage::outbox, sync::copies};
+use crate::{
+    ItemState, Result,
+    storage::outbox,
+    sync::copies::{self, listed_writes},
+};
 
 /// Takes the device's own writes for saved, even if the block cannot be folded yet.
 pub(super) fn note_in_block(
@@ -25,6 +30,33 @@ pub(super) fn note_in_block(
         copies::read_returned_proof(batch, write)?;
     }
     copies::notice_other_copy(batch);
+    list_in_hidden_circles(batch, writes)
+}
+
+/// No later greeting lists a block's writes, and a circle that is out of view will get them from a load.
+fn list_in_hidden_circles(
+    batch: &ReceiveBatch<'_>,
+    writes: &[(Position, &VerifiedEntry, &Write)],
+) -> Result<()> {
+    if batch.sync_state.loading.is_empty() {
+        return Ok(());
+    }
+    for author in batch.sync_state.rosters.store().ids_of(batch.identity.id()) {
+        let its = writes
+            .iter()
+            .filter(|it| it.1.author == author && it.2.excludes_other_copies());
+        let listed = its.map(|(_, entry, write)| ListedWrite {
+            id: entry.stamp.id,
+            number: entry.stamp.number,
+            audiences: (write.parts().map(|it| it.audience))
+                .filter(|it| listed_writes::is_hidden(batch, *it))
+                .collect(),
+        });
+        let listed = Vec::from_iter(listed.filter(|it| !it.audiences.is_empty()));
+        if !listed.is_empty() {
+            listed_writes::note(batch, author, &listed)?;
+        }
+    }
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 //! and those that it read while their circles were out of view. The state that it loads says which
 //! of them lost.
 
-use circlestore_protocol::{Audience, CircleId, Identity, Position, WriteId};
+use circlestore_protocol::{Audience, CircleId, DeviceId, Identity, Position, WriteId};
 use circlestore_rows::Loss;
 
 use super::{
@@ -11,7 +11,11 @@ use super::{
 use crate::{
     ItemState, Result,
     storage::{Awaited, outbox},
-    sync::{recovery::OwnParts, sync_state::SyncState},
+    sync::{
+        copies::{self, listed_writes},
+        recovery::OwnParts,
+        sync_state::SyncState,
+    },
 };
 
 /// The store and its ready circles have been loaded to `target`.
@@ -19,6 +23,7 @@ pub(in crate::sync) fn learn_loaded_verdicts(
     batch: &mut ReceiveBatch<'_>,
     target: Position,
 ) -> Result<()> {
+    listed_writes::check(batch)?;
     let passed = batch.database.outbox().items().iter().filter_map(|item| {
         Some((
             item.id,
@@ -48,6 +53,7 @@ pub(in crate::sync) fn learn_loaded_verdicts(
             read_verdict(batch, &own, id, target, &ready)?;
         }
     }
+    copies::adopt_loaded_verdicts(batch, target)?;
     reopened::settle(batch, Audience::Store, target)?;
     own_writes::check_own_writes(batch, Audience::Store, target)?;
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
@@ -89,8 +95,19 @@ pub(in crate::sync) fn await_verdict(
     give_up_verdict(batch, id)
 }
 
+/// A circle has come into view at `reached`.
+pub(in crate::sync) fn learn_verdicts_in(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+    reached: Position,
+) -> Result<()> {
+    listed_writes::check(batch)?;
+    copies::adopt_loaded_verdicts(batch, reached)?;
+    learn_awaited_verdicts(batch, circle, reached)
+}
+
 /// The circle's rows have come to `reached` by a checkpoint.
-pub(in crate::sync) fn learn_awaited_verdicts(
+fn learn_awaited_verdicts(
     batch: &mut ReceiveBatch<'_>,
     circle: CircleId,
     reached: Position,
@@ -178,20 +195,30 @@ pub(in crate::sync) fn read_verdict(
     reached: Position,
     audiences: &[(Audience, u64)],
 ) -> Result<()> {
-    let (mut is_forgotten, mut presences) = (false, Vec::new());
+    let (mut is_forgotten, mut presences, mut author) = (false, Vec::new(), None);
     for &(audience, losses_seen) in audiences {
         let losses = batch.database.rows().losses();
         is_forgotten |= !losses.has_losses_since(audience, losses_seen)?;
-        presences.push(match expected_writes::presence(batch, audience)? {
+        let presence = expected_writes::presence(batch, audience)?;
+        if presence != Presence::Shown {
+            author = author.or(listed_writes::proven_in(batch.database, audience)?.remove(&id));
+        }
+        presences.push(match presence {
             Presence::Shown => Presence::Shown,
             _ if expected_writes::is_in_earlier_total(batch, audience, id)? => Presence::Shown,
+            _ if author.is_some() => Presence::Shown,
             Presence::Uncounted if own.proves(batch, audience, id)? => Presence::Shown,
             Presence::Uncounted => Presence::InDoubt,
             presence => presence,
         });
     }
     let presence = presences.into_iter().min().unwrap_or(Presence::Shown);
-    match recorded_loss(batch, id, reached, audiences.iter().map(|it| it.0))? {
+    let audiences = audiences.iter().map(|it| it.0);
+    let loss = match author {
+        Some(author) => loss_by(batch, &[author], id, reached, audiences)?,
+        None => recorded_loss(batch, id, reached, audiences)?,
+    };
+    match loss {
         None if is_forgotten || presence == Presence::InDoubt => {
             batch.finish_item(id, ItemState::Saved, None)?;
             batch
@@ -239,11 +266,23 @@ pub(in crate::sync) fn recorded_loss(
     reached: Position,
     audiences: impl Iterator<Item = Audience>,
 ) -> Result<Option<Loss>> {
-    let (records, mut losses) = (batch.database.rows().losses(), Vec::new());
     // The write may have been saved under an id that the device has since left behind.
     let former = batch.database.progress().identity.former();
+    let authors = [former, &[batch.identity.id()]].concat();
+    loss_by(batch, &authors, id, reached, audiences)
+}
+
+/// The same for a write under any of these ids.
+pub(in crate::sync) fn loss_by(
+    batch: &ReceiveBatch<'_>,
+    authors: &[DeviceId],
+    id: WriteId,
+    reached: Position,
+    audiences: impl Iterator<Item = Audience>,
+) -> Result<Option<Loss>> {
+    let (records, mut losses) = (batch.database.rows().losses(), Vec::new());
     for audience in audiences {
-        for &author in former.iter().chain([&batch.identity.id()]) {
+        for &author in authors {
             losses.extend(records.loss_of(audience, author, id, Position::START..=reached)?);
         }
     }

@@ -359,7 +359,11 @@ impl ResumedLog {
                     (self.continues_the_store, self.signed) = Default::default();
                 }
             }
-            ToDevice::Own(_) | ToDevice::OwnProofs(_) | ToDevice::Offer(_) | ToDevice::Probe(_) => {
+            ToDevice::Own(_)
+            | ToDevice::OwnProofs(_)
+            | ToDevice::OwnWrites(..)
+            | ToDevice::Offer(_)
+            | ToDevice::Probe(_) => {
                 return Ok(());
             }
             _ => return Err(Tampering::Nonsense.into()),
