@@ -37,3 +37,17 @@ in memory, so its loss errs towards keeping keys. Having every device log a sign
 ## The check
 
 The simulation's story `handovers` mixes adds, leaves, sign-outs, revocations, holds, passes and backups under default settings. At its end some device must read all of each circle's applied notes.
+
+## A phone that was lost lately
+
+Ben leaves a circle, or is revoked. Cleo's phone is offline in one history, and destroyed in the other. Nobody can tell which. In the first, Ben's device must erase its rows at once, and if it is revoked its keys too.
+So in the second nothing is left that opens the circle. Only giving up one of those promises helps.
+
+| option | why not |
+| --- | --- |
+| Only the author's own device counts. | Nobody can leave a circle without `--destroy`, and every revocation of a member of someone else's circle only suspends. |
+| Suspend, and finish by itself once a remaining member has connected. | A stolen phone is often online for minutes, and would miss its wipe. Each such revocation closes every epoch twice. A removal has no suspension. |
+| The leaver keeps the keys, sealed for the remaining members. | Their secret is what was lost. |
+| She keeps them sealed for an admin. | An admin with a wiped phone then reads the circle, and a revoked device never connects again to learn that it may drop them. A former member would also need the right to let herself in again, which no snapshot's line of signers allows. |
+
+A handover would also only move the moment. If Cleo loses her phone a minute after it, the circle is lost as well. A circle with one device needs a paper key or a second member.

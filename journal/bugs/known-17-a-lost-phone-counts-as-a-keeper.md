@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** A member who only reads passes for silent at another relay of a cluster, or after a restart. A revocation then suspends needlessly, and a removal needs `--destroy` or her next sync.
 
-**What is left.** A phone that was lost less than a retention ago still counts. So does a lost paper key.
+**What is left.** A phone that was lost less than a retention ago still counts. See [L25](L25-a-lost-key-counts-as-a-safe-copy.md).

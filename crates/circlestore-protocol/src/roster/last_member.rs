@@ -16,7 +16,10 @@ use crate::{
 
 impl StoreRoster {
     /// Tells whether a device or a paper key can be expected to keep its keys. One that is suspended, or whose user
-    /// has a replacement code out, has probably been lost. So has a device that is silent, as a paper key always is.
+    /// has a replacement code out, has probably been lost. So has a device that is silent.
+    ///
+    /// A paper key gives no sign of life until it is used, so nobody would notice its loss. Only the custodian's counts,
+    /// since keeping it is all that she is for.
     fn is_dependable(
         &self,
         is_silent: impl Fn(DeviceId) -> bool,
@@ -24,9 +27,11 @@ impl StoreRoster {
         let replaced = self.being_replaced();
         move |user, id| {
             let is_device = self.principal(id).is_some_and(|it| it.is_device());
-            !(replaced.contains(&user)
-                || self.is_suspended(id, Rosters::NOW)
-                || is_device && is_silent(id))
+            let is_at_hand = match is_device {
+                true => !is_silent(id),
+                false => self.custodian() == Some(user),
+            };
+            is_at_hand && !replaced.contains(&user) && !self.is_suspended(id, Rosters::NOW)
         }
     }
 

@@ -13,8 +13,14 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::closed_stores::{ClosedStore, ClosedStores};
-use self::{chunk_cache::ChunkCache, page_cache::PageCache, restricted::RestrictedStores};
+use self::{
+    chunk_cache::ChunkCache, contacts::Contacts, page_cache::PageCache,
+    restricted::RestrictedStores,
+};
+pub(crate) use self::{
+    closed_stores::{ClosedStore, ClosedStores},
+    contacts::Contact,
+};
 use crate::{
     Alarm, Host, Limits,
     engine::{Engine, EngineError},
@@ -25,6 +31,7 @@ use crate::{
 
 mod chunk_cache;
 mod closed_stores;
+mod contacts;
 pub(crate) mod kept_uploads;
 pub(crate) mod page_cache;
 mod restricted;
@@ -48,6 +55,7 @@ pub(crate) struct RelayContext {
     chunks: ChunkCache,
     pages: PageCache,
     closed_stores: ClosedStores,
+    contacts: Contacts,
     uploads: kept_uploads::KeptUploads,
     subscribers: Gauge,
     chunk_cache_url: OnceLock<String>,
@@ -86,6 +94,7 @@ impl RelayContext {
             chunks: ChunkCache::default(),
             pages: PageCache::default(),
             closed_stores: ClosedStores::default(),
+            contacts: Contacts::default(),
             subscribers: Gauge::default(),
             chunk_cache_url: OnceLock::new(),
             reads,

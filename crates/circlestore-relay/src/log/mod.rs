@@ -2,7 +2,6 @@
 //! the rest.
 
 mod circle_activity;
-mod contacts;
 mod file_activity;
 mod files;
 mod follower;
@@ -30,11 +29,10 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::{
-    contacts::Contact,
     files::{FileNotes, Note},
     kept_reports::KeptReport,
 };
-use self::{contacts::Contacts, removals::Removals, shared_read::SharedRead};
+use self::{removals::Removals, shared_read::SharedRead};
 use crate::{
     Alarm, Unserved,
     context::RelayContext,
@@ -87,7 +85,6 @@ pub(crate) struct StoreLog {
     context: Arc<RelayContext>,
     rates: UserRates,
     removals: Removals,
-    contacts: Contacts,
     subscribers: Gauge,
     grown_bytes: AtomicU64,
     pub file_activity: file_activity::FileActivity,
@@ -122,7 +119,6 @@ impl StoreLog {
             context,
             rates: UserRates::default(),
             removals: Removals::default(),
-            contacts: Contacts::default(),
             view: view.into(),
             subscribers: Gauge::default(),
             grown_bytes: AtomicU64::new(0),

@@ -27,10 +27,10 @@ use super::{
     resting::RestingDevice,
 };
 use crate::{
+    context::Contact,
     fanout::Downlink,
     host::millis,
     limits::Limit,
-    log::Contact,
     rates::{UserRate, Work},
     sequencer::{Holding, PendingAnswer, RelayLoad, Request, SequencerAnswer},
     store::Store,
@@ -87,7 +87,7 @@ impl Requests {
         let rate = store.log.rates().of(user);
         let desk = ChunkDesk::new(store.log.clone(), keys.id(), rate.clone());
         let requests = Self {
-            _contact: store.log.contact(keys.id()),
+            _contact: store.log.context().contact(store.log.id(), keys.id()),
             store,
             device: keys.id(),
             keys,

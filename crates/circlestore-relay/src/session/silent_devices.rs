@@ -20,7 +20,7 @@ pub(super) async fn objection(
         let state = &log.view().state;
         let last_entry = |id| state.last(id).map_or(Position::START, |it| it.position);
         (state.rosters()).objection_without(author, roster, |id| {
-            !log.has_heard_from(id) && is_old(last_entry(id))
+            !log.context().has_heard_from(log.id(), id) && is_old(last_entry(id))
         })
     };
     // An entry's age takes a read of the engine, so this first finds the entries whose age matters.

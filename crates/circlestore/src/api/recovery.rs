@@ -58,7 +58,7 @@ impl Device {
     ///
     /// Whoever finds it can act as her. [`Self::revoke`] ends it, by its id in `circlestore_codes`.
     ///
-    /// It counts as a way into her circles, whether or not anyone has it. So if showing it can fail,
+    /// It keeps her in the store, whether or not anyone has it. So if showing it can fail,
     /// use [`Self::draft_paper_key`].
     pub fn paper_key(&self) -> Result<Invitation> {
         self.queue_code(self.draft_paper_key()?)

@@ -193,3 +193,80 @@ fn a_restored_phones_former_id_keeps_no_circle_alive() {
     ward.stage.sync(&[&ada]);
     assert_eq!(ada.devices_suspended_by(item).unwrap(), [restored.id()]);
 }
+
+#[test]
+fn a_paper_key_that_nobody_has_shown_is_no_safe_copy_of_a_circle() {
+    let (mut office, [ada, ben, cleo, _]) = office(1);
+    let paper = cleo.paper_key().unwrap().code;
+    office.stage.sync(&[&cleo]);
+    office.stage.relay.advance(long_silence());
+    let leave = ben.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&ben]);
+    assert_eq!(error_of(&ben, leave).as_deref(), Some("WouldDestroy"));
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "Suspended");
+
+    office.answer(&ada, Device::retract_proposal);
+    let new_phone = with_code(&paper);
+    office.stage.sync(&[&new_phone]);
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "revoked");
+    assert_eq!(notes(&new_phone), ["first".into()]);
+}
+
+#[test]
+fn a_circle_outlasts_its_last_phones_revocation_although_the_paper_key_is_lost() {
+    for signs_out in [false, true] {
+        let (mut office, [ada, ben, cleo, _]) = office(1);
+        ben.paper_key().unwrap();
+        cleo.leave_circle(office.team).unwrap();
+        office.stage.sync(&[&cleo, &ben, &ada]);
+        let author = if signs_out { &ben } else { &ada };
+        author.revoke(&[], &[ben.id()]).unwrap();
+        office.standing(author);
+        assert_eq!(office.standing(&ben), "Suspended");
+        office.answer(&ada, Device::retract_proposal);
+        office.stage.sync(&[&ben]);
+        assert_eq!(notes(&ben), ["first".into()]);
+    }
+}
+
+#[test]
+fn a_suspended_phone_is_erased_once_its_paper_key_has_been_used_and_confirmed() {
+    for admins in [1, 2] {
+        let (mut office, [ada, ben, cleo, _]) = office(admins);
+        let paper = ben.paper_key().unwrap().code;
+        cleo.leave_circle(office.team).unwrap();
+        office.stage.sync(&[&cleo, &ben, &ada]);
+        ada.revoke(&[], &[ben.id()]).unwrap();
+        let new_phone = with_code(&paper);
+        let _ = [&ada, &new_phone, &ada].map(|it| office.standing(it));
+        assert_eq!(notes(&new_phone), ["first".into()]);
+        ada.confirm_user_unverified(user(&ben)).unwrap();
+        office.stage.sync(&[&ada, &new_phone]);
+        assert_eq!(office.standing(&ben), "revoked");
+        assert_eq!(notes(&new_phone), ["first".into()]);
+    }
+}
+
+// Known issue L25.
+#[test]
+#[should_panic(expected = "no device that is left has the circle")]
+fn a_circle_outlasts_a_leave_just_after_its_other_members_phone_was_lost() {
+    let (mut office, [_, ben, lost_phone, _]) = office(1);
+    drop(lost_phone);
+    ben.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&ben]);
+    assert_ne!(notes(&ben), [], "no device that is left has the circle");
+}
+
+#[test]
+fn a_relay_remembers_who_has_synced_although_it_has_closed_the_idle_store() {
+    let (mut office, [_, ben, cleo, _]) = office(1);
+    office.stage.relay.advance(long_silence());
+    office.stage.sync(&[&cleo]);
+    office.stage.relay.advance(Duration::from_secs(3600));
+    let leave = ben.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&ben]);
+    assert_eq!(error_of(&ben, leave), None);
+}

@@ -1,0 +1,20 @@
+# L25: a lost paper key, or a phone that was lost lately, counts as a circle's safe copy
+
+Status: partly fixed.
+
+**Found by.** Reading the limits that the docs state.
+
+**How it showed.** Ben had a circle of his own, and had lost his paper key. A plain revocation of his phone, or his own sign-out, erased the circle. So did leaving it to a long silent member who had once printed a key.
+
+**Cause.** A paper key always counted as keeping a circle's keys, although nothing ever shows that someone has it.
+
+**Fix.** It counts only once it is used. Until then the revocation suspends, and the removal is `WouldDestroy`. Confirming the paper key's device revokes the suspended phone, which is a handover with proof.
+
+That makes more depend on who has connected lately. A relay forgot that whenever it closed a store, after five to ten idle minutes. It now remembers for as long as it runs.
+
+**Test.** The last five in `attacks/last_keys.rs`. Three failed before the fix, and one is the expected failure for what is left.
+
+**Cost.** The last phone of a user who has a circle of her own is suspended and not wiped, even if she has a paper key.
+
+**What is left.** A phone that was lost less than a retention ago still counts. So does the custodian's paper key, or no leaver with a circle of her own could be revoked in such a store.
+[Who keeps a circle's keys](../last-keys.md#a-phone-that-was-lost-lately) has the options.
