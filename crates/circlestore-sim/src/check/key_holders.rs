@@ -1,15 +1,16 @@
 //! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key, or
-//! are suspended, have a replacement code out, or have long been silent.
+//! are suspended, have only paper keys, have a replacement code out, or have long been silent.
 //!
 //! A device judges by its rosters, which may be anywhere from where it made the removal to the head
 //! of the log. So each state of a circle is kept with the position at which it ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{Audience, CircleId, DeviceId, Epoch, UserId};
-use circlestore_protocol::{Change, CircleChange, CodeKind, KeyChange, RosterChange};
-
-use circlestore_relay::record::Record;
+use circlestore::{Audience, CircleId, DeviceId, Epoch, UserId, WriteId};
+use circlestore_protocol::{
+    Change, CircleChange, CodeKind, KeyChange, Rejection, RosterChange,
+    message::{Refusal, ToDevice, ToRelay},
+};
 
 use super::{
     Checker,
@@ -17,7 +18,21 @@ use super::{
 };
 
 #[derive(Default)]
-pub(super) struct KeyHolders(BTreeMap<CircleId, CircleKeys>);
+pub(super) struct KeyHolders {
+    circles: BTreeMap<CircleId, CircleKeys>,
+    silence: Silence,
+}
+
+/// A user is silent if, within the retention, no device of hers has logged anything or connected to the relay that judges.
+#[derive(Default)]
+struct Silence {
+    /// When each running relay last welcomed each device.
+    welcomed: BTreeMap<(usize, DeviceId), u64>,
+    /// For each removal that a relay has been sent and has not refused, each user's latest sign of life.
+    removals: BTreeMap<(usize, WriteId), BTreeMap<UserId, u64>>,
+    /// Who was silent when a relay refused a removal as `WouldDestroy`.
+    silent: BTreeMap<WriteId, BTreeSet<UserId>>,
+}
 
 #[derive(Default)]
 struct CircleKeys {
@@ -48,7 +63,7 @@ impl KeyHolders {
         members: &Members,
     ) {
         if let Some(circle) = roster.audience.circle() {
-            let keys = self.0.entry(circle).or_default();
+            let keys = self.circles.entry(circle).or_default();
             match &roster.change {
                 Change::Key(KeyChange::AskKey(epoch)) => {
                     keys.asks.insert((*epoch, author));
@@ -76,7 +91,7 @@ impl KeyHolders {
             }
         }
         for (circle, listed) in &members.circles {
-            let keys = self.0.entry(*circle).or_default();
+            let keys = self.circles.entry(*circle).or_default();
             keys.note_state(
                 (*circle, position),
                 listed.iter().map(|it| it.0).collect(),
@@ -88,7 +103,7 @@ impl KeyHolders {
     /// Whether a device has opened an epoch while it lacked a key that it has still not been sent. Whoever
     /// is added afterwards lacks that key too, also once the one who asked has left.
     pub fn has_gone_on_without_a_key(&self, audience: Audience) -> bool {
-        let keys = audience.circle().and_then(|it| self.0.get(&it));
+        let keys = audience.circle().and_then(|it| self.circles.get(&it));
         keys.is_some_and(|it| !it.asks.is_disjoint(&it.passed_over))
     }
 
@@ -98,9 +113,15 @@ impl KeyHolders {
         circle: CircleId,
         users: &[UserId],
         made_at: u64,
-        is_silent: impl Fn(UserId) -> bool,
+        (removal, author): (WriteId, Option<UserId>),
     ) -> bool {
-        let mut states = self.0.get(&circle).into_iter().flat_map(|it| &it.states);
+        let silent = self.silence.silent.get(&removal);
+        let is_silent = |user| Some(user) != author && silent.is_some_and(|it| it.contains(&user));
+        let mut states = self
+            .circles
+            .get(&circle)
+            .into_iter()
+            .flat_map(|it| &it.states);
         states.any(|([waiting, holders, with_a_key], until)| {
             *until > made_at
                 && users.iter().any(|it| with_a_key.contains(it))
@@ -113,21 +134,52 @@ impl KeyHolders {
 }
 
 impl Checker {
-    /// Whether a user has been without a paper key since `made_at`, and all that she had logged by then is older than the
-    /// retention.
-    pub(super) fn may_have_been_silent(&self, user: UserId, made_at: u64) -> bool {
-        let lacks_paper =
-            |(_, it): &(u64, Members)| it.unused(CodeKind::PaperKey).all(|code| code.2 != user);
-        let now_s = self.log.last().map_or(0, |it| it.record.saved_at);
-        let states = self.states_since(made_at);
-        let is_her_recent = |it: &Record| {
-            it.saved_at + self.trimmed.retention_ms / 1000 >= now_s
-                && states
-                    .iter()
-                    .all(|(_, state)| state.owner(it.entry.author) == Some(user))
+    /// A relay has been sent a message. If it is a removal, this notes what the relay then knew of each user.
+    pub fn note_signs_of_life(&mut self, relay: usize, message: &ToRelay) {
+        let ToRelay::Submit { submission, .. } = message else {
+            return;
         };
-        states.iter().any(lacks_paper)
-            && !(self.log.iter().take(made_at as usize)).any(|it| is_her_recent(&it.record))
+        let change = submission.entry.roster().map(|it| &it.change);
+        if !matches!(change, Some(Change::Circle(CircleChange::Remove { .. }))) {
+            return;
+        }
+        let (silence, mut latest) = (&mut self.key_holders.silence, BTreeMap::new());
+        for (&device, &user) in &self.members.devices {
+            let logged = self.log.iter().rfind(|it| it.record.entry.author == device);
+            let welcomed = silence.welcomed.get(&(relay, device)).copied();
+            let sign = welcomed.max(logged.map(|it| it.record.saved_at * 1000));
+            if let Some(sign) = sign.filter(|_| !self.members.consent.is_suspended(device)) {
+                let hers = latest.entry(user).or_default();
+                *hers = sign.max(*hers);
+            }
+        }
+        (silence.removals.entry((relay, submission.entry.stamp.id))).or_insert(latest);
+    }
+
+    /// A relay has said something to a device, at this time of day.
+    pub fn note_silence(
+        &mut self,
+        (relay, device): (usize, DeviceId),
+        message: &ToDevice,
+        unix_ms: u64,
+    ) {
+        let (silence, retention_ms) = (&mut self.key_holders.silence, self.trimmed.retention_ms);
+        match message {
+            ToDevice::Welcome { .. } => _ = silence.welcomed.insert((relay, device), unix_ms),
+            ToDevice::Refused { id, refusal, .. } => {
+                let mut signs = silence.removals.remove(&(relay, *id)).unwrap_or_default();
+                signs.retain(|_, at| *at + retention_ms <= unix_ms);
+                if *refusal == Refusal::Denied(Rejection::WouldDestroy.into()) {
+                    (silence.silent.entry(*id).or_default()).extend(signs.into_keys());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A relay that starts again knows of no earlier connection.
+    pub fn forget_connections_to(&mut self, relay: usize) {
+        (self.key_holders.silence.welcomed).retain(|(to, _), _| *to != relay);
     }
 }
 
@@ -168,7 +220,16 @@ impl CircleKeys {
             .collect();
         let mut replaced =
             BTreeSet::from_iter(members.unused(CodeKind::Replacement).map(|it| it.2));
-        replaced.extend(holders.iter().filter(|it| members.is_suspended(**it)));
+        let has_no_device = |user: &&UserId| {
+            let mut hers = members.devices.iter().filter(|(_, owner)| owner == user);
+            members.custodian != Some(**user)
+                && hers.all(|(id, _)| members.consent.is_suspended(*id))
+        };
+        replaced.extend(
+            holders
+                .iter()
+                .filter(|it| members.is_suspended(**it) || has_no_device(it)),
+        );
         waiting.extend(holders.extract_if(.., |it| replaced.contains(it)));
         let state = [waiting, holders, with_a_key];
         match self.states.last_mut() {
