@@ -97,6 +97,8 @@ rules! {
     logs_have_terms: SEVEN,
     /// In a store that is founded in this format, only admins and those whom they name create circles at first.
     creators_start_limited: SEVEN,
+    /// In an older store, until an admin has chosen, any other creator of a new circle adds nobody to it.
+    unnamed_creators_add_nobody: EIGHT,
     /// A user whose last device is revoked is on hold until the device of one of her paper keys is confirmed.
     paper_keys_need_confirming: SEVEN,
     /// An admin's appointment names her devices and codes. One that had ended by then signs no snapshot.

@@ -286,12 +286,12 @@ impl Admission {
                 retry_ms: millis(wait),
             });
         }
-        if let Some(budget) =
+        if let Some(refusal) =
             self.state
                 .usage()
                 .refuses(&entry, self.rosters(), &self.limits, moment.unix_ms / 1000)
         {
-            return Err(Refusal::OverBudget(budget));
+            return Err(refusal);
         }
         let rated = RowRates::applied_to(&entry, self.rosters(), &self.limits);
         if rated.is_some_and(|(user, _)| self.row_rates.holds_back(user, moment.now)) {

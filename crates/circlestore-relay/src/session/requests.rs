@@ -291,7 +291,13 @@ impl Requests {
                 let log = self.store.log.clone();
                 async move {
                     let head = log.true_head().await?.position;
-                    Ok(ToDevice::Pong { token, head }.into())
+                    let unix_ms = log.context().host().unix_ms();
+                    Ok(ToDevice::Pong {
+                        token,
+                        head,
+                        unix_ms,
+                    }
+                    .into())
                 }
                 .boxed()
             }

@@ -9,14 +9,18 @@ mod lineage;
 mod migrations;
 mod replacement_codes;
 mod revocation;
+mod serial_revocations;
 mod suspension;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::migrations::{MigrationLink, SchemaStanding};
 pub(super) use self::suspension::Suspensions;
+pub use self::{
+    migrations::{MigrationLink, SchemaStanding},
+    serial_revocations::PastTheBudget,
+};
 use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
@@ -333,12 +337,25 @@ impl StoreRoster {
     }
 
     pub(super) fn may_create_circles(&self, user: UserId, position: Position) -> bool {
-        let has = |right| {
-            self.user(user)
-                .is_some_and(|user| user.has(right, position))
-        };
         self.custodian != Some(user)
-            && (!self.limits_creators(position) || has(Right::Admin) || has(Right::CreateCircles))
+            && (!self.limits_creators(position) || self.is_a_named_creator(user, position))
+    }
+
+    fn is_a_named_creator(&self, user: UserId, position: Position) -> bool {
+        (self.user(user)).is_some_and(|it| {
+            it.has(Right::Admin, position) || it.has(Right::CreateCircles, position)
+        })
+    }
+
+    /// Whether a user could create circles at a position only because the store is older than the limit on that, and no
+    /// admin had chosen since.
+    pub(super) fn creates_by_default(&self, user: UserId, position: Position) -> bool {
+        self.awaits_a_choice_of_creators(position) && !self.is_a_named_creator(user, position)
+    }
+
+    fn awaits_a_choice_of_creators(&self, position: Position) -> bool {
+        self.rules_at(position).unnamed_creators_add_nobody
+            && (self.creators_limited.first()).is_none_or(|it| it.from > position)
     }
 
     /// Whether a user lost the right to create circles after a position, even if she has it again.
