@@ -3,6 +3,7 @@
 mod bounds;
 mod circles;
 mod consent;
+mod creators;
 mod demotions;
 mod entries;
 mod formats;

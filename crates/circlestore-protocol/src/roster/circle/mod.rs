@@ -512,6 +512,12 @@ impl CircleRoster {
                     Denial::Invalid,
                 )?;
                 require_admitter(*decided_at)?;
+                // She keeps her circle, with what she wrote to it offline. Only sharing it waits for an admin.
+                let is_unnamed_creator = store.creates_by_default(actor, self.record.first_entry.0)
+                    && self.began_with(actor)
+                    && (store.creates_by_default(actor, position)
+                        || !store.may_create_circles(actor, position));
+                require(!is_unnamed_creator, Rejection::NotPermitted)?;
                 spare_custodian(users)?;
                 require(
                     *role != Role::ReadOnly || !users.contains(&actor),

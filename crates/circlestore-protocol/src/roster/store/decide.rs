@@ -215,6 +215,7 @@ impl StoreRoster {
                 let is_so = match setting {
                     Setting::LimitCreators(limited) => {
                         self.limits_creators(Rosters::NOW) == *limited
+                            && !self.awaits_a_choice_of_creators(Rosters::NOW)
                     }
                     // Where it dates from format 5, the same number makes it cover migrations.
                     Setting::Consent(threshold) => {

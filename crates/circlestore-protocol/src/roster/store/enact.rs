@@ -127,6 +127,10 @@ impl StoreRoster {
                 self.creators_limited.push(Period::starting(position))
             }
             StoreChange::Set(Setting::LimitCreators(false)) => {
+                // In a store that has never had the limit, an empty period records the choice.
+                if self.creators_limited.is_empty() {
+                    self.creators_limited.push(Period::starting(position));
+                }
                 if let Some(period) = self.creators_limited.last_mut() {
                     period.until = Some(position);
                 }
