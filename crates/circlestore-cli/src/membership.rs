@@ -231,16 +231,46 @@ pub fn revoke(
 
 /// What to tell an admin about the users whom revoked devices have let in, if there are any.
 pub fn invited_users(device: &Device, users: &[UserId]) -> Result<Option<String>> {
-    const LISTED: usize = 20;
-    let names = users.iter().take(LISTED).map(|it| user_name(device, *it));
-    let names = names.collect::<Result<Vec<_>>>()?.join(", ");
-    let rest = match users.len().saturating_sub(LISTED) {
-        0 => String::new(),
-        more => format!(", and {more} more that `circlestore outbox --all` lists"),
-    };
+    let names = first_few(users, |it| user_name(device, *it))?;
     Ok((!users.is_empty()).then(|| format!(
-        "These users came in by codes from the revoked devices, and stay, the latest first: {names}{rest}. After a theft, revoke any whom you do not know."
+        "These users came in by codes from the revoked devices, and stay, the latest first: {names}. After a theft, revoke any whom you do not know."
     )))
+}
+
+/// What to say of the rights and places that revoked devices have given, for the revocations from the outbox's item
+/// number `first` on.
+pub fn granted_rights(device: &Device, first: &circlestore::Value) -> Result<Option<String>> {
+    let sql = "SELECT value ->> 'user', value ->> 'right', value ->> 'audience'
+               FROM circlestore_outbox, json_each(content, '$.granted')
+               WHERE seq >= ? AND kind = 'revoke' AND state = 'applied'";
+    let rows = device.query(sql, std::slice::from_ref(first))?.rows;
+    if rows.is_empty() {
+        return Ok(None);
+    }
+    let names = Names::of(device)?;
+    let list = first_few(&rows, |row| {
+        let [user, right, audience] = [0, 1, 2].map(|it| row[it].as_text().unwrap_or_default());
+        let user = user
+            .parse()
+            .map_or(Ok(user.to_owned()), |it| user_name(device, it))?;
+        let audience = audience
+            .parse()
+            .map_or(audience.to_owned(), |it| names.get(it).to_string());
+        Ok(format!("{user} ({right} in {audience})"))
+    })?;
+    Ok(Some(format!(
+        "The revoked devices gave these rights, which stay, the latest first: {list}. After a theft, take away any that the thief gave."
+    )))
+}
+
+fn first_few<T>(items: &[T], describe: impl Fn(&T) -> Result<String>) -> Result<String> {
+    const LISTED: usize = 20;
+    let first = items.iter().take(LISTED).map(describe);
+    let first = first.collect::<Result<Vec<_>>>()?.join(", ");
+    Ok(match items.len().saturating_sub(LISTED) {
+        0 => first,
+        more => format!("{first}, and {more} more that `circlestore outbox --all` lists"),
+    })
 }
 
 pub fn users(device: &Device, output: Output) -> Result<()> {

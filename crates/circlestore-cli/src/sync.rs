@@ -33,6 +33,8 @@ struct Account {
     spared: ResultSet,
     /// What to say of the users whom those devices have let in.
     invited: Option<String>,
+    /// The same for the rights that they have given.
+    granted: Option<String>,
     new_conflicts: usize,
     new_devices: Vec<String>,
     /// The device's ids before and after, if it turned out to be a copy.
@@ -84,6 +86,7 @@ impl Account {
         let invited = device.query(invited, std::slice::from_ref(&first))?.rows;
         let invited = (invited.iter()).filter_map(|row| row[0].as_text()?.parse().ok());
         Ok(Self {
+            granted: crate::membership::granted_rights(device, &first)?,
             invited: crate::membership::invited_users(device, &Vec::from_iter(invited))?,
             suspended: (suspended
                 .iter()
@@ -187,6 +190,7 @@ impl Account {
             ));
         }
         lines.extend(self.invited.clone());
+        lines.extend(self.granted.clone());
         for audience in only_in(&self.after, &self.before) {
             lines.push(format!(
                 "{} {}.",

@@ -320,11 +320,12 @@ impl Device {
             let task = Task::Change(intent([devices, &invites].concat()));
             push_roster_task(database, id, task, &describe(&intent(devices.to_vec())))?;
             destruction::note_descendants(database.connection(), id, &descendants)?;
-            let mut invited = rosters
-                .store()
-                .users_let_in_by(&[devices, &descendants].concat());
-            invited.retain(|it| !users.contains(it));
-            destruction::note_left_in(database.connection(), id, "invited", &invited)?;
+            super::grants::note(
+                database,
+                &rosters,
+                id,
+                (users, &[devices, &descendants].concat()),
+            )?;
             destruction::note_emptied(database.connection(), id, emptied).map(|()| id)
         })
     }

@@ -9,6 +9,7 @@ pub(crate) mod enrolment;
 pub(crate) mod export;
 pub(crate) mod feed;
 pub(crate) mod files;
+pub(crate) mod grants;
 pub(crate) mod host;
 pub(crate) mod live;
 pub(crate) mod local;

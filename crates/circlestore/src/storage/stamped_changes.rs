@@ -1,7 +1,10 @@
 //! The terms of the history that this device follows, and the roster changes that it has read, as relays stamped them.
 //! It keeps those for the store's retention, and returns them to a relay that has lost them.
 
-use circlestore_protocol::{Audience, LogTerms, Position, StampedChange, codec::encode};
+use circlestore_protocol::{
+    Audience, DeviceId, LogTerms, Position, StampedChange,
+    codec::{decode, encode},
+};
 
 use super::{Database, Sql, age_clock};
 use crate::Result;
@@ -56,6 +59,16 @@ pub(crate) fn places_after(
             row.get::<_, u32>(2)? as usize,
         ))
     })
+}
+
+/// The changes that these devices have made, the latest first. The ids are in order.
+pub(crate) fn made_by(database: &Database, devices: &[DeviceId]) -> Result<Vec<StampedChange>> {
+    let sql = "SELECT change FROM circlestore__stamped_changes ORDER BY position DESC";
+    let changes = database.select(sql, [], |row| {
+        let change = decode::<Box<StampedChange>>(row.get_ref(0)?.as_blob()?).ok();
+        Ok(change.filter(|it| devices.binary_search(&it.entry.actor()).is_ok()))
+    })?;
+    Ok(changes.into_iter().flatten().map(|it| *it).collect())
 }
 
 pub(crate) fn at(database: &Database, position: Position) -> Result<Option<StampedChange>> {

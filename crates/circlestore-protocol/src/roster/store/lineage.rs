@@ -127,6 +127,26 @@ impl StoreRoster {
             .any(is_new)
     }
 
+    /// The devices that whoever is named in a revocation can have used. That includes those which have ended already: a
+    /// thief can link one, use it, and sign it out.
+    pub fn devices_at_hand_to(&self, users: &[UserId], devices: &[DeviceId]) -> Vec<DeviceId> {
+        let mut all = BTreeSet::from_iter(devices.iter().copied());
+        let siblings = devices
+            .iter()
+            .filter_map(|it| self.user(self.principal(*it)?.user));
+        let siblings = siblings.flat_map(|it| &it.principals).copied();
+        let spared = siblings.filter(|it| self.is_live_and_lasting(*it) && !all.contains(it));
+        all.extend(self.all_descendants(devices, &spared.collect()));
+        all.extend(
+            users
+                .iter()
+                .flat_map(|it| self.principals_of(*it))
+                .map(|(id, _)| id),
+        );
+        all.retain(|it| self.principal(*it).is_some_and(Principal::is_device));
+        Vec::from_iter(all)
+    }
+
     /// The users whose present keys came by an invite or a replacement code from one of these devices, the latest first.
     /// A snapshot may have forgotten codes that were used before its horizon.
     pub fn users_let_in_by(&self, makers: &[DeviceId]) -> Vec<UserId> {

@@ -255,8 +255,7 @@ fn read_change(
             let spared = rosters.store().paper_keys_made_by(devices);
             let (connection, id) = (batch.database.connection(), entry.stamp.id);
             destruction::note_left_in(connection, id, "spared", &spared)?;
-            let invited = rosters.store().users_let_in_by(devices);
-            destruction::note_left_in(connection, id, "invited", &invited)?;
+            crate::api::grants::note(batch.database, rosters, id, (users, devices))?;
         }
         batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
     }
