@@ -166,7 +166,7 @@ pub enum ToRelay {
     },
     /// Asks to be the one device that opens the store's closed epoch. Answered by `Reservation`.
     AskReservation,
-    /// Asks where the log ends. Answered by `Pong`.
+    /// Asks where the log ends, and what time it is. Answered by `Pong`.
     Ping(u64),
     /// Asks how best to load an audience from nothing, up to the session's latest block at most.
     /// Answered by `Offer`.
@@ -485,6 +485,8 @@ pub enum ToDevice {
         token: u64,
         /// At or after everything saved before the `Ping`.
         head: Position,
+        /// As in `Challenge`.
+        unix_ms: u64,
     },
     /// The last message.
     Bye(CloseReason),

@@ -336,6 +336,7 @@ fn a_device_names_a_relay_that_talks_nonsense_and_keeps_its_writes() {
     let out_of_turn = encode(&ToDevice::Pong {
         token: 1,
         head: circlestore::Position(9),
+        unix_ms: 0,
     });
     for (frame, error) in [
         (vec![0xff; 40], "RelayTampered"),

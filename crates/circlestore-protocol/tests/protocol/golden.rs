@@ -187,6 +187,7 @@ fn vectors() -> String {
         ToDevice::Pong {
             token: 4,
             head: position,
+            unix_ms: 5,
         },
         ToDevice::Bye(CloseReason::Unavailable),
         ToDevice::OwnProofs(Vec::from_iter(write.prove_sequence(store))),

@@ -322,9 +322,15 @@ fn a_pong_is_followed_by_a_block_through_its_head_even_if_empty() {
     let head = world.write(bob, &[circle.into()]);
     world.read(ADA);
     assert!(world[ADA].data.position < head);
+    let unix_ms = 12_345;
+    world.relay.set_unix_ms(unix_ms);
     assert_eq!(
         world.ask(ADA, &ToRelay::Ping(7)),
-        ToDevice::Pong { token: 7, head }
+        ToDevice::Pong {
+            token: 7,
+            head,
+            unix_ms
+        }
     );
     assert_eq!(world[ADA].data.position, head);
 }

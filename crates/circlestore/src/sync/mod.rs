@@ -240,6 +240,9 @@ impl Syncer {
             let Some(message) = self.flow.receive(now_ms, message)? else {
                 continue;
             };
+            if let ToDevice::Pong { unix_ms, .. } = message {
+                self.greeting.clock = relay_clock::RelayClock::new(unix_ms, now_ms);
+            }
             if !matches!(message, ToDevice::Challenge { .. }) {
                 self.session.relay_unix_ms = self.greeting.relay_unix_ms(now_ms);
             }

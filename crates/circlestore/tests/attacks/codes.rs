@@ -10,7 +10,7 @@ use circlestore::{
 };
 use rusqlite::Connection;
 
-use crate::stage::Stage;
+use crate::stage::{Stage, column};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const TODAY_MS: u64 = 1_800_000_000_000;
@@ -179,4 +179,63 @@ fn a_user_is_told_of_each_device_that_is_added_to_her_and_of_no_other() {
         .collect();
     assert_eq!(listed, [(ben.id(), None), (tablet.id(), Some(ben.id()))]);
     assert_eq!(ben.devices().unwrap(), tablet.devices().unwrap());
+}
+
+/// Keeps a device connected, and does something once it has long been current.
+fn while_connected(stage: &mut Stage, device: &Device, mut act: impl FnMut(&mut Stage)) {
+    let mut turns = 0..;
+    stage.follow(device, 200, |stage, _| {
+        if turns.next() == Some(100) {
+            act(stage);
+        }
+    });
+}
+
+#[test]
+fn a_code_lasts_its_time_although_its_maker_has_slept_since_it_connected() {
+    let mut stage = Stage::new();
+    let eve = admin_whose_clock_shows(&mut stage, TODAY_MS);
+    let mut code = None;
+    while_connected(&mut stage, &eve, |stage| {
+        stage.relay.set_unix_ms(TODAY_MS + 5 * DAY_MS);
+        code = Some(eve.invite("Ben", false, Invitation::WEEK).unwrap().code);
+    });
+    stage.relay.set_unix_ms(TODAY_MS + 11 * DAY_MS);
+    assert_eq!(join(&mut stage, &code.unwrap(), TODAY_MS).err(), None);
+}
+
+#[test]
+fn a_date_that_the_relay_has_corrected_cancels_no_code_and_prolongs_none() {
+    let mut stage = Stage::new();
+    let eve = admin_whose_clock_shows(&mut stage, TODAY_MS);
+    let (ben, mut links) = (stage.hire("Ben"), Vec::new());
+    stage.relay.set_unix_ms(TODAY_MS + 30 * DAY_MS);
+    while_connected(&mut stage, &eve, |stage| {
+        stage.relay.set_unix_ms(TODAY_MS);
+        links.push(ben.link(Invitation::WEEK).unwrap().code);
+        stage.sync(&[&ben]);
+    });
+    assert_eq!(join(&mut stage, &links[0], TODAY_MS).err(), None);
+
+    stage.relay.set_unix_ms(TODAY_MS + 30 * DAY_MS);
+    while_connected(&mut stage, &eve, |stage| {
+        stage.relay.set_unix_ms(TODAY_MS);
+        links.push(eve.link(Invitation::WEEK).unwrap().code);
+    });
+    stage.relay.set_unix_ms(TODAY_MS + 8 * DAY_MS);
+    let late = join(&mut stage, &links[1], TODAY_MS);
+    assert_eq!(late.err(), Some("InviteEnded"));
+}
+
+#[test]
+fn a_connected_device_cancels_a_code_that_expires_meanwhile() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    ada.link(Duration::from_millis(500)).unwrap();
+    while_connected(&mut stage, &ada, |stage| {
+        ben.paper_key().unwrap();
+        stage.sync(&[&ben]);
+    });
+    let kinds = column(&ada, "SELECT kind FROM circlestore_codes");
+    assert_eq!(kinds, ["paper".into()]);
 }

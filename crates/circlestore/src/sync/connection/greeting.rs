@@ -37,7 +37,7 @@ pub(in crate::sync) struct Greeting {
     challenge: Option<[u8; 16]>,
     /// What this connection has agreed.
     versions: Versions,
-    clock: RelayClock,
+    pub clock: RelayClock,
     /// The device has said hello again, and what arrives is still of the session before.
     awaits_again: bool,
     /// The relay has said so. What used the code up may be this device's own earlier try.

@@ -232,6 +232,14 @@ impl Session {
         }
     }
 
+    /// Has the relay state its time again, unless it is about to.
+    pub fn ask_the_time(&mut self) {
+        if self.is_welcome() && self.pongs >= self.pings {
+            self.pings += 1;
+            self.outgoing.push(ToRelay::Ping(self.pings));
+        }
+    }
+
     /// A `Hello` that is about to be sent answers every question asked before it.
     pub fn hello(&mut self, data: Position) {
         (self.pongs, self.delivered) = (self.pings, data);
@@ -408,7 +416,7 @@ impl Session {
                 self.sender.note_reservation(now_ms, retry_ms);
                 Ok(None)
             }
-            (ToDevice::Pong { token, head }, true) => {
+            (ToDevice::Pong { token, head, .. }, true) => {
                 (self.pongs, self.head) = (self.pongs.max(token), self.head.max(head));
                 Ok(None)
             }

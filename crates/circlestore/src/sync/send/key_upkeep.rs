@@ -34,6 +34,8 @@ const ANSWER_MS: u64 = 1_000;
 pub(super) struct UpkeepMoment {
     pub now_ms: u64,
     pub relay_unix_ms: u64,
+    /// The relay has just stated that time. Otherwise it is an estimate.
+    pub is_time_fresh: bool,
     /// Someone is waiting for the device to finish, so no task is put off.
     pub is_hurried: bool,
     /// The outbox has something to send.
@@ -51,6 +53,8 @@ pub(super) struct KeyUpkeep {
     scope: Scope,
     /// Until then an admin's device does not look for expired codes again.
     next_look_at_codes: u64,
+    /// Some code has expired by the estimate, and the relay has yet to state its time.
+    awaits_the_time: bool,
     /// When the wait ends after which the store needs a key that this device's code cannot open.
     used_code_due_at: Option<u64>,
     /// When to answer each ask. It outlasts the list, so that a busy roster does not put the answer
@@ -84,6 +88,10 @@ impl KeyUpkeep {
     pub fn review(&mut self, scope: Scope) {
         self.scope.add(scope);
         self.list = None;
+    }
+
+    pub fn awaits_the_time(&self) -> bool {
+        self.awaits_the_time
     }
 
     pub fn rotate(&mut self, audience: Audience) {
@@ -136,6 +144,9 @@ impl KeyUpkeep {
         let now_ms = moment.now_ms;
         if std::mem::take(&mut self.is_sync_wanted) {
             self.end_pauses_early(now_ms);
+        }
+        if moment.is_time_fresh && std::mem::take(&mut self.awaits_the_time) {
+            self.list = None;
         }
         if let Some(audience) = self.rotation.take() {
             return Some(Intent::Open {
@@ -294,7 +305,8 @@ impl KeyUpkeep {
             self.next_look_at_codes = moment.now_ms + (codes.len() / CODES_A_SECOND) as u64 * 1000;
             return None;
         }
-        Some(Intent::Revoke { users, devices })
+        self.awaits_the_time = !moment.is_time_fresh;
+        (moment.is_time_fresh).then_some(Intent::Revoke { users, devices })
     }
 }
 

@@ -27,7 +27,7 @@ enum Outcome {
     Sent,
     /// It has left the outbox unsent.
     Ended,
-    /// It waits for the entries in flight, or for an epoch. Only an urgent item may be sent meanwhile.
+    /// It waits for the entries in flight, an epoch or the relay's time. Only an urgent item may be sent meanwhile.
     HoldsUpTheRest,
     /// It waits, and the other lanes go on.
     Waits,
@@ -37,10 +37,15 @@ enum Outcome {
 
 pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     reading_ahead::poll(syncer)?;
+    let has_a_turn =
+        syncer.session.sender.pipeline.is_open() && !syncer.session.are_rosters_incomplete();
     // What waited behind a run of rejected items goes out at once. After a second run the driver
     // has its turn, so that it can read, stop, and let the app commit.
     if send_what_is_due(syncer, now_ms)? && send_what_is_due(syncer, now_ms)? {
         syncer.session.wake_by(now_ms);
+    }
+    if has_a_turn {
+        syncer.greeting.clock.note_turn_to_send();
     }
     cut_in_if_due(syncer, now_ms)?;
     say_if_outbox_waits(syncer, now_ms)?;
@@ -216,6 +221,10 @@ fn send_batch(
     while let Some(item) = items.next()
         && !syncer.session.sender.pipeline.has_a_full_run()
     {
+        if matches!(item.plan, SendPlan::Code(_)) && !syncer.greeting.clock.is_fresh() {
+            syncer.session.ask_the_time();
+            return Ok(Some((item.id, Outcome::HoldsUpTheRest)));
+        }
         let basis = Basis {
             served: Some((item.lane, item.id)),
             ..basis

@@ -61,6 +61,7 @@ fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bo
     let moment = UpkeepMoment {
         now_ms: basis.now_ms,
         relay_unix_ms: syncer.greeting.relay_unix_ms(basis.now_ms),
+        is_time_fresh: syncer.greeting.clock.is_fresh(),
         is_hurried: syncer.session.is_awaited(),
         outbox_waits,
         owes_first_rows: syncer.session.owes_first_rows(),
@@ -84,6 +85,9 @@ fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bo
             }
         }
         return true;
+    }
+    if sender.key_upkeep.awaits_the_time() {
+        syncer.session.ask_the_time();
     }
     false
 }
