@@ -12,7 +12,7 @@ impl Device {
     /// Makes the next sync read the log again, for a device that has loaded false rows. It keeps its identity
     /// and its outbox, and believes a checkpoint only where the relay has trimmed the log.
     ///
-    /// Writes fail with `StoreReloading` until it is back where it was.
+    /// Until it is back where it was, the app reads and writes the store's former rows.
     pub fn reload(&self) -> Result<()> {
         self.write(|database| database.put(RELOAD_ASKED, &()))
     }

@@ -43,9 +43,7 @@ pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
     }
     tracing::warn!("the device reads the log again, as its user has asked");
     syncer.transact_with(Durability::Durable, |batch| {
-        let position = batch.database.rows_position()?;
         rereading::begin(batch)?;
-        batch.database.begin_reading_again(position)?;
         batch.sync_state.is_replaying = true;
         batch.database.put(REPLAYING, &())?;
         batch.database.forget(RELOAD_ASKED)

@@ -192,3 +192,15 @@ fn a_device_that_is_killed_again_and_again_while_it_reads_the_store_again_shows_
         }
     }
 }
+
+#[test]
+fn a_device_takes_writes_while_its_reload_is_cut_off() {
+    let (mut stage, ada, _) = with_a_reset(false);
+    stage.sync(&[&ada]);
+    ada.reload().unwrap();
+    hear_of_the_reset(&mut stage, &ada);
+    run(&ada, "UPDATE notice SET body = body || '!' WHERE id = 'a'");
+    assert_eq!(states_seen(&mut stage, &ada).0, ["a=2! b=3".into()]);
+    let state = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
+    assert_eq!(column(&ada, state), ["applied".into()]);
+}
