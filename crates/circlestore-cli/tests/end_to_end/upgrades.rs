@@ -100,6 +100,32 @@ fn old_devices_carry_on_with_an_old_relays_folder() {
 }
 
 #[test]
+fn a_load_that_was_under_way_loses_nothing_that_the_app_stores_after_the_upgrade() {
+    for version in EARLIER_VERSIONS {
+        let (site, _) = unpack(version);
+        let flags = Vec::from_iter((version >= 7).then_some("--nothing-lost"));
+        let relay = Relay::new(site.path("relay")).with(&flags).started();
+        let devices = ["ada", "ben", "cleo"].map(|name| site.device(name));
+        (devices.iter()).for_each(|it| drop(it.ok(&["relays", &relay.url])));
+        // Only the old format's tables would be carried over to the old staging copy.
+        let copies = "SELECT '' || count(*) FROM circlestore__meta WHERE name = 'staging copy'";
+        assert_eq!(ask(&site.path("ben/circlestore.db"), copies), "0");
+        for (name, device) in ["ben", "cleo"].into_iter().zip(&devices[1..]) {
+            let put = device.ok(&["file", "put", &site.file("photo", name)]);
+            let reference = put["file"].as_str().unwrap();
+            device.write(&format!(
+                "INSERT INTO item (id, body) VALUES ('photo of {name}', '{reference}')"
+            ));
+            device.sync();
+            devices[0].sync();
+            let copy = site.path(&format!("{name}'s photo"));
+            devices[0].ok(&["file", "get", reference, "--out", copy.to_str().unwrap()]);
+            assert_eq!(fs::read_to_string(copy).unwrap(), name);
+        }
+    }
+}
+
+#[test]
 fn old_devices_carry_on_with_an_old_backup() {
     for version in EARLIER_VERSIONS {
         let (site, facts) = unpack(version);

@@ -23,6 +23,13 @@ const STEPS: [&str; 3] = [
     include_str!("conversions/to_8.sql"),
 ];
 
+/// Gives up a load's staging copy. Its switch would carry over the edits of just the old format's tables. The load keeps
+/// its downloads, and starts in a new copy.
+const END_STAGING: &str = "
+    DELETE FROM circlestore__meta WHERE name IN ('staging copy', 'checksum of the staging copy');
+    DROP TABLE IF EXISTS circlestore__noted_tables;
+    DROP TABLE IF EXISTS circlestore__edited_keys;";
+
 /// Changes nothing in a database that is too old, or not older than `newest`.
 pub(super) fn convert(connection: &Connection, newest: u32) -> Result<()> {
     let steps_due = || -> Result<_> {
@@ -44,6 +51,7 @@ pub(super) fn convert(connection: &Connection, newest: u32) -> Result<()> {
     let steps = steps_due()?;
     if !steps.is_empty() {
         transaction.execute_batch(&steps.concat())?;
+        transaction.execute_batch(END_STAGING)?;
         transaction.pragma_update(None, "user_version", newest)?;
         tracing::info!(format = newest, "converting the database");
     }
