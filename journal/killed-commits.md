@@ -14,7 +14,9 @@ SQLite adds a commit to the shared index of its log only after the sync. Living 
 **Chosen.** `storage/killed_commits.rs` keeps a mark in the eight bytes of the index that SQLite reserves for locks. It names the count of commits that is about to be reached, so showing the commit outdates it.
 Whoever finds an open mark, and gets the write lock, overwrites the killed commit durably before reading. The mark lasts exactly as long as the index, and looking at it takes no system call.
 
-**What remains.** If the disk refuses the overwriting, reads go on, and the commit stays in doubt until any commit works. The same holds for a read that meets a second process which has the write lock,
+If the disk refuses the overwriting, [the commit takes effect at once](bugs/K22-a-killed-commit-appears-later.md).
+
+**What remains.** The commit stays in doubt until the next transaction after a read that meets a second process which has the write lock,
 and which is then killed or suspended before its own first write. The only alternative is to have reads wait for writers.
 
 The simulation has one process for each folder, and cannot show this. `end_to_end/failing_calls.rs` kills a real write in each of its syncs.

@@ -399,6 +399,18 @@ fn a_killed_commit_that_a_running_process_has_not_seen_never_takes_effect() {
 }
 
 #[test]
+fn nor_does_one_that_a_process_has_not_seen_which_the_disk_keeps_from_writing() {
+    let site = Site::new();
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let settings = [("CALL", "write"), ("PATH", "-wal")];
+    kill_in_each_sync(false, |ada, _| {
+        let reading = disk.spawn(ada, &["sql", "SELECT * FROM item"], &settings);
+        reading.wait().ok()["rows"].as_array().unwrap().len()
+    });
+}
+
+#[test]
 fn a_failed_commit_is_in_doubt_if_the_disk_does_not_confirm_that_it_is_gone() {
     assert_eq!(fail_each_sync_and_recover("FROM"), "CommitInDoubt");
 }

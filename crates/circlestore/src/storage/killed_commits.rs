@@ -6,20 +6,22 @@
 //!
 //! So a durable commit first leaves a mark in the index. Whoever finds that mark while the write lock is
 //! free writes another commit, which changes nothing, over the killed one. Every transaction looks first,
-//! which takes no system call.
+//! which takes no system call. If the disk refuses that, the index is rebuilt from the log at once, which needs no
+//! write. The next read then shows what a later one would.
 //!
 //! A page file has no index. Its readers take in a killed writer's commit.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use rusqlite::{Connection, ffi};
 
 use super::{Database, Durability, Sql, busy};
 use crate::Result;
 
-/// The size of the index's first region, and two offsets in it: <https://sqlite.org/walformat.html>.
+/// The size of the index's first region, and three offsets in it: <https://sqlite.org/walformat.html>.
 const REGION_BYTES: i32 = 32 << 10;
 const COMMIT_COUNT_AT: usize = 8;
+const IS_BUILT_AT: usize = 12;
 /// SQLite only locks the eight bytes here. It never reads or writes them.
 const MARK_AT: usize = 120;
 
@@ -34,6 +36,7 @@ const TRIES: i32 = 4_000;
 /// The shared memory of a write-ahead log.
 struct LogIndex<'a> {
     commit_count: &'a AtomicU32,
+    is_built: &'a AtomicU8,
     mark: &'a AtomicU64,
 }
 
@@ -56,6 +59,7 @@ impl<'a> LogIndex<'a> {
             let is_writable = map(file, 0, REGION_BYTES, 0, &raw mut region) == ffi::SQLITE_OK;
             (is_writable && !region.is_null()).then(|| Self {
                 commit_count: AtomicU32::from_ptr(region.byte_add(COMMIT_COUNT_AT).cast()),
+                is_built: AtomicU8::from_ptr(region.byte_add(IS_BUILT_AT).cast()),
                 mark: AtomicU64::from_ptr(region.byte_add(MARK_AT).cast()),
             })
         }
@@ -76,6 +80,13 @@ impl<'a> LogIndex<'a> {
         let mark = serial | u64::from(self.next_count());
         self.mark.store(mark, SeqCst);
         mark
+    }
+
+    /// Has the next transaction rebuild the index. Needs the write lock.
+    fn invalidate(&self) {
+        self.is_built.store(0, SeqCst);
+        // The count starts again, and must not meet an old mark.
+        self.mark.store(0, SeqCst);
     }
 
     /// Does nothing if the next writer has set its own by now.
@@ -157,8 +168,24 @@ impl Database {
             .pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))
             .and_then(|same| connection.pragma_update(None, "user_version", same))
             .and_then(|()| connection.execute_batch("COMMIT"));
+        if outcome.is_err() {
+            self.show_open_commit();
+        }
         self.replace_mark(mark | BEING_DISCARDED, mark & !BEING_DISCARDED);
         Ok(outcome?)
+    }
+
+    /// Lets a killed commit take effect now, if it is whole. The caller ends the transaction.
+    fn show_open_commit(&self) {
+        let connection = self.connection();
+        let has_lock =
+            !connection.is_autocommit() || connection.execute_batch("BEGIN IMMEDIATE").is_ok();
+        if let Some(index) = self
+            .log_index()
+            .filter(|it| has_lock && it.open_mark().is_some())
+        {
+            index.invalidate();
+        }
     }
 }
 
@@ -167,8 +194,7 @@ mod tests {
     use super::*;
     use crate::{Device, NewStore, Options};
 
-    #[test]
-    fn a_writer_discards_a_killed_commit_first_and_no_other_commit_leaves_a_mark() {
+    fn device() -> (tempfile::TempDir, Device) {
         let folder = tempfile::tempdir().unwrap();
         let new = NewStore {
             relays: vec!["ws://127.0.0.1:1".into()],
@@ -177,6 +203,25 @@ mod tests {
             token: None,
         };
         let device = Device::prepare_create(folder.path(), &new, Options::default()).unwrap();
+        (folder, device)
+    }
+
+    // Known issue K22.
+    #[test]
+    #[should_panic(expected = "the commit is still in doubt")]
+    fn a_read_does_not_pass_a_killed_commit_while_another_process_has_the_write_lock() {
+        let (folder, device) = device();
+        let mut database = device.lock();
+        let other = Connection::open(folder.path().join(crate::database_name(0))).unwrap();
+        other.execute_batch("BEGIN IMMEDIATE").unwrap();
+        database.log_index().unwrap().set_mark();
+        let is_open = database.read(|it| Ok(it.has_open_commit())).unwrap();
+        assert!(!is_open, "the commit is still in doubt");
+    }
+
+    #[test]
+    fn a_writer_discards_a_killed_commit_first_and_no_other_commit_leaves_a_mark() {
+        let (_folder, device) = device();
         let mut database = device.lock();
         let count = |database: &Database| database.log_index().unwrap().next_count();
         let before = count(&database);
