@@ -19,7 +19,7 @@ in `crates/circlestore-cli/tests/end_to_end/disks.rs`.
 
 **Cost.** No format changes. A purge does not reach a hard link, as it reaches no other copy.
 
-**What is left.** Commits after a damaged one are differences from it, and are lost with it. A block that the disk cannot read at all must first be
+**What is left.** [One damaged block is now rebuilt](K25-damage-to-a-folder.md). With more, commits after a damaged one are differences from it, and are lost with it. A block that the disk cannot read at all must first be
 copied around.
 
 **Attacked.** `doctor` was killed at 20 points and run again, and a commit that had already been sent was destroyed. No earlier commit was lost, and none applied twice. The error's advice was to join again, and now names `doctor` first.

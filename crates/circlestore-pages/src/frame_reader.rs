@@ -11,6 +11,7 @@ use crate::{
         header::{MARK_OFFSET, MARK_SIZE, SyncMark},
     },
     parity::BLOCK_SIZE,
+    tail::Tail,
 };
 
 const SEARCH_STEP: usize = 256 << 10;
@@ -77,6 +78,10 @@ impl<'a> FrameReader<'a> {
         let mut bytes = [0; MARK_SIZE];
         self.file.read_at(&mut bytes, MARK_OFFSET)?;
         Ok(SyncMark::open(bytes, self.cipher).map_or(0, |mark| mark.0))
+    }
+
+    pub fn tail(self, mark: u64) -> Tail<'a> {
+        Tail::read(self.file, self.cipher, mark)
     }
 
     pub fn frame_at(self, offset: u64) -> Result<Option<Frame>> {
@@ -162,6 +167,6 @@ impl<'a> FrameReader<'a> {
             groups_beyond += usize::from(frame.offset >= bytes.end);
             from = frame.end();
         }
-        Ok(has_repaired)
+        Ok(self.tail(settled).repair()? || has_repaired)
     }
 }

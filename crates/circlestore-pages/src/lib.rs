@@ -42,6 +42,7 @@ mod parity;
 mod recovery;
 mod similar;
 mod sqlite;
+mod tail;
 mod versions;
 
 #[cfg(unix)]

@@ -445,8 +445,7 @@ impl Log {
     pub fn promote(&mut self) -> Result<()> {
         self.save_map(None)?;
         // Only what is below the mark can be repaired.
-        let mark = SyncMark(self.map_end).seal(&*self.disk, &self.cipher)?;
-        self.file.write_at(&mark, MARK_OFFSET)?;
+        self.move_mark(self.map_end)?;
         self.file.sync()?;
         Ok(self.disk.promote_next()?)
     }
@@ -474,10 +473,20 @@ impl Log {
         if self.name == Name::Next {
             return;
         }
-        let sealed = SyncMark(synced).seal(&*self.disk, &self.cipher);
-        if let Err(error) = sealed.and_then(|it| Ok(self.file.write_at(&it, MARK_OFFSET)?)) {
+        if let Err(error) = self.move_mark(synced) {
             tracing::warn!(%error, "could not write the sync mark");
         }
+    }
+
+    fn move_mark(&self, synced: u64) -> Result<()> {
+        let frames = self.frames();
+        // Damage that no read has met yet must not get into the new parity.
+        if let Err(error) = frames.mark().and_then(|old| frames.tail(old).repair()) {
+            tracing::warn!(%error, "could not check the last blocks");
+        }
+        let mark = SyncMark(synced).seal(&*self.disk, &self.cipher)?;
+        self.file.write_at(&mark, MARK_OFFSET)?;
+        frames.tail(synced).protect()
     }
 
     fn take_in(&mut self, frame: &Frame) {

@@ -16,8 +16,8 @@ use crate::{Result, disk::File};
 /// The unit in which a disk loses data.
 pub const BLOCK_SIZE: usize = 4096;
 /// The least number of blocks in a group. Parity adds at most one block to so many, and fewer than
-/// so many at the end of the file have none yet.
-const LEAST_GROUP: u64 = 16;
+/// so many at the end of the file are in none yet: see [`crate::tail`].
+pub const LEAST_GROUP: u64 = 16;
 
 /// The parity of one group of consecutive blocks.
 #[derive(Serialize, Deserialize)]
@@ -75,18 +75,18 @@ impl Parity {
         if offset_of(number + 1) > settled || xxh3_64(&rebuilt) != checksum {
             return Ok(false);
         }
-        tracing::warn!(offset = offset_of(number), "rebuilding a damaged block");
         write_changes(file, &rebuilt, offset_of(number))?;
         Ok(true)
     }
 }
 
 /// Writes only the bytes that are wrong, since a power cut can spoil all that is being written.
-fn write_changes(file: &dyn File, block: &[u8], offset: u64) -> Result<()> {
-    let mut stored = [0; BLOCK_SIZE];
+pub fn write_changes(file: &dyn File, block: &[u8], offset: u64) -> Result<()> {
+    tracing::warn!(offset, "rebuilding a damaged block");
+    let mut stored = vec![0; block.len()];
     let is_readable = file.read_at(&mut stored, offset).is_ok();
     let is_wrong = |at: &usize| !is_readable || stored[*at] != block[*at];
-    let mut wrong = (0..BLOCK_SIZE).filter(is_wrong);
+    let mut wrong = (0..block.len()).filter(is_wrong);
     if let Some(first) = wrong.next() {
         let last = wrong.next_back().unwrap_or(first);
         file.write_at(&block[first..=last], offset + first as u64)?;
@@ -95,15 +95,15 @@ fn write_changes(file: &dyn File, block: &[u8], offset: u64) -> Result<()> {
     Ok(())
 }
 
-fn block_at(offset: u64) -> u64 {
+pub fn block_at(offset: u64) -> u64 {
     offset / BLOCK_SIZE as u64
 }
 
-fn offset_of(block: u64) -> u64 {
+pub fn offset_of(block: u64) -> u64 {
     block * BLOCK_SIZE as u64
 }
 
-fn xor_into(sum: &mut [u8], block: &[u8]) {
+pub fn xor_into(sum: &mut [u8], block: &[u8]) {
     for (byte, other) in sum.iter_mut().zip(block) {
         *byte ^= other;
     }

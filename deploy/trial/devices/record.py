@@ -259,7 +259,7 @@ def worn(device):
         insist(device, "sync")
         count_a_write(device)
         with open(path, "r+b", buffering=0) as file:
-            # The header and the last 17 blocks have no parity.
+            # These blocks are in groups.
             at = random.randrange(4, os.path.getsize(path) // size - 18) * size
             before, noise = os.pread(file.fileno(), size, at), random.choice([os.urandom(size), bytes(size)])
             os.pwrite(file.fileno(), noise, at)

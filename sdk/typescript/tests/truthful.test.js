@@ -250,6 +250,8 @@ test("an app can salvage the whole commits of its damaged encrypted folder", asy
   }
   const bytes = readFileSync(file);
   bytes[lastCommit] ^= 1;
+  // The parity of the last blocks starts here.
+  bytes[8256] ^= 1;
   writeFileSync(file, bytes);
   await assert.rejects(inThisProcess.open(folder, options), { name: "DatabaseDamaged" });
   const salvaged = await inThisProcess.open(folder, { ...options, salvage: true });

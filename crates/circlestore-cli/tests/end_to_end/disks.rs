@@ -218,6 +218,9 @@ fn a_truncated_device_is_named_and_takes_nothing_from_others() {
     assert_eq!(ada.count("item"), 500);
 }
 
+/// Where a page file has the parity of its last blocks.
+const TAIL_PARITY: usize = 8256;
+
 #[test]
 fn damage_to_an_encrypted_folder_is_named_even_in_its_last_commit() {
     let site = Site::new();
@@ -231,7 +234,10 @@ fn damage_to_an_encrypted_folder_is_named_even_in_its_last_commit() {
         |file| file.truncate(file.len() - 1),
         |file| file.truncate(file.len() / 2),
         |file| file.truncate(50_000),
-        |file| *file.last_mut().unwrap() ^= 1,
+        |file| {
+            *file.last_mut().unwrap() ^= 1;
+            file[TAIL_PARITY] ^= 1;
+        },
         |file| {
             file.iter_mut()
                 .skip(100_000)
@@ -409,6 +415,9 @@ fn doctor_salvages_the_whole_commits_of_a_damaged_encrypted_folder() {
     ben.write(&item("damaged"));
     let mut bytes = std::fs::read(ben.page_file()).unwrap();
     bytes[last_commit] ^= 1;
+    std::fs::write(ben.page_file(), &bytes).unwrap();
+    assert_eq!(ben.count("item"), 4);
+    bytes[TAIL_PARITY] ^= 1;
     std::fs::write(ben.page_file(), &bytes).unwrap();
     assert_eq!(ben.error(&["sync"]), "DatabaseDamaged");
 

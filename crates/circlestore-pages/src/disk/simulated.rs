@@ -195,6 +195,12 @@ impl SimulatedDisk {
         }
     }
 
+    /// Spoils the parity of the current file's last blocks, so that damage to those stays.
+    pub fn damage_tail_parity(&self) {
+        let start = crate::tail::OFFSET as usize;
+        self.damage(start..start + 1);
+    }
+
     /// Makes reads of one byte of the current file fail, as those of a worn block do.
     pub fn make_unreadable(&self, offset: usize) {
         let machine = &mut *self.0.lock();

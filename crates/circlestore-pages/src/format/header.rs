@@ -1,7 +1,7 @@
 //! The three blocks before the first frame: the header, the pointer to the latest saved map, and
 //! the sync mark.
 //!
-//! The last two are all that is ever overwritten in a file, so they do not share a block with each
+//! The last two are overwritten, as is [the parity around the mark](crate::tail). So they do not share a block with each
 //! other or with the header. From format 2 the header has a spare copy beside the pointer, since
 //! nothing can be decrypted without its salt.
 

@@ -10,8 +10,8 @@ use crate::{bodies, insert, insert_random, key, start};
 const BLOCK: usize = 4096;
 /// The header, the pointer and the mark have a block each.
 const FIRST_BLOCK_OF_FRAMES: usize = 3;
-/// The blocks at the end that have no parity yet: less than a group of 16, and a partial one.
-const MOST_UNPROTECTED: usize = 17;
+/// The blocks at the end that are in no group yet: less than a group of 16, and a partial one.
+const LONGEST_TAIL: usize = 17;
 
 /// A file with a base, a saved map, small commits and large ones, and its rows.
 fn used_file(small_commits: usize) -> (Vec<u8>, Vec<String>) {
@@ -29,7 +29,7 @@ fn read(disk: &SimulatedDisk) -> Result<Vec<String>, Error> {
 }
 
 #[test]
-fn any_one_block_but_the_header_and_the_last_few_can_be_damaged_and_no_row_is_lost() {
+fn any_one_block_but_the_header_can_be_damaged_and_no_row_is_lost() {
     let (bytes, rows) = used_file(600);
     let blocks = bytes.len().div_ceil(BLOCK);
     assert!(blocks > 100);
@@ -38,10 +38,28 @@ fn any_one_block_but_the_header_and_the_last_few_can_be_damaged_and_no_row_is_lo
         for damage in [start..start + BLOCK, start + 77..start + 78] {
             let disk = SimulatedDisk::holding(2, bytes.clone());
             disk.damage(damage);
-            match read(&disk) {
-                Ok(found) => assert!(found == rows, "block {block} changed the rows"),
-                Err(error) => assert!(block >= blocks - MOST_UNPROTECTED, "block {block}: {error}"),
-            }
+            let found = read(&disk).unwrap_or_else(|error| panic!("block {block}: {error}"));
+            assert!(found == rows, "block {block} changed the rows");
+        }
+    }
+}
+
+#[test]
+fn the_last_blocks_are_rebuilt_after_every_commit_even_if_another_follows_before_they_are_read() {
+    let (disk, _, connection) = start(key());
+    for number in 0..60 {
+        insert_random(&connection, 1 + number % 7, 400);
+        let (bytes, mut rows) = (disk.current_bytes(), bodies(&connection).unwrap());
+        rows.push("later".into());
+        let blocks = FIRST_BLOCK_OF_FRAMES..bytes.len().div_ceil(BLOCK);
+        for block in blocks.rev().take(LONGEST_TAIL + 2) {
+            let disk = SimulatedDisk::holding(2, bytes.clone());
+            disk.damage(block * BLOCK..(block + 1) * BLOCK);
+            insert(&crate::open(&disk, key()).connect(0).unwrap(), "later");
+            assert!(
+                read(&disk).unwrap() == rows,
+                "commit {number}, block {block}"
+            );
         }
     }
 }
@@ -49,7 +67,7 @@ fn any_one_block_but_the_header_and_the_last_few_can_be_damaged_and_no_row_is_lo
 #[test]
 fn a_block_that_the_disk_cannot_read_is_rebuilt() {
     let (bytes, rows) = used_file(300);
-    for block in FIRST_BLOCK_OF_FRAMES..bytes.len() / BLOCK - MOST_UNPROTECTED {
+    for block in FIRST_BLOCK_OF_FRAMES..bytes.len() / BLOCK {
         let disk = SimulatedDisk::holding(2, bytes.clone());
         disk.make_unreadable(block * BLOCK + 500);
         assert!(read(&disk).unwrap() == rows, "block {block}");
@@ -65,7 +83,7 @@ fn a_damaged_map_of_a_large_database_is_rebuilt_straight_after_a_merge() {
     insert(&connection, "a pending write");
     file.merge().unwrap();
     let (bytes, map) = (disk.current_bytes(), file.sizes().unwrap().base as usize);
-    assert!(bytes.len() - map > 2 * MOST_UNPROTECTED * BLOCK);
+    assert!(bytes.len() - map > 2 * LONGEST_TAIL * BLOCK);
     for offset in [map + 3, map + 20 * BLOCK] {
         let disk = SimulatedDisk::holding(2, bytes.clone());
         disk.damage(offset..offset + 1);
@@ -134,6 +152,7 @@ fn a_salvage_gives_back_every_commit_before_the_damage() {
         let whole = ends.iter().filter(|end| **end <= offset).count();
         let disk = SimulatedDisk::holding(2, bytes.clone());
         disk.damage(offset..offset + 1);
+        disk.damage_tail_parity();
         // The saved map comes first, and no commit needs it.
         let kept = if whole == 0 { rows.len() } else { whole };
         assert_eq!(salvaged(&disk), rows[..kept], "byte {offset}");
@@ -157,6 +176,7 @@ fn a_salvage_drops_no_commit_for_damage_that_no_page_depends_on() {
     insert(&connection, "a pending write");
     let disk = SimulatedDisk::holding(2, disk.current_bytes());
     disk.damage(within..within + 1);
+    disk.damage_tail_parity();
     assert_eq!(read(&disk).unwrap(), ["a pending write"]);
     assert_eq!(salvaged(&disk), ["a pending write"]);
 }

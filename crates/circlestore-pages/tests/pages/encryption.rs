@@ -128,6 +128,7 @@ fn any_changed_byte_is_refused_or_changes_no_row() {
     file.merge().unwrap();
     insert(&connection, "second");
     insert(&connection, "third");
+    disk.damage_tail_parity();
     let (bytes, mut refused) = (disk.current_bytes(), 0);
     let blocks = (0..100).chain(4096..4200).chain(8192..8300);
     for position in blocks.chain(12_288..bytes.len()) {
@@ -145,6 +146,7 @@ fn any_changed_byte_is_refused_or_changes_no_row() {
 fn losing_the_last_block_with_its_durable_commits_is_damage_and_not_a_torn_write() {
     let (disk, _, connection) = start(key());
     (0..40).for_each(|_| insert(&connection, "durable"));
+    disk.damage_tail_parity();
     let bytes = disk.current_bytes();
     let last_block = bytes.len() - 4096;
     let mut zeroed = bytes.clone();
@@ -192,6 +194,7 @@ fn a_record_from_another_history_is_refused_behind_a_saved_map() {
         let disk = SimulatedDisk::holding(seed, backup.clone());
         let file = PageFile::open(disk.clone(), key(), settings).unwrap();
         insert(&file.connect(0).unwrap(), &nearly_the_same(last));
+        disk.damage_tail_parity();
         disk.current_bytes()
     });
     // All of the commit's frame is swapped. Opening starts at the map after it, and so works.

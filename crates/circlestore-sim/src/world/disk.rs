@@ -216,6 +216,7 @@ impl Image {
             pages.retain(|page| page.database == copy);
             if let Some(page) = rng.choice(pages) {
                 disk.damage(page.record);
+                disk.damage_tail_parity();
             }
             return;
         }

@@ -112,6 +112,8 @@ class TruthfulTest {
                     }
             } while (file.length() - lastCommit > 4096)
             file.writeBytes(file.readBytes().also { it[lastCommit] = it[lastCommit].inc() })
+            // The parity of the last blocks starts here.
+            file.writeBytes(file.readBytes().also { it[8256] = it[8256].inc() })
             assertFailsWith<CirclestoreException.DatabaseDamaged> { Device.open(file.parentFile, options) }
             Device.open(file.parentFile, options.copy(salvage = true)).use {
                 assertEquals(names.dropLast(1), it.names())
