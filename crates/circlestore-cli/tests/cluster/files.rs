@@ -261,3 +261,38 @@ fn while_s3_is_down_a_file_stays_pending_and_its_write_is_saved() {
     eventually("the file is saved", || state() == "saved");
     assert_reads(&ben, &stored);
 }
+
+#[test]
+fn a_relay_that_wakes_in_a_deletion_takes_no_file_of_the_store_that_has_been_restored_since() {
+    in_a_folder(|site, storage| {
+        let place = format!("--files={}", storage.place);
+        let cluster = Cluster::start_with(&[&place], &storage.environment);
+        let ada = site.store(&cluster.urls().join(","), SCHEMA);
+        let (ben, stored) = (ada.invite("ben"), put(&ada));
+        name_and_sync(&ada, &stored);
+        // An object's name has its store, its file, its hash and its time.
+        let descend = |folders: Vec<PathBuf>, _| folders.iter().flat_map(|it| inside(it)).collect();
+        let listed = (0..4).fold(vec![root_of(storage).join("files")], descend);
+        assert_eq!(listed.len(), 4);
+
+        let operate = |words: &[&str]| operate(&cluster, storage, words).ok();
+        let (store, backup) = (ada.field(&["status"], "store"), site.path("backup"));
+        operate(&["stores", "suspend", &store]);
+        operate(&["backup", backup.to_str().unwrap(), &place]);
+        operate(&["stores", "delete", &store, "--yes"]);
+        eventually("it is erased", || {
+            operate(&["stores", "list"])["stores"][0].is_null()
+        });
+        operate(&["stores", "reinstate", &store]);
+        operate(&[
+            "restore",
+            backup.to_str().unwrap(),
+            "--nothing-lost",
+            &place,
+        ]);
+        // This is the request that a relay was about to make when it was paused.
+        listed.iter().for_each(|it| drop(fs::remove_file(it)));
+        eventually("it is served again", || ben.run(&["sync"]).status.success());
+        assert_reads(&ben, &stored);
+    });
+}

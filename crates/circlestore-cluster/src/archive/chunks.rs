@@ -23,17 +23,17 @@ const DROP: &str = "DELETE FROM chunks WHERE store = $1 AND (publisher, hash, at
 /// A row that stands for an object has the identity of that object's storage in place of its bytes.
 const IDENTITY: &str = "SELECT bytes FROM chunks
     WHERE store BETWEEN $1 AND $2 AND octet_length(bytes) = 16 AND length > 16
-    GROUP BY bytes ORDER BY count(*) DESC LIMIT 1";
+    GROUP BY bytes ORDER BY count(*) DESC";
 
 impl Archive {
-    /// The identity of the storage that holds most files of one store, or of all.
-    pub async fn identity_of_files(&self, only: Option<StoreId>) -> Result<Option<Bytes>, Fault> {
+    /// The identities of the storages that hold the files of one store, or of all. The first holds most.
+    pub async fn identities_of_files(&self, only: Option<StoreId>) -> Result<Vec<Bytes>, Fault> {
         let [first, last] = only.map_or([[0; 16], [u8::MAX; 16]], |store| [store.0; 2]);
         let work = |node: ArchiveConnection| async move {
             node.query(IDENTITY, &[&&first[..], &&last[..]]).await
         };
         let rows = self.on_primary(BULK_PACE, work).await?;
-        rows.first().map(|row| bytes_in(row, 0)).transpose()
+        rows.iter().map(|row| bytes_in(row, 0)).collect()
     }
 
     pub async fn put_chunk(

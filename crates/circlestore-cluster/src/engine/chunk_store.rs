@@ -74,14 +74,14 @@ impl Chunks for Clustered {
     async fn put_chunk(
         &self,
         store: StoreId,
-        upload: Upload,
+        mut upload: Upload,
         bytes: Bytes,
     ) -> Result<(), EngineError> {
         self.logs.etcd.check_is_converted().await?;
         let in_its_row = match &self.logs.files {
             Some(files) if FileObjects::is_for(&upload) => {
                 let identity = self.logs.checked_identity(files).await?;
-                files.put(store, &upload, bytes.clone()).await?;
+                upload = files.put(store, upload, bytes.clone()).await?;
                 identity
             }
             _ => bytes.clone(),
@@ -122,7 +122,8 @@ impl Chunks for Clustered {
             // The chunk may have been dropped since its row was read.
             if missed_at_ms.replace(upload.at_ms) == Some(upload.at_ms) {
                 if let Some(files) = &self.logs.files
-                    && files.identity().await? == Some(identity)
+                    && (files.identity().await? == Some(identity)
+                        || self.logs.checked_identity(files).await.is_ok())
                 {
                     return Ok(None);
                 }

@@ -1,14 +1,14 @@
 //! The bytes of files' chunks, in object storage.
 //!
 //! The archive still has a row for each chunk, and that alone says whether the chunk exists. An object is stored before
-//! its row, and deleted after it. Its name ends with the time of its upload, so a slow delete cannot take the object of
-//! a later upload of the same chunk.
+//! its row, and deleted after it. Its name ends with the time at which it was stored, so a slow delete cannot take the
+//! object of a later upload or restore of the same chunk.
 //!
 //! In place of the bytes, the row has the storage's **identity**: random bytes that the storage keeps in an object. A
 //! missing object is lost only if that identity is there. Otherwise this is the wrong bucket, or an unmounted folder,
 //! and nothing is stored in it either.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::UNIX_EPOCH};
 
 use bytes::Bytes;
 use circlestore_protocol::StoreId;
@@ -57,14 +57,17 @@ impl FileObjects {
         Self::is_for(upload) && in_its_row.len() <= size_of::<Identity>()
     }
 
+    /// Returns the upload that its row must have. A backup's would name an object that a paused relay may be about to delete.
     pub async fn put(
         &self,
         store: StoreId,
-        upload: &Upload,
+        upload: Upload,
         bytes: Bytes,
-    ) -> Result<(), EngineError> {
-        let put = self.objects.replace(&name_of(store, upload), bytes).await;
-        put.map_err(EngineError::Unavailable)
+    ) -> Result<Upload, EngineError> {
+        let at_ms = (UNIX_EPOCH.elapsed()).map_or(upload.at_ms, |it| it.as_millis() as u64);
+        let upload = Upload { at_ms, ..upload };
+        let put = self.objects.replace(&name_of(store, &upload), bytes).await;
+        put.map(|()| upload).map_err(EngineError::Unavailable)
     }
 
     pub async fn identity(&self) -> Result<Option<Bytes>, EngineError> {
@@ -127,7 +130,7 @@ impl OpenLogs {
         Ok(expected)
     }
 
-    /// etcd has it, unless that is new or of format 7. Then any file's row has. Only a cluster with no such file
+    /// etcd has it, unless that is new or of format 7. Then files' rows have. Only a cluster with no such file
     /// adopts a storage.
     async fn expected_identity(&self, files: &FileObjects) -> Result<Bytes, EngineError> {
         if let Some(noted) = self
@@ -137,7 +140,10 @@ impl OpenLogs {
         {
             return Ok(noted);
         }
-        let identity = match self.archive.identity_of_files(None).await? {
+        // Format 7 went on with any storage, so its rows can name earlier ones too.
+        let in_rows = self.archive.identities_of_files(None).await?;
+        let present = files.identity().await?.filter(|it| in_rows.contains(it));
+        let identity = match present.or(in_rows.into_iter().next()) {
             Some(in_use) => in_use,
             None => {
                 let fresh = Bytes::from(rand::random::<Identity>().to_vec());

@@ -73,7 +73,7 @@ impl OpenLogs {
 
     async fn forget_files(&self, store: StoreId) -> Result<(), EngineError> {
         // Only its rows say that the store has objects, so they stay until a relay that can see those has deleted them.
-        if self.archive.identity_of_files(Some(store)).await?.is_some() {
+        if !(self.archive.identities_of_files(Some(store)).await?).is_empty() {
             self.checked_identity(self.files.as_ref().ok_or(Fault::NoObject)?)
                 .await?;
         }

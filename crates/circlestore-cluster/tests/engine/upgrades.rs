@@ -3,10 +3,10 @@
 use std::{net::SocketAddr, process::Command, time::Duration};
 
 use circlestore_cluster::{Clustered, ClusteredRelay, Peering};
-use circlestore_protocol::{Position, codec::encode};
+use circlestore_protocol::{Chunk, Position, codec::encode};
 use circlestore_relay::{
     Config,
-    engine::{self, Embedded, Engine},
+    engine::{self, Chunks, Embedded, Engine, Upload},
     transfer,
 };
 use data_encoding::HEXLOWER;
@@ -276,4 +276,38 @@ async fn an_archive_from_before_version_5_was_stable_is_refused() {
     };
     let refusal = tokio::time::timeout(Duration::from_secs(120), refusal);
     assert_eq!(refusal.await, Ok("UnknownFormat"));
+}
+
+/// Format 7 kept no identity in etcd, and went on with a new storage when the old one was lost.
+#[tokio::test]
+async fn a_storage_for_files_is_kept_although_most_rows_name_an_earlier_one() {
+    let nodes = Nodes::start();
+    let (mut storage, folder) = (nodes.storage(), nodes.folder().join("objects"));
+    storage.files = Some(folder.display().to_string());
+    let upload = |byte| Upload {
+        publisher: Default::default(),
+        chunk: Chunk::of(&[byte; 2000]),
+        at_ms: 0,
+        held_for: 1 << 62,
+    };
+    let earlier = Clustered::connect(&storage).await.unwrap();
+    let put = async |engine: &Clustered, byte| {
+        let put = engine.put_chunk(STORE, upload(byte), vec![byte; 2000].into());
+        put.await.unwrap();
+    };
+    put(&earlier, 1).await;
+    put(&earlier, 2).await;
+    std::fs::remove_dir_all(folder.join("files")).unwrap();
+    let rename = "UPDATE chunks SET bytes = 'the lost storage'";
+    nodes.sql(&nodes.leader("postgres"), rename);
+    put(&earlier, 3).await;
+    let mut client = etcd(&storage).await;
+    client.delete("/circlestore/files", None).await.unwrap();
+
+    let upgraded = Clustered::connect(&storage).await.unwrap();
+    put(&upgraded, 4).await;
+    for byte in 1..=4 {
+        let found = upgraded.chunk(STORE, Default::default(), upload(byte).chunk.hash);
+        assert_eq!(found.await.unwrap().is_some(), byte > 2);
+    }
 }
