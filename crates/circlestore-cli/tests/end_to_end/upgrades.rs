@@ -326,3 +326,33 @@ fn a_log_from_before_version_5_was_stable_is_refused_and_left_as_it_was() {
     }
     assert!(folders.each_ref().map(|it| contents(it)) == before);
 }
+
+#[test]
+fn an_old_backup_that_is_used_as_a_relays_folder_takes_no_write() {
+    // Nothing in a backup of version 5 tells it from a relay's own folder.
+    for version in [6, 7] {
+        let (site, _) = unpack(version);
+        let (relay, ada) = (
+            Relay::new(site.path("backup")).started(),
+            site.device("ada"),
+        );
+        ada.ok(&["relays", &relay.url]);
+        assert_eq!(ada.error(&["sync"]), "RelayRestored");
+    }
+}
+
+/// Earlier versions kept no record of the mirrors that a folder has left.
+#[test]
+fn an_old_relay_that_still_has_the_flag_with_which_it_left_a_mirror_starts() {
+    for has_a_new_mirror in [false, true] {
+        let (site, _) = unpack(7);
+        let mut relay = Relay::new(site.path("relay"))
+            .with(&["--nothing-lost", "--leave-mirror=0123456789abcdef"]);
+        let mirror = format!("--mirror={}", site.path("mirror").display());
+        relay.flags.extend(has_a_new_mirror.then_some(mirror));
+        for _ in 0..2 {
+            relay.start();
+            relay.stop();
+        }
+    }
+}

@@ -107,7 +107,8 @@ impl Embedded {
         let id = id.to_owned();
         let found = self.query(move |log| {
             Ok(log.table_exists(None, "left_mirrors")?
-                && (log.prepare("SELECT 1 FROM left_mirrors WHERE id = ?")?).exists([id])?)
+                && (log.prepare("SELECT 1 FROM left_mirrors WHERE id IN (?, 'any')")?)
+                    .exists([id])?)
         });
         found.await.map_err(|error| self.unusable(error))
     }

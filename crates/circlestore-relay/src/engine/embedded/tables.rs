@@ -34,8 +34,9 @@ const CONVERSIONS: [&str; (FORMAT - OLDEST_FORMAT) as usize] = ["
         LEFT JOIN records ON key > number << 40 AND key < number + 1 << 40 GROUP BY number;",
     // To format 7.
     "",
-    // To format 8.
-    "",
+    // To format 8. A folder that has been used may have left any mirror, since earlier formats kept no record of that.
+    "CREATE TABLE left_mirrors (id TEXT NOT NULL);
+    INSERT INTO left_mirrors SELECT 'any' FROM commits WHERE count > 0;",
 ];
 
 /// A key is a store's number and then this many bits of position, so each store's records are side
