@@ -49,4 +49,4 @@ A device that cannot fetch a file earns the right to claim it by sending all of 
 
 ## Rot
 
-A scrub of all files would find damage that nobody can mend. So a relay reads a file back when a device that has a copy asks, and remembers that for a day.
+A relay reads a file back when a device that has a copy asks, and remembers that for a day. At first that was all, on the guess that nobody could mend other damage. But a backup can, until it is replaced. So each relay now also reads all files once in each retention.

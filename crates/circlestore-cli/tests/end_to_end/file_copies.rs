@@ -6,7 +6,7 @@ use crate::{
     file_claims::{WOUNDS, move_wound, record, sync_in_turn},
     files::{CHUNK, DAMAGES, assert_fails, assert_reads, content, damage, listed, put},
     resuming::{restore_and_restart, transfer},
-    rig::{Device, Ran, Relay, Site, circlestore, eventually},
+    rig::{Device, Ran, Relay, Site, circlestore, eventually, metric},
 };
 
 fn evicts(device: &Device, file: &str) -> bool {
@@ -270,4 +270,21 @@ fn a_chunk_whose_pages_are_broken_on_the_relay_is_mended() {
     assert_fails(&ben, &file, "FileNotUploaded");
     ada.ok(&["sync", "--timeout", "60"]);
     assert_reads(&ben, &file, &photo);
+}
+
+#[test]
+fn a_relay_finds_damage_in_a_file_that_no_device_asks_about() {
+    for sql in DAMAGES {
+        let site = Site::new();
+        let mut relay = Relay::new(site.path("relay"))
+            .with(&["--retention", "2s"])
+            .started();
+        let ada = site.store(&relay.url, WOUNDS);
+        record(&ada, "store", &put(&site, &ada, &content(2 * CHUNK)));
+        ada.sync();
+        damage(&mut relay, sql);
+        eventually("both chunks are found damaged", || {
+            metric(relay.address, "bad_chunks_total") == 2
+        });
+    }
 }

@@ -354,3 +354,72 @@ fn a_refused_write_holds_up_neither_invites_nor_the_checkpoints_that_free_a_full
         listed.ok()["stores"][0]["checkpoint_bytes"] != 0
     });
 }
+
+impl Host {
+    /// Starts the relay on a new disk, with this in place of its mirror.
+    fn start_anew_with(&mut self, mirror: &str) -> Result<(), String> {
+        let wrong = format!("--mirror={}", self.site.path(mirror).display());
+        let right = std::mem::replace(&mut self.relay.flags, vec![wrong]);
+        self.lose_the_disk();
+        let outcome = self.relay.try_start();
+        self.relay.flags = right;
+        outcome
+    }
+}
+
+#[test]
+fn an_empty_relay_founds_no_mirror_under_a_misspelling_of_one() {
+    let mut host = Host::new(true);
+    for mistyped in ["disk/miror", "disk/mirrro", "disc/mirror"] {
+        assert_eq!(host.start_anew_with(mistyped), Err("BadMirror".into()));
+        host.relay.start();
+        assert_eq!(host.list("relay").len(), 2);
+    }
+    for name in ["mirror-2", "mirror-3", "mirror-a", "mirror-b"] {
+        let place = format!("--mirror={}/{name}", host.site.path("disk").display());
+        Relay::new(host.site.path(name)).with(&[&place]).start();
+    }
+}
+
+#[test]
+fn an_empty_relay_that_was_given_the_wrong_place_heals_once_it_is_given_the_right_one() {
+    let mut host = Host::new(true);
+    host.start_anew_with("disk/elsewhere").unwrap();
+    host.relay.stop();
+    host.relay.start();
+    assert_eq!(host.admins[0].invite("ben").count("item"), 1);
+}
+
+/// Such a start is the same as a relay's first. See `journal/bugs/known-28-an-unmounted-mirror-is-founded-anew.md`.
+#[test]
+#[should_panic(expected = "it has founded a new mirror")]
+fn an_empty_relay_founds_no_mirror_in_a_place_that_is_unlike_its_own() {
+    let started = Host::new(true).start_anew_with("disk/elsewhere");
+    assert!(started.is_err(), "it has founded a new mirror");
+}
+
+#[test]
+fn a_copy_of_a_folder_whose_mirror_lagged_takes_no_write() {
+    let mut host = Host::new(true);
+    host.relay.stop();
+    host.relay.flags.push("--mirror-lag=1000".into());
+    host.relay.start();
+    // Both the copy and the mirror lack the write, as if the disk was lost before that was sent.
+    let copy = |from: [&str; 2], to: [&str; 2]| {
+        for (from, to) in from.into_iter().zip(to) {
+            copy_folder(&host.site.path(from), &host.site.path(to));
+        }
+    };
+    let (folders, copies) = (["relay", "disk/mirror"], ["old-relay", "old-mirror"]);
+    let process = host.relay.process.as_ref().unwrap();
+    process.suspend();
+    copy(folders, copies);
+    process.signal(rustix::process::Signal::CONT);
+    host.admins[0].write("INSERT INTO item (id) VALUES ('lost')");
+    host.admins[0].sync();
+    host.relay.kill();
+    copy(copies, folders);
+    host.relay.start();
+    host.admins[1].write("INSERT INTO item (id) VALUES ('on a short log')");
+    assert_eq!(host.admins[1].error(&["sync"]), "RelayRestored");
+}

@@ -259,9 +259,14 @@ impl Upload {
 
 impl StoreLog {
     pub fn file(&self, file: FileId) -> KeptFile<'_> {
+        self.file_under(file.publisher())
+    }
+
+    /// The file with this [`FileId::publisher`].
+    pub fn file_under(&self, publisher: DeviceId) -> KeptFile<'_> {
         KeptFile {
             log: self,
-            publisher: file.publisher(),
+            publisher,
         }
     }
 

@@ -8,6 +8,7 @@ mod mirroring;
 mod names;
 mod pieces;
 mod places;
+mod reading_back;
 mod renewable;
 mod restricting;
 mod socket;
@@ -112,6 +113,7 @@ impl Relay {
             embedded = mirroring::leave(embedded, id, place.as_ref(), config.nothing_lost).await?;
         }
         if let Some(place) = place {
+            place.check_is_not_misspelt(&embedded).await?;
             let mirrored =
                 mirroring::open(embedded, place, mirroring::settings(&config.mirror)).await?;
             if let Some(id) = &config.mirror.leave {
@@ -160,6 +162,7 @@ impl Relay {
                 .get_or_init(|| url.as_str().trim_end_matches('/').into());
         }
         host.spawn(Box::pin(restricting::follow_restrictions(hub.clone())));
+        host.spawn(Box::pin(reading_back::read_files_back(hub.clone())));
         let is_tls = tls.current().acceptor.is_some();
         let listener = Listener::new(hub.clone(), host.clone(), tls);
         let (serving, closing) = (listener.serving.clone(), listener.closing.clone());

@@ -241,3 +241,20 @@ fn an_address_that_makes_no_sense_is_refused() {
         .push(("AWS_ENDPOINT_URL", address.to_string()));
     assert_refused(&site, &mirror, "BadMirror", "AWS_ENDPOINT_URL");
 }
+
+#[test]
+#[ignore = "needs an S3 server"]
+fn an_empty_relay_takes_no_mistyped_prefix_for_a_new_mirror() {
+    with_a_server(|site, mirror| {
+        site.store(&mirror.relay(site, "lost").started().url, crate::NOTES);
+        let start = |prefix: &str| {
+            let mut relay = mirror.relay(site, "new");
+            relay.flags = vec![format!("--mirror=s3://bucket/{prefix}")];
+            relay.try_start()
+        };
+        for mistyped in ["some/prefx", "smoe/prefix", "some/Prefix/"] {
+            assert_eq!(start(mistyped), Err("BadMirror".into()));
+        }
+        assert_eq!(start("some/prefix-2"), Ok(()));
+    });
+}

@@ -190,9 +190,10 @@ async fn catch_up(
             .await
             .map_err(|error| local.unusable(error))?;
         return match bound {
+            // Any mirror that it has may have been founded by mistake, after its disk was lost.
+            _ if stores.is_empty() => copy.adopt(local, place).await.map(|()| None),
             Some(cursor) => Err(not_its_mirror(cursor, "it is another relay's")),
-            None if !stores.is_empty() => Err(MirrorError::NotItsFolder(place.name(), folder)),
-            None => copy.adopt(local, place).await.map(|()| None),
+            None => Err(MirrorError::NotItsFolder(place.name(), folder)),
         };
     };
     if cursor.link.number < copy.link.number {

@@ -94,9 +94,7 @@ async fn check_has_left(local: &Embedded, id: &str) -> Result<(), MirrorError> {
 async fn old_place(local: &Embedded) -> Result<Option<Place>, OpenError> {
     let address = local.mirror_address().await;
     let address = address.map_err(|error| local.unusable(error))?;
-    Ok(address
-        .filter(|it| it.starts_with("s3://") || Path::new(it).is_dir())
-        .and_then(|it| Place::named(&it, local.path()).ok()))
+    Ok(address.and_then(|it| Place::existing(&it, local.path())))
 }
 
 async fn is_mirror(place: &Place, mirror: u64) -> bool {

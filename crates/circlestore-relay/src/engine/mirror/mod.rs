@@ -27,6 +27,7 @@ pub mod forging;
 mod layout;
 mod leaving;
 mod metrics;
+mod misspelling;
 mod packs;
 mod place;
 mod reading_back;

@@ -152,6 +152,12 @@ impl Place {
         })
     }
 
+    /// As [`Self::named`], but it creates no folder.
+    pub(super) fn existing(name: &str, data: &Path) -> Option<Self> {
+        let exists = name.starts_with("s3://") || Path::new(name).is_dir();
+        exists.then(|| Self::named(name, data).ok())?
+    }
+
     /// Its storage.
     pub fn objects(&self) -> &Arc<dyn Objects> {
         &self.objects

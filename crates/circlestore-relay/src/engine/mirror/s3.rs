@@ -11,7 +11,7 @@ use hyper_util::{
 };
 use itertools::Itertools;
 use object_store::{
-    BackoffConfig, ClientOptions, RetryConfig,
+    BackoffConfig, ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
@@ -42,6 +42,17 @@ const SOURCES_OF_KEYS: [Key; 6] = [
 
 /// The storage at `BUCKET/PREFIX`, or what is wrong with that address or with the environment.
 pub(super) fn connect(address: &str) -> Result<Arc<dyn Objects>, String> {
+    Ok(Arc::new(open(address)?))
+}
+
+/// The names of the folders that are directly in `BUCKET/PREFIX`, if they can be listed.
+pub(super) async fn folders_in(address: &str) -> Option<Vec<String>> {
+    let listed = open(address).ok()?.list_with_delimiter(None).await.ok()?;
+    let names = listed.common_prefixes.iter().filter_map(Path::filename);
+    Some(names.map(String::from).collect())
+}
+
+fn open(address: &str) -> Result<impl ObjectStore + use<>, String> {
     let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
     let is_allowed = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
     if !bucket.starts_with(|it: char| it.is_ascii_alphanumeric()) || !bucket.chars().all(is_allowed)
@@ -66,7 +77,7 @@ pub(super) fn connect(address: &str) -> Result<Arc<dyn Objects>, String> {
         .with_http_connector(Http::new().map_err(|error| error.to_string())?)
         .build()
         .map_err(|error| error.to_string())?;
-    Ok(Arc::new(PrefixStore::new(bucket, prefix)))
+    Ok(PrefixStore::new(bucket, prefix))
 }
 
 fn check_environment(builder: &AmazonS3Builder) -> Result<(), String> {
