@@ -58,5 +58,5 @@ so a kept write now stores it: 8 bytes a part, and no further statement. A wrong
 
 ## What is left
 
-- While the store is stopped, a device keeps its rows and its verdicts, and every sync fails as `RelayRolledBack`. Only an admin's signed resume makes it doubt them, since a relay's word must not.
+- While the store is stopped, a device keeps its rows and its verdicts. It now [shows them as pending](bugs/K68-applied-while-the-log-lacks-it.md).
 - An original's lost write does not come back by itself once its copy has used the number.

@@ -12,8 +12,8 @@ Authors' counts of writes and the last migration prove that the rows in view hol
 | Have the restore name the authors' numbers, so that readers skip their writes. | A member could then silence another's writes. |
 | Refuse every restore while an author can still send. | It stops the ordinary case of a lost insert. Only a plain insert loses when it is repeated. If anything else is listed, all changes wait, since her write would otherwise lose as a whole. |
 
-**Costs.** A device that first loads a later checkpoint has nothing to compare with. Its list is shown, with the deletes that it remembers, and cannot be restored. The same goes for lists from before format 8.
-A circle with a list is loaded in place, however large. If an author returns after her insert was restored, her write loses as `DuplicateKey`. If the row has been deleted by then, her write brings it back.
+**Costs.** A device that returns after the log has been trimmed past the resume has nothing to compare with. Its list is shown, with the deletes that it remembers, and cannot be restored. The same goes for lists from before format 8.
+A circle with a list is loaded in place, however large. If an author returns after her insert was restored, her write loses as `DuplicateKey`.
 
 **Wrong guesses.**
 
@@ -21,3 +21,15 @@ A circle with a list is loaded in place, however large. If an author returns aft
 - That the copy is whole until it is compared. Rows that were back had been dropped from it first, and then counted as deleted. The comparison now requires the whole copy.
 - That only sums need wait for their author. Her update, sent after the restore, undid a later one.
 - That a sum's value shows whether its change is back. Another write can give it the new value, or make up for one that has returned. Independent testing of the first fix found these two.
+
+## What the first version left
+
+| problem | chosen | the other ways |
+| --- | --- | --- |
+| A restored insert is deleted, and its author returns. | She looks for later deletes before she sends. | Making inserts wait too is airtight, but restoring the rows of a lost phone without revoking it worked at 81ace2fc. A rule in the fold closes the last round trip, but needs format 8, and forgets deletes just as soon. |
+| Which deletes are later? | Those that she had not read before the loss. Writes keep their ids when they come back. | A record of a delete names no device, so the time in its id cannot be read. Counting all would withdraw an insert whose key a lost delete had freed. |
+| A later checkpoint passes over the cut. | The device asks for none. | `Hello` may not change, so the request is position 0 among the refused manifests. A relay that decided alone would make each new device replay a week. |
+| A migration is lost. | Hold each row under the older schema if that loses nothing. | Reading held rows by whichever names fit would convert a dose twice. |
+| A revoked device cannot tell which rows the lost writes changed. | A journal of hashed keys with a fixed size. | The keepers' journal has no bound, holds keys in the clear, and decides which checkpoints are due. Sealing the list for the members needs a way to hand it over. |
+
+**Wrong guesses.** That a migration which is run again has the same head: it gets a new salt. Then, that it has the same text: one that changes rows starts with its time.

@@ -15,4 +15,4 @@ The check counted each such row once for every device that lacked it, so a few c
 
 **Test.** `a_voided_row_comes_back_once_another_has_given_up_its_unique_value`, in `attacks/last_copies.rs`.
 
-**Cost.** Rows that cannot come back are tried at least twice. Two rows that had swapped a unique value can still be parted, and then both stay listed. That was not staged.
+**Cost.** Rows that cannot come back are tried at least twice. Rows that had swapped a unique value are [K73](K73-swapped-values-stay-listed.md).

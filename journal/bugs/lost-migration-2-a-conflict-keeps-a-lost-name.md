@@ -1,10 +1,15 @@
 # lost-migration-2: a conflict from after a lost rename cannot be restored
 
-Status: open. The conflict keeps its content, so the change can be made by hand.
+Status: fixed. It is also K69.
 
-**How it showed.** As in [lost-migration-1](lost-migration-1-the-word-drop-costs-a-circles-copy.md), but the migration renames a circle's table or one of its columns, and the two members insert the same key.
-The circle resumes with the right rows. The loser's conflict still has the lost name, and restoring it fails as `CannotRestore`, even once the key is free. It does so at both a7d4493c and 4fe17fbe.
+**Found by** an attack on the fix of [seeds-17](seeds-17-a-value-lands-in-another-migrations-column.md).
 
-**Cause.** A conflict keeps the names that held at its position. A rename does not cost the copy, and the resumed store's schema has never had that name.
+**How it showed.** A lost migration renames a circle's table or column, and two members then insert the same key. The circle resumes with the right rows. Restoring the loser's conflict fails as `CannotRestore`.
 
-**Fix.** None has been tried. The restore also fails if a later migration adds a column with the lost name, so no value goes astray there.
+**Cause.** A conflict keeps the names that held at its position, and the resumed store's schema has never had those.
+
+**Fix.** A device that leaves lost migrations gives later conflicts the names at the cut (`take_back_names`). Each device that has such a conflict has read the rename, so all do the same, and their digests agree.
+
+**Test.** `a_conflict_from_after_a_lost_rename_can_be_restored`, in `attacks/resuming.rs`.
+
+**Cost.** None.

@@ -118,6 +118,12 @@ pub struct OfferTerms {
     pub last_resort: bool,
 }
 
+impl OfferTerms {
+    /// In [`Self::refused`], where no manifest can have it, this position stands for each checkpoint with writes from
+    /// after the audience's latest resume. The reader takes one of those only if it has no other way.
+    pub const PAST_THE_RESUME: Position = Position::START;
+}
+
 /// How far a reader has a circle, which it must take on to where a load of the store leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CircleGap {

@@ -41,8 +41,8 @@ mod verdict;
 
 pub use capture::AppCounters;
 pub use capture::{
-    ChangedRows, Comparison, Counterpart, LooseRow, LooseRows, LostChange, LostChanges, Prospect,
-    PuttingBack, Retrier, RetryTerms,
+    Amounts, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm, LooseRow, LooseRows,
+    LostChange, LostChanges, MigratedTables, Prospect, PuttingBack, Retrier, RetryTerms,
 };
 pub use capture::{
     ConflictResolver, Dependencies, Draft, EarlierEdits, FirstRows, GuardRules, InsertedRows,

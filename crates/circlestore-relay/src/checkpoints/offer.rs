@@ -319,7 +319,29 @@ impl<'a, 'b> Choice<'a, 'b> {
         }
     }
 
+    /// The same choice among the checkpoints that go no further than the audience's latest resume, if the reader asks.
+    fn up_to_the_resume(&self) -> Option<Self> {
+        let OfferRequest {
+            audience, terms, ..
+        } = self.asker;
+        let resumed = (self.rosters().latest_resume(*audience))
+            .filter(|_| terms.refused.contains(&OfferTerms::PAST_THE_RESUME))?;
+        let source = self.view.state.source_checkpoint(*audience);
+        let mut listings = self.audience_checkpoints.listings.iter();
+        let pin =
+            listings.find_map(|it| (Some(it.position) == source).then_some(it.through.position));
+        let latest = self
+            .latest
+            .min(resumed.resume.cut.max(pin.unwrap_or_default()));
+        Some(Self { latest, ..*self })
+    }
+
     fn best(&self) -> Option<Vec<&'a Listing>> {
+        if let Some(plan) = self.up_to_the_resume().map(|it| it.cheapest())
+            && (plan.is_some() || self.can_replay())
+        {
+            return plan;
+        }
         self.cheapest().or_else(|| match self.asker.audience {
             Audience::Store => self.on_keepers_word(),
             Audience::Circle(_) => Some(vec![self.last_resort()?]),

@@ -11,11 +11,12 @@ use super::restore::row_of;
 use crate::{
     Result,
     order::SortKey,
-    schema::{LATEST, Table, TableId},
+    schema::{LATEST, Table},
     state::{
         changes::Change,
         conflicts::row_content,
-        kept::{Content, Redoing},
+        kept::{Content, Redo, Redoing},
+        recent_changes::{KeyHash, key_hash},
         tables::Tables,
     },
     value::Row,
@@ -37,6 +38,12 @@ pub struct LooseRow {
 impl LooseRow {
     /// The row under the present schema, if it fits that.
     pub(super) fn read<'a>(&self, tables: Tables<'a>) -> Result<Option<(&'a Table, Row)>> {
+        let redo = self.read_as("insert", tables)?;
+        Ok(redo.map(|it| row_of(tables, self.audience, &it.change)))
+    }
+
+    /// The same, as an `insert` or an `update`.
+    pub(super) fn read_as(&self, kind: &str, tables: Tables<'_>) -> Result<Option<Redo>> {
         let Ok(columns) = serde_json::from_str(&self.content) else {
             return Ok(None);
         };
@@ -45,40 +52,44 @@ impl LooseRow {
             position: self.position,
             table: &self.table,
             columns: &columns,
-            is_a_whole_row: true,
+            is_a_whole_row: kind == "insert",
         };
-        let redo = content.redo("insert", tables, Redoing::Drafting)?;
-        Ok((redo.ok().flatten()).map(|it| row_of(tables, self.audience, &it.change)))
+        Ok(content
+            .redo(kind, tables, Redoing::Drafting)?
+            .ok()
+            .flatten())
     }
 }
 
 /// The keys of some rows that have changed.
 pub struct ChangedRows<'a> {
     tables: Tables<'a>,
-    keys: BTreeSet<(TableId, SortKey)>,
+    keys: BTreeSet<KeyHash>,
 }
 
 impl<'a> ChangedRows<'a> {
-    pub(crate) fn new(tables: Tables<'a>) -> Self {
-        let keys = BTreeSet::new();
+    pub(crate) fn new(tables: Tables<'a>, keys: BTreeSet<KeyHash>) -> Self {
         Self { tables, keys }
     }
 
     pub(crate) fn extend(&mut self, changes: Vec<Change>) {
-        (self.keys).extend(changes.into_iter().map(|(table, key, _)| (table, key)));
+        (self.keys).extend(changes.iter().map(|(table, key, _)| key_hash(*table, key)));
     }
 
     /// Whether a row is known not to be among them.
     pub fn lack(&self, row: &LooseRow) -> Result<bool> {
         Ok(row.read(self.tables)?.is_some_and(|(table, row)| {
-            !(self.keys).contains(&(table.id, SortKey::new(table.sort_columns(), &row)))
+            !(self.keys).contains(&key_hash(
+                table.id,
+                &SortKey::new(table.sort_columns(), &row),
+            ))
         }))
     }
 }
 
 /// Copies rows out of their tables.
 pub struct LooseRows<'a> {
-    tables: Tables<'a>,
+    pub(super) tables: Tables<'a>,
 }
 
 impl<'a> LooseRows<'a> {
@@ -121,15 +132,19 @@ impl<'a> LooseRows<'a> {
         position: Position,
         mut visit: impl FnMut(&str, &str) -> Result<()>,
     ) -> Result<()> {
-        let schema = self.tables.catalog().installed_schema();
-        let tables = schema.into_iter().flat_map(|it| &it.tables);
-        for table in tables.filter(|it| it.can_hold(audience) && it.past.dropped.is_none()) {
+        for table in self.tables_of(audience) {
             let name = table.name_at(position);
             self.tables.scan_despite_damage(table, audience, |row| {
                 visit(&name, &row_content(table, position, row))
             })?;
         }
         Ok(())
+    }
+
+    pub(super) fn tables_of(&self, audience: Audience) -> impl Iterator<Item = &'a Table> {
+        let schema = self.tables.catalog().installed_schema();
+        let tables = schema.into_iter().flat_map(|it| &it.tables);
+        tables.filter(move |it| it.can_hold(audience) && it.past.dropped.is_none())
     }
 
     /// Reads the rows that a folder of format 6 had kept through a restart, each with its table's id, under the

@@ -5,19 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Audience, Position};
 
 use super::{
-    Draft, LooseRow, cascades,
+    Draft, LooseRow, MigratedTables, cascades,
     deferring::{Deferred, make_fit},
-    restore::SPELLED_OUT_BYTES,
+    restore::{SPELLED_OUT_BYTES, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Result,
+    OpenedPart, Result, RowChange,
     key::Key,
-    schema::{LATEST, Table},
-    state::{edit::RowEdit, tables::Tables},
+    schema::{ColumnId, LATEST, Table},
+    state::{conflicts, edit::RowEdit, tables::Tables},
+    sum::Number,
     value::{Row, pack},
 };
 
@@ -75,6 +76,7 @@ pub struct Comparison<'a> {
     held: BTreeMap<Key, (i64, blake3::Hash)>,
     /// The tables of the held rows whose keys are not known.
     unfit: BTreeSet<String>,
+    migrated: MigratedTables,
 }
 
 /// What was held under a row's key.
@@ -86,6 +88,8 @@ pub enum Counterpart {
     Different(i64),
     /// Nothing.
     Missing,
+    /// Nothing, which may be a lost migration's doing.
+    Migrated,
     /// The row does not fit the present schema.
     Unknown,
 }
@@ -106,10 +110,13 @@ impl Comparison<'_> {
         let Some((key, hash)) = self.outline(row)? else {
             return Ok(Counterpart::Unknown);
         };
+        let table = key.table(self.tables.catalog().schema());
         Ok(match self.held.get(&key) {
+            _ if self.migrated.untraceable.contains(&table.id) => Counterpart::Unknown,
             Some(&(number, held)) if held == hash => Counterpart::Equal(number),
             Some(&(number, _)) => Counterpart::Different(number),
             None if self.unfit.contains(&row.table) => Counterpart::Unknown,
+            None if self.migrated.overwritten.contains(&table.id) => Counterpart::Migrated,
             None => Counterpart::Missing,
         })
     }
@@ -125,41 +132,128 @@ impl Comparison<'_> {
     }
 }
 
+/// The latest position at which a row with each key is known to have been deleted.
+#[derive(Debug, Default)]
+pub struct DeletedKeys(BTreeMap<Key, Position>);
+
+/// What some writes have added to each row's `sum` columns.
+#[derive(Default)]
+pub struct Amounts(BTreeMap<Key, Vec<(ColumnId, Number)>>);
+
 /// Judges lost changes by the rows in view, and drafts the writes that make them again.
 pub struct LostChanges<'a> {
     tables: Tables<'a>,
-    /// The latest position at which a row with each key is known to have been deleted.
-    deleted: BTreeMap<Key, Position>,
 }
 
 impl<'a> LostChanges<'a> {
     pub(crate) fn new(tables: Tables<'a>) -> Self {
-        let deleted = BTreeMap::new();
-        Self { tables, deleted }
+        Self { tables }
     }
 
-    /// Begins to compare held rows with others.
-    pub fn comparison(&self) -> Comparison<'a> {
+    /// Begins to compare held rows with others. Only the held rows have been `migrated`.
+    pub fn comparison(&self, migrated: MigratedTables) -> Comparison<'a> {
         Comparison {
             tables: self.tables,
             held: BTreeMap::new(),
             unfit: BTreeSet::new(),
+            migrated,
         }
     }
 
     /// Notes that a write has deleted this row, at the row's position.
-    pub fn note_deleted(&mut self, row: &LooseRow) -> Result<()> {
+    pub fn note_deleted(&self, deleted: &mut DeletedKeys, row: &LooseRow) -> Result<()> {
         if let Some((table, read)) = row.read(self.tables)? {
-            let latest = self.deleted.entry(Key::primary(table, &read)).or_default();
+            let latest = deleted.0.entry(Key::primary(table, &read)).or_default();
             *latest = row.position.max(*latest);
         }
         Ok(())
     }
 
     /// Whether a [noted](Self::note_deleted) delete of the change's row comes after `position`.
-    pub fn is_deleted_after(&self, change: &LostChange, position: Position) -> Result<bool> {
+    pub fn is_deleted_after(
+        &self,
+        deleted: &DeletedKeys,
+        change: &LostChange,
+        position: Position,
+    ) -> Result<bool> {
         let key = self.key_of(change)?;
-        Ok(key.is_some_and(|it| self.deleted.get(&it) > Some(&position)))
+        Ok(key.is_some_and(|it| deleted.0.get(&it) > Some(&position)))
+    }
+
+    /// Whether a part inserts a row with one of these keys.
+    pub fn revives(&self, deleted: &DeletedKeys, audience: Audience, part: &OpenedPart) -> bool {
+        let inserts = (part.changes.iter()).filter(|it| matches!(it, RowChange::Insert { .. }));
+        (inserts.filter_map(|it| self.tables.row_changed_by(audience, LATEST, it)))
+            .any(|(table, row)| deleted.0.contains_key(&Key::primary(table, &row)))
+    }
+
+    /// A part's updates of `sum` columns, each with its key and its amounts. `None` if it may add to one by an insert.
+    pub fn sums_in(
+        &self,
+        (audience, position): (Audience, Position),
+        part: &OpenedPart,
+    ) -> Option<Vec<LooseRow>> {
+        let mut sums = Vec::new();
+        for (change, read) in part.changes_and_reads() {
+            let table = self.tables.catalog().schema().table(change.table())?;
+            let adds_up = |id: ColumnId| table.columns.get(id).is_some_and(|it| it.merge.adds_up());
+            let mut change = change.clone();
+            match &mut change {
+                RowChange::Update { values, .. } if values.iter().any(|it| adds_up(it.0)) => {
+                    values.retain(|it| adds_up(it.0));
+                    sums.push(LooseRow {
+                        audience,
+                        position,
+                        table: table.name_at(position).into(),
+                        content: conflicts::content(Some(table), position, &change, read),
+                    });
+                }
+                RowChange::Insert { .. }
+                    if table.merges_inserts && (0..table.columns.len()).any(adds_up) =>
+                {
+                    return None;
+                }
+                _ => {}
+            }
+        }
+        Some(sums)
+    }
+
+    /// Notes one of [those](Self::sums_in). Returns false if it no longer fits the schema.
+    pub fn note_amounts(&self, amounts: &mut Amounts, update: &LooseRow) -> Result<bool> {
+        let Some(redo) = update.read_as("update", self.tables)? else {
+            return Ok(false);
+        };
+        let RowChange::Update { values, .. } = &redo.change else {
+            return Ok(false);
+        };
+        let (table, row) = row_of(self.tables, update.audience, &redo.change);
+        let added = values.iter().filter(|(id, _)| redo.amounts.contains(id));
+        let added = Vec::from_iter(added.filter_map(|(id, it)| Some((*id, Number::of(it)?))));
+        let is_whole = added.len() == values.len();
+        (amounts.0.entry(Key::primary(table, &row)).or_default()).extend(added);
+        Ok(is_whole)
+    }
+
+    /// A row with its amounts added, if it has any, under the names at the present `position`.
+    pub fn add_amounts(
+        &self,
+        amounts: &Amounts,
+        to: &LooseRow,
+        position: Position,
+    ) -> Result<Option<LooseRow>> {
+        Ok(to.read(self.tables)?.and_then(|(table, mut row)| {
+            for &(id, amount) in amounts.0.get(&Key::primary(table, &row))? {
+                let sum = Number::of(&row[id])?.plus(amount);
+                row[id] = sum.stored_as(table.columns[id].affinity)?;
+            }
+            Some(LooseRow {
+                audience: to.audience,
+                position,
+                table: table.name_at(position).into(),
+                content: conflicts::row_content(table, position, &row),
+            })
+        }))
     }
 
     /// Whether the change can be made again.

@@ -9,6 +9,7 @@ mod deferring;
 mod departures;
 pub(crate) mod dependencies;
 pub(crate) mod draft;
+mod earlier_forms;
 mod functions;
 mod guard;
 mod history;
@@ -39,11 +40,14 @@ mod undeleting;
 pub use counters::AppCounters;
 pub use dependencies::{Dependencies, InsertedRows};
 pub use draft::Draft;
+pub use earlier_forms::{EarlierForm, MigratedTables};
 pub use guard::GuardRules;
 pub use history::LogDescriber;
 pub use late_writes::{EarlierEdits, LateWrites};
 pub use loose_rows::{ChangedRows, LooseRow, LooseRows};
-pub use lost_changes::{Comparison, Counterpart, LostChange, LostChanges, Prospect, PuttingBack};
+pub use lost_changes::{
+    Amounts, Comparison, Counterpart, DeletedKeys, LostChange, LostChanges, Prospect, PuttingBack,
+};
 pub use missed_writes::MissedWrites;
 pub use parents::RestorePlanner;
 pub use restore::ConflictResolver;

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Draft, Sandbox, recorder, restore::SPELLED_OUT_BYTES};
 use crate::{
     Result,
+    key::Key,
     local::LocalTables,
-    schema::LATEST,
+    schema::{LATEST, TableId},
     state::{catalog::Catalog, deleted_parents::parent_keys, edit::RowEdit, tables::Tables},
-    value::pack,
+    value::{Row, pack},
 };
 
 /// Some of a new store's first rows, which fit in one write and reference none that comes later.
@@ -73,8 +74,8 @@ pub(super) fn bytes_of(edit: &RowEdit) -> usize {
     pack(Vec::new(), &(edit.table, &edit.new)).len()
 }
 
-/// The rows in groups, none of which references a later one. A group is one row, unless references
-/// form a cycle.
+/// The rows in groups, none of which references a later one or takes a unique value from it. A group is one row,
+/// unless those form a cycle.
 pub(super) fn in_order(catalog: &Catalog, edits: Vec<RowEdit>) -> Vec<Vec<RowEdit>> {
     let rows = || {
         edits
@@ -94,6 +95,22 @@ pub(super) fn in_order(catalog: &Catalog, edits: Vec<RowEdit>) -> Vec<Vec<RowEdi
         parents[index].extend(
             parent_keys(&catalog.schema()[table], row, LATEST)
                 .filter_map(|key| owners.get(&key).copied()),
+        );
+    }
+    let former = edits.iter().enumerate();
+    let former = former.filter_map(|(index, edit)| Some((index, edit.table, edit.old.as_ref()?)));
+    let mut holders = BTreeMap::<_, Vec<_>>::new();
+    for (index, table, row) in former {
+        unique_values(catalog, table, row)
+            .for_each(|it| holders.entry(it).or_default().push(index));
+    }
+    for (index, table, row) in rows().filter(|_| !holders.is_empty()) {
+        let givers = unique_values(catalog, table, row).filter_map(|it| holders.get(&it));
+        // Several rows share a value only outside a partial index.
+        parents[index].extend(
+            givers
+                .filter(|it| it.len() == 1 && it[0] != index)
+                .flatten(),
         );
     }
 
@@ -131,4 +148,23 @@ pub(super) fn in_order(catalog: &Catalog, edits: Vec<RowEdit>) -> Vec<Vec<RowEdi
         }
     }
     groups
+}
+
+/// What a row holds in each of its table's unique indexes, with that index's number.
+fn unique_values(
+    catalog: &Catalog,
+    table: TableId,
+    row: &Row,
+) -> impl Iterator<Item = (usize, Key, Vec<u8>)> {
+    let uniques = catalog.schema()[table].uniques.iter().enumerate();
+    let claimed = uniques.filter(|(_, it)| it.columns.iter().all(|it| !row[it.column].is_null()));
+    claimed.map(move |(number, it)| {
+        // What an expression reads stands for its value.
+        let inputs = Vec::from_iter(it.inputs.iter().filter(|_| !it.plain).map(|&id| &row[id]));
+        (
+            number,
+            Key::of(table, &it.columns, row),
+            pack(Vec::new(), &inputs),
+        )
+    })
 }

@@ -59,6 +59,13 @@ impl Rows {
         crate::LostChanges::new(self.tables())
     }
 
+    /// Gives an audience's conflicts from after `kept` the names that held there, since the log has lost the later
+    /// migrations. That changes the digest alike on every device that had read them. Tentative writes must be undone.
+    pub fn take_back_names(&mut self, audience: Audience, kept: Position) -> Result<()> {
+        let tables = crate::state::tables::Tables::new(&self.connection, &self.catalog);
+        crate::state::conflicts::take_back_names(tables, audience, kept, self.digests.of(audience))
+    }
+
     /// Copies rows out of their tables.
     pub fn loose_rows(&self) -> crate::LooseRows<'_> {
         crate::LooseRows::new(self.tables())
@@ -544,10 +551,11 @@ impl Rows {
         position: Position,
     ) -> Result<Option<crate::ChangedRows<'_>>> {
         if self.tracked_since(audience)?.is_none_or(|it| it > position) {
-            return Ok(None);
+            let recent = crate::state::recent_changes::after(&self.connection, audience, position)?;
+            return Ok(recent.map(|keys| crate::ChangedRows::new(self.tables(), keys)));
         }
         let (mut changed, mut bookmark) = (
-            crate::ChangedRows::new(self.tables()),
+            crate::ChangedRows::new(self.tables(), Default::default()),
             Bookmark::after(position),
         );
         loop {

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// This crate's tables that hold something for each audience, and the column that says which.
-const BY_AUDIENCE: [(&str, &str); 12] = [
+const BY_AUDIENCE: [(&str, &str); 13] = [
     (crate::state::removed::REMOVED, "audience"),
     (deletions::OF_THE_STORE, "audience"),
     (deletions::OF_CIRCLES, "audience"),
@@ -23,6 +23,7 @@ const BY_AUDIENCE: [(&str, &str); 12] = [
     ("circlestore__numbers", "audience"),
     ("circlestore__versions", "audience"),
     ("circlestore__changes", "audience"),
+    ("circlestore__recent_changes", "audience"),
     ("circlestore__resolved", "audience"),
     ("circlestore__digests", "audience"),
 ];
@@ -65,6 +66,7 @@ impl Rows {
         self.note_unrecorded(audience)?;
         self.digests.forget(audience);
         self.changes.forget(audience);
+        self.changes.recent.forget(audience);
         self.sequences().save()?;
         match audience {
             Audience::Circle(_) => self.clear_circle(audience)?,

@@ -15,11 +15,12 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 8] = [
+const OWN: [&str; 9] = [
     crate::state::removed::REMOVED,
     deletions::OF_CIRCLES,
     "circlestore_conflicts",
     "circlestore__changes",
+    "circlestore__recent_changes",
     "circlestore__index_edits",
     "circlestore__lifted",
     "circlestore__dictionaries",

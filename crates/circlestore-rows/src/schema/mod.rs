@@ -246,6 +246,11 @@ impl Schema {
         edition::marked(&[edition, &clock::dated(&rest, unix_ms)].concat())
     }
 
+    /// A migration of the log, without what [`Self::prepare_migration`] has added.
+    pub fn migration_as_written(ddl: &str) -> &str {
+        clock::undated(&ddl[edition::line_length(ddl)..])
+    }
+
     /// The schema after the migration at `position`, and the statements that take a device there.
     /// Only the store's rows can make them fail.
     ///

@@ -10,7 +10,15 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use circlestore_protocol::{Audience, Position};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{catalog::Catalog, edit::RowEdit, lost::Losses, position_at, sql, tables::Tables};
+use super::{
+    catalog::Catalog,
+    edit::RowEdit,
+    lost::Losses,
+    position_at,
+    recent_changes::{RecentChanges, key_hash},
+    sql,
+    tables::Tables,
+};
 use crate::{
     Error, Result,
     order::SortKey,
@@ -54,9 +62,13 @@ impl ChangedColumns {
     }
 }
 
-/// The keys that the open transaction has yet to write. `None` for an audience that is not tracked.
+/// The keys that the open transaction has yet to write.
 #[derive(Default)]
-pub(crate) struct Changes(BTreeMap<Audience, Option<ChangedKeys>>);
+pub(crate) struct Changes {
+    /// `None` for an audience that is not tracked.
+    tracked: BTreeMap<Audience, Option<ChangedKeys>>,
+    pub(crate) recent: RecentChanges,
+}
 
 #[derive(Default)]
 struct ChangedKeys {
@@ -73,7 +85,13 @@ impl Changes {
         (audience, position): (Audience, Position),
         edits: &[RowEdit],
     ) -> Result<()> {
-        let batch = match self.0.entry(audience) {
+        let keyed = edits.iter().filter_map(|edit| {
+            let columns = catalog.schema()[edit.table].sort_columns();
+            Some((edit, SortKey::new(columns, edit.row()?)))
+        });
+        let hashes = keyed.clone().map(|(edit, key)| key_hash(edit.table, &key));
+        self.recent.note((audience, position), hashes);
+        let batch = match self.tracked.entry(audience) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
                 new.insert(since(connection, audience)?.map(|_| ChangedKeys::default()))
@@ -81,9 +99,7 @@ impl Changes {
         };
         let Some(batch) = batch else { return Ok(()) };
         batch.position = position;
-        for edit in edits {
-            let Some(row) = edit.row() else { continue };
-            let key = SortKey::new(catalog.schema()[edit.table].sort_columns(), row);
+        for (edit, key) in keyed {
             batch.keys = pack(
                 std::mem::take(&mut batch.keys),
                 &(
@@ -99,14 +115,14 @@ impl Changes {
     }
 
     pub(crate) fn forget(&mut self, audience: Audience) {
-        self.0.remove(&audience);
+        self.tracked.remove(&audience);
     }
 
     pub(crate) fn flush(&mut self, connection: &Connection) -> Result<()> {
-        for (audience, batch) in std::mem::take(&mut self.0) {
+        for (audience, batch) in std::mem::take(&mut self.tracked) {
             batch.map_or(Ok(()), |mut batch| batch.save(connection, audience))?;
         }
-        Ok(())
+        self.recent.flush(connection)
     }
 
     /// Starts noting which rows change after `from`, the audience's position now, unless that is
@@ -183,7 +199,7 @@ impl Changes {
         let mut rows =
             select.query((audience.to_string(), sql(bookmark.position), bookmark.batch))?;
         let Some(row) = rows.next()? else {
-            let unsaved = self.0.get(&audience).and_then(Option::as_ref);
+            let unsaved = self.tracked.get(&audience).and_then(Option::as_ref);
             return Ok((unpack(unsaved.map_or(&[], |batch| &batch.keys))?, true));
         };
         *bookmark = Bookmark {

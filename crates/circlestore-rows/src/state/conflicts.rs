@@ -9,7 +9,10 @@ use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
 
-use super::{digest::Sum, tables::read_row};
+use super::{
+    digest::Sum,
+    tables::{Tables, read_row},
+};
 use crate::{
     Error, Loss, OpenedPart, Read, Result, RowChange, Value,
     schema::{Affinity, ColumnId, Schema, Table},
@@ -396,6 +399,53 @@ fn storable(content: String) -> Result<String> {
         value.take();
     }
     Ok(serde_json::Value::from(columns).to_string())
+}
+
+/// Gives the conflicts from after `kept` the names of tables and columns that held there.
+pub(crate) fn take_back_names(
+    tables: Tables<'_>,
+    audience: Audience,
+    kept: Position,
+    digest: &mut Sum,
+) -> Result<()> {
+    let mut select = tables.connection().prepare(
+        "SELECT DISTINCT position FROM circlestore_conflicts WHERE audience = ? AND position > ?",
+    )?;
+    let place = (audience.to_string(), super::sql(kept));
+    let positions = select.query_map(place, |row| super::position_at(row, 0))?;
+    for position in positions.collect::<Result<Vec<_>, _>>()? {
+        for mut row in tables.take_conflicts(audience, position)? {
+            digest.remove_conflict(&row);
+            if let [.., Value::Text(table), _, Value::Text(content), _, _] = &mut row[..]
+                && let Some(found) = tables.catalog().schema().table_named_at(table, position)
+                && let Some(renamed) = with_names_at(found, content, (position, kept))
+            {
+                (*table, *content) = (found.name_at(kept).into(), renamed);
+            }
+            insert(tables.connection(), &row, digest)?;
+        }
+    }
+    Ok(())
+}
+
+/// A conflict's content under the names of another position, unless it does not fit its table.
+fn with_names_at(table: &Table, content: &str, (from, to): (Position, Position)) -> Option<String> {
+    let columns: BTreeMap<String, serde_json::Value> = serde_json::from_str(content).ok()?;
+    let (mut object, mut is_renamed) = (JsonObject::new(), false);
+    for (name, json) in &columns {
+        let new = table.columns[table.column_named_at(name, from)?].name_at(to);
+        is_renamed |= new != *name;
+        match ["add", "from", "to"].map(|it| json.get(it).and_then(Value::from_json)) {
+            [Some(amount), ..] => object.add_amount(&new, &amount),
+            [_, Some(old), Some(key)] => object.add_new_key(&new, &old, &key),
+            _ => object.add(&new, &Value::from_json(json)?),
+        }
+    }
+    Some(if is_renamed {
+        object.finish()
+    } else {
+        content.into()
+    })
 }
 
 /// Takes a row of `circlestore_conflicts`.

@@ -24,6 +24,7 @@ mod lost_migrations;
 pub(crate) mod originals;
 pub(crate) mod orphans;
 
+pub(crate) mod recent_changes;
 pub(crate) mod reference_history;
 pub(crate) mod removed;
 mod resolved;

@@ -165,6 +165,13 @@ CREATE TABLE IF NOT EXISTS circlestore__changes (
   keys     BLOB NOT NULL
 );
 CREATE INDEX IF NOT EXISTS circlestore__changes_in_order ON circlestore__changes (audience, position);
+-- Without hashes, any row may have changed up to the position. An empty audience means all. See recent_changes.rs.
+CREATE TABLE IF NOT EXISTS circlestore__recent_changes (
+  bytes_so_far INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  hashes BLOB
+);
 
 -- The conflicts that were resolved meanwhile: by the write at which position, and from which.
 CREATE TABLE IF NOT EXISTS circlestore__resolved (

@@ -1,7 +1,7 @@
 //! Making again the changes that a reset or a restore has taken away.
 
-use circlestore_protocol::{Audience, WriteId};
-use circlestore_rows::{Loss, Prospect, PuttingBack};
+use circlestore_protocol::{Audience, Position, WriteId};
+use circlestore_rows::{DeletedKeys, Loss, Prospect, PuttingBack};
 use serde_json::json;
 
 use super::transaction;
@@ -10,7 +10,7 @@ use crate::{
     storage::{
         Database, held_over,
         lost_changes::{self, Listed},
-        missing_authors,
+        missing_authors, returned_sums,
     },
 };
 
@@ -112,11 +112,14 @@ struct Queued {
 
 /// The listed changes that may be made now. Each of the others is given its obstacle.
 fn open_changes(database: &Database, audience: Audience) -> Result<Vec<Listed>> {
-    let mut changes = database.rows().lost_changes();
-    lost_changes::for_each_deleted(database, audience, |row| Ok(changes.note_deleted(&row)?))?;
+    lost_changes::drop_those_back(database, audience)?;
+    let (changes, mut deleted) = (database.rows().lost_changes(), DeletedKeys::default());
+    lost_changes::for_each_deleted(database, (audience, Position::START), |_, row| {
+        Ok(changes.note_deleted(&mut deleted, &row)?)
+    })?;
     let (mut open, mut may_apply_twice) = (Vec::new(), false);
     for listed in lost_changes::listed(database, audience)? {
-        let (change, prospect) = (&listed.change, changes.prospect(&listed.change)?);
+        let (change, prospect) = (&listed.change, listed.prospect(database)?);
         let adds_up = changes.adds_up(change)?;
         // If its author repeats a plain insert, that loses to the restored row.
         may_apply_twice |= prospect != Prospect::Back && (adds_up || change.before.is_some());
@@ -128,11 +131,11 @@ fn open_changes(database: &Database, audience: Audience) -> Result<Vec<Listed>> 
             (Prospect::Open, Some(at))
                 if adds_up
                     && change.before.is_some()
-                    && !lost_changes::is_as_compared(database, audience, at)? =>
+                    && !returned_sums::are_all_known(database, audience, at)? =>
             {
                 UNCOMPARED
             }
-            (Prospect::Open, Some(at)) if !changes.is_deleted_after(change, at)? => {
+            (Prospect::Open, Some(at)) if !changes.is_deleted_after(&deleted, change, at)? => {
                 open.push(listed);
                 continue;
             }

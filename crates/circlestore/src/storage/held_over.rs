@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, Position};
 use circlestore_rows::LooseRow;
 
-use super::{Database, Sql, lost_changes, missing_authors};
+use super::{
+    Database, Sql, lost_changes, lost_migrations::LostMigrations, missing_authors, returned_sums,
+};
 use crate::Result;
 
 /// The audiences that have yet to come back, each with the position at which it left the view.
@@ -46,10 +48,10 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
     let mut insert = database.connection().prepare_cached(insert)?;
     let copy =
         |table: &str, content: &str| Ok(insert.execute((&name, at, table, content)).map(drop)?);
-    database
-        .rows()
-        .loose_rows()
-        .copy(audience, position, copy)?;
+    match LostMigrations::find(database)? {
+        Some(lost) => lost.copy(database, audience, position)?,
+        None => (database.rows().loose_rows()).copy(audience, position, copy)?,
+    }
     let conflicts = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, error)
                      SELECT audience, ?2, FALSE, table_name, content, error FROM circlestore_conflicts
                      WHERE audience = ?1 AND table_name NOT NULL";
@@ -90,6 +92,7 @@ pub(crate) fn list_row(database: &Database, row: &LooseRow) -> Result<()> {
 /// Erases those rows, since their writes are back. Returns whether there were any.
 pub(crate) fn clear_list(database: &Database, audience: Audience) -> Result<bool> {
     let sql = "DELETE FROM circlestore__held_over WHERE audience = ? AND is_voided = 2";
+    returned_sums::forget(database, audience)?;
     Ok(database.run(sql, [audience.to_string()])? > 0)
 }
 
@@ -126,5 +129,6 @@ pub(crate) fn forget(database: &Database, audience: Audience) -> Result<()> {
         "DELETE FROM circlestore__held_over WHERE ?1 IN ('store', audience) AND is_voided <> 2";
     database.run(sql, [audience.to_string()])?;
     lost_changes::forget_copy(database, audience)?;
+    returned_sums::forget(database, audience)?;
     set_awaited(database, audience, None)
 }

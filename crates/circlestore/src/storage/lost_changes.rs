@@ -1,16 +1,21 @@
 //! Turning [held rows](super::held_over) into a list of what the lost writes changed.
 //!
 //! The copy is compared once with the audience, as that is read again: just before the first write that the copy
-//! cannot have had. Comparing with any later rows would take those writes for part of the loss. If the device loads a
-//! checkpoint that has some already, the copy stays *uncompared*. Its rows are then listed, and cannot be restored.
+//! cannot have had. Comparing with any later rows would take those writes for part of the loss. So the device asks for
+//! no later checkpoint. If the log has been trimmed past that point, the copy stays *uncompared*. Its rows are then
+//! listed, and cannot be restored.
 
 use std::ops::Range;
 
-use circlestore_protocol::{Audience, AuthorSequences, Position};
+use circlestore_protocol::{Audience, AuthorSequences, Position, WriteId};
 use circlestore_rows::{Counterpart, LooseRow, LostChange, Prospect};
 use serde::{Deserialize, Serialize};
 
-use super::{Database, Sql, held_over, missing_authors};
+use super::{
+    Database, Sql, held_over,
+    lost_migrations::{self, LostMigrations},
+    missing_authors, returned_sums,
+};
 use crate::Result;
 
 /// How many rows are in memory at once while they are compared.
@@ -26,7 +31,9 @@ struct HeldCopy {
     /// It has none of the log's writes after this position.
     bound: Position,
     numbers: AuthorSequences,
+    /// The last that the log has too.
     last_migration: Option<Position>,
+    lost_migrations: LostMigrations,
 }
 
 /// One row of the list.
@@ -35,6 +42,17 @@ pub(crate) struct Listed {
     pub change: LostChange,
     /// Where the audience stood when it was compared. If it was not, an update looks like an insert.
     pub compared_at: Option<Position>,
+    /// Its values mean nothing until some [lost migrations](lost_migrations) are back.
+    needs_migrations: bool,
+}
+
+impl Listed {
+    pub fn prospect(&self, database: &Database) -> Result<Prospect> {
+        Ok(match self.needs_migrations {
+            true => Prospect::Unfit,
+            false => database.rows().lost_changes().prospect(&self.change)?,
+        })
+    }
 }
 
 fn record(audience: Audience) -> String {
@@ -59,7 +77,7 @@ pub(super) fn note_copy(
     let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, change)
                   VALUES (?, ?, FALSE, ?, ?, 'delete')";
     let changes = database.rows().lost_changes();
-    for_each_deleted(database, audience, |row| {
+    for_each_deleted(database, (audience, Position::START), |_, row| {
         let (before, after) = (Some(row.clone()), None);
         if changes.prospect(&LostChange { before, after })? == Prospect::Back {
             let at = row.position.0.cast_signed();
@@ -67,11 +85,13 @@ pub(super) fn note_copy(
         }
         Ok(())
     })?;
+    let lost = LostMigrations::find(database)?;
     let copy = HeldCopy {
         ids: first_id..next_id(database)?,
         bound: position,
         numbers: database.rows().sequences().author_sequences(audience)?,
-        last_migration: last_migration(database, position),
+        last_migration: last_migration(database, lost.as_ref().map_or(position, |it| it.kept)),
+        lost_migrations: lost.unwrap_or_default(),
     };
     database.put(&record(audience), &copy)
 }
@@ -122,26 +142,29 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
         place,
     )?;
 
-    let missing = missing_authors::count_writes(database, audience)?;
-    database.put(&missing_record(audience), &(position, missing))?;
+    returned_sums::begin(database, (audience, position), copy.numbers)?;
     let (mut comparison, at) = (
-        database.rows().lost_changes().comparison(),
+        database
+            .rows()
+            .lost_changes()
+            .comparison(copy.lost_migrations.tables),
         position.0.cast_signed(),
     );
-    for_each_listed(
-        database,
-        audience,
-        ids.clone(),
-        |Listed { id, change, .. }| {
-            change
-                .after
-                .iter()
-                .try_for_each(|it| comparison.note(id, it))?;
-            let sql =
-                "UPDATE circlestore__held_over SET change = 'insert', compared_at = ? WHERE id = ?";
-            database.run(sql, (at, id)).map(drop)
-        },
-    )?;
+    let mut held = database.connection().prepare(&format!(
+        "SELECT iif(earlier_form IS NULL, position, ?4), coalesce(earlier_table, table_name),
+           coalesce(earlier_form, content), id
+         FROM circlestore__held_over WHERE {in_copy} AND error IS NULL AND (needs IS NULL OR earlier_table NOT NULL)"
+    ))?;
+    let kept = copy.last_migration.unwrap_or_default().0.cast_signed();
+    let mut rows = held.query((&name, ids.start, ids.end, kept))?;
+    while let Some(row) = rows.next()? {
+        comparison.note(row.get(3)?, &loose_row(audience, row)?)?;
+    }
+    let sql = format!(
+        "UPDATE circlestore__held_over SET change = 'insert', compared_at = ?4, earlier_form = NULL
+         WHERE {in_copy} AND error IS NULL AND earlier_form IS NOT ''"
+    );
+    database.run(&sql, (&name, ids.start, ids.end, at))?;
     // A row that was a conflict in the copy was not deleted there. Its write has won since.
     let sql = format!(
         "SELECT position, table_name, content FROM circlestore__held_over
@@ -150,9 +173,11 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
     for conflict in database.select(&sql, place, |row| loose_row(audience, row))? {
         comparison.note(NO_ROW, &conflict)?;
     }
-    let update = "UPDATE circlestore__held_over SET change = 'update', before = ? WHERE id = ?";
-    let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, change, compared_at)
-                  VALUES (?1, ?2, ?3, ?4, ?5, 'delete', ?2)";
+    // Only a part of a row that needs a migration has been compared.
+    let remove = "DELETE FROM circlestore__held_over WHERE id = ? AND needs IS NULL";
+    let update = "UPDATE circlestore__held_over SET change = 'update', earlier_table = ?, before = ? WHERE id = ?";
+    let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, change, compared_at, needs)
+                  VALUES (?1, ?2, ?3, ?4, ?5, 'delete', ?2, ?6)";
     let prepared = |sql| database.connection().prepare_cached(sql);
     let visit = |table: &str, content: &str| {
         let row = LooseRow {
@@ -161,10 +186,15 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
             table: table.into(),
             content: content.into(),
         };
+        let list_as_deleted =
+            |needs| prepared(insert)?.execute((&name, at, kind, table, content, needs));
         match comparison.counterpart(&row)? {
-            Counterpart::Equal(id) => prepared(REMOVE)?.execute([id])?,
-            Counterpart::Different(id) => prepared(update)?.execute((content, id))?,
-            Counterpart::Missing => prepared(insert)?.execute((&name, at, kind, table, content))?,
+            Counterpart::Equal(id) if prepared(remove)?.execute([id])? > 0 => 0,
+            Counterpart::Equal(id) | Counterpart::Different(id) => {
+                prepared(update)?.execute((table, content, id))?
+            }
+            Counterpart::Missing => list_as_deleted(None)?,
+            Counterpart::Migrated => list_as_deleted(Some(copy.lost_migrations.head.0))?,
             Counterpart::Unknown => 0,
         };
         Ok(())
@@ -175,21 +205,8 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
         .copy(audience, position, visit)?)
 }
 
-/// Whether the writes that were missing at a comparison are all missing still.
-pub(crate) fn is_as_compared(
-    database: &Database,
-    audience: Audience,
-    at: Position,
-) -> Result<bool> {
-    let missing = missing_authors::count_writes(database, audience)?;
-    Ok(database.get(&missing_record(audience))? == Some((at, missing)))
-}
-
-fn missing_record(audience: Audience) -> String {
-    format!("writes missing from {audience}")
-}
-
-/// Whether the copy had every write that the rows in view have, and the same migrations.
+/// Whether the copy had every write that the rows in view have. A migration can change the store's rows in any way, and a
+/// circle's only as it does the copy's.
 fn has_all_in_view(
     database: &Database,
     audience: Audience,
@@ -199,7 +216,8 @@ fn has_all_in_view(
     let in_view = database.rows().sequences().author_sequences(audience)?;
     let has_each =
         (in_view.iter()).all(|(author, it)| it.write_count <= copy.numbers.of(author).write_count);
-    Ok(has_each && last_migration(database, position) == copy.last_migration)
+    let has_its_migrations = last_migration(database, position) == copy.last_migration;
+    Ok(has_each && (has_its_migrations || audience != Audience::Store))
 }
 
 fn last_migration(database: &Database, through: Position) -> Option<Position> {
@@ -264,9 +282,27 @@ pub(crate) fn drop_those_back(database: &Database, audience: Audience) -> Result
     if database.get::<HeldCopy>(&record(audience))?.is_some() {
         return Ok(());
     }
-    let changes = database.rows().lost_changes();
-    for_each_listed(database, audience, 0..i64::MAX, |it| {
-        match changes.prospect(&it.change)? {
+    lost_migrations::note_those_back(database, audience)?;
+    let (changes, now) = (
+        database.rows().lost_changes(),
+        database.progress().data.position,
+    );
+    let amounts = returned_sums::take(database, audience)?;
+    for_each_listed(database, audience, 0..i64::MAX, |mut it| {
+        if let LostChange {
+            before: Some(before),
+            after: Some(_),
+        } = &mut it.change
+            && let Some(raised) = changes.add_amounts(&amounts, before, now)?
+        {
+            let sql = "UPDATE circlestore__held_over SET earlier_table = ?, before = ?, compared_at = ? WHERE id = ?";
+            database.run(
+                sql,
+                (&raised.table, &raised.content, now.0.cast_signed(), it.id),
+            )?;
+            *before = raised;
+        }
+        match it.prospect(database)? {
             Prospect::Back => remove(database, it.id),
             Prospect::Open | Prospect::Overtaken | Prospect::Unfit => Ok(()),
         }
@@ -288,17 +324,20 @@ pub(crate) fn listed(database: &Database, audience: Audience) -> Result<Vec<List
     read_listed(database, audience, &(0..i64::MAX), i64::MAX)
 }
 
-/// Visits the deleted rows that the audience remembers.
+/// Visits the deleted rows that the audience remembers from after a position, each with the write that deleted it.
 pub(crate) fn for_each_deleted(
     database: &Database,
-    audience: Audience,
-    mut visit: impl FnMut(LooseRow) -> Result<()>,
+    (audience, after): (Audience, Position),
+    mut visit: impl FnMut(WriteId, LooseRow) -> Result<()>,
 ) -> Result<()> {
-    let sql = "SELECT position, table_name, content FROM circlestore_deletions
-               WHERE audience = ? AND change = 'delete' AND content NOT NULL";
+    let sql = "SELECT position, table_name, content, write FROM circlestore_deletions
+               WHERE audience = ? AND position > ? AND change = 'delete' AND content NOT NULL";
     let mut select = database.connection().prepare(sql)?;
-    let mut rows = select.query_map([audience.to_string()], |row| loose_row(audience, row))?;
-    rows.try_for_each(|row| visit(row?))
+    let mut rows = select.query((audience.to_string(), after.0.cast_signed()))?;
+    while let Some(row) = rows.next()? {
+        visit(super::parsed(row, 3)?, loose_row(audience, row)?)?;
+    }
+    Ok(())
 }
 
 fn for_each_listed(
@@ -323,7 +362,8 @@ fn read_listed(
     ids: &Range<i64>,
     most: i64,
 ) -> Result<Vec<Listed>> {
-    let sql = "SELECT position, table_name, content, id, change IS 'delete', before, compared_at
+    let sql = "SELECT position, table_name, content, id, change IS 'delete', before, compared_at,
+                 coalesce(earlier_table, table_name), needs NOT NULL
                FROM circlestore__held_over
                WHERE audience = ? AND id >= ? AND id < ? AND is_voided AND error IS NULL ORDER BY id LIMIT ?";
     database.select(
@@ -334,10 +374,11 @@ fn read_listed(
             let compared_at =
                 (row.get::<_, Option<i64>>(6)?).map(|it| Position(it.cast_unsigned()));
             let before = row.get::<_, Option<String>>(5)?.zip(compared_at);
+            let table = row.get(7)?;
             let before = before.map(|(content, position)| LooseRow {
                 audience,
                 position,
-                table: listed.table.clone(),
+                table,
                 content,
             });
             let (before, after) = match row.get(4)? {
@@ -348,13 +389,14 @@ fn read_listed(
                 id: row.get(3)?,
                 change: LostChange { before, after },
                 compared_at,
+                needs_migrations: row.get(8)?,
             })
         },
     )
 }
 
 /// From a result that begins with a position, a table and a content.
-fn loose_row(audience: Audience, row: &rusqlite::Row<'_>) -> rusqlite::Result<LooseRow> {
+pub(super) fn loose_row(audience: Audience, row: &rusqlite::Row<'_>) -> rusqlite::Result<LooseRow> {
     Ok(LooseRow {
         audience,
         position: Position(row.get::<_, i64>(0)?.cast_unsigned()),

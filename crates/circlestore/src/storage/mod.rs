@@ -24,6 +24,8 @@ pub(crate) mod in_use;
 mod item;
 pub(crate) mod late_writes;
 pub(crate) mod lost_changes;
+pub(crate) mod lost_migrations;
+pub(crate) mod returned_sums;
 
 mod keys;
 mod killed_commits;

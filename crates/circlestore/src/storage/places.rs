@@ -121,6 +121,18 @@ impl Places<'_> {
         Ok(writes)
     }
 
+    /// The writes that have a part after this position.
+    pub fn writes_after(&self, position: Position) -> Result<Vec<WriteId>> {
+        let mut writes = Vec::new();
+        for (seq, parts) in self.of_each_write()? {
+            if parts.values().any(|it| *it > position) {
+                let sql = "SELECT id FROM circlestore__finished WHERE seq = ?";
+                writes.extend((self.0).select(sql, [seq], |row| parsed::<WriteId>(row, 0))?);
+            }
+        }
+        Ok(writes)
+    }
+
     /// Forgets the places of a write's parts that the log has lost.
     pub fn forget_parts(&self, seq: i64, is_lost: impl Fn(&Audience) -> bool) -> Result<()> {
         self.edit(&record_of(seq), |places| {

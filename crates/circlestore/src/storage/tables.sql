@@ -187,11 +187,22 @@ CREATE TABLE circlestore__held_over (
   change      TEXT,
   before      TEXT,
   compared_at INTEGER,
-  obstacle    TEXT
+  obstacle    TEXT,
+  -- See lost_migrations.rs.
+  needs         BLOB,
+  earlier_table TEXT,
+  earlier_form  TEXT
 );
 CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
 CREATE VIEW circlestore_voided_rows AS
   SELECT audience, position, table_name, content, error, change, before, obstacle FROM circlestore__held_over WHERE is_voided;
+-- The changes to sums in the lost writes that have come back, until the list has taken them in. See returned_sums.rs.
+CREATE TABLE circlestore__returned_sums (
+  audience   TEXT NOT NULL,
+  position   INTEGER NOT NULL,
+  table_name TEXT NOT NULL,
+  content    TEXT NOT NULL
+);
 
 -- This device's own writes and migrations that are in the log, for the store's retention. See sent_writes.rs.
 CREATE TABLE circlestore__sent_writes (

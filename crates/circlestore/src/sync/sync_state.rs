@@ -433,7 +433,15 @@ impl SyncState {
     ) -> OfferTerms {
         let untried = RetryState::default();
         let retry_state = self.retry_states.get(&audience).unwrap_or(&untried);
-        retry_state.terms(chain, reference_history_after)
+        let mut terms = retry_state.terms(chain, reference_history_after);
+        // Listed rows are compared with the audience as it resumed.
+        if self.recovery.misses_authors_in(audience)
+            && terms.length == 0
+            && terms.refused.is_empty()
+        {
+            terms.refused.push(OfferTerms::PAST_THE_RESUME);
+        }
+        terms
     }
 
     pub fn in_need_of_a_full_checkpoint(&self) -> Option<Audience> {

@@ -173,8 +173,7 @@ fn a_device_that_is_ahead_sends_its_own_writes_again_and_lists_the_others_until_
         (column(&ben, LEFT), texts(&ben, NOTES)),
         (vec![9.into()], vec!["by Ben".into()])
     );
-    // A sum's value cannot show that its lost change is back.
-    assert_eq!(texts(&ben, VOIDED), ["by Cleo", "gloves", "masks"]);
+    assert_eq!(texts(&ben, VOIDED), ["by Cleo", "masks"]);
     assert_eq!(texts(&ben, MISSING), [cleo.id().to_string()]);
 
     settle(&mut stage, &[&cleo, &ben, &ada]);
@@ -657,4 +656,70 @@ fn a_device_that_is_revoked_lists_its_rows_only_while_the_source_has_yet_to_publ
         let is_listed = texts(&cleo, VOIDED).contains(&"masks".into());
         assert_eq!(is_listed, !has_published);
     }
+}
+
+#[test]
+fn a_write_that_a_stopped_store_lacks_is_pending_until_a_relay_has_it_again() {
+    for is_resumed in [true, false] {
+        let (mut stage, [ada, ben, cleo], _) = with_team();
+        let kept = write(&ben, TAKE);
+        stage.sync(&[&ben]);
+        let backup = stage.engine.backup();
+        let lost = write(&ben, TAKE);
+        stage.sync(&[&ben, &ada]);
+        let whole = stage.engine.backup();
+        restore(&mut stage, &backup);
+        assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+        assert_eq!(
+            [kept, lost].map(|it| outcome(&ben, it).0),
+            [ItemState::Applied, ItemState::Pending]
+        );
+
+        match is_resumed {
+            true => drop(ada.restart_store().unwrap()),
+            false => restores::restore(&mut stage, &whole),
+        }
+        settle(&mut stage, &[&ada, &ben, &cleo]);
+        assert_eq!(outcome(&ben, lost), (ItemState::Applied, None));
+        assert_eq!(column(&cleo, LEFT), [Value::from(8)]);
+    }
+}
+
+#[test]
+fn a_conflict_from_after_a_lost_rename_can_be_restored() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let laptop = stage.link(&ada);
+    stage.sync(&[&laptop, &ada]);
+    let backup = stage.engine.backup();
+    let rename = "ALTER TABLE note RENAME body TO text; ALTER TABLE note RENAME TO memo";
+    laptop.migrate(rename).unwrap();
+    stage.sync(&[&laptop, &ben, &cleo]);
+    let insert = format!("INSERT INTO memo (audience, text) VALUES ('{circle}', 'dose')");
+    let [_, loser] = [&ben, &cleo].map(|it| write(it, &insert));
+    stage.sync(&[&ben, &cleo, &ben]);
+    resume_from(&mut stage, &backup, &[&ben, &cleo], Some(&ada));
+    settle(&mut stage, &[&ben, &cleo, &ada]);
+
+    run(&ben, "DELETE FROM note");
+    stage.sync(&[&ben, &cleo]);
+    cleo.restore_conflicts(loser, None).unwrap();
+    settle(&mut stage, &[&cleo, &ben, &ada]);
+    assert_eq!(texts(&ben, NOTES), ["dose"]);
+}
+
+#[test]
+fn an_earlier_recovery_leaves_no_rows_with_a_member_whose_removal_the_backup_has() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&ben, &note(circle, "secret"));
+    stage.sync(&[&ben, &cleo]);
+    resume(&mut stage, &backup, &[&ben, &cleo]);
+    settle(&mut stage, &[&ben, &cleo, &ada]);
+
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ben, &ada]);
+    let backup = stage.engine.backup();
+    resume(&mut stage, &backup, &[&ben]);
+    settle(&mut stage, &[&ben, &cleo, &ada]);
+    assert_eq!([NOTES, VOIDED].map(|it| column(&cleo, it).len()), [0; 2]);
 }

@@ -1,22 +1,46 @@
 //! Restoring what a relay has lost takes back nothing, and applies nothing twice.
 
-use circlestore::{Allow, Audience, Device, Value};
+use circlestore::{Allow, Audience, CheckpointRules, Device, ItemState, Value};
 
 use crate::{
-    resuming::{resume, texts, try_sync},
-    stage::{Stage, column, run},
+    resuming::{outcome, resume, texts, try_sync, write},
+    stage::{Stage, column, eager, run},
 };
 
 const SCHEMA: &str = "
     CREATE TABLE item (
         audience TEXT NOT NULL REFERENCES circlestore_audiences,
         id TEXT NOT NULL, a, b, total INTEGER /* merge: sum */,
-        PRIMARY KEY (audience, id));";
+        PRIMARY KEY (audience, id));
+    CREATE TABLE bed (patient TEXT PRIMARY KEY, number INTEGER UNIQUE);";
 const ITEMS: &str = "SELECT concat_ws(' ', id, a, b, total) FROM item ORDER BY id";
 const LISTED: &str = "SELECT concat_ws(' ', content ->> 'id', change, obstacle) FROM circlestore_voided_rows ORDER BY 1";
 
 /// Cleo makes the `lost` writes, which only Ben reads. Ada then resumes the store and the circle without them.
 fn after_losing(is_in_circle: bool, lost: &[&str]) -> (Stage, [Device; 3], Audience) {
+    after_losing_all_of(is_in_circle, |_, [_, _, cleo], audience| {
+        run_each(cleo, audience, lost);
+    })
+}
+
+/// `$` stands for the audience.
+fn run_each(device: &Device, audience: Audience, writes: &[&str]) {
+    for sql in writes {
+        run(device, &sql.replace('$', &format!("'{audience}'")));
+    }
+}
+
+fn revoke(stage: &mut Stage, device: &Device) {
+    let ada = stage.ada.clone();
+    (ada.revoke_with(&[device.user().unwrap()], &[], &[], Allow::DESTROY)).unwrap();
+    stage.sync(&[&ada]);
+}
+
+/// The same for whatever Ada's laptop, Ben and Cleo do. The laptop is then revoked.
+fn after_losing_all_of(
+    is_in_circle: bool,
+    lost: impl FnOnce(&mut Stage, [&Device; 3], Audience),
+) -> (Stage, [Device; 3], Audience) {
     let mut stage = Stage::with_schema(SCHEMA);
     let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
     let circle = stage.circle(&ada, &[&ben, &cleo]);
@@ -31,14 +55,16 @@ fn after_losing(is_in_circle: bool, lost: &[&str]) -> (Stage, [Device; 3], Audie
             &format!("INSERT INTO item VALUES ('{audience}', '{id}', 0, 0, 100)"),
         );
     }
-    stage.sync(&[&ada, &ben, &cleo]);
+    run(&ada, "INSERT INTO bed VALUES ('a', 1), ('z', 2)");
+    let laptop = stage.link(&ada);
+    stage.sync(&[&laptop, &ada, &ben, &cleo]);
     let backup = stage.engine.backup();
-    for sql in lost {
-        run(&cleo, &sql.replace('$', &format!("'{audience}'")));
-    }
+    lost(&mut stage, [&laptop, &ben, &cleo], audience);
     stage.sync(&[&cleo, &ben]);
     resume(&mut stage, &backup, &[]);
     ada.end_restart().unwrap();
+    stage.sync(&[&ada]);
+    ada.revoke(&[], &[laptop.id()]).unwrap();
     stage.sync(&[&ada]);
     (stage, [ada, ben, cleo], audience)
 }
@@ -136,4 +162,206 @@ fn a_lost_sum_stays_listed_and_whole_although_another_write_gives_the_same_value
     );
     stage.sync(&[&cleo, &ada]);
     assert_eq!(texts(&ada, ITEMS)[..2], ["p 0 0 98", "r 0 0 100"]);
+}
+
+#[test]
+fn a_restored_row_that_is_then_deleted_stays_deleted_when_its_author_returns() {
+    for is_in_circle in [false, true] {
+        let lost = ["INSERT INTO item VALUES ($, 'new', 1, 1, 0)"];
+        let mut insert = None;
+        let (mut stage, [ada, ben, cleo], audience) =
+            after_losing_all_of(is_in_circle, |_, [_, _, cleo], audience| {
+                insert = Some(write(cleo, "INSERT INTO bed VALUES ('new', 3)"));
+                run_each(cleo, audience, &lost[..usize::from(is_in_circle)]);
+            });
+        stage.sync(&[&ben]);
+        assert_eq!(ben.restore_voided_rows(Audience::Store).unwrap().left, 0);
+        // A row with a sum waits for its author, so Ben types that one in.
+        run_each(&ben, audience, &lost);
+        stage.sync(&[&ben, &ada]);
+        run(&ada, "DELETE FROM bed WHERE patient = 'new'");
+        run(&ada, "DELETE FROM item WHERE id = 'new'");
+        stage.sync(&[&ada, &cleo, &ada]);
+
+        let new = "SELECT id FROM item WHERE id = 'new' UNION ALL SELECT patient FROM bed WHERE number = 3";
+        assert_eq!(column(&ada, new), []);
+        let lost = (ItemState::Lost, Some("DuplicateKey".into()));
+        assert_eq!(outcome(&cleo, insert.unwrap()), lost);
+    }
+}
+
+#[test]
+fn a_lost_insert_still_follows_the_lost_delete_that_had_freed_its_key() {
+    let (mut stage, [ada, ben, cleo], _) =
+        after_losing_all_of(false, |stage, [_, ben, cleo], _| {
+            run(ben, "DELETE FROM bed WHERE patient = 'a'");
+            stage.sync(&[ben, cleo]);
+            run(cleo, "INSERT INTO bed VALUES ('a', 7)");
+        });
+    stage.sync(&[&ben, &cleo, &ada]);
+    let number = "SELECT number FROM bed WHERE patient = 'a'";
+    assert_eq!(column(&ada, number), [Value::from(7)]);
+}
+
+#[test]
+fn a_list_is_restored_although_later_checkpoints_were_published_before_its_device_returned() {
+    for is_in_circle in [false, true] {
+        let lost = ["UPDATE item SET a = 1 WHERE id = 'p'"];
+        let (mut stage, [ada, ben, cleo], audience) = after_losing(is_in_circle, &lost);
+        revoke(&mut stage, &cleo);
+        let dan = stage.hire("Dan");
+        ada.set_admin(dan.user().unwrap(), true).unwrap();
+        if let Some(circle) = audience.circle() {
+            (ada.add_members(circle, &[dan.user().unwrap()], true)).unwrap();
+        }
+        stage.sync(&[&ada, &dan]);
+        stage.rules = CheckpointRules {
+            keeper: true,
+            ..eager()
+        };
+        for b in ["randomblob(500000)"; 8].into_iter().chain(["2"]) {
+            run(&ada, &format!("UPDATE item SET b = {b} WHERE id = 'q'"));
+            stage.sync(&[&ada]);
+        }
+        for device in [&ada, &dan, &ada, &dan] {
+            stage.follow(device, 100, |_, _| {});
+        }
+        stage.rules = CheckpointRules::default();
+
+        stage.sync(&[&ben]);
+        assert_eq!(texts(&ben, LISTED), ["p update"]);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        stage.sync(&[&ben, &ada]);
+        assert_eq!(texts(&ada, ITEMS)[..2], ["p 1 0 100", "q 0 2 100"]);
+    }
+}
+
+fn after_losing_a_migration(
+    is_in_circle: bool,
+    migration: &str,
+    lost: &[&str],
+) -> (Stage, [Device; 2], Audience) {
+    let (mut stage, [ada, ben, cleo], audience) =
+        after_losing_all_of(is_in_circle, |stage, [laptop, _, cleo], audience| {
+            laptop.migrate_with(migration, Allow::DESTROY).unwrap();
+            stage.sync(&[laptop, cleo]);
+            run_each(cleo, audience, lost);
+        });
+    revoke(&mut stage, &cleo);
+    stage.sync(&[&ben]);
+    (stage, [ada, ben], audience)
+}
+
+#[test]
+fn after_a_lost_migration_only_the_rows_that_need_it_wait_until_it_is_made_again() {
+    const MIGRATION: &str = "ALTER TABLE item RENAME a TO first; ALTER TABLE item ADD c DEFAULT 5;
+                             ALTER TABLE item RENAME TO thing";
+    for is_in_circle in [false, true] {
+        let lost = [
+            "UPDATE thing SET first = 1 WHERE id = 'p'",
+            "UPDATE thing SET c = 6 WHERE id = 'q'",
+            "DELETE FROM thing WHERE id = 'r'",
+            "INSERT INTO thing VALUES ($, 'u', 3, 3, 3, 7)",
+        ];
+        let (mut stage, [ada, ben], audience) =
+            after_losing_a_migration(is_in_circle, MIGRATION, &lost);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 2);
+        assert_eq!(
+            texts(&ben, LISTED),
+            ["q update SchemaChanged", "u insert SchemaChanged"]
+        );
+
+        stage.sync(&[&ben, &ada]);
+        ada.migrate_with(MIGRATION, Allow::DESTROY).unwrap();
+        stage.sync(&[&ada, &ben]);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        stage.sync(&[&ben, &ada]);
+        assert_eq!(
+            texts(&ada, "SELECT id || first || c FROM thing ORDER BY id"),
+            ["p15", "q06", "s05", "t05", "u37"]
+        );
+    }
+}
+
+#[test]
+fn values_that_a_lost_migration_had_converted_are_not_converted_twice() {
+    const MIGRATION: &str = "UPDATE item SET a = a + 1000";
+    for is_in_circle in [false, true] {
+        let lost = ["UPDATE item SET a = 1005 WHERE id = 'p'"];
+        let (mut stage, [ada, ben], audience) =
+            after_losing_a_migration(is_in_circle, MIGRATION, &lost);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().writes, []);
+
+        ada.migrate_with(MIGRATION, Allow::DESTROY).unwrap();
+        stage.sync(&[&ada, &ben]);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        stage.sync(&[&ben, &ada]);
+        assert_eq!(texts(&ada, ITEMS)[..2], ["p 1005 0 100", "q 1000 0 100"]);
+    }
+}
+
+#[test]
+fn rows_that_a_lost_migration_had_given_other_keys_are_not_taken_for_deleted() {
+    const MIGRATION: &str = "CREATE TABLE new (patient TEXT PRIMARY KEY, number INTEGER UNIQUE);
+        INSERT INTO new SELECT upper(patient), number FROM bed; DROP TABLE bed; ALTER TABLE new RENAME TO bed";
+    let (mut stage, [ada, ben], audience) = after_losing_a_migration(false, MIGRATION, &[]);
+    assert_eq!(ben.restore_voided_rows(audience).unwrap().writes, []);
+    ada.migrate_with(MIGRATION, Allow::DESTROY).unwrap();
+    stage.sync(&[&ada, &ben]);
+    let restored = ben.restore_voided_rows(audience).unwrap();
+    assert_eq!((restored.writes, restored.left), (vec![], 0));
+}
+
+#[test]
+fn what_is_still_missing_of_a_sum_is_restored_after_another_author_has_returned() {
+    for is_in_circle in [false, true] {
+        let (mut stage, [ada, ben, cleo], audience) =
+            after_losing_all_of(is_in_circle, |_, [_, ben, cleo], _| {
+                run(ben, "UPDATE item SET total = total - 1 WHERE id < 'r'");
+                run(cleo, "UPDATE item SET total = total - 10 WHERE id = 'p'");
+            });
+        revoke(&mut stage, &cleo);
+        stage.sync(&[&ben]);
+        assert_eq!(texts(&ben, LISTED), ["p update"]);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        stage.sync(&[&ben, &ada]);
+        assert_eq!(texts(&ada, ITEMS)[..2], ["p 0 0 89", "q 0 0 99"]);
+    }
+}
+
+#[test]
+fn two_rows_that_had_swapped_a_unique_value_come_back_although_another_cannot() {
+    let lost = [
+        "UPDATE bed SET number = number + 10",
+        "UPDATE bed SET number = 13 - number",
+        "INSERT INTO bed VALUES ('m', 3)",
+    ];
+    let (mut stage, [ada, ben, cleo], audience) = after_losing(false, &lost);
+    run(&ada, "INSERT INTO bed VALUES ('n', 3)");
+    revoke(&mut stage, &cleo);
+    stage.sync(&[&ben]);
+    assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 1);
+    stage.sync(&[&ben, &ada]);
+    let beds = "SELECT patient || number FROM bed ORDER BY 1";
+    assert_eq!(texts(&ada, beds), ["a2", "n3", "z1"]);
+}
+
+#[test]
+fn a_revoked_device_lists_only_the_touched_rows_of_the_store_or_of_a_circle_with_checkpoints() {
+    for is_in_circle in [false, true] {
+        let (mut stage, [_, ben, _], _) =
+            after_losing_all_of(is_in_circle, |stage, [_, ben, cleo], _| {
+                run(cleo, "UPDATE item SET a = 1 WHERE id = 'p'");
+                run(cleo, "DELETE FROM item WHERE id = 'r'");
+                stage.rules = eager();
+                for device in [cleo, ben] {
+                    stage.follow(device, 100, |_, _| {});
+                }
+                stage.rules = CheckpointRules::default();
+            });
+        revoke(&mut stage, &ben);
+        try_sync(&mut stage, &[&ben]);
+        assert!(ben.status().unwrap().revoked);
+        assert_eq!(texts(&ben, LISTED), ["p", "r delete"]);
+    }
 }

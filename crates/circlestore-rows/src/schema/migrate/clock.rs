@@ -65,6 +65,12 @@ pub(in crate::schema) fn dated(ddl: &str, unix_ms: u64) -> String {
     }
 }
 
+/// The opposite of [`dated`].
+pub(in crate::schema) fn undated(ddl: &str) -> &str {
+    let after_time = ddl.strip_prefix(&format!("PRAGMA {PRAGMA} = "));
+    (after_time.and_then(|it| it.split_once(';'))).map_or(ddl, |(_, rest)| rest)
+}
+
 /// The time, if this is the statement that gives it.
 pub(in crate::schema) fn declared_by(statement: Statement) -> Option<u64> {
     let is_it = statement.is(0, TK_PRAGMA)

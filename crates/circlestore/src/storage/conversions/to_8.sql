@@ -55,13 +55,31 @@ CREATE TABLE circlestore__held_over (
   change      TEXT,
   before      TEXT,
   compared_at INTEGER,
-  obstacle    TEXT
+  obstacle    TEXT,
+  -- See lost_migrations.rs.
+  needs         BLOB,
+  earlier_table TEXT,
+  earlier_form  TEXT
 );
-INSERT INTO circlestore__held_over SELECT *, NULL, NULL, NULL, NULL FROM circlestore__held_over_7;
+INSERT INTO circlestore__held_over SELECT *, NULL, NULL, NULL, NULL, NULL, NULL, NULL FROM circlestore__held_over_7;
 DROP TABLE circlestore__held_over_7;
 CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
 CREATE VIEW circlestore_voided_rows AS
   SELECT audience, position, table_name, content, error, change, before, obstacle FROM circlestore__held_over WHERE is_voided;
+-- The changes to sums in the lost writes that have come back, until the list has taken them in. See returned_sums.rs.
+CREATE TABLE circlestore__returned_sums (
+  audience   TEXT NOT NULL,
+  position   INTEGER NOT NULL,
+  table_name TEXT NOT NULL,
+  content    TEXT NOT NULL
+);
+CREATE TABLE circlestore__recent_changes (
+  bytes_so_far INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  hashes BLOB
+);
+INSERT INTO circlestore__recent_changes SELECT 0, '', coalesce(max(position), 0), NULL FROM circlestore__numbers;
 CREATE INDEX circlestore__finished_in_question ON circlestore__finished (seq) WHERE in_question;
 
 CREATE TABLE circlestore__kept_rowids (

@@ -468,6 +468,12 @@ impl CircleWork {
             StoreState::MayHaveChanged => rows.fold_lagging(circle, position, &write)?,
             StoreState::Unchanged => rows.fold_next_lagging(circle, position, &write)?,
         };
+        crate::sync::receive::repeats::note_verdicts(
+            batch.database,
+            batch.sync_state,
+            (position, entry),
+            (&write, &verdicts),
+        )?;
         let id = entry.first_id();
         // A queued write that another device gives back may have parts that are yet to come.
         let is_whole =

@@ -123,7 +123,7 @@ impl<'a> ReceiveBatch<'a> {
             InboundAction::OwnWrites(author, writes) => listed_writes::note(self, author, &writes),
             InboundAction::Welcome(head, retention_s) => {
                 self.database.rows().set_retention(retention_s)?;
-                recovery::forget_old(self.database)?;
+                recovery::note_welcome(self, head.position)?;
                 self.welcome(head, retention_s.into())
             }
             InboundAction::Block { after, through } => {

@@ -11,7 +11,7 @@ mod own_entries;
 pub(super) mod own_writes;
 pub(super) mod receipt_gap;
 pub(super) mod reopened;
-mod repeats;
+pub(super) mod repeats;
 pub(super) mod rosters;
 pub(super) mod sequences;
 pub(super) mod snapshots;

@@ -4,11 +4,11 @@
 use circlestore_protocol::{
     OtherCopies, Part, Position, SequenceNumbers, VerifiedEntry, Write, WriteKind,
 };
-use circlestore_rows::MadeAt;
+use circlestore_rows::{FoldInput, MadeAt, Verdicts};
 
 use crate::{
     Result, Tampering,
-    storage::{Database, identity},
+    storage::{Database, identity, returned_sums},
     sync::{body::PartBody, recovery, sync_state::SyncState},
 };
 
@@ -88,6 +88,28 @@ impl<'a> Repeatable<'a> {
         }
         Ok(is_later)
     }
+}
+
+/// Follows the fold of a write, which may be a lost one that has come back.
+pub(in crate::sync) fn note_verdicts(
+    database: &Database,
+    sync_state: &SyncState,
+    (position, entry): (Position, &VerifiedEntry),
+    (write, verdicts): (&FoldInput<'_>, &Verdicts),
+) -> Result<()> {
+    for &(audience, part) in &write.parts {
+        if sync_state.recovery.misses_authors_in(audience)
+            && sync_state.staged.is_none()
+            && let Some(part) = part.filter(|_| verdicts.get(audience) == Some(Ok(())))
+        {
+            let author = (
+                sync_state.rosters.enrolment(entry.author),
+                SequenceNumbers::of(entry).write,
+            );
+            returned_sums::note_applied(database, (audience, position), author, part)?;
+        }
+    }
+    Ok(())
 }
 
 /// When the latest write of each author was made, if this part ends a restating and tells that.

@@ -257,6 +257,12 @@ fn fold(
     );
     let is_own = entry.author == batch.identity.id() && entry.sequence_proof().is_some();
     let verdicts = rebase::fold(batch.database, position, &write, is_own)?;
+    super::repeats::note_verdicts(
+        batch.database,
+        batch.sync_state,
+        (position, entry),
+        (&write, &verdicts),
+    )?;
     decided(batch, position, entry, &verdicts)
 }
 

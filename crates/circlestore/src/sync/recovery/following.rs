@@ -8,14 +8,14 @@ use circlestore_protocol::{
 use super::{
     carrying,
     doubts::{self, LostChanges},
-    lists, lost_tables, numbered_anew, own_writes,
+    later_deletes, lists, lost_tables, numbered_anew, own_writes,
     reports::{chain_in_view, chain_of_copy},
 };
 use crate::{
     AudienceState, ItemState, Result,
     storage::{
-        OwnWrites, Sql, held_over, lost_changes, missing_authors, outbox, places::Places,
-        sent_writes, stamped_changes,
+        OwnWrites, Sql, held_over, lost_changes, lost_migrations, missing_authors, outbox,
+        places::Places, sent_writes, stamped_changes,
     },
     sync::{
         connection::phase::EndReason,
@@ -25,6 +25,9 @@ use crate::{
         revocation,
     },
 };
+
+/// The record of a position by which the log had every checkpoint that the latest recovery owed this device's audiences.
+const RECOVERED_BY: &str = "recovered by";
 
 /// Where a device's history and a resumed log part.
 #[derive(Debug, Clone, Copy)]
@@ -102,6 +105,7 @@ pub(super) fn follow_store(
         lists::note_authors(batch, Audience::Store, (parting.sure, shared))?;
     }
     own_writes::question(batch, parting, latest.resume.cut)?;
+    later_deletes::note_loss(batch, parting.sure.min(cut), latest.position)?;
     let last = &mut batch.database.progress_mut().last;
     *last = numbered_anew(*last);
 
@@ -120,8 +124,15 @@ pub(super) fn follow_store(
     reload_copies_behind_a_source(batch, shared, latest)?;
     if is_ahead || must_reread {
         lost_tables::note(batch)?;
+        let audiences = circles.iter().map(|it| Audience::from(*it));
+        lost_migrations::begin(
+            batch.database,
+            audiences.chain([Audience::Store]),
+            shared.min(cut),
+        )?;
         let carried = carrying::take_out(batch, parting, lost)?;
         rereading::begin_until(batch, latest.position)?;
+        lost_migrations::end(batch.database)?;
         carrying::put_back(batch, carried)?;
     } else {
         for circle in circles {
@@ -163,6 +174,28 @@ pub(in crate::sync) fn leave_for_restarted_log(
     own_writes::question(batch, parting, head)
 }
 
+/// Follows a `Welcome` at `head`. If nothing waits any more, the sources have published by then.
+pub(super) fn note_if_recovered(batch: &ReceiveBatch<'_>, head: Position) -> Result<()> {
+    let (rosters, recovery) = (&batch.sync_state.rosters, &batch.sync_state.recovery);
+    let Some(resumed) = rosters.latest_resume(Audience::Store) else {
+        return Ok(());
+    };
+    let is_followed = |audience| {
+        let latest = rosters.latest_resume(audience);
+        !rosters.awaits_resume(audience)
+            && latest.is_none_or(|it| it.position <= recovery.record.followed)
+    };
+    let mut circles = batch.sync_state.held.iter();
+    if batch.database.get(RECOVERED_BY)? < Some(resumed.position)
+        && recovery.waiting.is_empty()
+        && is_followed(Audience::Store)
+        && circles.all(|(circle, it)| it.load.is_none() && is_followed((*circle).into()))
+    {
+        batch.database.put(RECOVERED_BY, &head)?;
+    }
+    Ok(())
+}
+
 /// Notes the authors of the writes in view that the log may lack.
 fn note_what_may_be_lost(
     batch: &mut ReceiveBatch<'_>,
@@ -172,7 +205,12 @@ fn note_what_may_be_lost(
     missing_authors::note_gone_after(batch.database, shared)?;
     // A backup from the middle of an earlier recovery lacks the checkpoints that held a circle's older writes.
     let mut resumes = batch.sync_state.rosters.resumes(Audience::Store).iter();
-    let sure = match resumes.any(|it| it.position <= sure) {
+    let earlier = resumes.rfind(|it| it.position <= sure);
+    let ended_by = batch.database.get(RECOVERED_BY)?.filter(|it| *it <= sure);
+    if ended_by.is_none() {
+        batch.database.forget(RECOVERED_BY)?;
+    }
+    let sure = match ended_by < earlier.map(|it| it.position) {
         true => Position::START,
         false => sure,
     };

@@ -8,12 +8,14 @@
 //! | --- | --- |
 //! | `reports` | words what the device has, and returns roster changes |
 //! | `parted` | talks to a relay that will not welcome the device: it reports, and reads the resumed log's rosters |
+//! | `stopped_writes` | meanwhile shows the writes that the log lacks as pending |
 //! | `trust` | decides whether the device may leave its history for that log |
 //! | `following` | keeps or reloads each audience when it resumes |
 //! | `carrying` | keeps the circles of a device that reads the store again |
 //! | `own_parts` | finds out which of the device's own writes a resumed audience has |
 //! | `own_writes` | queues the others again |
 //! | `forgotten_writes` | takes back the verdicts on those that it no longer keeps |
+//! | `later_deletes` | keeps those that it sends again from bringing deleted rows back |
 //! | `lists` | keeps the rows that the log lacks, until their writes are back |
 //! | `doubts` | stops sealing where the log has lost a removal |
 //! | `lost_tables` | stops writing where another table has the name of a lost one |
@@ -25,6 +27,7 @@ mod conversion;
 mod doubts;
 mod following;
 mod forgotten_writes;
+mod later_deletes;
 mod lists;
 mod live;
 mod lost_tables;
@@ -32,6 +35,7 @@ mod own_parts;
 mod own_writes;
 mod parted;
 mod reports;
+mod stopped_writes;
 mod trust;
 
 use std::collections::BTreeMap;
@@ -76,6 +80,7 @@ pub(super) struct Recovery {
     listed: BTreeMap<Audience, usize>,
     /// The nonce of a resume that the device has left and a relay still serves, until that relay has stopped the store.
     refused: Option<[u8; 8]>,
+    pub later_deletes: later_deletes::LaterDeletes,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -100,6 +105,7 @@ impl Recovery {
             doubts: restart_records::doubts(database)?,
             listed: missing_authors::counts(database)?,
             refused: None,
+            later_deletes: later_deletes::LaterDeletes::load(database)?,
             are_doubts_judged: false,
         })
     }
@@ -246,9 +252,11 @@ pub(super) fn keep_change(
 }
 
 /// Follows a `Welcome`, which has told the retention.
-pub(super) fn forget_old(database: &Database) -> Result<()> {
-    stamped_changes::forget_old(database)?;
-    sent_writes::forget_old(database)
+pub(super) fn note_welcome(batch: &mut ReceiveBatch<'_>, head: Position) -> Result<()> {
+    following::note_if_recovered(batch, head)?;
+    stopped_writes::show(batch, |_| Ok(()))?;
+    stamped_changes::forget_old(batch.database)?;
+    sent_writes::forget_old(batch.database)
 }
 
 /// Draws the conclusions from a transaction, before its undecided writes are put back.

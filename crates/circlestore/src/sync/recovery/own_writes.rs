@@ -89,6 +89,10 @@ pub(super) fn question(
     parting: Parting,
     cut: Position,
 ) -> Result<()> {
+    super::stopped_writes::show(batch, |batch| question_all(batch, parting, cut))
+}
+
+fn question_all(batch: &mut ReceiveBatch<'_>, parting: Parting, cut: Position) -> Result<()> {
     let mut questions = take_reopened(batch);
     (questions.cut, questions.shared) = (cut, questions.shared.min(parting.shared));
     let sure = parting.sure.min(parting.cut);

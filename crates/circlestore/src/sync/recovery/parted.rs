@@ -228,6 +228,7 @@ fn take_standing(syncer: &mut Syncer, reporting: Reporting, standing: Standing) 
         }
         StoreStanding::Stopped => {
             syncer.sync_state.recovery.refused = None;
+            super::stopped_writes::hide(syncer, shared.min(standing.intact))?;
             if !standing.wanted.is_empty() && report(syncer, reporting, &standing.wanted)? {
                 return Ok(());
             }

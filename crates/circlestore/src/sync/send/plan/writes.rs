@@ -53,6 +53,16 @@ impl Planner<'_> {
         if write.is_doomed() {
             return self.withdrawn(item, &[]).map(Some);
         }
+        let later_deletes = &self.sync_state.recovery.later_deletes;
+        if later_deletes.bear_on(item) {
+            if !self.is_level_with(audiences) {
+                return Ok(None);
+            }
+            let losses = later_deletes.losses(self.database, item)?;
+            if !losses.is_empty() {
+                return first.then(|| self.withdrawn(item, &losses)).transpose();
+            }
+        }
         if self.needs_verdicts_on_dependencies(item, write, first) {
             let losses: Vec<_> = (self.database.outbox().dependencies_of(write))
                 .map(|(it, _)| {

@@ -1,0 +1,118 @@
+//! A write that is sent again brings back no row that has been deleted since the resume.
+//!
+//! While its author was away, another device may have restored the rows that it inserts. It then loses as a duplicate.
+//! If such a row has been deleted since, readers would let it apply. So its author sends it withdrawn.
+//! The deletes that she had read before the loss do not count, although they come back too: she may have built on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{Audience, Position, WriteId};
+use circlestore_rows::{DeletedKeys, Loss};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Result,
+    storage::{Database, Item, Sql, lost_changes, outbox},
+    sync::receive::batch::ReceiveBatch,
+};
+
+const RECORD: &str = "deletes before the loss";
+
+/// The deletes that the device's lost writes must respect.
+#[derive(Default)]
+pub(in crate::sync) struct LaterDeletes {
+    record: Record,
+    /// Each audience's, with the position up to which they have been looked up.
+    found: Mutex<BTreeMap<Audience, (Position, DeletedKeys)>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    /// The last item that may have been in the lost log.
+    through: i64,
+    /// The first resume that such an item has yet to come after.
+    resumed_at: Position,
+    /// The writes in the lost log that had deleted something.
+    earlier: BTreeSet<WriteId>,
+}
+
+/// Comes while the rows in view are still those of the lost log.
+pub(super) fn note_loss(
+    batch: &mut ReceiveBatch<'_>,
+    sure: Position,
+    resumed_at: Position,
+) -> Result<()> {
+    let circles = batch.sync_state.held.keys().map(|it| Audience::from(*it));
+    let mut record = std::mem::take(&mut batch.sync_state.recovery.later_deletes).record;
+    let outbox = batch.database.outbox();
+    let unsigned = (outbox.items().iter()).find(|it| it.task.is_write() && !it.may_be_signed);
+    let is_first = !outbox.items().iter().any(|it| it.seq <= record.through);
+    if is_first {
+        record = Record {
+            resumed_at,
+            ..Record::default()
+        };
+    }
+    // Its own undecided writes have left no record of their deletes yet.
+    record.earlier.extend(
+        outbox
+            .items()
+            .iter()
+            .filter(|it| it.may_be_signed)
+            .map(|it| it.id),
+    );
+    record.through = unsigned.map_or(outbox.last_seq(), |it| it.seq - 1);
+    record.resumed_at = record.resumed_at.min(resumed_at);
+    for audience in circles.chain([Audience::Store]) {
+        lost_changes::for_each_deleted(batch.database, (audience, sure), |write, _| {
+            record.earlier.insert(write);
+            Ok(())
+        })?;
+    }
+    batch.database.put(RECORD, &record)?;
+    batch.sync_state.recovery.later_deletes.record = record;
+    Ok(())
+}
+
+impl LaterDeletes {
+    pub(super) fn load(database: &Database) -> Result<Self> {
+        let record = database.get(RECORD)?.unwrap_or_default();
+        Ok(Self {
+            record,
+            ..Self::default()
+        })
+    }
+
+    /// Whether a write may have been in a lost log.
+    pub fn bear_on(&self, item: &Item) -> bool {
+        item.seq <= self.record.through
+    }
+
+    /// The parts of such a write that would bring a deleted row back, each with its loss.
+    pub fn losses(&self, database: &Database, item: &Item) -> Result<Vec<(Audience, Loss)>> {
+        let (changes, now) = (
+            database.rows().lost_changes(),
+            database.progress().data.position,
+        );
+        let (mut found, mut losses) = (self.found.lock(), Vec::new());
+        for (&audience, part) in &outbox::draft_of(database, item)?.parts {
+            let (through, deleted) = found.entry(audience).or_default();
+            let after = std::mem::replace(through, now).max(self.record.resumed_at);
+            if after < now {
+                lost_changes::for_each_deleted(
+                    database,
+                    (audience, after),
+                    |write, row| match self.record.earlier.contains(&write) {
+                        true => Ok(()),
+                        false => Ok(changes.note_deleted(deleted, &row)?),
+                    },
+                )?;
+            }
+            if changes.revives(deleted, audience, part) {
+                losses.push((audience, Loss::DuplicateKey));
+            }
+        }
+        Ok(losses)
+    }
+}
