@@ -3,9 +3,14 @@
 //! Each write inserts a note with its own number in each of its audiences. So its fate there can be read off: the
 //! note is a row, a conflict, a voided row, or nowhere.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use circlestore::{Audience, AudienceState, Device, ItemState, OutboxItem, UserId, Value, WriteId};
+use circlestore::{
+    Audience, AudienceState, Device, ItemState, OutboxItem, Position, UserId, Value, WriteId,
+};
 
 use crate::violation::{Checked, ensure};
 
@@ -24,6 +29,8 @@ pub struct Written {
     pub audiences: Vec<Audience>,
     /// The column that a migration has added, if its notes have their number there.
     pub column: Option<String>,
+    /// Where its author stood when she was last seen to have its verdict.
+    pub decided_by: Cell<Option<Position>>,
 }
 
 /// A write's number, and one of its audiences.
@@ -71,13 +78,23 @@ impl View {
         let lost = notes_in(device, "circlestore_conflicts")?;
         let shown = (applied.into_iter().map(|it| (it, Verdict::Applied)))
             .chain(lost.into_iter().map(|it| (it, Verdict::Lost)));
+        let position = Some(device.status()?.position);
+        let sql = "SELECT 1 FROM circlestore_restart WHERE reason = 'admin'";
+        let is_stopped = !device.query(sql, &[])?.rows.is_empty();
         for (note, verdict) in shown {
             let write = &writes[note.0];
             // An item that has ended without a verdict is no longer shown on top of the confirmed rows.
             let item = device.outbox_item(write.id)?;
             let open = item.filter(|it| it.error.as_deref() != Some(OutboxItem::NO_VERDICT));
-            if open.is_some_and(|it| matches!(it.state, ItemState::Pending | ItemState::Saved)) {
-                continue;
+            match open.map(|it| it.state) {
+                // A stop changes what the outbox shows, and none of the rows.
+                Some(ItemState::Pending) if is_stopped && write.decided_by.get() == position => {}
+                Some(ItemState::Pending | ItemState::Saved) => {
+                    write.decided_by.set(None);
+                    continue;
+                }
+                Some(_) => write.decided_by.set(position),
+                None => {}
             }
             let earlier = view.verdicts.insert(note, verdict);
             ensure!(

@@ -213,6 +213,7 @@ impl Story {
             player,
             audiences: audiences.into(),
             column,
+            decided_by: Default::default(),
         });
         Ok(Some(number))
     }
