@@ -9,7 +9,7 @@ Status: fixed. It is also known as K60 and L23.
 **Fix.** Past her hourly budget, a relay takes a revocation or a suspension only if it leaves her at most six devices and codes in use. Her device then first suspends the surplus, in one change, and sends the revocation behind it.
 The attempt below lacked that step. A device that is suspended is shut out already, so its own revocation can wait for the budget.
 
-**Test.** `a_member_cannot_close_the_stores_epoch_once_for_each_of_her_devices`, and the two before it in `attacks/budgets.rs`. With 30 paper keys and a budget of one, she closed the epoch 30 times, and now 7.
+**Test.** `a_member_cannot_close_the_stores_epoch_once_for_each_of_her_devices`, and the three before it in `attacks/budgets.rs`. With 30 paper keys and a budget of one, she closed the epoch 30 times, and now 7.
 
 **Cost.** An honest user with more than seven devices and codes, who has spent that budget, needs an admin to reinstate the surplus. With 30,000 devices that takes three revocations in an hour. The revocation takes two more round trips.
 

@@ -21,3 +21,12 @@ A rule that waits for fewer asks makes the first case easier. So no rule for rea
 It could be prevented if a relay could check that all wraps hold the same key. That takes another kind of wrap, with a proof, which no app of format 6 could open. It was not built.
 
 **Tests.** `a_key_that_a_relay_keeps_from_all_other_members_costs_no_honest_write` guards against such a rule. `a_member_who_writes_under_a_key_that_she_gives_to_nobody_stops_no_reader`, in `attacks/last_copies.rs`, is expected to fail.
+
+**Weighed again,** as K46 and L11. None of this was built.
+
+| option | why not |
+| --- | --- |
+| A relay refuses empty wraps. | It passes the test, and random bytes get past it. |
+| A reader proves that her wrap is false, and the relay closes the epoch. | The write under it is logged by then. A member who got a good wrap has applied it, so the others can still neither skip it nor read it. |
+| No write under a new key until a second user has shown that she has it. | A caregiver whose colleagues are offline could save nothing after any removal. |
+| Wraps by ElGamal with one random value, and one proof that all hold the same point. | It would prevent the stall. But it replaces HPKE by a construction of our own, on the path that keeps every row secret, and needs a cryptographer's review first. |

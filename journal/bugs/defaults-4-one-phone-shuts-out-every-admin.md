@@ -14,3 +14,5 @@ Their syncs and `reinstate` fail with `Suspended`. Their paper keys fail with `I
 Two admins on hold must then be able to confirm each other. This is untried, and needs a design.
 
 **Meanwhile.** After `consent require --above 100`, the same command did not shut Ada out.
+
+**Test.** The rest, known as K55, is an expected failure in `attacks/thefts.rs`.

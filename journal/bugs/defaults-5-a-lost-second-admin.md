@@ -13,3 +13,5 @@ In a raised store only `admin remove` was tried.
 
 **Smallest fix.** Require consent by default only once each admin has a paper key, or there are three admins. This is untried, and it protects fewer stores.
 Not counting a suspended admin is no fix, since any admin can suspend her.
+
+**Test.** The rest, known as L24, is an expected failure in `attacks/thefts.rs`. Requiring both admins to have a paper key would not end it, since that can be lost too.

@@ -16,3 +16,4 @@ I first suspended her other devices in every such revocation. That broke the ord
 **Cost.** Such a paper key stops working at once, but ends only once she adds `--destroy` or an admin consents.
 
 **What is left.** A user who has no paper key is not protected. A thief can add `--destroy` too, or leave the circle with it. Stopping that would give every user's own circles an admin's veto.
+That rest is known as L7, and has an expected failure in `attacks/thefts.rs`. Her own leave with `--destroy` is the same entry by the same phone, and must erase the circle on all her devices. While it does, narrowing the revocations further would stop no thief.

@@ -20,3 +20,8 @@ lets the paper outlast its revocation gives the store to the finder. For other u
 | Her oldest key is senior, as between two admins. | The phone can invite a second admin by itself, and the two then stand her down. Every act of an only admin would have to wait for the paper. |
 
 A second admin, appointed after the paper key was printed, already prevents it.
+
+**No fix keeps the promises.** The thief need not end her key. He can invite himself as an admin, and stand her down from her own phone. A founder who hands over her store leaves the same log, and may keep her paper too.
+Her key would have to bring her back in the first history, and must not in the second. So a rule that only protects the key would pass the script and stop no thief, while a leaked key could no longer be ended at once.
+
+**Test.** The script in `open-bugs/known/`, and for that route an expected failure in `attacks/thefts.rs`. The same bug is known as L4.

@@ -28,3 +28,5 @@ Managers who come and go leave nothing behind, but a chain of successors does (s
 A restart and the cluster were only read. The line is the one that a relay would send if no snapshot had come since the add, so a device meets no new kind of line. What is kept follows from the log alone, in code that both relays share.
 
 **Review of a changed test.** The test that no relay is accused now has the signer come back as a plain member first. It is as strict: its assertions are the same, and it reaches the same refusal. Its former case must now succeed, in a test of its own.
+
+**The test today.** Those in `access.rs` went when format 5 stopped being written. What is left, known as K74, is the expected failure `a_link_takes_an_older_circles_snapshot_from_a_member_who_became_a_manager_after_it`, in `snapshot_attacks.rs`. No further fix was tried.

@@ -868,6 +868,25 @@ fn a_link_takes_an_older_circles_snapshot_from_later_managers_and_not_from_a_rem
     }
 }
 
+// Known issue K74.
+#[test]
+#[should_panic(expected = "the link refuses a true snapshot")]
+fn a_link_takes_an_older_circles_snapshot_from_a_member_who_became_a_manager_after_it() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::NEWEST)))
+        .unwrap();
+    churn(&mut log, circle, bob, cy);
+    log.change(bob, log.add(circle, dee, false)).unwrap();
+    let mut linked = linked_by(&log, cy);
+    log.change(bob, log.add(circle, dee, true)).unwrap();
+    log.snapshot(dee, circle).unwrap();
+    assert_eq!(
+        log.catch_up(cy, &mut linked),
+        Ok(()),
+        "the link refuses a true snapshot"
+    );
+}
+
 /// Whether a new device takes the snapshot of a thief who has Eve's phone. `between` follows the end of that phone,
 /// and makes the code if that is to be older than her appointment.
 fn takes_a_thiefs_snapshot(

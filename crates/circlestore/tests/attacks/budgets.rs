@@ -400,6 +400,19 @@ fn a_revocation_past_the_budget_suspends_its_users_newest_codes_until_an_admin_r
     assert_eq!(office.standing(&with_code(&keys[9])), "in");
 }
 
+#[test]
+fn a_revocation_past_the_budget_does_not_wait_for_a_surplus_of_links() {
+    let (mut office, [_, ben, ..]) = office(1);
+    let links = [(); 10].map(|()| ben.link(Invitation::WEEK).unwrap().code);
+    let stolen = office.stage.link(&ben);
+    office.stage.sync(&[&stolen]);
+    allow_one_closing_an_hour(&mut office.stage);
+    stolen.revoke(&[], &[links[0].id()]).unwrap();
+    ben.revoke(&[], &[stolen.id()]).unwrap();
+    let standings = [&stolen, &ben, &stolen].map(|it| office.standing(it));
+    assert_eq!(standings, ["in", "in", "revoked"]);
+}
+
 fn allow_one_closing_an_hour(stage: &mut Stage) {
     let limits = Limits {
         user_closing_wraps_per_hour: 1,

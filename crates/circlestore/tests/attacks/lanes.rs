@@ -352,3 +352,18 @@ fn a_change_that_writes_have_passed_is_not_given_up_once_their_receipts_are_forg
     assert_eq!(ward.taken(&[&backup]), 111);
     assert_eq!(outcome(&backup, change), "applied");
 }
+
+// Known issue K75.
+#[test]
+#[should_panic(expected = "the phone's revocation has waited")]
+fn a_revocation_of_a_phone_does_not_wait_for_a_pending_code_that_it_also_names() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let invite = ada.invite("Eve", false, Invitation::WEEK).unwrap();
+    let revocation = ada.revoke(&[], &[invite.code.id(), ben.id()]).unwrap();
+    let (_, sent) = Script::begin(&stage, &ada, Vec::new());
+    assert_eq!(
+        sent[0].stamp.id, revocation,
+        "the phone's revocation has waited"
+    );
+}

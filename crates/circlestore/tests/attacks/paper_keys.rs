@@ -413,3 +413,30 @@ fn a_feed_never_goes_back_when_a_hold_ends() {
     consume();
     assert_eq!(consume(), 25);
 }
+
+// Known issue K80.
+#[test]
+#[should_panic(expected = "she sees nothing until she is confirmed")]
+fn a_paper_key_on_hold_opens_its_users_own_circle_although_the_log_has_been_trimmed() {
+    let (mut stage, [ada, _, cleo], _) = with_team();
+    let own = stage.circle(&cleo, &[]);
+    write(&mut stage, &cleo, own, "own");
+    let [paper] = lose(&mut stage, &cleo);
+    stage.rules = circlestore::CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    for _ in 0..2 {
+        write(&mut stage, &ada, Audience::Store, "store");
+        (stage.relay).advance(2 * circlestore_relay::Limits::default().retention);
+    }
+    let new = join(&mut stage, &paper);
+    let on_hold = new.query("SELECT body FROM note", &[]).map(|it| it.rows);
+    confirm(&mut stage, &ada, &new).unwrap();
+    assert_eq!(notes(&new), ["own", "store", "store"]);
+    assert_eq!(
+        on_hold.unwrap_or_default(),
+        [["own".into()]],
+        "she sees nothing until she is confirmed"
+    );
+}

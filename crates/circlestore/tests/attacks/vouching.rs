@@ -187,12 +187,16 @@ impl Plot {
     /// Mallory removes Ada, publishes a false checkpoint, and adds her again. Returns an offer which says
     /// that the log has been trimmed for that checkpoint.
     fn forge_while_alone(&mut self) -> Box<Offer> {
+        self.publish_while_alone(|plot| _ = plot.forge_the_note())
+    }
+
+    fn publish_while_alone(&mut self, prepare: fn(&mut Self)) -> Box<Offer> {
         let (ada, mallory) = (self.stage.ada.clone(), self.mallory.device.clone());
         let members = [ada.user().unwrap()];
         mallory.remove_members(self.circle, &members).unwrap();
         self.stage.sync(&[&mallory, &ada]);
         drop(mallory);
-        self.forge_the_note();
+        prepare(self);
         let (mallory, audience) = (self.mallory.device.clone(), self.audience);
         self.publish(&mallory);
 
@@ -698,4 +702,20 @@ fn a_relay_cannot_pass_off_a_checkpoint_from_when_its_publisher_was_alone_as_the
     let (old, ada) = (plot.forge_while_alone(), plot.stage.ada.clone());
     plot.sync_with_offer(&ada, old);
     assert_ne!(dose(&ada), ["50 mg".into()], "the loader has false rows");
+}
+
+// Known issue K41. An honest relay makes this offer if her add has crossed the circle's first trimming.
+#[test]
+#[should_panic(expected = "she cannot load the circle again")]
+fn a_member_who_has_replayed_a_log_just_before_its_first_trimming_can_reload() {
+    let mut plot = Plot::new(false);
+    let (true_one, ada) = (plot.publish_while_alone(|_| {}), plot.stage.ada.clone());
+    plot.stage.sync(&[&ada]);
+    plot.make_members_reload();
+    plot.sync_with_offer(&ada, true_one);
+    assert_eq!(
+        dose(&ada),
+        ["5 mg".into()],
+        "she cannot load the circle again"
+    );
 }
