@@ -33,6 +33,7 @@ pub struct Log {
     pub after: u64,
     pub left_out: u64,
     pub proven_whole: bool,
+    pub lost_through: Option<u64>,
 }
 
 /// As [`circlestore::LogEntry`].
@@ -104,6 +105,7 @@ impl From<circlestore::Log> for Log {
             after: log.after.0,
             left_out: log.left_out,
             proven_whole: log.is_proven_whole,
+            lost_through: log.lost_through.map(|it| it.0),
         }
     }
 }

@@ -70,6 +70,8 @@ pub struct Log {
     pub after: u64,
     pub left_out: u64,
     pub proven_whole: bool,
+    #[uniffi(default = None)]
+    pub lost_through: Option<u64>,
 }
 
 /// One write or roster change. `saved_at` is in seconds since 1970, by the relay's clock, and

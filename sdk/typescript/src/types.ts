@@ -176,6 +176,8 @@ export interface Log {
   leftOut: number;
   /** Whether it is certain that the relay left nothing out. */
   provenWhole: boolean;
+  /** After a restore, the relay lacks some entries up to this position. */
+  lostThrough: number | null;
 }
 
 /** One write or roster change, whose signature has been checked. */

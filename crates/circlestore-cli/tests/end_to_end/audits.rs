@@ -272,3 +272,37 @@ fn an_export_keeps_rowids_and_a_local_tables_collations() {
         Ok((7, 9))
     );
 }
+
+#[test]
+fn a_log_finds_a_whole_real_key_as_it_is_shown() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, "CREATE TABLE strength (mg REAL PRIMARY KEY)");
+    ada.write("INSERT INTO strength VALUES (5.0), (6.0)");
+    assert_eq!(log(&ada, &["strength", "5.0"]), ["ada applied insert"]);
+}
+
+#[test]
+fn a_log_has_the_migrations_that_replace_a_column_or_delete_a_parent() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(
+        &relay.url,
+        "CREATE TABLE ward (id INTEGER PRIMARY KEY);
+         CREATE TABLE bed (id INTEGER PRIMARY KEY, ward INTEGER REFERENCES ward ON DELETE CASCADE);
+         CREATE TABLE chart (id INTEGER PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE CASCADE, allergy)",
+    );
+    ada.write("INSERT INTO ward VALUES (1); INSERT INTO bed VALUES (1, 1); INSERT INTO chart VALUES (1, 1, 'nuts')");
+    for sql in [
+        "ALTER TABLE chart DROP allergy",
+        "ALTER TABLE chart ADD allergy DEFAULT 'none'",
+        "CREATE INDEX changes_no_row ON chart (allergy)",
+        "DELETE FROM ward",
+    ] {
+        assert_eq!(
+            ada.change(&["migrate", &site.file("next.sql", sql)]),
+            "applied"
+        );
+    }
+    assert_eq!(log(&ada, &["chart", "1"])[1..], ["ada applied migrate"; 3]);
+}

@@ -178,9 +178,11 @@ impl RowFilter {
 
 fn is_same(found: &Value, wanted: &Value, collation: Collation) -> bool {
     let canonical = |value: &Value| canonical(value, collation).unwrap_or_else(|| value.clone());
+    if let (Value::Real(found), Value::Text(wanted)) = (found, wanted) {
+        return wanted.parse() == Ok(*found);
+    }
     match (canonical(found), canonical(wanted)) {
         (Value::Integer(found), Value::Text(wanted)) => wanted.parse() == Ok(found),
-        (Value::Real(found), Value::Text(wanted)) => wanted.parse() == Ok(found),
         (Value::Text(found), Value::Integer(wanted)) => found == wanted.to_string(),
         (Value::Blob(found), Value::Text(wanted)) => {
             let digits = wanted.to_ascii_lowercase().replace(['\'', '-'], "");

@@ -73,8 +73,26 @@ impl Schema {
 
     /// Whether the migration at `position` has created or dropped the table, or may have changed its rows.
     pub(crate) fn may_have_written(&self, table: &Table, position: Position) -> bool {
+        let changes_values = |it: &super::Column| {
+            it.past.dropped == Some(position) || it.since == position && it.default.is_some()
+        };
+        // A delete in any of these can reach the table by `ON DELETE` actions.
+        let (mut sources, mut next) = (vec![table.id], 0);
+        while let Some(&child) = sources.get(next) {
+            for reference in &self[child].references {
+                let acts =
+                    reference.on_delete != super::OnDelete::Restrict || reference.sets_default;
+                if acts && !sources.contains(&reference.parent) {
+                    sources.push(reference.parent);
+                }
+            }
+            next += 1;
+        }
         [Some(table.since), table.past.dropped].contains(&Some(position))
-            || (self.rewrites_at(position)).any(|it| it.table == table.id && it.may_change_rows)
+            || table.columns.iter().any(changes_values)
+            || table.since < position
+                && (self.rewrites_at(position))
+                    .any(|it| sources.contains(&it.table) && it.may_change_rows)
     }
 
     /// Whether a migration may have given one of its rows another key.
