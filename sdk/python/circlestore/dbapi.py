@@ -13,6 +13,7 @@ import datetime
 import os
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self, Unpack
 
@@ -28,7 +29,12 @@ apilevel = "2.0"
 threadsafety = 1
 paramstyle = "qmark"
 
-_FIND_IN_SCHEMA = statements.read("SELECT 1 FROM sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE")
+_FIND_IN_SCHEMA = statements.read(
+    """SELECT 1 FROM sqlite_schema WHERE upper(type) = ?1 AND upper(name) = ?2
+       UNION ALL SELECT 1 FROM pragma_table_xinfo(substr(?2, 1, instr(?2, '.') - 1))
+       WHERE ?1 = 'COLUMN' AND upper(name) = substr(?2, instr(?2, '.') + 1)"""
+)
+_LONE_READS_KEPT = 256
 
 Parameters = Sequence[Any] | Mapping[str, Any]
 
@@ -155,6 +161,8 @@ class Connection:
         # How many of the migration's steps came before the transaction. `sqlite3` would have committed them.
         self._steps_before = 0
         self._has_begun = False
+        # The latest queries since the last transaction, from which the app may have computed the next one's values.
+        self._lone_reads: deque[str] = deque(maxlen=_LONE_READS_KEPT)
         # Whether the app's own BEGIN or SAVEPOINT began the transaction.
         self._is_explicit = False
         # Whether a failure has undone the transaction, which in `sqlite3` would still be open.
@@ -258,6 +266,8 @@ class Connection:
     def _end(self) -> tuple[Any, Migration | None]:
         """Forgets the transaction, and returns its open write and its migration."""
         ended, self._transaction, self._migration = (self._transaction, self._migration), None, None
+        if self._has_begun:
+            self._lone_reads.clear()
         self._has_begun = self._is_explicit = self._has_failed = self._is_immediate = self._has_just_seen_schema = False
         self._steps, self._steps_before, self._savepoints = [], 0, []
         return ended
@@ -340,6 +350,8 @@ class Connection:
             done = self._run_in_migration(self._migration, statement, values)
         elif is_read and is_alone:
             done = self._sql.query(statement.sql, values, AS_TUPLES)
+            if not statement.reads_schema:
+                self._lone_reads.append(statement.sql)
         else:
             done = self._run_in_write(statement, values, is_alone)
         if self._migration is None and not statement.reads_schema and (self._has_begun or self._is_revising):
@@ -422,6 +434,7 @@ class Connection:
         # A tool drops its temporary table after a failure, and an error here would hide the first. The commit fails.
         if self._has_failed or self._creates_what_exists(statement):
             return
+        self._require_a_free_name(statement)
         if self._savepoints:
             raise _error("SqlNotAllowed", "a change to the schema cannot be made inside a savepoint")
         self._become_migration().change_schema(statement)
@@ -430,10 +443,27 @@ class Connection:
 
     def _creates_what_exists(self, statement: Statement) -> bool:
         """Many apps say CREATE … IF NOT EXISTS at every start, which must need neither an admin nor a relay."""
-        if statement.unless_exists is None or self._migration:
+        if statement.creates is None or not statement.unless_exists or self._migration:
             return False
-        _, found, _, _ = self._run(_FIND_IN_SCHEMA, statement.unless_exists)
+        _, found, _, _ = self._run(_FIND_IN_SCHEMA, statement.creates)
         return bool(found)
+
+    def _require_a_free_name(self, statement: Statement) -> None:
+        """Other apps add each column at every start, and ignore the error. It must not wait for the commit."""
+        if statement.creates is None or statement.unless_exists:
+            return
+        collected = [it.statement for it in self._steps if it.statement.kind is Kind.SCHEMA]
+        if not all(it.only_adds for it in collected):
+            return
+        if self._migration is not None:
+            self._migration.end_rehearsal()
+        query = self._transaction.execute if self._transaction else self._sql.query
+        _, found, _, _ = query(_FIND_IN_SCHEMA.sql, statement.creates, AS_TUPLES)
+        if found or any(it.creates == statement.creates for it in collected):
+            kind, name = map(str.lower, statement.creates)
+            # Apps look for SQLite's words.
+            words = f"duplicate column name: {name.partition('.')[2]}"
+            raise _error("InvalidSql", words if kind == "column" else f"{kind} {name} already exists")
 
     def _schema_head(self) -> str:
         return (self._transaction or self._sql).schema_head()
@@ -447,9 +477,7 @@ class Connection:
         """If that is refused, the open write stays as it is."""
         if self._migration is None:
             migration = Migration(self.device, self._schema_seen or self._schema_head(), self._idle_timeout)
-            migration.adopt(self._steps, self._transaction)
-            if self._transaction is not None:
-                self._transaction.roll_back()
+            migration.adopt(self._steps, self._transaction, self._lone_reads)
             self._transaction, self._migration, self._steps = None, migration, migration.steps
         return self._migration
 

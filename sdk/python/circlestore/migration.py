@@ -6,12 +6,16 @@ have been applied, and which is never committed.
 
 import marshal
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from datetime import timedelta
+from functools import partial
+from itertools import groupby
 from typing import Any, NamedTuple
 
 from . import statements
 from .blocking import Device
+from .delete_actions import DeleteActions, deletes
 from .generated.circlestore_uniffi import CirclestoreError
 from .migration_text import RowChange, row_change
 from .statements import Kind, Statement
@@ -39,6 +43,10 @@ class Step(NamedTuple):
     change: RowChange | None = None
     """How a migration spells it, if it changes rows."""
 
+    @property
+    def reads(self) -> bool:
+        return self.statement.kind is Kind.READ or bool(self.change and self.change.returning)
+
     @classmethod
     def of(cls, statement: Statement, values: Sequence[Any], done: Done) -> "Step":
         _, rows, _, rowid = done
@@ -57,6 +65,9 @@ class Migration:
         self._device = device
         self._idle_timeout = idle_timeout
         self._rehearsal: Any = None
+        # The names in the queries that came before the transaction, and the rows that they had when it began.
+        self._names_read_before: list[str] = []
+        self._rows_at_start: Any = None
 
     @property
     def only_adds(self) -> bool:
@@ -67,8 +78,8 @@ class Migration:
         """Whether that is the backfill of a column that it adds, or the copy into a table that it creates."""
         return any(it.statement.added in statement.fills for it in self.steps if it.statement.added)
 
-    def adopt(self, steps: list[Step], transaction: Any) -> None:
-        """Takes over what has run in an ordinary transaction, which is still open."""
+    def adopt(self, steps: list[Step], transaction: Any, earlier_reads: Iterable[str]) -> None:
+        """Takes over what has run in an ordinary transaction, if one is open, and rolls that back."""
         renumbered: set[str | None] = set()
         for step in steps:
             if step.statement.kind is Kind.WRITE:
@@ -78,6 +89,9 @@ class Migration:
             elif not renumbered.isdisjoint(statements.names(step.statement.sql)):
                 raise _keys_were_seen()
             self.steps.append(step)
+        self._names_read_before = _names_in(earlier_reads)
+        rows_at_start = transaction.roll_back_to_rows if transaction else self._device._sql.rows_read
+        self._rows_at_start = rows_at_start(self._names_read_before)
 
     def change_schema(self, statement: Statement) -> None:
         """It is not tried yet, since the schema may be invalid in the middle of a rebuild."""
@@ -126,10 +140,8 @@ class Migration:
         # An addition erases nothing that its author had not seen.
         if self.only_adds:
             self.schema = self._device._sql.schema_head()
-        # This comes first, so that no write can arrive between the two unnoticed.
-        telling = self.steps[: self._end_of_telling_reads()]
-        read = self._device._sql.rows_read(list({name for it in telling for name in statements.names(it.statement.sql)}))
-        self._require_fresh_reads(telling)
+        read = self._require_fresh_reads()
+        self._require_same_delete_actions()
         write: str = self._device._sql.migrate_from(script, self.schema, read)
         while self._sync_until(deadline) is not None and not self._is_decided(write):
             if time.monotonic() >= deadline:
@@ -150,7 +162,7 @@ class Migration:
         for statement, _, _, rowid, change in self.steps:
             if change and not passing_keys.isdisjoint(statements.tokens(" ".join(change.tokens))):
                 raise _keys_were_seen()
-            if change and change.makes_keys:
+            if change and change.loses_rowid:
                 passing_keys.add(str(rowid))
             last = pieces[-1] if pieces else None
             if change and isinstance(last, RowChange) and (merged := last.merged_with(change)):
@@ -169,17 +181,62 @@ class Migration:
         gives_all_keys = sizes and not any(it.change and it.change.makes_keys for it in self.steps)
         return script + "/* keys: continue */" if gives_all_keys else script
 
-    def _require_fresh_reads(self, telling: list[Step]) -> None:
-        """The app may have computed its changes from what it read, on a device that was behind."""
+    def _require_fresh_reads(self) -> Any:
+        """The app may have computed its changes from rows that have changed since. Returns those that it rests on."""
+        telling = self.steps[: self._end_of_telling_reads()]
+        earlier = self._names_read_before if self._may_replace_what_it_drops() else []
+        # This comes first, so that no write can arrive unnoticed after the comparisons.
+        read = self._device._sql.rows_read(earlier + _names_in(it.statement.sql for it in telling))
+        if earlier and self._device._sql.rows_read(earlier) != self._rows_at_start:
+            raise _read_is_stale()
+        with self._begun_again() as again:
+            for step in telling:
+                if again._repeat(step) != step.answer and step.reads:
+                    raise _read_is_stale()
+        return read
+
+    def _may_replace_what_it_drops(self) -> bool:
+        """Whether it takes something from the schema, and also writes values of the app's own."""
+        changes = [it for it in self.steps if it.change and not it.statement.is_bookkeeping]
+        drops = any(it.statement.kind is Kind.SCHEMA and not it.statement.only_adds for it in self.steps)
+        return drops and any(it.values or not it.statement.fills for it in changes)
+
+    def _require_same_delete_actions(self) -> None:
+        """Compares each run of changes, made one by one, with the migration up to there."""
+        if not any(deletes(it.statement) for it in self.steps):
+            return
+        actions = DeleteActions()
+        with self._begun_again() as again:
+            steps = (it for it in self.steps if it.statement.kind is not Kind.READ)
+            for kind, run in groupby(steps, lambda it: it.statement.kind):
+                for step in run:
+                    if kind is Kind.WRITE:
+                        actions.follow(step.statement, again._query)
+                    again._repeat(step)
+                if kind is Kind.WRITE:
+                    children = actions.children(again._query)
+                    again.end_rehearsal()
+                    actions.require(children, again._query)
+
+    def _repeat(self, step: Step) -> int | None:
+        """Makes another migration's step, and returns the hash of its answer."""
+        statement, values = step.statement, step.values
+        if statement.kind is Kind.SCHEMA:
+            self.change_schema(statement)
+            return None
+        if step.change:
+            statement, values = statements.read(" ".join(step.change.tokens + step.change.returning)), ()
+        return Step.of(statement, values, self.run(statement, values)).answer
+
+    def _query(self, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
+        self.rehearse()
+        return _query(self._rehearsal, sql, values)
+
+    @contextmanager
+    def _begun_again(self) -> Iterator["Migration"]:
         again = Migration(self._device, self.schema, self._idle_timeout)
         try:
-            for step in telling:
-                if step.statement.kind is Kind.SCHEMA:
-                    again.change_schema(step.statement)
-                elif step.change:
-                    again.run(statements.read(" ".join(step.change.tokens)), ())
-                elif Step.of(step.statement, (), again.run(step.statement, step.values)).answer != step.answer:
-                    raise _read_is_stale()
+            yield again
         finally:
             again.end_rehearsal()
 
@@ -187,13 +244,14 @@ class Migration:
         """Past the last read that can have decided what is changed or dropped. A look at a rebuild's copy cannot."""
         end = after_any_read = after_other_read = 0
         has_just_copied = False
-        for at, (statement, *_) in enumerate(self.steps):
-            if statement.kind is Kind.READ:
-                after_any_read = at + 1
-                after_other_read = after_other_read if has_just_copied else at + 1
-            elif not (statement.only_adds or statement.is_bookkeeping):
+        for at, step in enumerate(self.steps):
+            statement = step.statement
+            if not (statement.kind is Kind.READ or statement.only_adds or statement.is_bookkeeping):
                 end = max(end, after_any_read if statement.kind is Kind.WRITE else after_other_read)
                 has_just_copied = statement.copies
+            if step.reads:
+                after_any_read = at + 1
+                after_other_read = after_other_read if has_just_copied else at + 1
         return end
 
     def _sync_until(self, deadline: float) -> CirclestoreError | None:
@@ -208,12 +266,17 @@ class Migration:
         return bool(self._device.query(sql, [item]))
 
 
-def _spelt(step: Step, transaction: Any) -> Step:
-    def query(sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
-        rows: list[tuple[Any, ...]] = transaction.execute(sql, values, AS_TUPLES)[1]
-        return rows
+def _query(transaction: Any, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
+    rows: list[tuple[Any, ...]] = transaction.execute(sql, values, AS_TUPLES)[1]
+    return rows
 
-    change = row_change(step.statement, step.values, step.rowid, query)
+
+def _names_in(texts: Iterable[str]) -> list[str]:
+    return list({name for sql in set(texts) for name in statements.names(sql)})
+
+
+def _spelt(step: Step, transaction: Any) -> Step:
+    change = row_change(step.statement, step.values, step.rowid, partial(_query, transaction))
     if change.makes_keys and step.answer is not None:
         raise _keys_were_seen()
     return step._replace(change=change)

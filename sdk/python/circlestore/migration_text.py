@@ -16,7 +16,11 @@ _MERGED_TOKENS = 9000
 
 _COLUMNS = """SELECT name, pk = 1 AND upper(type) = 'INTEGER' AND max(pk) OVER () = 1 FROM pragma_table_info(?)
               WHERE name NOT GLOB 'circlestore__*' ORDER BY cid"""
-_KEY = "SELECT upper(name) FROM pragma_table_info(?) WHERE pk"
+_DECLARED_KEY = "SELECT 1 FROM pragma_table_info(?) WHERE pk AND name NOT GLOB 'circlestore__*'"
+_IDENTIFYING = """SELECT upper(name) FROM pragma_table_info(?1) WHERE pk
+                  UNION SELECT upper("from") FROM pragma_foreign_key_list(?1)
+                  UNION SELECT upper(c.name) FROM pragma_index_list(?1) AS i, pragma_index_info(i.name) AS c
+                  WHERE i."unique" """
 _AUDIENCE = """SELECT 1 FROM pragma_foreign_key_list(?)
                WHERE lower("table") IN ('circlestore_circles', 'circlestore_audiences')"""
 
@@ -26,9 +30,13 @@ class RowChange(NamedTuple):
 
     tokens: list[str]
     rows_at: int | None
-    """Where its rows begin, if it inserts a list of values and ends with that."""
+    """Where its rows begin, if it inserts a list of values that look at no table, and ends with that."""
     makes_keys: bool
     """Whether it leaves integer keys to the migration, which numbers rows otherwise than a device does."""
+    loses_rowid: bool
+    """Whether its last row has a lasting rowid, which will be another than the app was told."""
+    returning: list[str]
+    """Its RETURNING clause, if that can show the app rows which were there before."""
 
     def merged_with(self, later: "RowChange") -> "RowChange | None":
         """One insert for both, since a store's migrations may have only so many statements in all."""
@@ -43,34 +51,76 @@ class RowChange(NamedTuple):
 def row_change(statement: Statement, values: Sequence[Any], rowid: int | None, query: Query) -> RowChange:
     """`statement` has run with these values, and its last insert got `rowid`. `query` sees the schema that it met."""
     tokens = [it for it in statements.tokens(statement.sql) if it != ";"]
-    if query(_AUDIENCE, [statement.table]):
-        _require_no_private_values(tokens, {name for (name,) in query(_KEY, [statement.table])})
+    if has_circles_rows(statement.table, query):
+        _require_no_private_values(tokens, {name for (name,) in query(_IDENTIFYING, [statement.table])})
     tokens = _with_values(tokens, values)
-    tokens = tokens[: find(tokens, "RETURNING")]
-    values_at = None if find(tokens, "SELECT") else find(tokens, "VALUES")
-    makes_keys = False
+    end = find(tokens, "RETURNING") or len(tokens)
+    tokens, returning = tokens[:end], tokens[end:]
+    makes_keys = has_hidden_key = False
     if rowid is not None:
         columns = query(_COLUMNS, [statement.table])
+        has_hidden_key = not query(_DECLARED_KEY, [statement.table])
         if key := next((name for name, is_key in columns if is_key), None):
-            makes_keys = not _give_key(tokens, values_at, [name for name, _ in columns], key, rowid)
-    if statement.comments:
-        return RowChange([*statement.comments, *tokens], None, makes_keys)
-    if values_at is None or {tokens[at] for at in outermost(tokens) if at > values_at} - {","} != {"(", ")"}:
-        return RowChange(tokens, None, makes_keys)
-    return RowChange(tokens, values_at + 1, makes_keys)
+            makes_keys = not _give_key(tokens, _values_at(tokens), [name for name, _ in columns], key, rowid)
+    tokens = list(statements.tokens(" ".join(tokens)))
+    rows_at = _plain_rows_at(tokens)
+    returning = returning if rows_at is None else []
+    rows_at = None if statement.comments else rows_at
+    return RowChange([*statement.comments, *tokens], rows_at, makes_keys, makes_keys or has_hidden_key, returning)
 
 
-def _require_no_private_values(tokens: list[str], key: set[str]) -> None:
+def has_circles_rows(table: str | None, query: Query) -> bool:
+    return bool(query(_AUDIENCE, [table]))
+
+
+def quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+def _values_at(tokens: list[str]) -> int | None:
+    return None if find(tokens, "SELECT") else find(tokens, "VALUES")
+
+
+def _plain_rows_at(tokens: list[str]) -> int | None:
+    """Where its rows begin, if it only inserts a list of values, and none of them looks at a table."""
+    values_at = _values_at(tokens)
+    if values_at is None or any(it.upper() in ("SELECT", "IN") for it in tokens):
+        return None
+    is_a_list = {tokens[at] for at in outermost(tokens) if at > values_at} - {","} == {"(", ")"}
+    return values_at + 1 if is_a_list else None
+
+
+def _require_no_private_values(tokens: list[str], identifying: set[str]) -> None:
     """The whole store reads a migration. Only what a statement says of all circles alike is known to be no secret."""
     condition = statements.condition(tokens)
     parameters = [at for at, token in enumerate(tokens) if statements.is_parameter(token)]
-    are_assigned = all(tokens[at - 1] == "=" and tokens[at - 3].upper() in ("SET", ",") for at in parameters)
-    names_key = not key.isdisjoint(statements.names(" ".join(condition)))
-    if not are_assigned or (parameters or names_key) and any(map(statements.is_value, condition)):
+    words = [*(it.upper() for it in tokens), ","]
+    are_assigned = all(
+        words[at - 3] in ("SET", ",") and words[at - 1] == "=" and words[at + 1] in (",", "WHERE", "RETURNING")
+        for at in parameters
+    )
+    picks_by_value = parameters and any(map(statements.is_value, condition))
+    if not are_assigned or picks_by_value or _can_single_out_a_row(tokens, identifying):
         raise CirclestoreError.SqlNotAllowed(
             "this transaction is a migration, whose text the whole store reads, so it cannot carry values for "
             "single rows of circles; compute them in SQL, or commit first"
         )
+
+
+def _can_single_out_a_row(tokens: list[str], identifying: set[str]) -> bool:
+    """Whether some expression has both a value, and a column that identifies rows and could be compared with it."""
+    ends = [at for at in outermost(tokens) if tokens[at].upper() in (",", "SET", "SELECT", "FROM", "WHERE", "RETURNING")]
+    for start, end in pairwise([*ends, len(tokens)]):
+        is_assignment = tokens[start].upper() in (",", "SET") and tokens[start + 2 : start + 3] == ["="]
+        words = ["", *(it.upper() for it in tokens[start + (3 if is_assignment else 1) : end]), ""]
+        is_compared = (
+            word[0] != "'" and statements.unquoted(word) in identifying and "||" not in (before, after)
+            and not " ".join(words[at + 2 : at + 5]).startswith(("IS NULL", "IS NOT NULL"))
+            for at, (before, word, after) in enumerate(zip(words, words[1:], words[2:]))
+        )
+        if any(is_compared) and any(map(statements.is_value, words[1:-1])):
+            return True
+    return False
 
 
 def _with_values(tokens: list[str], values: Sequence[Any]) -> list[str]:
@@ -105,9 +155,8 @@ def _literal(value: Any) -> str:
 
 def _give_key(tokens: list[str], values_at: int | None, columns: list[str], key: str, rowid: int) -> bool:
     """Writes the key that the app was told into an insert of one row. Returns whether the insert gives all its keys."""
-    quoted = '"' + key.replace('"', '""') + '"'
     if values_at is not None and tokens[values_at - 1].upper() == "DEFAULT":
-        tokens[values_at - 1 : values_at + 1] = [f"({quoted})", "VALUES", f"({rowid})"]
+        tokens[values_at - 1 : values_at + 1] = [f"({quoted(key)})", "VALUES", f"({rowid})"]
         return True
     into, source = find(tokens, "INTO") or 0, values_at or find(tokens, "SELECT") or len(tokens)
     lists = [at for at in outermost(tokens) if tokens[at] == "("]
@@ -116,16 +165,16 @@ def _give_key(tokens: list[str], values_at: int | None, columns: list[str], key:
         columns = [statements.unquoted(tokens[it.start]) for it in _items(tokens, names_at)]
     place = next((at for at, name in enumerate(columns) if name.upper() == key.upper()), None)
     if values_at is None:
-        return place is not None
+        starts = [source + 1, *(at + 1 for at in outermost(tokens) if at > source and tokens[at] == ",")]
+        return place is not None and not any(tokens[at].upper() == "NULL" for at in starts[place : place + 1])
     rows = [at for at in lists if values_at < at < (find(tokens, "ON") or len(tokens))]
     if len(rows) > 1:
         return place is not None and all(tokens[_items(tokens, at)[place].start].upper() != "NULL" for at in rows)
     if place is not None:
         tokens[_items(tokens, rows[0])[place]] = [_literal(rowid)]
     elif names_at is not None:
-        # Neither adds a token, so that `values_at` stays right.
         tokens[rows[0] + 1] = f"{_literal(rowid)}, {tokens[rows[0] + 1]}"
-        tokens[names_at + 1] = f"{quoted}, {tokens[names_at + 1]}"
+        tokens[names_at + 1] = f"{quoted(key)}, {tokens[names_at + 1]}"
     return True
 
 

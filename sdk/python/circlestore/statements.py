@@ -58,8 +58,9 @@ class Statement(NamedTuple):
     """The table whose rows it changes, in capitals as far as SQLite ignores case."""
     savepoint: str | None = None
     """The savepoint that it names, in capitals."""
-    unless_exists: tuple[str, str] | None = None
-    """The type and the name of what it creates with IF NOT EXISTS."""
+    creates: tuple[str, str] | None = None
+    """The type and the name of what it creates, in capitals. A column's name begins with its table's and a dot."""
+    unless_exists: bool = False
     only_adds: bool = False
     """Whether it changes the schema, but neither copies nor alters anything that is there."""
     added: str | None = None
@@ -87,10 +88,13 @@ def read(sql: str) -> Statement:
         case ["CREATE", what, *_]:
             copies = what == "TABLE" and "SELECT" in words
             added = unquoted(words[words.index("(") - 1]) if what == "TABLE" and "(" in words else None
-            return Statement(Kind.SCHEMA, sql, unless_exists=_unless_exists(written), only_adds=not copies, added=added)
-        case ["ALTER", "TABLE", _, "ADD", first, *rest] | ["ALTER", "TABLE", _, ".", _, "ADD", first, *rest]:
+            creates, unless_exists = _created(words)
+            return Statement(
+                Kind.SCHEMA, sql, creates=creates, unless_exists=unless_exists, only_adds=not copies, added=added
+            )
+        case ["ALTER", "TABLE", to, "ADD", first, *rest] | ["ALTER", "TABLE", _, ".", to, "ADD", first, *rest]:
             added = unquoted(rest[0] if first == "COLUMN" and rest else first)
-            return Statement(Kind.SCHEMA, sql, only_adds=True, added=added)
+            return Statement(Kind.SCHEMA, sql, creates=("COLUMN", f"{unquoted(to)}.{added}"), only_adds=True, added=added)
         case ["ALTER" | "DROP", *_]:
             return Statement(Kind.SCHEMA, sql)
         case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
@@ -170,13 +174,14 @@ def find(tokens: list[str], word: str) -> int | None:
     return next((at for at in outermost(tokens) if tokens[at].upper() == word), None)
 
 
-def _unless_exists(tokens: list[str]) -> tuple[str, str] | None:
-    words = [token.upper() for token in tokens]
-    start = 2 if words[1:2] == ["UNIQUE"] else 1
-    match words[start:]:
-        case [kind, "IF", "NOT", "EXISTS", _, following, *_] if following != ".":
-            return kind.lower(), unquoted(tokens[start + 4])
-    return None
+def _created(words: list[str]) -> tuple[tuple[str, str] | None, bool]:
+    """What a CREATE makes, and whether it says IF NOT EXISTS."""
+    kind, *rest = words[2 if words[1] in ("UNIQUE", "VIRTUAL") else 1 :] or [""]
+    unless_exists = rest[:3] == ["IF", "NOT", "EXISTS"]
+    match [unquoted(it) for it in rest[3 if unless_exists else 0 :]]:
+        case ["MAIN", ".", name, following, *_] | [name, following, *_] if following != ".":
+            return (kind, name), unless_exists
+    return None, unless_exists
 
 
 def _writes(words: list[str]) -> bool:

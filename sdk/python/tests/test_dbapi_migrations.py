@@ -2,6 +2,7 @@
 
 import random
 import sqlite3
+import unittest
 from contextlib import closing, suppress
 
 from circlestore import Device, dbapi
@@ -15,6 +16,7 @@ CREATE TABLE named (name TEXT PRIMARY KEY);
 CREATE TRIGGER no_name BEFORE INSERT ON named WHEN new.name = '' BEGIN SELECT RAISE(ROLLBACK, 'no name'); END;
 """
 NOTES = "CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id TEXT, body TEXT, PRIMARY KEY (circle, id))"
+SEARCH = "CREATE VIRTUAL TABLE IF NOT EXISTS found USING fts5(label);"
 REBUILD = [
     "CREATE TABLE new (id INTEGER PRIMARY KEY, grams NOT NULL, label TEXT)",
     "INSERT OR IGNORE INTO new SELECT id, grams, label FROM dose",
@@ -153,6 +155,90 @@ class Migrations(RelayCase):
         self.ada.rollback()
         self.label_doses_while_bo_writes("INSERT INTO named VALUES ('in a table that it has not read')")
         self.assertEqual(self.bo_reads("SELECT * FROM dose"), [[1, "3 g"]])
+
+    def test_values_that_were_read_before_the_transaction_erase_no_later_write(self):
+        def convert():
+            for key, grams in self.ada.execute("SELECT id, grams FROM dose").fetchall():
+                self.ada.execute("UPDATE dose SET amount = ? WHERE id = ?", [f"{grams} g", key])
+            self.commit("ALTER TABLE dose DROP grams")
+
+        self.commit("ALTER TABLE dose ADD amount")
+        self.bo_reads("SELECT 1")
+        self.bo_writes("UPDATE dose SET grams = 3")
+        self.assert_refused("Busy", convert)
+        convert()
+        self.assertEqual(self.bo_reads("SELECT amount FROM dose"), [["3 g"]])
+
+    def test_rows_that_a_delete_has_returned_count_as_read(self):
+        self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
+        self.ada.executescript("BEGIN; CREATE TABLE archive (id INTEGER PRIMARY KEY)")
+        self.ada.executemany("INSERT INTO archive VALUES (?)", self.ada.execute("DELETE FROM dose RETURNING id").fetchall())
+        self.assert_refused("Busy", self.ada.commit)
+
+    def test_each_inserts_subquery_sees_the_rows_before_it(self):
+        insert = "INSERT INTO dose (grams) VALUES ((SELECT max(grams) + 1 FROM dose))"
+        self.commit("ALTER TABLE dose DROP label", insert, insert, insert)
+        self.assertEqual(self.bo_reads("SELECT grams FROM dose ORDER BY 1"), [[2], [3], [4], [5]])
+
+    def test_merged_inserts_keep_within_a_statements_length(self):
+        self.ada.execute("ALTER TABLE dose DROP label")
+        self.ada.executemany("INSERT INTO dose (grams) VALUES (?)", [[-1]] * 1500)
+        self.ada.commit()
+        self.assertEqual(self.bo_reads("SELECT count(*) FROM dose"), [[1501]])
+
+    def test_adding_what_exists_fails_at_once_and_alone(self):
+        self.ada.execute("ALTER TABLE dose ADD unit")
+        for sql in "ALTER TABLE dose ADD COLUMN Label", "ALTER TABLE dose ADD unit", "CREATE TABLE dose (id PRIMARY KEY)":
+            self.assertRaises(dbapi.OperationalError, self.ada.execute, sql)
+        self.assertEqual(self.ada.execute("SELECT unit FROM dose").fetchall(), [(None,)])
+
+    def test_no_statement_of_a_migration_singles_out_a_circles_row(self):
+        self.commit("CREATE UNIQUE INDEX one ON note (circle, body)")
+        for rest, values in (
+            ("'fall' WHERE body = 'Rosa'", []),
+            ("CASE id WHEN 'a' THEN 'fall' END", []),
+            ("? ->> id", ['{"a": "fall"}']),
+        ):
+            self.ada.executescript("BEGIN; ALTER TABLE note ADD kind TEXT")
+            self.assert_refused("SqlNotAllowed", self.ada.execute, f"UPDATE note SET kind = {rest}", values)
+        self.commit("BEGIN", "ALTER TABLE note ADD kind TEXT", "UPDATE note SET kind = 'N-' || id WHERE body IS NOT NULL")
+
+    def test_a_migration_is_refused_if_its_delete_actions_would_differ_from_those_that_the_app_saw(self):
+        self.commit("CREATE TABLE taken (id INTEGER PRIMARY KEY, dose INTEGER REFERENCES dose ON DELETE CASCADE)")
+        self.commit("BEGIN", "REPLACE INTO dose (id) VALUES (1)", "CREATE INDEX while_childless ON dose (grams)")
+        self.commit("INSERT INTO taken VALUES (1, 1)")
+        delete, insert, index = "DELETE FROM dose", "INSERT INTO dose (id) VALUES (1)", "CREATE INDEX i ON dose (label)"
+        for program in (
+            [delete, insert, index],
+            [delete, index, insert],
+            [index, "REPLACE INTO dose (id) VALUES (1)"],
+            [index, delete, "INSERT INTO dose VALUES (2, (SELECT count(*) FROM taken), '')"],
+        ):
+            self.assert_refused("SqlNotAllowed", self.commit, "BEGIN", *program)
+        self.commit("BEGIN", delete, "INSERT INTO dose (id) VALUES (2)", index)
+        self.assertEqual(self.bo_reads("SELECT id FROM dose UNION ALL SELECT id FROM taken"), [[2]])
+
+    def test_no_rowid_that_the_migration_would_replace_can_be_stored(self):
+        self.commit("CREATE TABLE keyless (body)")
+        for insert in "INSERT INTO keyless VALUES ('a')", "INSERT INTO dose SELECT NULL, 1, ''":
+            self.ada.executescript("BEGIN; CREATE INDEX i ON dose (label)")
+            key = self.ada.execute(insert).lastrowid
+            self.assert_refused("SqlNotAllowed", self.commit, f"INSERT INTO named VALUES ({key})")
+
+    def create_twice(self, script):
+        self.ada.executescript(script)
+        self.ada.commit()
+        self.ada.device.sync = lambda *_: self.fail("it has made a migration")
+        self.ada.executescript(script)
+        self.ada.commit()
+
+    def test_creating_a_search_that_exists_needs_no_relay(self):
+        self.create_twice(SEARCH + "CREATE TABLE IF NOT EXISTS main.dose (id PRIMARY KEY)")
+
+    @unittest.expectedFailure
+    def test_creating_a_searchs_trigger_that_exists_needs_no_relay(self):
+        feed = "BEGIN INSERT INTO found (rowid, label) VALUES (new.id, new.label); END"
+        self.create_twice(SEARCH + "CREATE TRIGGER IF NOT EXISTS feed AFTER INSERT ON dose " + feed)
 
     def test_a_failed_change_of_rows_leaves_nothing_of_the_change_before_it(self):
         self.assert_refused("InvalidSql", self.commit, "ALTER TABLE dose RENAME grams TO mg", "UPDATE dose SET grams = 1")
