@@ -211,5 +211,6 @@ impl Sql {
 }
 
 /// The rows that a migration was computed from, if any.
-#[pyclass(frozen)]
-struct RowsRead(Option<circlestore::RowsRead>);
+#[pyclass(frozen, eq)]
+#[derive(PartialEq)]
+pub(crate) struct RowsRead(pub Option<circlestore::RowsRead>);

@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 
 use crate::{
     failure::{call, leak_after_fork},
+    sql::RowsRead,
     values::{Form, read_parameters},
 };
 
@@ -106,6 +107,18 @@ impl SqlTransaction {
                 return Err(Failure::transaction_ended(state.longest_idle));
             };
             Ok(open.commit(None)?.map(|id| id.to_string()))
+        })
+    }
+
+    /// Undoes it, and identifies the rows that it began with in these tables, if that can still be told.
+    fn roll_back_to_rows(
+        &self,
+        python: Python<'_>,
+        names: Vec<String>,
+    ) -> PyResult<Option<RowsRead>> {
+        call(python, || {
+            let open = self.0.lock().open.take();
+            Ok(open.and_then(|it| it.roll_back_to_rows(&names).ok().map(RowsRead)))
         })
     }
 

@@ -371,3 +371,25 @@ fn a_rebuild_with_another_key_erases_only_the_values_that_it_leaves_out() {
     );
     assert_eq!(told(&batches(&ada)), ["schema"; 3]);
 }
+
+/// An expected failure: see journal/bugs/unkeyed-1-a-new-key-erases-unread-changes.md.
+#[test]
+#[should_panic(expected = "the write is in no batch")]
+fn an_unread_write_outlasts_a_rebuild_that_drops_its_key() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(
+        &relay.url,
+        "CREATE TABLE shift (id TEXT PRIMARY KEY, day TEXT)",
+    );
+    take(&ada);
+    ada.write("INSERT INTO shift VALUES ('a', 'mon')");
+    let rebuild = "CREATE TABLE new (day TEXT PRIMARY KEY); INSERT INTO new SELECT day FROM shift;
+                   DROP TABLE shift; ALTER TABLE new RENAME TO shift";
+    ada.change(&["migrate", &site.file("next.sql", rebuild)]);
+    assert_eq!(
+        batches(&ada)[0]["kind"],
+        "write",
+        "the write is in no batch"
+    );
+}

@@ -11,6 +11,10 @@ use crate::{
 /// How many audiences one read replaces or hides at most. It holds the write lock meanwhile.
 const AUDIENCES_A_READ: u32 = 512;
 
+/// SQL about an `audience`.
+const IS_LOADING: &str =
+    "EXISTS (SELECT 1 FROM circlestore_circles WHERE id = audience AND state <> 'ready')";
+
 /// Which batches [`Device::feed`] gives.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct FeedQuery {
@@ -48,7 +52,7 @@ impl Device {
             }
             Ok(match database.rows().feed(name)? {
                 Some(feed) if feed.is_durable() && due(database, &feed, 1)?.is_empty() => {
-                    Some(page(&feed)?)
+                    Some(with_loading(page(&feed)?, &feed)?)
                 }
                 Some(_) | None => None,
             })
@@ -76,7 +80,7 @@ impl Device {
             let feed = existing(database, name)?;
             let mut page = page(&feed)?;
             page.more |= !due(database, &feed, 1)?.is_empty();
-            Ok(page)
+            with_loading(page, &feed)
         })
     }
 
@@ -127,9 +131,12 @@ fn due(database: &Database, feed: &Feed<'_>, limit: u32) -> Result<Vec<Audience>
     if is_loading && !database.progress().revoked {
         return Ok(Vec::new());
     }
-    let has_loaded =
-        "NOT EXISTS (SELECT 1 FROM circlestore_circles WHERE id = audience AND state <> 'ready')";
-    Ok(feed.stale_where(has_loaded, limit)?)
+    Ok(feed.stale_where(&format!("NOT {IS_LOADING}"), limit)?)
+}
+
+fn with_loading(page: FeedPage, feed: &Feed<'_>) -> Result<FeedPage> {
+    let loading = feed.stale_where(IS_LOADING, u32::MAX)?;
+    Ok(FeedPage { loading, ..page })
 }
 
 fn is_lost(database: &Database, audience: Audience) -> Result<bool> {

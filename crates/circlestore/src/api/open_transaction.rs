@@ -4,7 +4,7 @@
 use std::ops::Deref;
 
 use circlestore_protocol::{Hash, WriteId, codec::digest};
-use circlestore_rows::{AppCounters, ResultSet, Value};
+use circlestore_rows::{AppCounters, ResultSet, RowsRead, Value};
 
 use super::{receipt, rehearsal, transaction};
 use crate::{
@@ -133,6 +133,19 @@ impl OpenTransaction {
     #[doc(hidden)]
     pub fn schema_head(&self) -> Result<rehearsal::SchemaHead> {
         rehearsal::applied_head(&self.database)
+    }
+
+    /// Rolls it back, and [identifies the rows](Device::rows_read) that it began with. It fails as `Busy` if another
+    /// handle commits in between.
+    #[doc(hidden)]
+    pub fn roll_back_to_rows(mut self, names: &[String]) -> Result<Option<RowsRead>> {
+        let database = &mut self.database.0;
+        let snapshot = database.seen_version();
+        database.abandon_unfinished();
+        database.read(|it| match it.seen_version() == snapshot {
+            true => Ok(it.rows().rows_read(names)?),
+            false => Err(Error::ReadIsStale),
+        })
     }
 
     /// As [`Device::replace_counters`].

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use circlestore::{Device, Error, FeedBatch, FeedCursor, FeedKind, FeedQuery, Value};
+use circlestore::{Audience, Device, Error, FeedBatch, FeedCursor, FeedKind, FeedQuery, Value};
 use circlestore_rows::Error::UnknownCursor;
 
 use super::{
@@ -77,7 +77,7 @@ impl PostgresCopy {
             limit: None,
         };
         let page = device.feed(name, query)?;
-        transaction.apply(&self.server, page.batches)?;
+        transaction.apply(&self.server, page.batches, &page.loading)?;
         match transaction.cursor.filter(|_| !page.more) {
             Some(cursor) => self.commit(transaction, cursor, device, name)?,
             None => self.transaction = Some(transaction),
@@ -127,6 +127,10 @@ impl PostgresCopy {
             }
             stored::create(&self.server, name, device.store())?;
             renew_consumer(device, name)?;
+            // Without the row that names this store, such tables could be another store's.
+            if found.updated_at.is_some() {
+                found.layout.look_again(&self.server)?;
+            }
             for table in &found.layout.0 {
                 table.empty(&self.server)?;
             }
@@ -184,7 +188,12 @@ impl PostgresCopy {
 }
 
 impl Transaction {
-    fn apply(&mut self, server: &Server, batches: Vec<FeedBatch>) -> Result<()> {
+    fn apply(
+        &mut self,
+        server: &Server,
+        batches: Vec<FeedBatch>,
+        loading: &[Audience],
+    ) -> Result<()> {
         let mut net = NetChanges::default();
         for batch in batches {
             match batch.kind {
@@ -201,6 +210,10 @@ impl Transaction {
             batch.changes.into_iter().for_each(|change| net.add(change));
             self.cursor = Some(batch.cursor);
             self.position = Some(batch.position.0.cast_signed());
+        }
+        // The device hides them too. Their old rows would show half of each write that spans them and the store.
+        if self.position.is_some() {
+            loading.iter().for_each(|it| net.clear(*it));
         }
         net.write(server, &mut self.layout)
     }

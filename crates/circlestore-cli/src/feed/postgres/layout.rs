@@ -5,7 +5,7 @@ use std::{thread, time::Duration};
 pub use circlestore::schema::quote;
 use circlestore::{FeedBatch, FeedChange, FeedColumn, FeedTable};
 use serde::{Deserialize, Serialize};
-use tokio_postgres::error::SqlState;
+use tokio_postgres::{error::SqlState, types::ToSql};
 
 use super::{
     PostgresError, oversize,
@@ -17,6 +17,8 @@ use crate::Result;
 
 /// Each table's primary key: see [`super::rows::RowId`].
 pub const ROW_ID: &str = "circlestore_row";
+/// That key's constraint is named by this and the table's id.
+const KEY_PREFIX: &str = "circlestore_key_";
 /// PostgreSQL cuts a longer name short.
 const NAME_BYTES: usize = 63;
 const PAUSE_FOR_READERS: Duration = Duration::from_millis(200);
@@ -52,6 +54,41 @@ pub struct CopiedColumn {
 }
 
 impl Layout {
+    /// Takes the copy's tables as PostgreSQL has them. A restore can leave them newer or older than the stored layout.
+    /// Their columns have no ids, and so are matched by name.
+    pub fn look_again(&mut self, server: &Server) -> Result<()> {
+        let select = "SELECT conrelid, substr(conname, length($2) + 1), relname::text,
+              array_agg(attname::text ORDER BY attnum), array_agg(atttypid::regtype::text ORDER BY attnum)
+            FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class ON pg_class.oid = conrelid
+            JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum > 0 AND NOT attisdropped AND attname <> $3
+            WHERE connamespace = to_regnamespace($1) AND contype = 'p' AND starts_with(conname, $2) GROUP BY 1, 2, 3";
+        let column = |(name, kind): (&str, &str)| CopiedColumn {
+            id: String::new(),
+            name: quote(name),
+            declared: ColumnType::named(kind),
+            actual: ColumnType::named(kind),
+            is_converting: false,
+        };
+        let found = server.query(select, &[&server.schema(), &KEY_PREFIX, &ROW_ID])?;
+        let tables = found.iter().map(|row| CopiedTable {
+            oid: row.get(0),
+            id: row.get(1),
+            name: quote(row.get(2)),
+            columns: (row
+                .get::<_, Vec<_>>(3)
+                .into_iter()
+                .zip(row.get::<_, Vec<_>>(4)))
+            .map(column)
+            .collect(),
+            has_oversize: false,
+        });
+        for table in tables {
+            self.0.retain(|it| it.oid != table.oid && it.id != table.id);
+            self.0.push(table);
+        }
+        Ok(())
+    }
+
     /// Alters the tables, so that the indexes, grants and views that people have added to them stay.
     pub fn follow(&mut self, server: &Server, batch: &FeedBatch) -> Result<()> {
         let tables = &batch.tables;
@@ -143,7 +180,32 @@ impl CopiedTable {
 
     pub fn empty(&self, server: &Server) -> Result<()> {
         oversize::forget_all(server, self)?;
-        server.script(&format!("DELETE FROM {}", self.path(server)))
+        self.clear(server, "", &[])
+    }
+
+    /// Removes rows that nobody has deleted. So it fails if that would run the action of someone's foreign key.
+    pub fn clear(
+        &self,
+        server: &Server,
+        picked: &str,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<()> {
+        let path = self.path(server);
+        let delete = format!(
+            "WITH gone AS (DELETE FROM {path} {picked} RETURNING 1) SELECT FROM gone LIMIT 1"
+        );
+        if server.query(&delete, parameters)?.is_empty() {
+            return Ok(());
+        }
+        let acting = "SELECT conname::text FROM pg_catalog.pg_constraint
+            WHERE confrelid = to_regclass($1) AND confdeltype IN ('c', 'n', 'd')";
+        match server.query(acting, &[&path])?.first() {
+            Some(key) => Err(PostgresError::Refused(format!(
+                "rows of {path} must be replaced or hidden, which would run the ON DELETE of {} (drop that foreign key meanwhile)",
+                key.get::<_, &str>(0)
+            )).into()),
+            None => Ok(()),
+        }
     }
 
     fn reuse_for(&mut self, server: &Server, new: &FeedTable) -> Result<()> {
@@ -312,8 +374,9 @@ impl CopiedColumn {
 /// one of them would fail as deadlocked.
 fn wait_for_readers(server: &Server) -> Result<()> {
     let tables = "SELECT string_agg(conrelid::regclass::text, ', ') FROM pg_catalog.pg_constraint
-        WHERE connamespace = to_regnamespace($1) AND starts_with(conname, 'circlestore_key_')";
-    let Some(tables) = server.query(tables, &[&server.schema()])?[0].get::<_, Option<String>>(0)
+        WHERE connamespace = to_regnamespace($1) AND starts_with(conname, $2)";
+    let Some(tables) =
+        server.query(tables, &[&server.schema(), &KEY_PREFIX])?[0].get::<_, Option<String>>(0)
     else {
         return Ok(());
     };
@@ -340,7 +403,7 @@ fn is_referenced(server: &Server, table: &str, column: Option<&str>) -> Result<b
 }
 
 fn key_name(table: &str) -> String {
-    quote(&format!("circlestore_key_{table}"))
+    quote(&format!("{KEY_PREFIX}{table}"))
 }
 
 /// The same name, quoted. One that PostgreSQL cannot have gets a hash at its end.

@@ -58,11 +58,11 @@ impl NetChanges {
         for table in &mut layout.0 {
             let path = table.path(server);
             if !cleared.is_empty() {
-                let delete = format!(
-                    "DELETE FROM {path} AS copied USING unnest($1::bytea[]) AS cleared (audience)
+                let picked = format!(
+                    "AS copied USING unnest($1::bytea[]) AS cleared (audience)
                      WHERE copied.{ROW_ID} BETWEEN cleared.audience AND cleared.audience || $2"
                 );
-                server.query(&delete, &[&cleared, &&[u8::MAX; 16][..]])?;
+                table.clear(server, &picked, &[&cleared, &&[u8::MAX; 16][..]])?;
             }
             let (mut gone, mut present) = (Vec::new(), Vec::new());
             let changed = tables.remove(&table.id).unwrap_or_default();

@@ -32,6 +32,12 @@ impl ColumnType {
         found.map_or(Self::Text, |(_, it)| it)
     }
 
+    /// The reverse of [`Self::sql`].
+    pub fn named(sql: &str) -> Self {
+        let mut all = [Self::Bigint, Self::Double, Self::Numeric, Self::Bytea].into_iter();
+        all.find(|it| it.sql() == sql).unwrap_or(Self::Text)
+    }
+
     /// The narrowest type that holds this value too.
     pub fn widened_for(self, value: &Value) -> Self {
         match (self, value) {

@@ -15,6 +15,10 @@ fn the_copy_stays_true_in_a_database_that_others_use() {
         a_suspension_empties_the_copy,
         a_replaced_column_keeps_its_unique_index_and_no_swap_cascades,
         a_row_that_is_too_large_is_kept_apart,
+        no_replacement_cascades_into_another_table,
+        tables_that_a_restored_layout_does_not_match_are_copied_again,
+        an_index_outlasts_a_new_key_behind_an_unread_migration,
+        no_commit_has_half_of_a_write_while_a_circle_reloads,
     ]);
 }
 
@@ -236,4 +240,80 @@ fn a_replaced_column_keeps_its_unique_index_and_no_swap_cascades(target: &Target
     agency.write("UPDATE item SET body = iif(id = 1, 'c', 'b')");
     assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
     assert_eq!(target.rows("SELECT count(*) FROM remark"), ["2"]);
+}
+
+fn no_replacement_cascades_into_another_table(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    agency.add(1);
+    target.once(&agency.ben).ok();
+    target.rows(
+        "CREATE TABLE invoice (note bytea REFERENCES note ON DELETE CASCADE); INSERT INTO invoice SELECT circlestore_row FROM note",
+    );
+    for change in ["remove", "add"] {
+        agency.ada.change(&["circle", change, "team", "ben"]);
+    }
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    agency.ben.ok(&["feed", "copy", "--drop"]);
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    assert_eq!(target.rows("SELECT count(*) FROM invoice"), ["1"]);
+}
+
+fn tables_that_a_restored_layout_does_not_match_are_copied_again(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    agency.add(1);
+    target.once(&agency.ben).ok();
+    target.rows("CREATE TABLE old_feed AS TABLE circlestore_feed");
+    agency.migrate("CREATE TABLE extra (id INTEGER PRIMARY KEY); INSERT INTO extra VALUES (7); ALTER TABLE item ADD n INTEGER DEFAULT 3");
+    target.once(&agency.ben).ok();
+    target.rows(
+        "DELETE FROM circlestore_feed; INSERT INTO circlestore_feed TABLE old_feed; ALTER TABLE item DROP body",
+    );
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows("SELECT extra.id, body, n + 1 FROM extra, item"),
+        ["7|new|4"]
+    );
+}
+
+fn an_index_outlasts_a_new_key_behind_an_unread_migration(target: &Target) {
+    let agency = Agency::new("CREATE TABLE bed (id INTEGER PRIMARY KEY, code TEXT)", &[]);
+    agency.write("INSERT INTO bed VALUES (1, 'a')");
+    target.once(&agency.ben).ok();
+    target.rows("CREATE INDEX by_code ON bed (code)");
+    agency.migrate("CREATE TABLE other (id INTEGER PRIMARY KEY)");
+    agency.migrate(
+        "CREATE TABLE new (code TEXT PRIMARY KEY); INSERT INTO new SELECT code FROM bed;
+         DROP TABLE bed; ALTER TABLE new RENAME TO bed",
+    );
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows("SELECT code, to_regclass('by_code') FROM bed"),
+        ["a|by_code"]
+    );
+}
+
+fn no_commit_has_half_of_a_write_while_a_circle_reloads(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    agency.add(1);
+    target.once(&agency.ben).ok();
+    target.rows(
+        "CREATE TABLE half (id bigint); ALTER TABLE half OWNER TO circlestore;
+         CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS
+           'BEGIN INSERT INTO half SELECT 1 FROM note WHERE item IS NOT NULL; RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER at_commit AFTER UPDATE ON item INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION look()",
+    );
+    agency.ada.change(&["circle", "remove", "team", "ben"]);
+    agency.write("UPDATE item SET body = 'freed'; UPDATE note SET item = NULL");
+    for first in [10_000, 20_000, 30_000] {
+        agency.write(&format!(
+            "WITH RECURSIVE n (i) AS (SELECT {first} UNION ALL SELECT i + 1 FROM n LIMIT 10000)
+             INSERT INTO note SELECT '$team', i, NULL FROM n"
+        ));
+    }
+    agency.ada.change(&["circle", "add", "team", "ben"]);
+    let _feed = target.follow(&agency.ben);
+    eventually("the circle has been copied", || {
+        target.rows("SELECT count(*) FROM note") == ["30001"]
+    });
+    assert_eq!(target.rows("SELECT count(*) FROM half"), ["0"]);
 }

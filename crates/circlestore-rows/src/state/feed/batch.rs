@@ -15,6 +15,8 @@ pub struct FeedPage {
     pub batches: Vec<FeedBatch>,
     /// Whether it was cut short, so that another may follow at once.
     pub more: bool,
+    /// The circles that are loading, whose parts these writes therefore lack. Each will be replaced or hidden.
+    pub loading: Vec<Audience>,
 }
 
 /// One step of a consumer's copy.

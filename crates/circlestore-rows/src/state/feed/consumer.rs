@@ -239,7 +239,7 @@ impl<'a> Consumer<'a> {
     ) -> Result<()> {
         if let Some((latest, _)) = self.marks.schema {
             let latest = self.description(latest)?;
-            if latest.kept_by(kept) != latest {
+            if !kept.cover(&latest) {
                 self.erase_all_but(kept)?;
             }
         }
@@ -267,7 +267,10 @@ impl<'a> Consumer<'a> {
                 self.run(update, (kept.encode(), self.id, number))?;
                 schemas.insert(number, (whole, kept));
             } else if let Some((whole, kept)) = schemas.get(&head.schema) {
-                self.run(update, (whole.narrow(&body, kept)?, self.id, number))?;
+                self.run(
+                    update,
+                    (whole.narrow(&body, kept, present)?, self.id, number),
+                )?;
             }
         }
         Ok(())

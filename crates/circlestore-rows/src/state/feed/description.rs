@@ -48,23 +48,39 @@ pub struct FeedColumn {
 pub(super) struct Description(pub Vec<Arc<FeedTable>>);
 
 /// The ids of the tables and columns whose values the store still has, there or in a rebuilt table.
-pub(super) struct KeptValues(BTreeMap<String, BTreeSet<String>>);
+#[derive(Default)]
+pub(super) struct KeptValues {
+    columns: BTreeMap<String, BTreeSet<String>>,
+    /// The tables that have lost a column of their key. A change means nothing without that, so theirs go. They
+    /// are still described, or a consumer would take them for dropped ahead of their rebuild.
+    keyless: BTreeSet<String>,
+}
 
 impl KeptValues {
     pub fn of(schema: &Schema) -> Self {
-        let kept = |table: &Table| {
+        let mut kept = Self::default();
+        for table in &schema.tables {
             let columns = (0..table.columns.len()).filter(|&id| schema.keeps_values_of(table, id));
-            let mut columns = Some(BTreeSet::from_iter(columns)).filter(|it| !it.is_empty())?;
+            let mut columns = BTreeSet::from_iter(columns);
+            if columns.is_empty() {
+                continue;
+            }
             columns.extend(table.hidden_key());
-            // A change means nothing without its row's key.
-            let has_key = table
-                .primary_key
-                .iter()
-                .all(|it| columns.contains(&it.column));
+            for key in &table.primary_key {
+                if columns.insert(key.column) {
+                    kept.keyless.insert(table_id(table));
+                }
+            }
             let ids = columns.into_iter().map(|id| column_id(table, id));
-            has_key.then(|| (table_id(table), ids.collect()))
-        };
-        Self(schema.tables.iter().filter_map(kept).collect())
+            kept.columns.insert(table_id(table), ids.collect());
+        }
+        kept
+    }
+
+    /// Whether no change in those terms has anything to erase.
+    pub fn cover(&self, description: &Description) -> bool {
+        description.kept_by(self) == *description
+            && (description.0.iter()).all(|it| !self.keyless.contains(&it.id))
     }
 }
 
@@ -102,7 +118,7 @@ impl Description {
     /// Its tables and columns whose values are kept.
     pub fn kept_by(&self, kept: &KeptValues) -> Self {
         let keep = |table: &Arc<FeedTable>| {
-            let columns = kept.0.get(&table.id)?;
+            let columns = kept.columns.get(&table.id)?;
             let mut table = FeedTable::clone(table);
             table.columns.retain(|column| columns.contains(&column.id));
             Some(Arc::new(table))
@@ -111,11 +127,14 @@ impl Description {
     }
 
     /// Writes a body again, for a description that [`Self::kept_by`] has made.
-    pub fn narrow(&self, body: &[u8], kept: &Self) -> Result<Vec<u8>> {
+    pub fn narrow(&self, body: &[u8], kept: &Self, values: &KeptValues) -> Result<Vec<u8>> {
         let mut narrowed = Vec::new();
         for (place, before, after) in self.changes_in(body)? {
             let table = &self.0[place];
-            let Some(place) = kept.place_of(table) else {
+            let Some(place) = kept
+                .place_of(table)
+                .filter(|_| !values.keyless.contains(&table.id))
+            else {
                 continue;
             };
             let [before, after] = [&before, &after].map(|row| {

@@ -1,0 +1,15 @@
+# unkeyed-1: a new key erases unread changes
+
+Status: open.
+
+**Found by.** Reading the fix of reports-15.
+
+**How it showed.** A rebuild left out a column of the primary key. The table's writes that a consumer had yet to read were in no batch. The rebuild's batch has all its rows, so a copy ends right.
+
+**Cause.** A drop erases its values from unread batches, and a change names its row by those values.
+
+**Attempt.** Three ways were weighed, and each breaks something. Keeping the key until it is acknowledged breaks the promise that a drop erases, just where a key such as a national id is being removed. Giving the change without its key stops every consumer that looks rows up by it. Giving it the new key needs the row, which may have been deleted.
+
+**Test.** The expected failure `an_unread_write_outlasts_a_rebuild_that_drops_its_key`.
+
+**Cost.** None.
