@@ -10,6 +10,7 @@ import {
 import { CLOSED, type Command, type Host, LONGEST_PAUSE_MS, toError } from "./host.js";
 import { isolated, type Listeners } from "./listeners.js";
 import { checkOptions, commandOf } from "./options.js";
+import { SCHEMA } from "./overview.js";
 import { STRANDED, transact } from "./transaction.js";
 import { Turns } from "./turns.js";
 import type * as T from "./types.js";
@@ -50,7 +51,7 @@ export class Device {
     ({ id: this.#openedAs, store: this.store, user: this.user } = identity);
     this.#host = host;
     this.#listeners = listeners;
-    listeners.onHandOver = () => listeners.watches.forEach((_, watch) => this.#startWatch(watch));
+    listeners.onHandOver = () => listeners.watches.forEach((_, watch) => this.#restartWatch(watch));
   }
 
   /** This device's id. It changes if the device turns out to be a copy, and a `copied` event says so. */
@@ -618,6 +619,18 @@ export class Device {
     this.#attend(watches.get(watch)!.command).catch((error) =>
       isolated(() => watches.get(watch)?.onError(error)),
     );
+  }
+
+  /** A new owner refuses a query that does not compile, so that is tried again after each change to the schema. */
+  #restartWatch(watch: string): void {
+    const { watches } = this.#listeners;
+    const start = async () => watches.has(watch) && this.#attend(watches.get(watch)!.command);
+    start().catch((error) => {
+      isolated(() => watches.get(watch)?.onError(error));
+      if (error.name !== "InvalidSql") return;
+      const ignore = () => {};
+      const stop: T.Unsubscribe = this.watch(SCHEMA, [], () => void start().then(stop, ignore), ignore);
+    });
   }
 
   async #awaitItem(

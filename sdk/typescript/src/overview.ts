@@ -91,3 +91,6 @@ export function watchSyncStatus(device: Device, onStatus: (status: SyncStatus) =
   );
   return () => (unsubscribe(), unwatch());
 }
+
+/** Its rows change with the schema. */
+export const SCHEMA = "SELECT sql FROM sqlite_schema";

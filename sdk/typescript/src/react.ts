@@ -3,7 +3,14 @@
 import { useCallback, useEffect, useState, useSyncExternalStore } from "react";
 
 import type { CirclestoreError, Connection, Device, Parameter, Row, Unsubscribe, Value } from "./api.js";
-import { FAILED_WORK, type FailedWork, type SyncStatus, UNSYNCED, watchSyncStatus } from "./overview.js";
+import {
+  FAILED_WORK,
+  type FailedWork,
+  SCHEMA,
+  type SyncStatus,
+  UNSYNCED,
+  watchSyncStatus,
+} from "./overview.js";
 import { encodeValue } from "./values.js";
 
 export interface LiveQuery<R> {
@@ -18,7 +25,6 @@ export interface LiveArrays extends LiveQuery<Value[]> {
   columns: string[];
 }
 
-const SCHEMA = "SELECT sql FROM sqlite_schema";
 const LOADING = { columns: [], rows: [], loading: true, error: null };
 
 /** The query's rows, kept current. Parameters are compared by value, so an inline array is fine. */

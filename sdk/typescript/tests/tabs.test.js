@@ -231,6 +231,21 @@ test("a live query sees other tabs' writes, before and after a hand-over", async
   await third.page.waitForFunction(() => globalThis.claims === 2);
 });
 
+test("a live query that does not compile at a hand-over gives rows once it does", async () => {
+  const second = await anotherTab();
+  const migrate = async ({ device }, sql) => void (await device.verdict(await device.migrate(sql)));
+  await first.run(migrate, "CREATE VIEW answer AS SELECT 1 AS n");
+  await second.run(({ device }) => {
+    const show = (it) => (globalThis.shown = it.name ?? it[0].n);
+    device.watch("SELECT n FROM answer", [], show, show);
+  });
+  await second.page.waitForFunction(() => globalThis.shown === 1);
+  await first.run(migrate, "DROP VIEW answer");
+  await first.page.close();
+  await second.run(migrate, "CREATE VIEW answer AS SELECT 2 AS n");
+  await second.page.waitForFunction(() => globalThis.shown === 2);
+});
+
 test("a device taken offline stays so for a new tab, and under a new owner", async () => {
   await first.run(({ device }) => device.setOnline(false));
   const second = await anotherTab();
