@@ -13,7 +13,7 @@ import { Schedule } from "./schedule";
 import { type Session, SessionContext } from "./session";
 import { Supplies } from "./supplies";
 import { Teams } from "./teams";
-import { Cleared, SignedOut, UNSAVED } from "./unsaved";
+import { Cleared, SignedOut, Unreadable, UNSAVED } from "./unsaved";
 import { explain, reason } from "./words";
 
 const SCREENS = [
@@ -48,10 +48,11 @@ export function App({ device, setOnline, startOver }: Props) {
     "SELECT name, admin, safety_number FROM circlestore_users WHERE id = ?",
     [device.user],
   );
-  const [counts] = useQuery<{ pending: number; unsaved: number; inbox: number; lost: number }>(
+  const overview = useQuery<{ pending: number; unsaved: number; inbox: number; lost: number }>(
     device,
     COUNTS,
-  ).rows;
+  );
+  const [counts] = overview.rows;
   const photos = usePendingPhotos(device, counts?.pending);
   const loading = useQuery<{ id: string; name: string | null }>(
     device,
@@ -102,12 +103,15 @@ export function App({ device, setOnline, startOver }: Props) {
   }
 
   const [me] = user.rows;
-  if (!me)
+  // Screens without their rows would say that nothing is planned.
+  if (!me || overview.error)
     return (
       <SessionContext value={{ device, me: NOBODY, attempt }}>
         <main className="welcome">
           {user.error ? (
             <p role="alert">{explain(user.error)}</p>
+          ) : me && overview.error ? (
+            <Unreadable error={overview.error} />
           ) : (
             !user.loading && <SignedOut startOver={startOver} />
           )}

@@ -6,7 +6,7 @@ import { recordInNotes } from "./doses";
 import { ALL_DRAFTS, dropDraft } from "./draft";
 import { Photo } from "./photo";
 import { useRows, useSession, visitName } from "./session";
-import { describeItem, reason, STATES } from "./words";
+import { describeItem, explain, reason, STATES } from "./words";
 
 /** These stay in the outbox until they are dismissed. */
 export const UNSAVED = "(kind = 'write' AND state IN ('rejected', 'unknown'))";
@@ -113,6 +113,19 @@ export function SignedOut({ startOver }: { startOver(): Promise<void> }) {
       )}
       <StrandedDrafts />
       <button onClick={() => confirm(question.join("\n")) && startOver()}>Set this phone up again</button>
+    </>
+  );
+}
+
+/** The phone cannot show its records for now, as while it is suspended. */
+export function Unreadable({ error }: { error: CirclestoreError }) {
+  const { length } = useRows("SELECT id FROM circlestore_outbox WHERE state = 'pending'");
+  return (
+    <>
+      <p role="alert">{explain(error)}</p>
+      {length > 0 && (
+        <p>{`Keep this phone. It holds ${length} ${length > 1 ? "changes" : "change"} that nobody else has yet.`}</p>
+      )}
     </>
   );
 }

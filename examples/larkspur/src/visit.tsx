@@ -197,16 +197,24 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
 /** The button is only a courtesy. Every phone refuses a change to a note by anyone but its author. */
 function Note({ note, team }: { note: NoteRow; team: string }) {
   const { device, attempt } = useSession();
-  const [isEditing, setEditing] = useState(false);
+  const [openedWith, setOpenedWith] = useState<string>();
   // It is strict, so that it loses to a correction from her other phone which this one has not seen.
   const correct = (body: string) =>
     device.transaction(
-      (it) => it.execute("UPDATE note SET body = ? WHERE circle = ? AND id = ?", [body, team, note.id]),
+      async (it) => {
+        const key = [team, note.id];
+        const [now] = await it.query<NoteRow>("SELECT body FROM note WHERE circle = ? AND id = ?", key);
+        if (now && now.body !== openedWith) {
+          setOpenedWith(now.body);
+          throw `Not saved, since this note was corrected meanwhile. It now says: “${now.body}”. Save again to replace that.`;
+        }
+        await it.execute("UPDATE note SET body = ? WHERE circle = ? AND id = ?", [body, ...key]);
+      },
       { strict: true },
     );
-  if (isEditing)
+  if (openedWith !== undefined)
     return (
-      <Entry action={(field) => attempt(correct(field("body")).then(() => setEditing(false)))}>
+      <Entry action={(field) => attempt(correct(field("body")).then(() => setOpenedWith(undefined)))}>
         <textarea name="body" aria-label="Correction" defaultValue={note.body} rows={2} required />
         <button>Save correction</button>
       </Entry>
@@ -222,7 +230,7 @@ function Note({ note, team }: { note: NoteRow; team: string }) {
           {when.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })}
         </small>
       </p>
-      {note.author === device.user && <button onClick={() => setEditing(true)}>Correct</button>}
+      {note.author === device.user && <button onClick={() => setOpenedWith(note.body)}>Correct</button>}
     </div>
   );
 }

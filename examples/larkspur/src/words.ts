@@ -4,6 +4,7 @@ import { CirclestoreError, type ItemState, type OutboxItem } from "circlestore";
 
 const REASONS: Record<string, string> = {
   ChangedSinceRead: "Someone else got there first.",
+  Suspended: "The office has suspended this phone. Its records come back if the office reinstates it.",
   UniqueTaken: "That time or name is already taken.",
   DuplicateKey: "Someone else has already added it.",
   CheckFailed: "That would leave an impossible value, such as less than no stock.",

@@ -147,3 +147,28 @@ test("a visit names who made it, giving up another's shift tells him, and yester
   await openVisit(ben, ROSA);
   await sees(ben, "Save and finish visit");
 });
+
+test("an open correction does not replace one that has arrived meanwhile", async (t) => {
+  const { agency, ben } = await morning(t);
+  await writeNote(ben, "Steady");
+  await synced(ben, "SELECT 1");
+  await press(ben, "Correct");
+  for (const words of [["sync"], ["sql", "UPDATE note SET body = 'Newer' WHERE body = 'Steady'"], ["sync"]])
+    await agency.run("ben", ...words);
+  await synced(ben, "SELECT 1");
+  await ben.getByLabel("Correction").fill("Older");
+  await press(ben, "Save correction");
+  await sees(ben, "It now says: “Newer”");
+  const bodies = "SELECT body FROM note WHERE body IN ('Older', 'Newer')";
+  assert.match(JSON.stringify(await synced(ben, bodies)), /Newer/);
+});
+
+test("a suspended phone says so, and shows what it has yet to send", async (t) => {
+  const { agency, ben } = await morning(t);
+  await setOffline(ben, true);
+  await writeNote(ben, "Short of breath");
+  await byTheOffice(agency, "circle", "leave", "Rosa Marchetti");
+  await byTheOffice(agency, "revoke", "Ben Okafor");
+  await ben.getByRole("switch").click();
+  await Promise.all(["has suspended this phone", "1 change"].map((text) => sees(ben, text)));
+});
