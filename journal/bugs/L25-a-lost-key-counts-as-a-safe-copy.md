@@ -18,3 +18,5 @@ That makes more depend on who has connected lately. A relay forgot that whenever
 
 **What is left.** A phone that was lost less than a retention ago still counts. So does the custodian's paper key, or no leaver with a circle of her own could be revoked in such a store.
 [Who keeps a circle's keys](../last-keys.md#a-phone-that-was-lost-lately) has the options.
+
+**The simulation.** In seed 47 an admin's sign-out suspended her, and the other admin then stood down. The run ended with nobody to reinstate her, because it took her suspended phone for a running device and left her paper key unused. She now uses it, and the seed holds.

@@ -418,9 +418,13 @@ pub fn empty_a_circle(world: &mut World) -> Checked {
 /// Whoever has no running device left fetches her paper key, since she may be the only admin, or a
 /// circle's only manager.
 pub fn use_paper_keys(world: &mut World) -> Checked {
+    let members = &world.checker.members;
+    // Nobody else may be left to reinstate it.
+    let is_a_suspended_admins = |id| members.is_admin(id) && members.consent.is_suspended(id);
     let mut present: Vec<_> = world
         .present()
         .into_iter()
+        .filter(|phone| !is_a_suspended_admins(world.phones[*phone].device().id()))
         .filter_map(|phone| user_of(world, phone))
         .collect();
     let papers: Vec<_> = world.checker.members.unused(CodeKind::PaperKey).collect();
