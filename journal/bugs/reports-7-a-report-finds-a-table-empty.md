@@ -13,3 +13,4 @@
 **Test.** `a_change_of_type_waits_for_a_report`, in `tests/cluster/feeds/shared_database.rs`.
 
 **Cost.** A long report delays the copy at a change of type, and readers of every table wait for the rewrite.
+A new column that is filled a commit earlier would do, but dropping the old one takes its indexes and policies. The expected failure is `a_report_that_has_yet_to_read_the_copy_outlasts_a_change_of_type`.

@@ -1,6 +1,6 @@
 //! The copy stays true while other people restore, index, guard and read its database.
 
-use super::{ALL_ROWS, Agency, SCHEMA, Target, play};
+use super::{ALL_ROWS, Agency, Nodes, SCHEMA, Target, play};
 use crate::rig::eventually;
 
 #[test]
@@ -316,4 +316,36 @@ fn no_commit_has_half_of_a_write_while_a_circle_reloads(target: &Target) {
         target.rows("SELECT count(*) FROM note") == ["30001"]
     });
     assert_eq!(target.rows("SELECT count(*) FROM half"), ["0"]);
+}
+
+/// An expected failure: see journal/bugs/reports-7-a-report-finds-a-table-empty.md.
+#[test]
+#[should_panic(expected = "the report has found the table empty")]
+fn a_report_that_has_yet_to_read_the_copy_outlasts_a_change_of_type() {
+    let nodes = Nodes::start();
+    let primary = nodes.leader("postgres");
+    let target = Target::new(&nodes, &primary, 0);
+    let agency = Agency::new(
+        "CREATE TABLE shift (id INTEGER PRIMARY KEY, hours INTEGER)",
+        &[],
+    );
+    agency.write("INSERT INTO shift VALUES (1, 8)");
+    target.once(&agency.ben).ok();
+    agency.write("INSERT INTO shift VALUES (2, 7.5)");
+    let report = "SET statement_timeout = '2min'; BEGIN ISOLATION LEVEL REPEATABLE READ;
+         DO $$ DECLARE file oid = pg_relation_filenode('shift'); BEGIN PERFORM pg_advisory_xact_lock(7);
+           WHILE file = pg_relation_filenode('shift') LOOP PERFORM pg_sleep(0.05), pg_relation_size('shift'); END LOOP;
+         END $$;
+         SELECT count(*) FROM shift";
+    let found = std::thread::scope(|scope| {
+        let report = scope.spawn(|| target.rows(report));
+        eventually("the report has begun", || {
+            !target
+                .rows("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND objid = 7")
+                .is_empty()
+        });
+        target.once(&agency.ben).ok();
+        report.join().unwrap()
+    });
+    assert_eq!(found, ["1"], "the report has found the table empty");
 }
