@@ -15,19 +15,23 @@ from rig import Device, Failed, Relay, settle, try_to_sync, unpacked  # noqa: E4
 VERSION = int(sys.argv[1])
 TASKS = "SELECT audience, id FROM task"
 VOIDED = "SELECT audience, content ->> 'id' FROM circlestore_voided_rows WHERE table_name = 'task'"
+# No device can return version 6's changes of keys, so none is a source. Each sends its own writes again.
+HELD_BACK = {(6, "gate"): "refused", (6, "owing"): "waits"}
 
 
 def pairs(device: Device, sql: str) -> set[tuple[str, str]]:
     return {(audience, task) for audience, task in device.rows(sql)}
 
 
-def assert_refuses_to_lose_rows(admin: Device) -> None:
+def restart_plainly(admin: Device, everyone: list[Device]) -> str:
+    """Says whether the restart is `refused`, or `waits`, because it would give up writes. Otherwise it `goes on`."""
     try:
         admin.run("restart")
     except Failed as failure:
         assert "WouldDestroy" in str(failure), failure
-    else:
-        raise AssertionError("a plain restart gives up what the admin had read")
+        return "refused"
+    try_to_sync(everyone)
+    return "waits" if admin.rows("SELECT 1 FROM circlestore_restart WHERE reason = 'loss'") else "goes on"
 
 
 def check(root: Path) -> None:
@@ -41,11 +45,12 @@ def check(root: Path) -> None:
             device.run("relays", relay.url)
         if root.name != "ended":
             try_to_sync(everyone)
-            if (VERSION, root.name) == (6, "gate"):
-                assert_refuses_to_lose_rows(ada)
-            # No device can return version 6's changes of keys, so none is a source. Each sends its own writes again.
-            ada.run("restart", *(["--destroy"] if VERSION == 6 else []))
-            try_to_sync(everyone * 2)
+            outcome = restart_plainly(ada, everyone)
+            assert outcome == HELD_BACK.get((VERSION, root.name), "goes on"), f"a plain restart: {outcome}"
+            if outcome != "goes on":
+                ada.run("restart", "--destroy")
+                try_to_sync(everyone)
+            try_to_sync(everyone)
             ada.run("restart", "--end")
             try_to_sync(everyone)
         settle(*everyone)
