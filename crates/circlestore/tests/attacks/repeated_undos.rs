@@ -526,6 +526,33 @@ fn an_undo_leaves_a_reference_that_an_undecided_write_has_cleared_or_inserted() 
     }
 }
 
+fn ben_only_reads(it: &mut Mistake) {
+    it.stage.sync(&[&it.ann]);
+    let _unfinished = it.stage.sync_with(&it.ben, |_, messages| {
+        messages.retain(|it| !matches!(it, ToRelay::Submit { .. }))
+    });
+}
+
+#[test]
+fn a_queued_undo_stops_showing_a_reference_once_its_device_reads_that_it_was_cleared() {
+    for is_in_the_store in [true, false] {
+        let mut it = Mistake::new(Stage::with_schema(SCHEMA), is_in_the_store, DELETE_THE_WARD);
+        let ward = |device: &Device| column(device, "SELECT ward FROM chart");
+        let undo = it.undo_on(&it.ben);
+        assert_eq!(ward(&it.ben), ["w".into()]);
+        run(&it.ann, SET_THE_WARD);
+        run(&it.ann, CLEAR_THE_WARD);
+        ben_only_reads(&mut it);
+        assert_eq!(outcome(&it.ben, undo), ["pending".into()]);
+        assert_eq!(ward(&it.ben), [Value::Null]);
+        it.stage.sync(&[&it.ben, &it.ann]);
+        assert_eq!(
+            [ward(&it.ben), ward(&it.ann)],
+            [[Value::Null], [Value::Null]]
+        );
+    }
+}
+
 #[test]
 fn a_queued_undo_shows_what_the_log_will_give_once_a_write_beneath_it_clears_the_reference() {
     let mut it = Mistake::new(Stage::with_schema(SCHEMA), true, DELETE_THE_WARD);
@@ -534,12 +561,6 @@ fn a_queued_undo_shows_what_the_log_will_give_once_a_write_beneath_it_clears_the
     // Ben's update changes nothing after the next delete, until Ann sets the reference again. It counts all the same.
     run(&it.ben, CLEAR_THE_WARD);
     it.delete = it.ann.execute(DELETE_THE_WARD, &[]).unwrap().write.unwrap();
-    let ben_only_reads = |it: &mut Mistake| {
-        it.stage.sync(&[&it.ann]);
-        let _unfinished = it.stage.sync_with(&it.ben, |_, messages| {
-            messages.retain(|it| !matches!(it, ToRelay::Submit { .. }))
-        });
-    };
     let ward = |device| column(device, "SELECT ward FROM chart");
     let ben = it.ben.clone();
     ben_only_reads(&mut it);
