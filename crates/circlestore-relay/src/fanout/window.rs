@@ -308,6 +308,17 @@ mod tests {
         }
     }
 
+    // Known issue C9.
+    #[test]
+    #[should_panic(expected = "data is queued for")]
+    fn a_far_link_that_loses_packets_queues_less_than_two_seconds() {
+        let (_, queued) = saturate_losing(3, 50e3, 600);
+        assert!(
+            queued < Duration::from_secs(2),
+            "data is queued for {queued:?}"
+        );
+    }
+
     #[test]
     fn lost_packets_are_not_taken_for_a_queue() {
         for (percent, bytes_a_second, round_trip_ms) in [

@@ -224,8 +224,19 @@ fn a_column_that_has_both_own_rowids_and_keys_can_be_matched_with_either() {
 
 #[test]
 fn a_rowid_that_the_app_reads_and_binds_is_the_same_on_every_device_if_it_is_the_tables_key() {
+    search_by_bound_rowids("slug TEXT UNIQUE");
+}
+
+// Known issue L26.
+#[test]
+#[should_panic(expected = "finds another row")]
+fn a_rowid_that_the_app_reads_and_binds_is_the_same_on_every_device_if_the_table_has_another_key() {
+    search_by_bound_rowids("slug TEXT PRIMARY KEY");
+}
+
+fn search_by_bound_rowids(column: &str) {
     let schema =
-        "CREATE TABLE page (slug TEXT UNIQUE); CREATE VIRTUAL TABLE page_search USING fts5(body)";
+        &format!("CREATE TABLE page ({column}); CREATE VIRTUAL TABLE page_search USING fts5(body)");
     let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
     writer.rows.start_capture().unwrap();
     for slug in ["warfarin", "aspirin"] {
@@ -241,7 +252,7 @@ fn a_rowid_that_the_app_reads_and_binds_is_the_same_on_every_device_if_it_is_the
         .read("SELECT rowid FROM page_search('warfarin')")
         .concat();
     let found = reader.read(&format!("SELECT slug FROM page WHERE rowid = {rowid}"));
-    assert_eq!(found, ["warfarin"]);
+    assert_eq!(found, ["warfarin"], "the reader finds another row");
 }
 
 #[test]

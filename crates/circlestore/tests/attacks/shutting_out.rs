@@ -532,6 +532,15 @@ fn one_new_key_of_the_store_ends_what_all_codes_open_that_were_used_ten_minutes_
     assert_eq!(column(&stage.hire("Ben"), "SELECT body FROM note").len(), 3);
 }
 
+// Known issue admitted-bb: the key stays in use for ten minutes.
+#[test]
+#[should_panic(expected = "the used link opens the key in use")]
+fn a_used_link_opens_no_key_that_seals_the_stores_later_writes() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    try_a_used_link(&mut stage, &ada, Audience::Store);
+}
+
 fn try_a_used_link(stage: &mut Stage, maker: &Device, audience: Audience) {
     let code = maker.link(Invitation::WEEK).unwrap().code;
     stage.sync(&[maker]);
