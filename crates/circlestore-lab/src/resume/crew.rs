@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io::{BufRead, BufReader, Write},
+    ops::Range,
     path::Path,
     process::{Child, Command, Stdio},
     thread,
@@ -10,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use circlestore::{Audience, Device, ItemState, Options, WriteId};
+use circlestore::{Audience, Device, ItemState, LogQuery, Options, Position, Subject, WriteId};
 use circlestore_protocol::Hash;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -30,8 +31,10 @@ pub enum Order {
     Sync,
     /// Makes so many writes, and sends them. Gives their number.
     Work(usize),
-    /// Writes at the peak's pace until a write is saved. Gives that time, and the number of writes.
-    WorkUntilSaved,
+    /// Stays connected until the store and each of its circles have been trimmed past this position.
+    Outlast(Position),
+    /// These devices write at the peak's pace until a write is saved. Gives that time, and the number of writes.
+    WorkUntilSaved(Range<usize>),
 }
 
 /// The number of rows and the digest of each audience.
@@ -109,9 +112,14 @@ pub fn serve(folder: &Path) -> Result<()> {
             }
             Order::Sync => answer(&devices, 8, look),
             Order::Work(writes) => answer(&devices, 8, |it| work(it, writes)),
-            Order::WorkUntilSaved => {
+            Order::Outlast(position) => {
+                let _following = Vec::from_iter(devices.iter().map(Device::follow));
+                answer(&devices, 8, |it| outlast(it, position))
+            }
+            Order::WorkUntilSaved(range) => {
+                let devices = &devices[range.start..range.end.min(devices.len())];
                 following.extend(devices.iter().map(Device::follow));
-                answer(&devices, DEVICES, work_until_saved)
+                answer(devices, DEVICES, work_until_saved)
             }
         }?;
     }
@@ -125,7 +133,7 @@ fn answer<T: Serialize + Send>(
     job: impl Fn(&Device) -> Result<T> + Sync,
 ) -> Result<()> {
     thread::scope(|scope| {
-        let shares = devices.chunks(devices.len().div_ceil(at_once));
+        let shares = devices.chunks(devices.len().div_ceil(at_once).max(1));
         let threads =
             shares.map(|it| scope.spawn(|| it.iter().map(&job).collect::<Result<Vec<_>>>()));
         let mut results = Vec::new();
@@ -161,6 +169,30 @@ fn work(device: &Device, writes: usize) -> Result<usize> {
     }
     device.sync(Some(PATIENCE))?;
     Ok(writes)
+}
+
+fn outlast(device: &Device, position: Position) -> Result<()> {
+    let began = Instant::now();
+    for audience in device.status()?.audiences.into_keys() {
+        let query = LogQuery {
+            audience,
+            subject: Subject::Writes,
+            after: position,
+            limit: 1,
+        };
+        // An audit fails if the log is trimmed beneath it.
+        while !device
+            .log_forwards(&query)
+            .is_ok_and(|it| it.after > position)
+        {
+            ensure!(
+                began.elapsed() < PATIENCE,
+                "{audience} is not trimmed; it may have too few writes for a checkpoint"
+            );
+            thread::sleep(Duration::from_secs(1));
+        }
+    }
+    Ok(())
 }
 
 fn work_until_saved(device: &Device) -> Result<(SystemTime, u32)> {

@@ -36,13 +36,27 @@ pub struct Arguments {
     /// How long devices report before the admin restarts the store, in seconds
     #[arg(long, default_value_t = 20)]
     wait: u64,
+    /// The relay's retention, such as 10s. The day then lasts until every audience has been trimmed past the backup
+    #[arg(long, value_name = "TIME")]
+    retention: Option<String>,
+    /// How many teams of six stay away until all other devices have saved a new write
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=(crew::DEVICES / MEMBERS) as i64))]
+    away: u32,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let (folder, began) = (tempfile::tempdir()?, Instant::now());
     let path = |name| folder.path().join(name);
     let tell = |what| eprintln!("{what} after {:.0?}", began.elapsed());
-    let relay = RelayProcess::start(&path("relay"), &[])?;
+    let away = arguments.away as usize * MEMBERS;
+    ensure!(away < arguments.devices as usize, "some devices must stay");
+    let flags = Vec::from_iter(
+        arguments
+            .retention
+            .iter()
+            .map(|it| format!("--retention={it}")),
+    );
+    let relay = RelayProcess::start(&path("relay"), &flags)?;
     let address = relay.url.trim_start_matches("ws://").to_owned();
     let store = NewStore {
         relays: vec![relay.url.clone()],
@@ -61,17 +75,22 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut copy = Command::new("cp");
     copy.arg("-R").args([path("relay"), path("backup")]);
     ensure!(copy.status()?.success(), "the backup failed");
-    let relay = RelayProcess::start_at(&path("relay"), &address, &[])?;
-    let following = admin.follow();
+    let relay = RelayProcess::start_at(&path("relay"), &address, &flags)?;
+    let (backed_up, following) = (admin.status()?.position, admin.follow());
     let day: Vec<u64> = crews.ask(|_| Order::Work(arguments.writes))?;
+    if arguments.retention.is_some() {
+        crews.ask::<()>(|_| Order::Outlast(backed_up))?;
+        tell("every audience is trimmed past the backup");
+    }
     crews.ask::<Seen>(|_| Order::Sync)?;
     admin.sync(Some(PATIENCE))?;
     tell("the day is over");
 
     // A relay that finds its folder to be a copy stops its stores, as after `restore`.
     drop((following, relay));
-    let _relay = RelayProcess::start_at(&path("backup"), &address, &[])?;
-    crews.send(|_| Order::WorkUntilSaved)?;
+    let _relay = RelayProcess::start_at(&path("backup"), &address, &flags)?;
+    let away_in = |crew| if crew == 0 { away } else { 0 };
+    crews.send(|crew| Order::WorkUntilSaved(away_in(crew)..crew::DEVICES))?;
     std::thread::sleep(Duration::from_secs(arguments.wait));
     let restarted = SystemTime::now();
     admin.restart_store()?;
@@ -89,13 +108,23 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         since(SystemTime::now())
     );
 
-    let (mut saved, later): (Vec<SystemTime>, Vec<u64>) =
+    let (mut saved, mut later): (Vec<SystemTime>, Vec<u64>) =
         crews.answers::<(SystemTime, u64)>()?.into_iter().unzip();
     saved.sort();
     let [half, most, all] = [50, 99, 100].map(|it| since(saved[(saved.len() - 1) * it / 100]));
     println!(
         "a new write is saved on half the devices after {half:.1} s, on 99% after {most:.1} s, on all after {all:.1} s"
     );
+    if away > 0 {
+        let returned = Instant::now();
+        let answers: Vec<(SystemTime, u64)> =
+            crews.ask(|crew| Order::WorkUntilSaved(0..away_in(crew)))?;
+        later.extend(answers.iter().map(|it| it.1));
+        println!(
+            "the {away} that were away have saved one {:.1?} after their return",
+            returned.elapsed()
+        );
+    }
     crews.ask::<Seen>(|_| Order::Sync)?;
     check(
         crews.ask(|_| Order::Sync)?,
@@ -115,7 +144,11 @@ fn staff(admin: &Device, crews: &mut Crews, arguments: &Arguments) -> Result<()>
         .collect::<Result<Vec<_>>>()?;
     admin.sync(Some(PATIENCE))?;
     let shares = Vec::from_iter(codes.chunks(crew::DEVICES));
-    let users: Vec<UserId> = crews.ask(|crew| Order::Join(shares[crew].to_vec()))?;
+    let mut users: Vec<UserId> = crews.ask(|crew| Order::Join(shares[crew].to_vec()))?;
+    // Otherwise a circle could have one member present, and would wait for the admin's choice.
+    if arguments.away > 0 {
+        users.truncate(users.len() / MEMBERS * MEMBERS);
+    }
     admin.sync(Some(PATIENCE))?;
     let (mut users, mut circles) = (users.into_iter().cycle(), Vec::new());
     for number in 0..arguments.circles {
