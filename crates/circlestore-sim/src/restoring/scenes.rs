@@ -5,6 +5,7 @@ mod absent;
 mod going_on;
 mod lost_migrations;
 mod reopening;
+mod rules;
 mod sources;
 
 use std::collections::BTreeSet;

@@ -223,3 +223,67 @@ fn restoring_again_opens_such_a_circle_if_the_store_goes_back_to_the_backup() {
         it.end_with_applied(backed_up)
     });
 }
+
+/// [resume-2]
+#[test]
+#[should_panic(expected = "the circle stays closed")]
+fn such_a_circle_opens_although_its_members_report_only_after_the_restart() {
+    play_on(Stage::trim_soon, |it| {
+        it.outlast_the_reference_history(ROUNDS)?;
+        it.story.write(ANN, &[Audience::Store, it.team], "")?;
+        it.sync(&[ANN, BEA, CY])?;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[])?;
+        it.restart_with(&[ANN, BEA, CY])?;
+        assert!(it.reasons_to_wait()?.is_empty(), "the circle stays closed");
+        Ok(())
+    });
+}
+
+/// [K34]
+#[test]
+#[should_panic(expected = "the store stays closed")]
+fn a_store_opens_from_an_old_backup_although_its_only_source_is_gone() {
+    play_on(Stage::trim_soon, |it| {
+        it.outlast_the_retention()?;
+        it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        it.lose(Restore::Declared)?;
+        it.sync(&[DAN])?;
+        it.story.stage.players[DAN].is_gone = true;
+        it.story.restart(ADMIN, Audience::Store, Some(DAN))?;
+        it.sync(&[ADMIN])?;
+        it.put_out(ADMIN, Audience::Store, DAN)?;
+        it.sync(&[ADMIN])?;
+        (it.story).ask(ADMIN, "restart at any cost".into(), |admin| {
+            admin.restart_store_with(circlestore::Allow::DESTROY)
+        })?;
+        let held = it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        assert!(!it.is_pending(held)?, "the store stays closed");
+        Ok(())
+    });
+}
+
+/// [voided-2]
+#[test]
+#[should_panic(expected = "it has nothing to compare with")]
+fn a_list_is_restored_by_a_device_that_returns_after_the_log_has_been_trimmed() {
+    play_on(Stage::trim_soon, |it| {
+        it.sync(&[])?;
+        it.write(CY, Audience::Store, "")?;
+        it.sync(&[CY, EVE])?;
+        it.story.stage.players[CY].is_gone = true;
+        it.lose(Restore::Declared)?;
+        it.restart_with(&[ANN, BEA])?;
+        it.outlast_the_reference_history(0)?;
+        it.sync(&[EVE])?;
+        let restored = it
+            .story
+            .stage
+            .device(EVE)
+            .restore_voided_rows(Audience::Store)?;
+        assert_eq!(restored.left, 0, "it has nothing to compare with");
+        Ok(())
+    });
+}
