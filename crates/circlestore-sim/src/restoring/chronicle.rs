@@ -7,7 +7,7 @@ use std::{
 
 use circlestore::{Audience, DeviceId, Position, StoreId, UserId, WriteId};
 use circlestore_protocol::{
-    Change, CircleChange, Entry, Hash, RecoveryChange, Rosters, StoreChange,
+    Change, CircleChange, Entry, Hash, RecoveryChange, Rosters, StoreChange, codec::digest,
 };
 use circlestore_relay::record::FullRecord;
 
@@ -30,6 +30,14 @@ pub struct History {
 impl History {
     pub fn has(&self, id: WriteId) -> bool {
         self.records.iter().any(|it| it.record.entry.stamp.id == id)
+    }
+
+    pub fn has_part(&self, id: WriteId, audience: Audience) -> bool {
+        let entries = self.records.iter().map(|it| &it.record.entry);
+        let mut writes = entries
+            .filter(|it| it.stamp.id == id)
+            .flat_map(Entry::write);
+        writes.any(|it| it.part(audience).is_some())
     }
 
     pub fn reads(&self, device: DeviceId, audience: Audience) -> bool {
@@ -87,6 +95,10 @@ pub struct Chronicle {
     pub times_logged: BTreeMap<(WriteId, Audience), usize>,
     /// Everyone whom any history has put out.
     pub ever_out: BTreeSet<(Audience, UserId)>,
+    /// The changes of every history that a resumed log must not silently lack, each with its position.
+    weighty: BTreeSet<(Position, Hash, Audience)>,
+    /// The audiences in which some resume has lacked one.
+    doubted: BTreeSet<Audience>,
     devices: BTreeSet<DeviceId>,
     /// Who has been given each key, by its commitment.
     holders: BTreeMap<Hash, BTreeSet<DeviceId>>,
@@ -109,6 +121,8 @@ impl Chronicle {
             is_resume_repeated: false,
             times_logged: BTreeMap::new(),
             ever_out: BTreeSet::new(),
+            weighty: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             devices: BTreeSet::new(),
             holders: BTreeMap::new(),
             diary,
@@ -121,6 +135,11 @@ impl Chronicle {
 
     pub fn note_asked(&mut self, change: WriteId) {
         self.asked.insert(change, self.resumes.len());
+    }
+
+    /// Whether a relay has had a reason to hold an audience's writes until its members are confirmed.
+    pub fn may_be_held(&self, audience: Audience) -> bool {
+        self.doubted.contains(&audience)
     }
 
     pub fn follow(&mut self, full: Arc<FullRecord>) -> Checked {
@@ -205,6 +224,15 @@ impl Chronicle {
             }
             _ => {}
         }
+        if matches!(
+            roster.change,
+            Change::Recovery(_)
+                | Change::Store(StoreChange::Revoke { .. } | StoreChange::Propose(_))
+                | Change::Circle(CircleChange::Remove { .. })
+        ) {
+            self.weighty
+                .insert((position, digest("entry", entry), roster.audience));
+        }
         for it in &mut self.cautions {
             it.is_lifted |= (it.has_resumed || it.removal.change == id)
                 && !self.history.has_member(it.removal.from, it.removal.user);
@@ -213,6 +241,11 @@ impl Chronicle {
     }
 
     fn follow_resume_of_the_store(&mut self, position: Position, id: WriteId) {
+        let logged = self.history.records.iter().map(|it| &it.record);
+        let logged =
+            BTreeSet::from_iter(logged.map(|it| (it.position(), digest("entry", &it.entry))));
+        let lacking = (self.weighty.iter()).filter(|it| !logged.contains(&(it.0, it.1)));
+        self.doubted.extend(lacking.map(|it| it.2));
         // An earlier resume is returned like any other change, and starts nothing. But one that got no receipt can
         // also be signed again, for the same position.
         self.is_resume_repeated = !self.resumes.insert((position, id));

@@ -9,7 +9,8 @@ use std::{
 };
 
 use circlestore::{
-    Audience, AudienceState, Device, ItemState, OutboxItem, Position, UserId, Value, WriteId,
+    Audience, AudienceState, Device, DeviceId, ItemState, OutboxItem, Position, UserId, Value,
+    WriteId,
 };
 
 use crate::violation::{Checked, ensure};
@@ -181,10 +182,21 @@ pub fn unconfirmed(device: &Device) -> Checked<Vec<Audience>> {
         .collect())
 }
 
-/// Whether the device gives this reason for which something waits.
-pub fn is_told_of(device: &Device, reason: &str) -> Checked<bool> {
-    let sql = "SELECT 1 FROM circlestore_restart WHERE reason = ?";
-    Ok(!device.query(sql, &[reason.into()])?.rows.is_empty())
+/// The devices that one names with this reason for which something waits, each with its audience.
+pub fn named_for(device: &Device, reason: &str) -> Checked<Vec<(Audience, DeviceId)>> {
+    let sql =
+        "SELECT audience, device FROM circlestore_restart WHERE reason = ? AND device NOT NULL";
+    let rows = device.query(sql, &[reason.into()])?.rows;
+    Ok(rows
+        .iter()
+        .map(|it| (parsed(&it[0]), parsed(&it[1])))
+        .collect())
+}
+
+/// The notes that a device has as rows or as conflicts, whatever its outbox says of them.
+pub fn notes_held(device: &Device) -> Checked<Vec<Note>> {
+    let applied = notes(device, "SELECT id, audience FROM note")?;
+    Ok([applied, notes_in(device, "circlestore_conflicts")?].concat())
 }
 
 fn notes_in(device: &Device, table: &str) -> Checked<Vec<Note>> {

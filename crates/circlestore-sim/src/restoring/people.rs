@@ -13,7 +13,10 @@ use super::{
     ledger::{self, View, Written},
     verdict::Loss,
 };
-use crate::{stage::Stage, violation::Checked};
+use crate::{
+    stage::Stage,
+    violation::{Checked, ensure},
+};
 
 #[derive(Clone)]
 pub struct Backup {
@@ -259,7 +262,6 @@ impl Story {
         }
         let kept = self.writes.iter().map(|it| history.has(it.id)).collect();
         self.losses.push(Loss {
-            how,
             views,
             kept,
             had_lost,
@@ -364,8 +366,15 @@ impl Story {
         self.stage.device(ADMIN).ask_restart_status()?;
         self.stage.players[ADMIN].call_for_a_sync();
         self.let_pass(20)?;
-        (ledger::unconfirmed(&self.stage.device(ADMIN))?.into_iter())
-            .try_for_each(|it| self.confirm(ADMIN, it))
+        for audience in ledger::unconfirmed(&self.stage.device(ADMIN))? {
+            ensure!(
+                self.chronicle.may_be_held(audience),
+                Liveness,
+                "{audience} is held, although no resume has lacked a change that took a right away there"
+            );
+            self.confirm(ADMIN, audience)?;
+        }
+        Ok(())
     }
 
     /// The absent return, and people answer what they are asked, until every device that the log knows is current.
@@ -402,8 +411,9 @@ impl Story {
             self.let_pass(80)?;
             // Everyone who can has reported by now, so no source will keep what she is told would be lost.
             // After the long silence, neither will a source that has yet to publish.
-            let is_told_of = |reason| ledger::is_told_of(&self.stage.device(ADMIN), reason);
-            if (turn > 1 && is_told_of("loss")?) || (turn > 4 && is_told_of("checkpoint")?) {
+            if (turn > 1 && self.is_told_of_a_true_loss()?)
+                || (turn > 4 && self.is_told_of_a_failed_source()?)
+            {
                 self.stage.diary.count("resume: a loss is accepted");
                 let restart = |it: &Device| it.restart_store_with(circlestore::Allow::DESTROY);
                 self.ask(ADMIN, "restart at any cost".into(), restart)?;
@@ -433,6 +443,47 @@ impl Story {
             }
         }
         self.settle()
+    }
+
+    /// Whether the admin is told of a loss by a device that does hold a write which the log lacks.
+    fn is_told_of_a_true_loss(&self) -> Checked<bool> {
+        for (audience, player) in self.named_to_the_admin("loss")? {
+            let is_lost = |it: &ledger::Note| {
+                it.1 == audience
+                    && !self
+                        .chronicle
+                        .history
+                        .has_part(self.writes[it.0].id, audience)
+            };
+            if ledger::notes_held(&self.stage.device(player))?
+                .iter()
+                .any(is_lost)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether she is told that the store waits for a source which can no longer publish.
+    fn is_told_of_a_failed_source(&self) -> Checked<bool> {
+        let mut sources = self.named_to_the_admin("checkpoint")?.into_iter();
+        Ok(sources
+            .any(|(audience, it)| audience == Audience::Store && !self.present().contains(&it)))
+    }
+
+    /// The players whose devices the admin's status names for this reason, each with its audience.
+    fn named_to_the_admin(&self, reason: &str) -> Checked<Vec<(Audience, usize)>> {
+        let player = |id| {
+            self.stage
+                .players
+                .iter()
+                .position(|it| it.device.id() == id)
+        };
+        let named = ledger::named_for(&self.stage.device(ADMIN), reason)?.into_iter();
+        Ok(named
+            .filter_map(|(audience, id)| Some((audience, player(id)?)))
+            .collect())
     }
 
     /// The players who are still there, and whom the log has in the store.

@@ -7,13 +7,11 @@ use circlestore::{Audience, ItemState, OutboxItem};
 use super::{
     ADMIN, Story,
     ledger::{self, Note, Verdict, View},
-    people::Restore,
 };
 use crate::violation::{Checked, ensure};
 
 /// How things stood when the relay lost its log.
 pub struct Loss {
-    pub how: Restore,
     /// Each player's.
     pub views: Vec<View>,
     /// For each write so far, whether the backup has it.
@@ -179,9 +177,7 @@ impl Story {
         let is_true = match state {
             Some(ItemState::Applied) => notes.iter().all(|it| verdict(it) != Some(Verdict::Lost)),
             Some(ItemState::Lost) => !applies,
-            Some(ItemState::Rejected) => {
-                !applies || self.losses.iter().any(|it| it.how == Restore::CopiedBack)
-            }
+            Some(ItemState::Rejected) => !applies,
             Some(ItemState::Saved | ItemState::Unknown) => {
                 let error = item.as_ref().and_then(|it| it.error.as_deref());
                 notes.len() > 1 || error != Some(OutboxItem::INCOMPLETE)
