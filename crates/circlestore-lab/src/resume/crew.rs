@@ -31,7 +31,7 @@ pub enum Order {
     Sync,
     /// Makes so many writes, and sends them. Gives their number.
     Work(usize),
-    /// Stays connected until the store and each of its circles have been trimmed past this position.
+    /// Goes on writing until the store and each of its circles have been trimmed past this position. Gives the number of writes.
     Outlast(Position),
     /// These devices write at the peak's pace until a write is saved. Gives that time, and the number of writes.
     WorkUntilSaved(Range<usize>),
@@ -114,7 +114,7 @@ pub fn serve(folder: &Path) -> Result<()> {
             Order::Work(writes) => answer(&devices, 8, |it| work(it, writes)),
             Order::Outlast(position) => {
                 let _following = Vec::from_iter(devices.iter().map(Device::follow));
-                answer(&devices, 8, |it| outlast(it, position))
+                answer(&devices, DEVICES, |it| outlast(it, position))
             }
             Order::WorkUntilSaved(range) => {
                 let devices = &devices[range.start..range.end.min(devices.len())];
@@ -171,9 +171,9 @@ fn work(device: &Device, writes: usize) -> Result<usize> {
     Ok(writes)
 }
 
-fn outlast(device: &Device, position: Position) -> Result<()> {
-    let began = Instant::now();
-    for audience in device.status()?.audiences.into_keys() {
+fn outlast(device: &Device, position: Position) -> Result<u32> {
+    let (began, mut writes) = (Instant::now(), 0);
+    for audience in device.status()?.audiences.into_keys().rev() {
         let query = LogQuery {
             audience,
             subject: Subject::Writes,
@@ -185,14 +185,14 @@ fn outlast(device: &Device, position: Position) -> Result<()> {
             .log_forwards(&query)
             .is_ok_and(|it| it.after > position)
         {
-            ensure!(
-                began.elapsed() < PATIENCE,
-                "{audience} is not trimmed; it may have too few writes for a checkpoint"
-            );
-            thread::sleep(Duration::from_secs(1));
+            ensure!(began.elapsed() < PATIENCE, "{audience} is not trimmed");
+            // Trimming needs a second user's checkpoint, which only more writes make due.
+            // A device that trimming has left behind refuses them while it loads the circle again.
+            writes += u32::from(write(device, audience).is_ok());
+            thread::sleep(Duration::from_secs(3));
         }
     }
-    Ok(())
+    Ok(writes)
 }
 
 fn work_until_saved(device: &Device) -> Result<(SystemTime, u32)> {

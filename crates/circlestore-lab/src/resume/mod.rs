@@ -77,9 +77,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     ensure!(copy.status()?.success(), "the backup failed");
     let relay = RelayProcess::start_at(&path("relay"), &address, &flags)?;
     let (backed_up, following) = (admin.status()?.position, admin.follow());
-    let day: Vec<u64> = crews.ask(|_| Order::Work(arguments.writes))?;
+    let mut day: Vec<u64> = crews.ask(|_| Order::Work(arguments.writes))?;
     if arguments.retention.is_some() {
-        crews.ask::<()>(|_| Order::Outlast(backed_up))?;
+        day.extend(crews.ask::<u64>(|_| Order::Outlast(backed_up))?);
         tell("every audience is trimmed past the backup");
     }
     crews.ask::<Seen>(|_| Order::Sync)?;
