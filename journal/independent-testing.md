@@ -22,7 +22,6 @@ Two more were then mended as that reader proposed. These are still looser than a
 
 | where | what would mend it |
 | --- | --- |
-| its `restoring/people.rs` passes `--destroy` whenever the status says `checkpoint` or `loss` | Require that the source cannot publish, or lacks a write that was read. |
 | its `is_its_key_update` and `lacks_only_cascades` | Require the write's own markers, a strict write, and each row's descent from a kept delete. |
 | its `is_masked` excuses any assignment that changes nothing | Require that the assignment matters without the migration. |
 | `attacks/repeated_undos.rs` | Add a case in which a rebase changes a queued undo's view. |

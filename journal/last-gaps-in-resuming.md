@@ -64,7 +64,7 @@ Each also had four minutes of the story's seeds on an overloaded machine, in whi
 | `revocation_reaches_circles` | `doubts::raise` adds no circles | none |
 | `lost_resume_counts` | `raises_doubt` is false for a recovery's changes | none |
 
-The last five need scenes. No other suite was run against these edits.
+The last five now have scenes, in `restoring/scenes/rules.rs`. No other suite was run against these edits.
 
 ## Timing
 

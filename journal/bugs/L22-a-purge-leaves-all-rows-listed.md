@@ -10,6 +10,6 @@ Status: partly fixed. It keeps the rows that the lost writes changed. It keeps a
 
 **Fix.** Every device keeps hashes of the keys of its latest changes, in 128 KiB (`state/recent_changes.rs`). See [the design](../restoring-lost-changes.md).
 
-**Test.** `a_revoked_device_lists_only_the_touched_rows_of_the_store_or_of_a_circle_with_checkpoints`, in `attacks/voided_rows.rs`.
+**Test.** `a_revoked_device_lists_only_the_touched_rows_of_the_store_or_of_a_circle_with_checkpoints`, in `attacks/voided_rows.rs`. The rest is an expected failure in `attacks/resuming/gaps.rs`.
 
 **Cost.** One hash for each changed row, and one more page written in each transaction that folds.

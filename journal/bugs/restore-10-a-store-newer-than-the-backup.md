@@ -1,16 +1,17 @@
 # restore-10: a store that is newer than the backup cannot be resumed
 
-Status: open. No fix has been built.
+Status: fixed, if the founder's device is left and still keeps the first entry. It does for the retention, and for 256 roster changes.
 
 **Found by** independent testing of backups and restores.
 
-**How it showed.** Every device fails as `UnknownStore`, and keeps its rows.
+**How it showed.** Every device failed as `UnknownStore`, and kept its rows.
 
-**Cause.** A recovery continues a log, and here there is none.
+**Cause.** A recovery continues a log, and here there was none.
 
-**What a fix needs,** from reading the code. Sending the founding entry again is not enough:
+**Fix.** Once its user asks for a restart or for its status, the founder's device returns the first entry with its term (`sync/recovery/founding.rs`). The relay logs it as a returned change, which stops the store in the same append. That log has no secret for stamps, so the recovery goes on as from a backup of version 6. A device's report now counts there once its join has been returned. The relay asks for its token as for any new store, and keeps a deleted store deleted.
 
-- The new log gets another term and another secret for stamps. Every device then has another history from position 1, and proves nothing.
-- So the founder must also bring her terms, and the relay must take her word for them, as it does for a backup from before format 7.
-- The store must be stopped in the same step, or it would take writes on an empty log.
-- The relay may need a token to create stores, which the device no longer has. It must also tell this store from one that its operator has deleted.
+Returning the entry unasked would put a stub on any relay that is merely the wrong one. No other admin can do it, since a device keeps no change from before its own join.
+
+**Test.** `attacks/resuming/new_stores.rs`, and `a_store_that_is_newer_than_the_backup_comes_back_only_with_the_operators_token`.
+
+**Cost.** One message, and `restart --token`. Only the founder's device can return roster changes.

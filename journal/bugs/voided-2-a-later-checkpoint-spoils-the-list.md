@@ -10,6 +10,6 @@ Status: partly fixed. It remains once the log has been trimmed past the resume.
 
 **Fix.** A device with a list asks for no checkpoint past the resume, unless there is no other route (`OfferTerms::PAST_THE_RESUME`). After trimming nobody has the rows at the cut. A lost insert and a later delete whose record has expired then leave the same two states, so no comparison can tell them apart.
 
-**Test.** `a_list_is_restored_although_later_checkpoints_were_published_before_its_device_returned`, in `attacks/voided_rows.rs`.
+**Test.** `a_list_is_restored_although_later_checkpoints_were_published_before_its_device_returned`, in `attacks/voided_rows.rs`. The rest is an expected failure in `restoring/scenes/reopening.rs`.
 
 **Cost.** Such a device may replay more of the log.

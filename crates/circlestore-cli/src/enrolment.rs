@@ -90,7 +90,7 @@ pub fn init(
         relays,
         schema: schema.map_or(Ok(String::new()), |it| input::schema(&it))?,
         user,
-        token: token.map(|it| it.trim_start_matches('\u{feff}').trim().to_owned()),
+        token: token.map(|it| bare_token(&it).to_owned()),
     };
     let (path, options) = (&folder.path, folder.options()?);
     let device = match &from {
@@ -315,4 +315,9 @@ pub fn relays(folder: &FolderArguments, urls: &[String], output: Output) -> Resu
     folder.remember()?;
     let relays = device.relays()?;
     output.reply(json!({ "relays": relays }), printable(&relays.join("\n")))
+}
+
+/// A token without what an editor has put around it.
+pub fn bare_token(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
 }

@@ -34,6 +34,9 @@ pub struct RestartArguments {
     /// Resume the store although connected devices have read writes that it will lack
     #[arg(long, group = "step", conflicts_with = "from")]
     destroy: bool,
+    /// The operator's token for creating stores, if the store is newer than the backup and the relay asks for one
+    #[arg(long, env = "CIRCLESTORE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
 }
 
 /// One thing that an audience is waiting for.
@@ -51,7 +54,11 @@ pub fn run(device: &Device, arguments: RestartArguments, output: Output) -> Resu
         confirm,
         end,
         destroy,
+        token,
     } = arguments;
+    if let Some(token) = token {
+        device.set_restart_token(crate::enrolment::bare_token(&token))?;
+    }
     if status {
         show_status(device, output)
     } else if end {

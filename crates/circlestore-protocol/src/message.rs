@@ -259,6 +259,13 @@ pub enum ToRelay {
         /// The change, and the name of its wraps.
         change: crate::UploadedWrite,
     },
+    /// As `Enrol`, for a store that the relay has lost whole. The log then has only its first entry, and is stopped.
+    ReturnFounding {
+        /// The operator's token for creating stores.
+        token: Option<String>,
+        /// The entry.
+        founding: Box<crate::ReturnedFounding>,
+    },
 }
 
 /// Some of an audience's history.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, AuthorSequences, Chain, CircleId, DeviceId, Entry, Hash, Head, Position,
-    RosterChange,
+    RosterChange, Signature,
     codec::digest,
     message::{Mark, PositionedEntry},
 };
@@ -102,6 +102,24 @@ impl StampedChange {
     /// What a [confirmation](RecoveryChange::Confirm) calls it.
     pub fn name(&self) -> Hash {
         digest("lost change", &(self.position, &self.entry))
+    }
+}
+
+/// A store's first entry, as its founder returns it to a relay whose backup is older than the store.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReturnedFounding {
+    /// The entry.
+    pub entry: Entry,
+    /// The term that it was in, so that every device's history continues the new log.
+    pub term: Option<[u8; 8]>,
+    /// The founding device's, over [`Self::proof`]. Any member has the rest.
+    pub signature: Signature,
+}
+
+impl ReturnedFounding {
+    /// What the founding device signs.
+    pub fn proof(entry: &Entry, term: Option<[u8; 8]>) -> Hash {
+        digest("returned founding", &(entry, term))
     }
 }
 

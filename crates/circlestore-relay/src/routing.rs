@@ -42,6 +42,8 @@ pub enum Request {
     },
     /// Let this device open a circle's closed epoch.
     AskCircleReservation(DeviceId, circlestore_protocol::CircleId),
+    /// Begin an empty log with the first entry of one that was lost, whose signatures were verified with these keys.
+    ReturnFounding(PublicKeys, Box<circlestore_protocol::ReturnedFounding>),
 }
 
 /// Whether a log has the record that a device's mark is of.

@@ -158,3 +158,37 @@ fn a_store_that_has_resumed_can_be_backed_up_and_joined() {
     assert_eq!(ada.change(&["restart"]), "applied");
     assert_eq!(ada.invite("ben").rows("SELECT patient FROM bed"), ["Rosa"]);
 }
+
+#[test]
+fn a_store_that_is_newer_than_the_backup_comes_back_only_with_the_operators_token() {
+    let site = Site::new();
+    let token = site.file("token", "sesame");
+    let mut relay = Relay::new(site.path("relay"))
+        .with(&["--create-token-file", &token, "--no-mirror"])
+        .started();
+    let ([ada, zoe], schema) = (
+        ["ada", "zoe"].map(|it| site.device(it)),
+        site.file("schema.sql", SCHEMA),
+    );
+    let init = [
+        "init", "--relay", &relay.url, "--schema", &schema, "--user", "admin", "--token", "sesame",
+    ];
+    ada.ok(&init);
+    transfer("backup", &site, &relay);
+    zoe.ok(&init);
+    zoe.write("INSERT INTO bed VALUES ('b1', 'Rosa')");
+    zoe.sync();
+
+    restore(&site, &mut relay);
+    zoe.ok(&["restart"]);
+    assert_eq!(zoe.error(&["sync"]), "MayNotCreate");
+    zoe.ok(&["restart", "--status", "--token", "sesame"]);
+    zoe.sync();
+    relay.kill();
+    relay.start();
+    assert_eq!(zoe.invite("yan").rows("SELECT patient FROM bed"), ["Rosa"]);
+
+    transfer("backup", &site, &relay);
+    restore(&site, &mut relay);
+    assert_eq!(zoe.change(&["restart"]), "applied");
+}

@@ -551,6 +551,7 @@ fn vectors_of_files() -> String {
 #[test]
 fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
+    let founding = Log::with_circle().0.entries[0].entry.clone();
     let now = vectors()
         + &checkpoint_vectors()
         + &remaining_vectors()
@@ -572,7 +573,15 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
                 number: 300,
                 audiences: vec![STORE],
             }],
-        ));
+        ))
+        + &line(ToRelay::ReturnFounding {
+            token: Some("sesame".into()),
+            founding: Box::new(circlestore_protocol::ReturnedFounding {
+                signature: founding.signature,
+                entry: founding,
+                term: Some([7; 8]),
+            }),
+        });
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

@@ -137,6 +137,10 @@ impl Admission {
                     filed,
                 );
             }
+            Request::ReturnFounding(signer, founding) => {
+                let entry = founding.entry.trust(self.rosters().id(), signer);
+                self.take_back_founding((entry, founding.term), moment, &mut filed)
+            }
             Request::Submit {
                 signer, submission, ..
             } if desk.halts().stop_the_store(&self.state) => {
@@ -171,6 +175,22 @@ impl Admission {
         let at = self.tip().position;
         let refused = |refusal| SequencerAnswer::Refused { refusal, at };
         (saved.map_or_else(refused, SequencerAnswer::Saved), filed)
+    }
+
+    /// A log that ends with a returned change is stopped, so the store can take no write on this empty one.
+    fn take_back_founding(
+        &mut self,
+        (entry, term): (VerifiedEntry, Option<[u8; 8]>),
+        moment: Moment,
+        filed: &mut Vec<FullRecord>,
+    ) -> Result<EntryReceipt, Refusal> {
+        require(self.tip().position == Position::START, Denial::Stale)?;
+        require(encoded_len(&*entry) <= limits::ENTRY_BYTES, Denial::Invalid)?;
+        let first = self.next();
+        self.rosters().check_change(&entry, first)?;
+        let terms = Vec::from_iter(term.map(|id| circlestore_protocol::Term { id, first }));
+        self.file_returned(vec![(first, entry)], (terms, first), moment, filed)?;
+        Ok(filed.last().ok_or(Denial::Invalid)?.record.receipt())
     }
 
     /// Admits the use of an admin's paper key, since only an admin's device can resume the store. It is logged like
@@ -571,6 +591,7 @@ impl Admission {
     /// The user whom a request is made for.
     pub fn user_behind(&self, request: &Request) -> Option<UserId> {
         match request {
+            Request::ReturnFounding(..) => None,
             Request::Submit { submission, .. } => self.rosters().user_behind(&submission.entry),
             Request::AskReservation(device)
             | Request::AskCircleReservation(device, _)

@@ -173,7 +173,7 @@ impl LogHistory {
     pub fn weigh_mark(&self, terms: &LogTerms, mark: Mark) -> Evidence {
         let terms = terms.through(mark.position);
         let expected = self.stamped(digest_of(terms), mark);
-        weigh(terms, expected.map(|it| it == mark))
+        self.weigh(terms, expected.map(|it| it == mark))
     }
 
     /// The same for a roster change.
@@ -185,7 +185,17 @@ impl LogHistory {
             stamp.previous,
             &change.entry,
         );
-        weigh(terms, expected.map(|it| it == stamp.mac))
+        self.weigh(terms, expected.map(|it| it == stamp.mac))
+    }
+
+    fn weigh(&self, terms: &[Term], is_as_expected: Option<bool>) -> Evidence {
+        let was_always_stamped =
+            (self.secret).is_some_and(|(since, _)| since == Position::START.next());
+        match is_as_expected {
+            Some(true) => Evidence::Genuine,
+            Some(false) if was_always_stamped || !terms.is_empty() => Evidence::False,
+            Some(false) | None => Evidence::Unstamped,
+        }
     }
 
     fn span_at(&self, position: Position) -> Option<&LostSpan> {
@@ -230,12 +240,4 @@ impl LogHistory {
 
 fn digest_of(terms: &[Term]) -> Hash {
     digest("terms", &terms)
-}
-
-fn weigh(terms: &[Term], is_as_expected: Option<bool>) -> Evidence {
-    match is_as_expected {
-        Some(true) => Evidence::Genuine,
-        Some(false) if !terms.is_empty() => Evidence::False,
-        Some(false) | None => Evidence::Unstamped,
-    }
 }

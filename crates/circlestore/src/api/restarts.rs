@@ -87,6 +87,12 @@ impl Device {
         self.write(|database| database.put(STATUS_ASKED, &()))
     }
 
+    /// Gives the operator's token for creating stores. A relay that asks for one does so too before it takes back a store
+    /// that is newer than its backup. The founder's device offers that after [`Self::ask_restart_status`] or a restart.
+    pub fn set_restart_token(&self, token: &str) -> Result<()> {
+        self.write(|database| database.put(restart_records::TOKEN, &token))
+    }
+
     fn queue_request(
         &self,
         request: Request,

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::{Database, Item, Lane, Sql, Task};
 use crate::Result;
 
+/// The operator's token for creating stores, until a relay has the store again.
+pub(crate) const TOKEN: &str = "token for returning the store";
+const WAITED_AT: &str = "stops at which requests have waited";
 const REQUESTS: &str = "restart requests";
 const WAITING: &str = "audiences that wait";
 const DOUBTS: &str = "doubts";
@@ -80,6 +83,28 @@ pub(crate) fn request_of(database: &Database, item: &Item) -> Result<Request> {
         _ => Choice::AllCircles,
     };
     Ok((requests.get(&item.id).copied()).unwrap_or(Request::Resume(unrecorded)))
+}
+
+/// Notes that a stopped relay, whose log is whole up to `intact`, has had so many devices' reports. Returns the
+/// requests that had waited at a relay with another log or more reports. They were decided by what that one knew.
+pub(crate) fn note_stop(
+    database: &Database,
+    (intact, reported): (Position, u32),
+    must_wait: bool,
+) -> Result<Vec<WriteId>> {
+    let before: BTreeMap<WriteId, (Position, u32)> = database.get(WAITED_AT)?.unwrap_or_default();
+    let ids = Vec::from_iter(requests(database)?.into_iter().map(|(id, _)| id));
+    let waiting = ids.iter().filter(|id| must_wait || before.contains_key(id));
+    database.put(
+        WAITED_AT,
+        &BTreeMap::from_iter(waiting.map(|id| (id, (intact, reported)))),
+    )?;
+    let has_lapsed = |id: &WriteId| {
+        before
+            .get(id)
+            .is_some_and(|it| it.0 != intact || it.1 > reported)
+    };
+    Ok(ids.into_iter().filter(has_lapsed).collect())
 }
 
 /// The audiences that took no writes when a relay last said.

@@ -173,10 +173,11 @@ pub(super) fn erase(database: &Database, audience: Audience) -> Result<()> {
     database.run(sql, [audience.to_string()]).map(drop)
 }
 
-/// Puts the writes after `sure` in question. The rows must still be those of the history that they were made in.
+/// Puts the writes after `sure` in question, and those that an earlier loss had taken, which this log may have.
+/// The rows must still be those of the history that they were made in.
 pub(crate) fn question(database: &Database, sure: Position) -> Result<()> {
-    let sql = "SELECT seq FROM circlestore__sent_writes WHERE position > ?";
-    let seqs = database.select(sql, [sure.0.cast_signed()], |row| row.get(0))?;
+    let sql = "SELECT seq FROM circlestore__sent_writes WHERE position > ? OR error = ?";
+    let seqs = database.select(sql, (sure.0.cast_signed(), GIVEN_UP), |row| row.get(0))?;
     (seqs.into_iter()).try_for_each(|seq| question_one(database, seq).map(drop))
 }
 

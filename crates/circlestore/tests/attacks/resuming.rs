@@ -1,6 +1,16 @@
 //! A relay loses the end of its log, and devices go on.
 
-use circlestore::{Audience, CircleId, Device, Invitation, ItemState, Value, WriteId};
+mod gaps;
+mod new_stores;
+
+use circlestore::{
+    Audience, Audit, CircleId, Device, Invitation, ItemState, LogQuery, Subject, Value, WriteId,
+};
+use circlestore_protocol::{
+    Report,
+    codec::{decode, encode},
+    message::ToRelay,
+};
 use circlestore_relay::{mark_as_restored, testing::Memory};
 use futures_util::FutureExt;
 
@@ -722,4 +732,106 @@ fn an_earlier_recovery_leaves_no_rows_with_a_member_whose_removal_the_backup_has
     resume(&mut stage, &backup, &[&ben]);
     settle(&mut stage, &[&ben, &cleo, &ada]);
     assert_eq!([NOTES, VOIDED].map(|it| column(&cleo, it).len()), [0; 2]);
+}
+
+#[test]
+fn a_restart_that_has_waited_does_not_end_the_stop_of_the_next_restore() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let backup = stage.engine.backup();
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &cleo]);
+    restore(&mut stage, &backup);
+    let restart = ada.restart_store().unwrap();
+    try_sync(&mut stage, &[&cleo, &ada]);
+    stage.restart_relay();
+    try_sync(&mut stage, &[&ada]);
+    assert_eq!(outcome(&ada, restart).0, ItemState::Pending);
+
+    restore(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ada), "RelayRestored");
+    assert_eq!(outcome(&ada, restart), rejected("Superseded"));
+}
+
+#[test]
+fn an_admins_made_up_report_does_not_stop_a_store_that_has_always_had_stamps() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let mut report = Box::new(Report::default());
+    report.roster.position = circlestore::Position(1000);
+    let _ = stage.sync_with(&ada, |_, sent| {
+        if matches!(sent[..], [ToRelay::Hello(_), ..]) {
+            sent.push(ToRelay::Report(report.clone()));
+        }
+    });
+    settle(&mut stage, &[&ben, &ada]);
+}
+
+#[test]
+fn an_audit_of_a_stopped_store_fails_at_once() {
+    let (mut stage, [ada, ..], _) = with_team();
+    let backup = stage.engine.backup();
+    restore(&mut stage, &backup);
+    let query = LogQuery {
+        audience: Audience::Store,
+        subject: Subject::Writes,
+        after: circlestore::Position::START,
+        limit: 1,
+    };
+    let (mut audit, connection) = (Audit::new(&ada, "", &query).unwrap(), stage.relay.connect());
+    let error = loop {
+        let message = stage.relay.receive(connection).expect("the audit hangs");
+        match audit.handle(decode(&message).unwrap()) {
+            Ok(answer) => answer
+                .iter()
+                .for_each(|it| stage.relay.send(connection, encode(it))),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.name(), "RelayRestored");
+}
+
+#[test]
+fn a_doubt_that_is_shown_before_a_circles_source_has_published_can_be_answered() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[dan.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    run(&cleo, &note(circle, "dose"));
+    ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    stage.sync(&[&cleo, &ben]);
+    resume(&mut stage, &backup, &[&cleo]);
+    ada.restart(circle.into(), Some(cleo.id())).unwrap();
+    try_sync(&mut stage, &[&ada, &ben]);
+
+    ben.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    let confirmation = ben.confirm_members(circle.into()).unwrap();
+    settle(&mut stage, &[&cleo, &ben, &ada]);
+    assert_eq!(outcome(&ben, confirmation).0, ItemState::Applied);
+    assert_eq!(texts(&ben, NOTES), ["dose"]);
+}
+
+#[test]
+fn a_write_that_was_rejected_after_one_restore_is_applied_once_a_newer_backup_brings_it_back() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let laptop = stage.link(&ada);
+    stage.sync(&[&laptop, &ada]);
+    let older = stage.engine.backup();
+    ada.migrate("ALTER TABLE stock ADD shelf").unwrap();
+    stage.sync(&[&ada, &ben]);
+    let take = write(&ben, TAKE);
+    stage.sync(&[&ben, &ada]);
+    // The newer backup has the write only in its source's checkpoint.
+    resume(&mut stage, &older, &[]);
+    let newer = stage.engine.backup();
+    restore(&mut stage, &older);
+    laptop.restart_store().unwrap();
+    try_sync(&mut stage, &[&laptop, &ben]);
+    assert_eq!(outcome(&ben, take), rejected("SchemaChanged"));
+
+    resume(&mut stage, &newer, &[]);
+    settle(&mut stage, &[&ben, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(9)]);
+    assert_eq!(outcome(&ben, take), (ItemState::Applied, None));
 }

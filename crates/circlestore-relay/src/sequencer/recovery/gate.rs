@@ -98,7 +98,12 @@ impl RecoveryDesk {
                 WriteKind::Vouch(_) => has_state,
                 _ => false,
             };
-            if !is_step || rosters.awaits_resume(audience) || self.halts.hold(audience, rosters) {
+            // A circle's own hold does not stop its source, since the removal that ends the hold waits for that
+            // checkpoint. A source has read no lost removal, and so has no write from after one.
+            if !is_step
+                || rosters.awaits_resume(audience)
+                || self.halts.hold(Audience::Store, rosters)
+            {
                 return Err(Refusal::Restored);
             }
         }

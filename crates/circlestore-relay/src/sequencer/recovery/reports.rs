@@ -140,6 +140,11 @@ impl Reports {
         self.changes.values().flatten().map(|it| it.change.position)
     }
 
+    /// Whether a change that a device has signed, such as its join, has been returned.
+    pub fn has_a_change_by(&self, device: DeviceId) -> bool {
+        (self.changes.values().flatten()).any(|it| it.change.entry.author == device)
+    }
+
     /// The shared copy of a history's terms up to a position.
     pub fn followed(&mut self, terms: &LogTerms, through: Position, is_proven: bool) -> Followed {
         let begun = terms.through(through);

@@ -108,7 +108,7 @@ impl RecoveryDesk {
         // Anyone has the mark of the log's start. A device that the log lacks has read beyond its end.
         let is_believed = match evidence {
             Evidence::Genuine => is_enrolled || mark != MarkCheck::OnTheLog,
-            Evidence::Unstamped => is_enrolled,
+            Evidence::Unstamped => is_enrolled || self.reports.has_a_change_by(device),
             Evidence::False => false,
         };
         // A fork inside a term would pass for the log's own history.

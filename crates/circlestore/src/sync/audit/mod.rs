@@ -176,6 +176,7 @@ impl Audit {
                     "the relay said {close_reason:?}"
                 )));
             }
+            ToDevice::Parted => return Err(Error::RelayRestored),
             ToDevice::Welcome { .. } => {}
             ToDevice::Audit(page) => match self.sought() {
                 Some(position) => self.read_undone(position, page)?,

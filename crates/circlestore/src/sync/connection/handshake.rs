@@ -187,6 +187,7 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
         | (CloseReason::RolledBack | CloseReason::Restarted(_), _) => {
             return Err(Error::RelayRolledBack);
         }
+        (CloseReason::UnknownStore, None) if is_device && recovery::return_founding(syncer)? => {}
         (CloseReason::UnknownStore | CloseReason::UnknownDevice, _) => {
             return Err(Error::UnknownStore);
         }

@@ -7,6 +7,7 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | `reports` | words what the device has, and returns roster changes |
+//! | `founding` | returns the first entry of a store that is newer than the backup |
 //! | `parted` | talks to a relay that will not welcome the device: it reports, and reads the resumed log's rosters |
 //! | `stopped_writes` | meanwhile shows the writes that the log lacks as pending |
 //! | `trust` | decides whether the device may leave its history for that log |
@@ -27,6 +28,7 @@ mod conversion;
 mod doubts;
 mod following;
 mod forgotten_writes;
+mod founding;
 mod later_deletes;
 mod lists;
 mod live;
@@ -50,6 +52,7 @@ pub(super) use self::{
     carrying::note_loaded,
     conversion::convert,
     following::{follow_resumes, leave_for_restarted_log},
+    founding::return_founding,
     lists::{list_before_the_end, list_circles_before, note_write},
     live::{Reporter, poll},
     own_parts::OwnParts,
@@ -255,6 +258,7 @@ pub(super) fn keep_change(
 pub(super) fn note_welcome(batch: &mut ReceiveBatch<'_>, head: Position) -> Result<()> {
     following::note_if_recovered(batch, head)?;
     stopped_writes::show(batch, |_| Ok(()))?;
+    batch.database.forget(restart_records::TOKEN)?;
     stamped_changes::forget_old(batch.database)?;
     sent_writes::forget_old(batch.database)
 }

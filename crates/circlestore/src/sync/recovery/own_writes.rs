@@ -398,7 +398,7 @@ fn settle_sent(
             // A circle that the user has left no longer tells whether it has the write.
             outbox::withdraw_verdict(batch.database, write.id)?;
             sent_writes::forget(batch.database, write)?;
-        } else if parts.keys().all(|it| own.is_in_place(batch, write, *it)) {
+        } else if !write.is_given_up && parts.keys().all(|it| own.is_in_place(batch, write, *it)) {
             sent_writes::settle(batch.database, write, write.position)?;
         } else {
             // The log has it from an earlier recovery, or from another copy of the device, and perhaps with other verdicts.

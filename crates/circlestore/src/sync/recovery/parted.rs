@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Choice, DeviceId, Entry, LogTerms, Position, Resumption, RosterChange, Rosters,
-    Standing, StoreStanding, Submission, WriteId,
+    Audience, Choice, DeviceId, Entry, LogTerms, Position, Rejection, Resumption, RosterChange,
+    Rosters, Standing, StoreStanding, Submission, Wait, WriteId,
     message::{CloseReason, Mark, PositionedEntry, ToDevice, ToRelay},
 };
 
@@ -19,7 +19,7 @@ use super::{
     live, numbered_anew, reports, trust,
 };
 use crate::{
-    Error, Result, Syncer, Tampering,
+    Error, ItemState, Result, Syncer, Tampering,
     storage::{
         Durability,
         restart_records::{self, Request},
@@ -232,6 +232,9 @@ fn take_standing(syncer: &mut Syncer, reporting: Reporting, standing: Standing) 
             if !standing.wanted.is_empty() && report(syncer, reporting, &standing.wanted)? {
                 return Ok(());
             }
+            if end_lapsed_requests(syncer, reporting, &standing)? {
+                return report(syncer, reporting, &[]).map(drop);
+            }
             live::keep_waiting(syncer, standing.waiting)?;
             if let Some(id) = reporting.request {
                 match (
@@ -252,6 +255,32 @@ fn take_standing(syncer: &mut Syncer, reporting: Reporting, standing: Standing) 
         }
     }
     Ok(())
+}
+
+/// A restart that has waited for one stop does not end the next, in which nobody may have reported yet. Returns whether
+/// there was any such request.
+fn end_lapsed_requests(
+    syncer: &mut Syncer,
+    reporting: Reporting,
+    standing: &Standing,
+) -> Result<bool> {
+    let reported = standing.waiting.iter().find_map(|(_, wait)| match wait {
+        Wait::Admin { reported, .. } => reporting.request.and(Some(*reported)),
+        _ => None,
+    });
+    let Some(reported) = reported else {
+        return Ok(false);
+    };
+    let (must_wait, mut lapsed) = (standing.to_sign.is_empty(), Vec::new());
+    syncer.transact_with(Durability::Durable, |batch| {
+        lapsed =
+            restart_records::note_stop(batch.database, (standing.intact, reported), must_wait)?;
+        for &id in &lapsed {
+            batch.finish_item(id, ItemState::Rejected, Some(Rejection::Superseded.name()))?;
+        }
+        Ok(())
+    })?;
+    Ok(!lapsed.is_empty())
 }
 
 /// The item ends when the device reads its entry.
