@@ -21,9 +21,6 @@ import (
 // Patroni's key `history` lists where each timeline ended. A node on an older timeline than the key knows may not lead.
 var historyKey, leaderKey = path.Join(namespace, scope, "history"), path.Join(namespace, scope, "leader")
 
-// confirmedKey names the node that has committed a write after the latest promotion. It is absent until one has.
-var confirmedKey = path.Join(namespace, scope, "confirmed-primary")
-
 // announceTimeline enters the next timeline into the key before this node begins it. Patroni does so only afterwards,
 // when writes may already have been acknowledged on it. If it never got to, an old primary that was only paused could
 // take the lead back, and its standby would be rewound past those writes.
@@ -32,7 +29,7 @@ func (n *Node) announceTimeline(ctx context.Context, fork gate.Position) error {
 	if err != nil {
 		return err
 	}
-	return n.changeAsLeader(ctx, append(putHistory(fork.Term+1, history), clientv3.OpDelete(confirmedKey))...)
+	return n.changeAsLeader(ctx, append(putHistory(fork.Term+1, history), clientv3.OpPut(n.promotedKey(), ""))...)
 }
 
 func (n *Node) changeAsLeader(ctx context.Context, changes ...clientv3.Op) error {
@@ -67,19 +64,6 @@ func (n *Node) insist(ctx context.Context, request clientv3.Op) (response client
 			return response, err
 		}
 	}
-}
-
-// checkNotReplaced fails if another primary has committed a write since this node's unconfirmed promotion. The gate
-// tells that from the other two's positions, but not if one of them has come back with an old or empty disk.
-func (n *Node) checkNotReplaced(ctx context.Context, position gate.Position) error {
-	if n.disk.PromotedAt(position).IsBlank() {
-		return nil
-	}
-	response, err := n.insist(ctx, clientv3.OpGet(confirmedKey))
-	if err == nil && response.Get().Count > 0 && string(response.Get().Kvs[0].Value) != n.self.Name {
-		return gate.ErrSuperseded
-	}
-	return err
 }
 
 // mendHistory keeps the key from blocking an election. If it names a timeline that no disk has, Patroni lets nobody

@@ -138,15 +138,10 @@ func CreateDatabase(ctx context.Context, identity *topology.Identity, self topol
 	if password, err = conn.EscapeString(password); err != nil {
 		return err
 	}
-	for _, statement := range []string{
+	return executeAll(ctx, conn,
 		"SET synchronous_commit = local", // There is no standby yet.
 		"SET log_min_error_statement = panic",
 		fmt.Sprintf("CREATE ROLE %s LOGIN PASSWORD '%s'", topology.Database, password),
 		fmt.Sprintf("CREATE DATABASE %[1]s OWNER %[1]s", topology.Database),
-	} {
-		if _, err := conn.Exec(ctx, statement).ReadAll(); err != nil {
-			return err
-		}
-	}
-	return nil
+	)
 }

@@ -18,7 +18,7 @@ That key is not enough. In one run of six the old primary's Patroni woke, took t
 Patroni does not know, names a later timeline. And no node is rewound to an earlier timeline than it has heard of (`deploy/postgres/deposed.go`).
 
 The two others' positions prove nothing if one of the two comes back with an old or empty disk. So a primary also says in etcd that it has committed, and a node with a note gives up its log if another has said so since.
-That leaves the instant between a primary's first commit and its saying so. To lose a write, two primaries in a row would have to be lost in such instants, and a disk come back old as well.
+That leaves the instant between a primary's first commit and its saying so. To lose a write, two primaries in a row would have to be lost in such instants, and a disk come back old as well. [K24](K24-two-primaries-are-lost-in-a-row.md) closes that.
 
 **Tests.** `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStart`, `TestAPrimaryThatNobodyHeardOfDoesNotComeBackWithAHistoryOfItsOwn` and `TestAnOldPrimaryThatWakesAfterItsSuccessorIsLostUndoesNoneOfItsWrites`. All failed before. `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStartBesideAnOldDisk` fails without the word in etcd, and
 `TestAnOldPrimaryThatTakesTheLeaderKeyBackStepsDownAndUndoesNoWrite` without the stepping down. `TestANodeIsNotRewoundToAnEarlierTimeline` calls the guard directly.
