@@ -14,7 +14,19 @@ Status: partly fixed.
 **Fix.** The program has mimalloc return freed memory after 10 ms. Nine runs with a delay of 0 or 10 ms peaked at 147 to 174 MB. The load is the same as before, and is then followed by writes at a quarter of its rate,
 until the timetable has been gone through. Processes are listed once for each signal. The trials run alone. No limit or assertion has changed.
 
-The bound on memory can still be passed on a busy machine. At 61ec1863, beside a compiler, `overload` peaked at 292 MB and lost nothing. At 9e42994e it peaked at 189 MB.
+That was not enough on a busy machine. At 61ec1863, beside a compiler, `overload` peaked at 292 MB. The queues and the tail are bounded, and the excess grows with the number of threads: each tidies its heap only now and then.
+The program now also sets the three options of the last row. These runs were of ddc8706e on a busy machine with 32 cores, with the settings in the environment.
+
+| setting | peak in MB |
+| --- | --- |
+| none | 206, 228, 237 |
+| one thread a runtime | 129 |
+| four threads a runtime | 149 |
+| `page_full_retain=0` | 211 |
+| that, and `page_reclaim_on_free=-1` | 255 |
+| `page_full_retain=0`, `arena_purge_mult=1`, `generic_collect=100` | 145, 170, 174, 179, 182, 204, 208 |
+
+Fewer threads would save more, but would limit fan-out on a large machine.
 
 What remains is the long wait on a starved machine. Rolling upgrades were run four at a time on three cores of a machine that was itself overloaded, and all four failed.
 In the history that was examined no acknowledged write was lost, and the full devices were still advancing, but more slowly than the log had grown. A write that needs a current device waits until its device has caught up, and the

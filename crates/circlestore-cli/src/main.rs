@@ -66,13 +66,25 @@ fn forgo_huge_pages() {
 /// so much in that time that its peak is half as high again.
 #[expect(unsafe_code, reason = "the crate has no safe way to set an option")]
 fn return_freed_memory_soon() {
-    /// `mi_option_purge_delay` in `mimalloc.h`, in milliseconds.
+    // The numbers of `mi_option_t` in `mimalloc.h`.
     const PURGE_DELAY: std::ffi::c_int = 15;
+    const ARENA_PURGE_MULT: std::ffi::c_int = 24;
+    const GENERIC_COLLECT: std::ffi::c_int = 34;
+    const PAGE_FULL_RETAIN: std::ffi::c_int = 36;
     unsafe extern "C" {
         fn mi_option_set(option: std::ffi::c_int, value: std::ffi::c_long);
     }
-    // SAFETY: it only stores a number, and no other thread has started yet.
-    unsafe { mi_option_set(PURGE_DELAY, 10) }
+    // The delay is in milliseconds, but memory goes back only when a thread tidies its heap. By default it does so at every
+    // 10,000th allocation that misses the fast path, which is seldom when the work is spread over dozens of threads.
+    for (option, value) in [
+        (PURGE_DELAY, 10),
+        (ARENA_PURGE_MULT, 1),
+        (GENERIC_COLLECT, 100),
+        (PAGE_FULL_RETAIN, 0),
+    ] {
+        // SAFETY: it only stores a number, and no other thread has started yet.
+        unsafe { mi_option_set(option, value) }
+    }
 }
 
 fn main() -> ExitCode {
