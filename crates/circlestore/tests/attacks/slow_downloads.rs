@@ -8,7 +8,7 @@ use circlestore_protocol::{
     message::ToRelay,
 };
 
-use crate::stage::Stage;
+use crate::stage::{Stage, column, run};
 
 #[test]
 fn the_wait_for_a_download_grows_with_each_connection_that_it_has_outlasted() {
@@ -40,4 +40,37 @@ fn the_wait_for_a_download_grows_with_each_connection_that_it_has_outlasted() {
         rotation.move_on();
     }
     assert_eq!(rotation.greeting_patience(), 8 * first_wait);
+}
+
+/// See `journal/bugs/K78-a-large-download-starts-over.md`.
+#[test]
+#[should_panic(expected = "the download starts over")]
+fn a_large_write_reaches_a_reader_whose_link_keeps_breaking() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    run(
+        &ada,
+        "INSERT INTO note (audience, body) VALUES ('store', randomblob(600000))",
+    );
+    stage.sync(&[&ada]);
+    let mut arrives_with = |mut bytes_left: usize| {
+        let (mut syncer, connection) = (Syncer::new(&ben).unwrap(), stage.relay.connect());
+        for now in 0..20 {
+            stage.relay.advance(Duration::from_millis(10));
+            let frames = std::iter::from_fn(|| stage.relay.receive(connection)).filter(|it| {
+                bytes_left = bytes_left.saturating_sub(it.len());
+                bytes_left > 0
+            });
+            let messages = frames.map(|it| decode(&it).unwrap()).collect();
+            syncer.handle(now, messages).unwrap();
+            for request in syncer.poll(now).unwrap() {
+                stage.relay.send(connection, encode(&request));
+            }
+        }
+        stage.relay.disconnect(connection);
+        !column(&ben, "SELECT 1 FROM note").is_empty()
+    };
+    let arrives_in_pieces = (0..20).any(|_| arrives_with(150_000));
+    assert!(arrives_with(usize::MAX));
+    assert!(arrives_in_pieces, "the download starts over");
 }
