@@ -18,7 +18,7 @@ A claim is for good, so it must not be made for a write that fails. But it must 
 A relay cannot see a verdict. So a write that shares an existing file waits until its device is current, and announces only if it holds there. It can still lose to a write of the same instant.
 Its audience has then been sent the reference, and gets the file too.
 
-An announcement has at most 384 claims, about 20 kB, so that it does not keep a write from a slow link. The rest follow the verdict, and leaving waits for them.
+An announcement has at most 384 claims, about 20 kB, so that it does not keep a write from a slow link. The rest travel in the write's upload, which resumes.
 
 ## After a restore
 

@@ -177,6 +177,9 @@ impl FromStr for FileReference {
     }
 }
 
+/// A file, and an audience whose members are to get it.
+pub type Claim = (FileId, Audience);
+
 /// What a device asks a relay about files. Each kind of answer comes in the order of its requests.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileRequest {
@@ -192,7 +195,7 @@ pub enum FileRequest {
     /// Asks for the chunk with this hash. Answered by `Chunk`.
     Get(FileId, Hash),
     /// The claims of the write that is submitted next. The relay makes them only if it saves that write. There is no answer.
-    Announce(WriteId, Vec<(FileId, Audience)>),
+    Announce(WriteId, Vec<Claim>),
 }
 
 /// One file of a [`FileRequest::Check`].

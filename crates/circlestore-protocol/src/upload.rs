@@ -3,6 +3,8 @@
 //! What is uploaded is the write's sealed parts, one after another. Sealing is deterministic, so those bytes are the
 //! same when the write is built again, on another connection or by another process. The rest of its entry is not.
 //!
+//! If the write has more claims on files than one announcement holds, they follow its parts.
+//!
 //! Of a roster change it is the wraps. A new device or code has one for each of its user's circles.
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use crate::{
     Body, Denial, Hash, PartSlot, Rejection, Submission, Wrap,
     codec::{decode, digest, encode},
     denial::require,
+    file::Claim,
     limits,
 };
 
@@ -60,10 +63,11 @@ impl UploadedWrite {
     }
 
     /// Returns it with the bytes to upload.
-    pub fn split(mut submission: Submission) -> (Self, Bytes) {
+    pub fn split(mut submission: Submission, claims: &[Claim]) -> (Self, Bytes) {
         let sealed = Vec::from_iter(sealed_parts(&mut submission).map(std::mem::take));
         let bytes = Bytes::from(match submission.entry.body {
-            Body::Write(_) => sealed.concat(),
+            Body::Write(_) if claims.is_empty() => sealed.concat(),
+            Body::Write(_) => [sealed.concat(), encode(&claims)].concat(),
             Body::Roster(_) => encode(&std::mem::take(&mut submission.wraps)),
         });
         let write = Self {
@@ -74,8 +78,8 @@ impl UploadedWrite {
         (write, bytes)
     }
 
-    /// The write as it was signed, unless these are not its bytes.
-    pub fn join(mut self, mut bytes: Bytes) -> Option<Submission> {
+    /// The write as it was signed, and its claims, unless these are not its bytes.
+    pub fn join(mut self, mut bytes: Bytes) -> Option<(Submission, Vec<Claim>)> {
         if UploadId::of(&bytes) != self.upload {
             return None;
         }
@@ -86,7 +90,14 @@ impl UploadedWrite {
         for sealed in sealed_parts(&mut self.submission) {
             *sealed = bytes.split_to(lengths.next().filter(|it| *it <= bytes.len())?);
         }
-        (lengths.next().is_none() && bytes.is_empty()).then_some(self.submission)
+        let claims = match bytes.is_empty() {
+            true => Vec::new(),
+            false => decode(&bytes).ok()?,
+        };
+        lengths
+            .next()
+            .is_none()
+            .then_some((self.submission, claims))
     }
 }
 

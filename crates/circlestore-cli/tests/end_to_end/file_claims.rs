@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::{
     NOTES,
-    files::{assert_fails, assert_reads, content, listed, name_in, put},
+    files::{assert_fails, assert_reads, content, get, listed, name_in, put},
     resuming::{restore, restore_and_restart, transfer},
     rig::{Device, Relay, Site, eventually},
 };
@@ -185,12 +185,7 @@ fn a_source_claims_the_files_of_the_rows_that_it_brings_back_unless_they_were_un
     name_in(&ben, &team, &file);
     name_in(&dan, &other, "nothing");
     sync_in_turn(&[&ben, &dan, &ada]);
-    // A device knows no writers of the rows that it has from a checkpoint, or from before an upgrade.
-    let database = rusqlite::Connection::open(ada.folder.join("circlestore.db"));
-    assert_eq!(
-        database.and_then(|it| it.execute("DELETE FROM circlestore__file_writers", [])),
-        Ok(3)
-    );
+    assert_eq!(forget_writers(&ada), 3);
 
     restore_and_restart(&site, &mut relay, &ada);
     ada.change(&["restart", "--end"]);
@@ -323,4 +318,111 @@ fn a_paper_key_on_hold_gets_only_the_files_from_before_the_revocation() {
     held.run(&["join", "--expect", "paper", &paper]);
     assert_reads(&held, &earlier, b"photo");
     assert_fails(&held, &later, "NotAMember");
+}
+
+#[test]
+fn a_restore_keeps_the_files_of_deleted_rows_of_conflicts_and_of_voided_rows() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+    let team = ada.circle("team", &["ben"]);
+    let [private, files @ ..] = [(); 5].map(|()| put(&site, &ben, b"photo"));
+    let [forgotten, deleted, lost, voided] = &files;
+    ben.sync();
+    record(&ben, &team, &private);
+    ben.sync();
+    transfer("backup", &site, &relay);
+    let insert = |id: &str, file: &str| {
+        ben.write(&format!(
+            "INSERT INTO wound VALUES ('store', '{id}', jsonb_array('{file}'))"
+        ))
+    };
+    insert("arm", forgotten);
+    sync_in_turn(&[&ben, &ada]);
+    forget_writers(&ada);
+    record(&ada, "store", "first");
+    ada.sync();
+    insert("heel", &format!("{lost} {private}"));
+    insert("knee", deleted);
+    sync_in_turn(&[&ben, &ada]);
+    let mistake = ada.write("DELETE FROM wound WHERE id <> 'heel'");
+    ada.sync();
+    insert("hip", voided);
+    sync_in_turn(&[&ben, &cleo]);
+
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["revoke", "ben"]);
+    ada.ok(&["undo", &mistake]);
+    sync_in_turn(&[&ada, &cleo]);
+    files.iter().for_each(|it| assert_reads(&ada, it, b"photo"));
+    assert_fails(&cleo, &private, "NotAMember");
+}
+
+/// A device knows no writers of the rows that it has from a checkpoint, or from before an upgrade.
+fn forget_writers(device: &Device) -> usize {
+    let database = rusqlite::Connection::open(device.folder.join("circlestore.db")).unwrap();
+    (database.execute("DELETE FROM circlestore__file_writers", [])).unwrap()
+}
+
+#[test]
+fn a_restore_that_is_too_large_to_spell_out_its_rows_shares_their_files() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let (ben, file) = (ada.invite("ben"), put(&site, &ada, b"photo"));
+    record(&ada, &ada.circle("team", &[]), &file);
+    let lost = record(
+        &ada,
+        "store",
+        &format!("{file}' || hex(randomblob(1030000)) || '"),
+    );
+    record(&ben, "store", "first");
+    sync_in_turn(&[&ben, &ada]);
+    assert_fails(&ben, &file, "NotAMember");
+    ada.write("DELETE FROM wound WHERE audience = 'store'");
+    ada.ok(&["conflicts", "restore", &lost]);
+    ada.sync();
+    assert_reads(&ben, &file, b"photo");
+}
+
+/// Ben moves a row after the backup and never returns. Its source has it as from a checkpoint.
+fn file_of_a_row_that_was_moved_before_a_restore(has_a_witness: bool) -> Result<Vec<u8>, String> {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let [ben, cleo, dan] = ["ben", "cleo", "dan"].map(|it| ada.invite(it));
+    let (team, file) = (
+        ada.circle("team", &["ben", "cleo"]),
+        put(&site, &ben, b"photo"),
+    );
+    ben.sync();
+    record(&ben, &team, &file);
+    sync_in_turn(&[&ben, &ada, &cleo]);
+    transfer("backup", &site, &relay);
+    move_wound(&ben, &team, "store");
+    sync_in_turn(&[&ben, &ada]);
+    if has_a_witness {
+        cleo.sync();
+    }
+    forget_writers(&ada);
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.change(&["restart", "--end"]);
+    sync_in_turn(&[&cleo, &dan]);
+    get(&dan, &file, &[])
+}
+
+#[test]
+fn a_moved_row_keeps_its_file_through_a_restore_if_a_member_of_both_audiences_saw_the_move() {
+    assert_eq!(
+        file_of_a_row_that_was_moved_before_a_restore(true),
+        Ok(b"photo".into())
+    );
+}
+
+/// See `journal/bugs/retest-4-a-restore-loses-a-moves-claims.md`.
+#[test]
+#[should_panic(expected = "NotAMember")]
+fn a_moved_row_keeps_its_file_through_a_restore_although_nobody_knows_who_moved_it() {
+    file_of_a_row_that_was_moved_before_a_restore(false).unwrap();
 }

@@ -82,7 +82,11 @@ impl Caller {
             (names_some && new.is_empty()) || self.may_fetch(id, &notes, own).await;
         if let CheckPurpose::Reclaim(writers) = &purpose {
             match new[..] {
-                [audience] if self.may_reclaim(id, &notes, audience, writers).await? => {
+                [audience]
+                    if self
+                        .may_reclaim((id, &notes), audience, writers, is_entitled)
+                        .await? =>
+                {
                     is_entitled = true
                 }
                 _ => new.clear(),
@@ -207,23 +211,23 @@ impl Caller {
     }
 
     /// Whether the device may make a claim again that a restore may have lost. A row can name a file that its writer could
-    /// not share, and a restore must not share that.
+    /// not share, and a restore must not share that. Who wrote it is believed only of the audience's source, and of a device
+    /// that `is_entitled` to share the file itself.
     async fn may_reclaim(
         &self,
-        id: FileId,
-        notes: &FileNotes,
+        (id, notes): (FileId, &FileNotes),
         audience: Audience,
         writers: &[(UserId, Position)],
+        is_entitled: bool,
     ) -> Result<bool, Refusal> {
         let had_the_uploader = {
             let view = self.log.view();
             let rosters = view.state.rosters();
-            let source = rosters
-                .latest_resume(audience)
-                .and_then(|it| it.resume.source);
-            if source != Some(self.device) || !rosters.may_fetch(self.device, audience) {
+            let is_a_member = rosters.may_fetch(self.device, audience);
+            let Some(latest) = rosters.latest_resume(audience).filter(|_| is_a_member) else {
                 return Ok(false);
-            }
+            };
+            let is_believed = is_entitled || latest.resume.source == Some(self.device);
             let could_share = |&(user, position): &(UserId, Position)| {
                 user == id.uploader
                     || notes.is_claimed_for(Audience::Store)
@@ -232,19 +236,19 @@ impl Caller {
                         .any(|it| notes.is_claimed_for(it.into()))
             };
             if !writers.is_empty() {
-                return Ok(writers.iter().take(file::NAMED_WRITERS).any(could_share));
+                return Ok(is_believed && writers.iter().take(file::NAMED_WRITERS).any(could_share));
             }
             let mut uploaders = rosters.circles_between(id.uploader, Position::START, Rosters::NOW);
             audience
                 .circle()
                 .is_none_or(|circle| uploaders.any(|it| it == circle))
         };
-        // The row came in a checkpoint, which does not say who wrote it. A file that some audience claims is in no danger, so
-        // it is not shared on a guess.
+        // The row came in a checkpoint, which does not say who wrote it, or its write may have lost. A file that some audience
+        // claims is in no danger, so it is not shared on a guess.
         Ok(had_the_uploader && self.is_orphan(id, notes).await?)
     }
 
-    /// Whether a restore may have lost all of the file's claims. It notes that, for the sources of other audiences.
+    /// Whether a restore may have lost all of the file's claims. It notes that, for other audiences.
     async fn is_orphan(&self, id: FileId, notes: &FileNotes) -> Result<bool, Refusal> {
         match self.log.orphans_note() {
             Some(note) if notes.has(note) => Ok(true),

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chunk, DeviceId, Hash, WriteId,
+    Chunk, DeviceId, Hash, WriteId,
     codec::encode,
     file::{self, CheckPurpose, FileCheck, FileId, FileReply},
     message::{CloseReason, ToDevice},
@@ -24,7 +24,7 @@ const CHECKS_AT_ONCE: usize = 8;
 const MOST_INDEXES: usize = 8;
 
 /// A write's claims.
-type Announcement = (WriteId, Vec<(FileId, Audience)>);
+type Announcement = (WriteId, Vec<file::Claim>);
 
 pub(super) struct FileDesk {
     caller: Caller,
@@ -71,6 +71,13 @@ impl FileDesk {
         }
         *self.announced.lock() = Some(announcement);
         Ok(())
+    }
+
+    /// Adds the claims that have come with a write's upload to its announcement.
+    pub fn announce_more(&self, write: WriteId, claims: Vec<file::Claim>) {
+        if let Some((_, announced)) = self.announced.lock().as_mut().filter(|it| it.0 == write) {
+            announced.extend(claims);
+        }
     }
 
     /// Makes the claims that were announced for a write if `answer` says that it is saved, even if the session has ended by

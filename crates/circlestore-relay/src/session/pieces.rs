@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use circlestore_protocol::{
-    DeviceId, Submission, UploadId, UploadedWrite, limits,
+    DeviceId, Submission, UploadId, UploadedWrite,
+    file::Claim,
+    limits,
     message::{CloseReason, ToDevice},
 };
 use parking_lot::Mutex;
@@ -34,8 +36,8 @@ impl IncomingUpload {
         Ok(ToDevice::Received { upload, bytes })
     }
 
-    /// Puts the upload back into its write.
-    pub fn finish(&self, write: UploadedWrite) -> Result<Submission, CloseReason> {
+    /// Puts the upload back into its write, and returns that with the claims that came too.
+    pub fn finish(&self, write: UploadedWrite) -> Result<(Submission, Vec<Claim>), CloseReason> {
         let upload = self.0.lock().take().ok_or(CloseReason::BadMessage)?;
         write.join(upload.bytes()).ok_or_else(|| {
             upload.discard();
@@ -44,11 +46,12 @@ impl IncomingUpload {
     }
 }
 
-/// Only a user with very many circles has cause to make a session hold more than an entry.
+/// Only a user with very many circles has cause to make a session hold more than an entry and its claims. A claim takes
+/// under half as much as the reference in the entry.
 fn has_room(log: &StoreLog, device: DeviceId, bytes: usize) -> bool {
     /// More than a wrap takes, with its line in a code's list.
     const BYTES_A_CIRCLE: usize = 256;
-    bytes <= limits::ENTRY_BYTES || {
+    bytes <= limits::ENTRY_BYTES + limits::WRITE_BYTES / 2 || {
         let view = log.view();
         let rosters = view.state.rosters();
         let circles =

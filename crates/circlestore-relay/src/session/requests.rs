@@ -317,11 +317,15 @@ impl Requests {
                 write,
             } => {
                 let bytes = message.len() + write.upload.length as usize;
+                let (submission, claims) = self.upload.finish(write)?;
+                if let Some(files) = self.files.get() {
+                    files.announce_more(submission.entry.stamp.id, claims);
+                }
                 let whole = ToRelay::Submit {
                     attempt,
                     queued,
                     folded,
-                    submission: self.upload.finish(write)?,
+                    submission,
                 };
                 Ok((whole, bytes))
             }

@@ -43,6 +43,10 @@ pub struct Draft {
     /// circle. The store's readers must not learn of those, so its device waits for their verdicts. Needed only until it is queued.
     #[serde(skip)]
     pub awaited: Vec<(Audience, WriteId)>,
+    /// Of a restore that is so large that `parts` only name a lost write's conflicts: the rows in those. Needed only until it
+    /// is queued.
+    #[serde(skip)]
+    pub spelled_out: BTreeMap<Audience, OpenedPart>,
     /// `None` until it meets a migration that rewrites a table.
     #[serde(skip)]
     pub(super) passage: Option<Passage>,

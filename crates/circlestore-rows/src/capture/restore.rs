@@ -238,6 +238,7 @@ impl<'a> ConflictResolver<'a> {
         draft.parts = if fits {
             parts
         } else {
+            draft.spelled_out = parts;
             name_all(&draft.parts, false)
         };
         rekeyed.mark(tables, &mut draft)?;

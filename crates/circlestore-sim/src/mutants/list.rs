@@ -561,7 +561,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/storage/file_store/mentions.rs", "_ => false,", "_ => true,"),
     ]},
     Mutant { name: "a-move-claims-no-file", breaks: Saved, edits: &[
-        edit("circlestore/src/storage/file_store/mentions.rs", "in &draft.parts {", "in draft.parts.iter().filter(|_| !task.copies_rows()) {"),
+        edit("circlestore/src/storage/file_store/mentions.rs", ".chain(&draft.spelled_out) {", ".filter(|_| !task.copies_rows()) {"),
     ]},
     Mutant { name: "a-last-copy-is-evicted", breaks: Saved, edits: &[
         edit("circlestore/src/storage/file_store/cache.rs", "if is(database, slot, &must_stay())? {", "if is(database, slot, \"FALSE\")? {"),

@@ -200,7 +200,11 @@ impl Device {
         type Row = (String, bool, bool, Option<u32>, bool, u32);
         let rows: Vec<Row> = self.lock().read(|database| {
             suspension::require_none(database)?;
-            database.select(&sql, [database.unix_ms() as i64], |row| row.try_into())
+            database.select(
+                &sql,
+                [crate::storage::age_clock::at_most(database)?],
+                |row| row.try_into(),
+            )
         })?;
         let status = |(reference, is_pending, is_unshared, unsent, is_pinned, chunks): Row| {
             let file: FileReference = reference.parse()?;

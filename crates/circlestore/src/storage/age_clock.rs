@@ -44,3 +44,12 @@ pub(crate) fn advance(database: &Database, relay_unix_ms: u64) -> Result<()> {
         &[then.saturating_add(here.min(there).max(0)), device, relay],
     )
 }
+
+/// The most that it could read if a relay told its time now.
+pub(crate) fn at_most(database: &Database) -> Result<i64> {
+    let readings = database.get::<[i64; 3]>(READINGS)?;
+    let passed = readings.map_or(0, |it| {
+        database.unix_ms().cast_signed().saturating_sub(it[1])
+    });
+    Ok(now(database)?.saturating_add(passed.max(0)))
+}

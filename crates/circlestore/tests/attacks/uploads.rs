@@ -1,6 +1,6 @@
 //! A large write gets through any link that carries something.
 
-use circlestore::{Device, Invitation, Value, WriteId};
+use circlestore::{Audience, Device, FileReference, Invitation, Value, WriteId};
 use circlestore_protocol::{
     UploadId,
     codec::encode,
@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use crate::{
     backups::outcome,
     recovery::with_code,
-    stage::{Stage, column},
+    stage::{Stage, column, run},
 };
 
 const BYTES: usize = 600_000;
@@ -166,4 +166,79 @@ fn no_message_of_a_link_or_its_join_grows_with_the_users_circles() {
         "SELECT count(*) FROM circlestore_circles WHERE name = 'Team'",
     );
     assert_eq!(ready, [Value::from(400)]);
+}
+
+const PHOTOS: &str = "CREATE TABLE photo (
+    audience TEXT NOT NULL REFERENCES circlestore_audiences, id, files, PRIMARY KEY (audience, id))";
+
+/// Ada and Ben have a circle with one row, which names so many files. Cleo is outside it.
+fn team_with_files(count: usize) -> (Stage, [Device; 2], Audience, Vec<FileReference>) {
+    let mut stage = Stage::with_schema(PHOTOS);
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    let team = stage.circle(&ada, &[&ben]);
+    let files = Vec::from_iter((0..count).map(|_| ada.put_file(&b"photo"[..]).unwrap()));
+    let text = String::from_iter(files.iter().map(ToString::to_string));
+    run(
+        &ada,
+        &format!("INSERT INTO photo VALUES ('{team}', 1, '{text}')"),
+    );
+    stage.sync(&[&ada, &ben, &cleo]);
+    (stage, [ben, cleo], team.into(), files)
+}
+
+fn count_fetched(stage: &mut Stage, reader: &Device, files: &[FileReference]) -> usize {
+    let fetches = Vec::from_iter(files.iter().map(|it| reader.fetch_file(it, ..).unwrap()));
+    stage.sync(&[reader]);
+    let missing = fetches.into_iter().map(|mut it| it.missing_bytes());
+    missing.filter(|it| matches!(it, Ok(0))).count()
+}
+
+#[test]
+fn a_large_move_shares_all_its_files_although_its_link_keeps_breaking_and_its_device_never_hears_a_verdict()
+ {
+    let (mut stage, [ben, cleo], team, files) = team_with_files(1000);
+    (ben.move_row("photo", &[1.into()], team, Audience::Store)).unwrap();
+    for connection in 0.. {
+        assert!(connection < 40);
+        // The link carries 100 kB, and nothing after the write.
+        let (mut carried, mut is_sent) = (0, false);
+        stage.crash_after(&ben, 30, |_, messages| {
+            messages.retain(|it| {
+                carried += encode(it).len();
+                let passes = carried < 100_000 && !is_sent;
+                is_sent |= passes && matches!(it, ToRelay::SubmitUploaded { .. });
+                passes
+            })
+        });
+        if is_sent {
+            break;
+        }
+    }
+    assert_eq!(count_fetched(&mut stage, &cleo, &files), 1000);
+}
+
+/// See `journal/bugs/files-21-a-write-that-loses-at-once-shares-its-files.md`.
+#[test]
+#[should_panic(expected = "the file is shared")]
+fn a_write_that_another_overtakes_on_its_way_to_the_relay_shares_no_file() {
+    let (mut stage, [ben, cleo], _, files) = team_with_files(1);
+    let insert = |text| format!("INSERT INTO photo VALUES ('store', 1, '{text}')");
+    let copy = ben.execute(&insert(files[0].to_string()), &[]).unwrap();
+    let mut rival = Some(cleo.clone());
+    let overtake = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        let is_sent = messages
+            .iter()
+            .any(|it| matches!(it, ToRelay::Submit { .. }));
+        if let Some(cleo) = rival.take_if(|_| is_sent) {
+            run(&cleo, &insert("first".into()));
+            stage.sync(&[&cleo]);
+        }
+    };
+    stage.sync_with(&ben, overtake).unwrap();
+    assert_eq!(outcome(&ben, copy.write.unwrap()), "lost DuplicateKey");
+    assert_eq!(
+        count_fetched(&mut stage, &cleo, &files),
+        0,
+        "the file is shared"
+    );
 }

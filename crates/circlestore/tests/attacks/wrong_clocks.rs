@@ -34,3 +34,19 @@ fn saved_writes_and_roster_changes_are_forgotten_only_once_both_clocks_have_move
     let [writes, changes] = kept(&mut ward);
     assert!(writes < all[0] && changes < all[1]);
 }
+
+#[test]
+fn an_author_gives_up_her_file_only_once_both_clocks_have_moved_on() {
+    let (mut ward, ben) = Ward::new(false);
+    let file = ben.put_file(&b"photo"[..]).unwrap();
+    crate::stage::run(&ben, &format!("INSERT INTO stock (id) VALUES ('{file}')"));
+    let evicts = |ward: &mut Ward, relay_unix_ms| {
+        ward.stage.relay.set_unix_ms(relay_unix_ms);
+        ward.stage.sync(&[&ben, &ben]);
+        ben.evict_file(&file).unwrap()
+    };
+    assert!(!evicts(&mut ward, YEAR_MS) && !evicts(&mut ward, 9 * YEAR_MS));
+    assert!(!evicts(&mut ward, YEAR_MS));
+    ward.let_a_year_pass();
+    assert!(evicts(&mut ward, 2 * YEAR_MS));
+}

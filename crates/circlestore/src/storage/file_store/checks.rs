@@ -3,7 +3,8 @@
 //! A **check** sends a file's claims, and learns which of its chunks the relay has. That one step claims a file, resumes
 //! its upload, finds it saved, and finds that a relay has lost it. A device goes on checking each file that it has stored
 //! or claimed until a relay has had all of it for the store's retention. Once a day, and after a restore, it checks the
-//! others that it has too, since it may have the last copy. Times here are by the relay's clock.
+//! others that it has too, since it may have the last copy. Checks are due by the relay's clock. `kept_until` is by the
+//! [age clock](age_clock), so that no one wrong date makes the device give a file up.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +21,7 @@ use circlestore_protocol::{
 use super::{Slot, cache, chunk, hashes, is, is_whole, note_news, slots};
 use crate::{
     Result,
-    storage::{Database, Sql, parsed},
+    storage::{Database, Sql, age_clock, parsed},
 };
 
 /// The `check_at` of a file with a claim that no relay has answered.
@@ -119,10 +120,12 @@ pub(crate) fn is_cache_due(database: &Database, now: i64) -> Result<bool> {
     Ok(last.is_none_or(|last| (now - last).abs() >= every_ms))
 }
 
-/// Asks for one check of each cached file. A relay may have found it damaged since the last.
+/// Asks for one check of each cached file. A relay may have found it damaged since the last. It also brings back any
+/// check that was planned while a relay's date was ahead.
 pub(crate) fn make_cache_due(database: &Database, now: i64) -> Result<()> {
     let sql = format!(
-        "UPDATE circlestore__files AS file SET check_at = ? WHERE check_at IS NULL AND state = 'cached' AND {}",
+        "UPDATE circlestore__files AS file SET check_at = ?1
+         WHERE check_at > ?1 + {CHECK_EVERY_MS} OR check_at IS NULL AND state = 'cached' AND {}",
         cache::HAS_AUDIENCES
     );
     database.run(&sql, [now.max(SOON)])?;
@@ -175,6 +178,12 @@ pub(crate) fn conclude(
     else {
         return Ok(Finding::InOrder);
     };
+    let (age, retention_ms) = (
+        age_clock::now(database)?,
+        database.rows().retention_ms()?.max(1),
+    );
+    // Format 7 noted a time of day.
+    let kept_until = kept_until.map(|it| it.min(age + retention_ms));
     let (slot, was_pending) = (check.slot, state == "pending");
     let (was_unshared, owed_claims) = (
         is(database, slot, IS_UNSHARED)?,
@@ -194,7 +203,7 @@ pub(crate) fn conclude(
     let (is_saved, is_ignored) = (unsent == Some(0), answer.claims == Claims::Ignored);
     // A relay deletes a file that nobody claims. It goes up again once a write names it, and not before.
     let has_lapsed =
-        state == "kept" && !answer.is_claimed && kept_until.is_some_and(|it| it <= now);
+        state == "kept" && !answer.is_claimed && kept_until.is_some_and(|it| it <= age);
     if !is_saved && !has_lapsed {
         let chunks = chunks_to_send(database, slot, answer)?;
         if !chunks.is_empty() {
@@ -216,7 +225,7 @@ pub(crate) fn conclude(
     let is_safe = is_saved
         && answer.is_claimed
         && (!is_kept || check.request.purpose == CheckPurpose::ReadBack);
-    if is_only_read || (is_safe && kept_until.is_some_and(|it| it <= now) && !owes_claims) {
+    if is_only_read || (is_safe && kept_until.is_some_and(|it| it <= age) && !owes_claims) {
         let again = (is_pinned && !is_saved).then_some(now + 1);
         cache::release(database, slot, again)?;
         return Ok(if state == "cached" {
@@ -225,12 +234,11 @@ pub(crate) fn conclude(
             Finding::Released
         });
     }
-    let retention_ms = database.rows().retention_ms()?.max(1);
-    let kept_until = kept_until.unwrap_or(now + retention_ms);
-    let check_at = match now < kept_until {
+    let kept_until = kept_until.unwrap_or(age + retention_ms);
+    let check_at = match age < kept_until {
         // Its author may be uploading it. After a restore, the claim through which this device can fetch it may not be back.
         true if !is_saved => now + 1,
-        true => kept_until.min(now + CHECK_EVERY_MS),
+        true => now + (kept_until - age).min(CHECK_EVERY_MS),
         false => now + retention_ms.min(CHECK_EVERY_MS),
     };
     database.run(

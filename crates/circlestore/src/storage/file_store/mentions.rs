@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{
     Audience, Intent, WriteId,
     codec::decode,
-    file::{ANNOUNCED_CLAIMS, FileId, FileReference},
+    file::{Claim, FileReference},
 };
 use circlestore_rows::Draft;
 
@@ -37,7 +37,7 @@ pub(in crate::storage) fn note_write(
     task: &Task,
     draft: &Draft,
 ) -> Result<()> {
-    for (audience, part) in &draft.parts {
+    for (audience, part) in draft.parts.iter().chain(&draft.spelled_out) {
         for file in naming_rows::references_written(part) {
             let slot = keep_reference(database, &file)?;
             let survives_loss = !task.copies_rows() && is_unnamed_before(database, slot, seq)?;
@@ -121,14 +121,14 @@ pub(crate) fn to_announce(
     database: &Database,
     write: WriteId,
     is_withdrawn: bool,
-) -> Result<Vec<(FileId, Audience)>> {
+) -> Result<Vec<Claim>> {
     let Some(item) = database.outbox().item(write) else {
         return Ok(Vec::new());
     };
     let sql = "SELECT id, audience FROM circlestore__file_mentions CROSS JOIN circlestore__files USING (slot)
-               WHERE seq = ? AND (survives_loss OR ?) LIMIT ?";
+               WHERE seq = ? AND (survives_loss OR ?) ORDER BY slot, audience";
     let holds = item.task.is_write() && item.showing.is_shown() && !is_withdrawn;
-    let rows = database.select(sql, (item.seq, holds, ANNOUNCED_CLAIMS as i64), |row| {
+    let rows = database.select(sql, (item.seq, holds), |row| {
         Ok((row.get::<_, Vec<u8>>(0)?, parsed(row, 1)?))
     })?;
     rows.into_iter()

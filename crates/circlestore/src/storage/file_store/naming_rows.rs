@@ -1,6 +1,6 @@
 //! Finding references in values, and in the rows that are in view.
 
-use circlestore_protocol::{Audience, file::FileReference};
+use circlestore_protocol::{Audience, Position, file::FileReference};
 use circlestore_rows::{OpenedPart, RowChange, Value, schema::quote};
 
 use crate::{
@@ -34,6 +34,26 @@ pub(super) fn references_written(part: &OpenedPart) -> impl Iterator<Item = File
             Value::Null | Value::Integer(_) | Value::Real(_) => &[],
         })
     })
+}
+
+/// Gives each reference in an audience's conflicts and deleted rows, with the position of its record.
+pub(super) fn for_each_recorded(
+    database: &Database,
+    audience: Audience,
+    mut visit: impl FnMut(FileReference, Position) -> Result<()>,
+) -> Result<()> {
+    let sql = "SELECT position, coalesce(unhex(atom), atom) FROM (
+                 SELECT position, content FROM circlestore_conflicts WHERE audience = ?1 UNION ALL
+                 SELECT position, content FROM circlestore_deletions WHERE audience = ?1
+               ), json_tree(iif(json_valid(content), content)) WHERE type = 'text'";
+    let mut select = database.connection().prepare(sql)?;
+    let mut rows = select.query([audience.to_string()])?;
+    while let Some(row) = rows.next()? {
+        let position = Position(row.get::<_, i64>(0)? as u64);
+        references_in(row.get_ref(1)?.as_bytes().unwrap_or_default())
+            .try_for_each(|file| visit(file, position))?;
+    }
+    Ok(())
 }
 
 /// Gives each reference in the synced rows, or in those of one audience, with the audience of its row. It reads them all.

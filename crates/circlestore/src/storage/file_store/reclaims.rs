@@ -1,16 +1,18 @@
-//! Claiming files again for the rows that this device has brought back after a restore. Their writers may never return.
+//! Claiming files again after a restore. Those who wrote their references may never return.
 //!
 //! A row can name a file that its writer had no right to share. So every device notes who has written each reference, and
 //! where in the log. A relay then judges the claim by the rosters of that position.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{
     Audience, Position, UserId,
     codec::{decode, encode},
-    file::{CheckPurpose, CheckedFile, FileCheck, NAMED_WRITERS},
+    file::{CheckPurpose, CheckedFile, FileCheck, FileId, NAMED_WRITERS},
 };
-use circlestore_rows::OpenedPart;
+use circlestore_rows::{OpenedPart, WritePurpose};
 
-use super::{checks::Check, naming_rows, note_news, slot_for};
+use super::{checks::Check, naming_rows, note_news, restores::Resumed, slot_for};
 use crate::{
     Result,
     storage::{Database, Sql, parsed},
@@ -23,16 +25,20 @@ const WRITERS_KEPT: i64 = 100_000;
 const QUICK_TRIES: i64 = 16;
 const MOST_TRIES: i64 = QUICK_TRIES + 14;
 
+/// Who wrote a reference and where in the log, and whether that write was a move, a restore or an undo.
+type Writing = ((UserId, Position), bool);
+
 /// Notes the references in a part that is being folded.
 pub(crate) fn note_writer(
     database: &Database,
     (audience, part): (Audience, &OpenedPart),
     writer: impl Fn() -> Option<(UserId, Position)>,
 ) -> Result<()> {
+    let copies_rows = part.terms.purpose != WritePurpose::Edit;
     naming_rows::references_written(part).try_for_each(|file| {
         let Some(writer) = writer() else { return Ok(()) };
         let sql = "INSERT INTO circlestore__file_writers VALUES (NULL, ?, ?, ?)";
-        database.run(sql, (audience.to_string(), encode(&file.id()), encode(&writer)))?;
+        database.run(sql, (audience.to_string(), encode(&file.id()), encode(&(writer, copies_rows))))?;
         let sql = "DELETE FROM circlestore__file_writers WHERE id <= (SELECT max(id) FROM circlestore__file_writers) - ?";
         database.run(sql, [WRITERS_KEPT]).map(drop)
     })
@@ -46,20 +52,80 @@ pub(super) fn forget(database: &Database, audience: Audience) -> Result<()> {
     })
 }
 
-/// Has each file that an audience's rows name claimed again. Only confirmed rows may be in view.
-pub(crate) fn begin(database: &Database, audience: Audience) -> Result<()> {
-    naming_rows::for_each(database, Some(audience), |file, _| {
+/// What a relay is to judge a claim by.
+#[derive(Clone, Copy, serde::Serialize)]
+enum Ground {
+    /// A write that names the file has applied. The claim stands if its writer could share the file.
+    Writers,
+    /// Its uploader named the file here first. That write may have lost, so the claim stands only if the file has no other.
+    FirstWrite,
+}
+
+impl Ground {
+    /// The id of a claim in the table.
+    fn id(self, file: FileId, audience: Audience) -> i64 {
+        slot_for(&(self, file, audience))
+    }
+}
+
+/// Follows an audience's resume, which keeps its writes up to `cut`. Only confirmed rows may be in view.
+///
+/// The source claims every file that the audience has, or can bring back. It has not read the later writes, and may have the
+/// earlier ones from a checkpoint. So the other devices add what they have seen.
+pub(crate) fn begin(database: &Database, resumed: Resumed) -> Result<()> {
+    let Resumed {
+        audience,
+        cut,
+        is_source,
+    } = resumed;
+    let add = |file: FileId, ground: Ground| {
         let row = (
-            slot_for(&(file.id(), audience)),
+            ground.id(file, audience),
             audience.to_string(),
-            encode(&file.id()),
+            encode(&file),
         );
-        database.run(
-            "INSERT OR REPLACE INTO circlestore__file_reclaims VALUES (?, ?, ?, 0, 0)",
-            row,
-        )?;
+        let sql = "INSERT OR REPLACE INTO circlestore__file_reclaims VALUES (?, ?, ?, 0, 0)";
+        database.run(sql, row)?;
         note_news(database)
+    };
+    let sql =
+        "SELECT file, writer, id IN (SELECT min(id) FROM circlestore__file_writers GROUP BY file)
+               FROM circlestore__file_writers WHERE audience = ?";
+    let seen: Vec<(Vec<u8>, Vec<u8>, bool)> =
+        database.select(sql, [audience.to_string()], |row| row.try_into())?;
+    let (mut written, mut copied) = (BTreeSet::new(), BTreeSet::new());
+    for (file, writer, is_first) in seen {
+        let (file, ((user, position), copies_rows)): (FileId, Writing) =
+            (decode(&file)?, decode(&writer)?);
+        written.insert((file, position));
+        let is_copy = copies_rows || !is_first || user != file.uploader;
+        if is_copy && position <= cut {
+            copied.insert(file);
+        } else if !is_copy && (is_source || position > cut) {
+            add(file, Ground::FirstWrite)?;
+        }
+    }
+    if !is_source && copied.is_empty() {
+        return Ok(());
+    }
+    let add_applied = |file: FileId| match is_source || copied.contains(&file) {
+        true => add(file, Ground::Writers),
+        false => Ok(()),
+    };
+    naming_rows::for_each(database, Some(audience), |file, _| add_applied(file.id()))?;
+    naming_rows::for_each_recorded(database, audience, |file, position| {
+        // A record that the reference's own write has left is that of its loss.
+        match written.contains(&(file.id(), position)) {
+            true => Ok(()),
+            false => add_applied(file.id()),
+        }
     })
+}
+
+/// Whether the device has seen any reference written in an audience.
+pub(super) fn knows_writers(database: &Database, audience: Audience) -> Result<bool> {
+    let sql = "SELECT 1 FROM circlestore__file_writers WHERE audience = ? LIMIT 1";
+    Ok(!(database.select(sql, [audience.to_string()], |_| Ok(()))?).is_empty())
 }
 
 /// The checks that are due by then. Each has its own number in place of a file's slot.
@@ -70,12 +136,17 @@ pub(crate) fn due(database: &Database, by: i64, most: usize) -> Result<Vec<Check
     })?;
     let check = |(slot, audience, file): (_, Audience, Vec<u8>)| {
         let sql = "SELECT writer FROM circlestore__file_writers WHERE audience = ? AND file = ? ORDER BY id LIMIT ?";
-        let writers =
-            database.decode_all(sql, (audience.to_string(), &file, NAMED_WRITERS as i64))?;
+        let id = decode(&file)?;
+        let writings: Vec<Writing> = match slot == Ground::Writers.id(id, audience) {
+            true => {
+                database.decode_all(sql, (audience.to_string(), &file, NAMED_WRITERS as i64))?
+            }
+            false => Vec::new(),
+        };
         let request = FileCheck {
-            file: decode(&file)?,
+            file: id,
             claims: vec![audience],
-            purpose: CheckPurpose::Reclaim(writers),
+            purpose: CheckPurpose::Reclaim(writings.into_iter().map(|it| it.0).collect()),
         };
         Ok(Check { slot, request })
     };

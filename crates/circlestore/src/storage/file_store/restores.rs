@@ -1,6 +1,6 @@
 //! What a device does about files when a relay has gone back to a backup.
 
-use circlestore_protocol::{Audience, DeviceId, Rosters, codec::digest};
+use circlestore_protocol::{Audience, DeviceId, Position, Rosters, codec::digest};
 
 use super::{cache::HAS_AUDIENCES, checks::SOON, news, note_news};
 use crate::{
@@ -21,7 +21,16 @@ pub(crate) fn doubt_all(database: &Database) -> Result<()> {
     note_news(database)
 }
 
-/// Takes in the resumes that are new in the rosters. Returns the audiences that have resumed from this device's rows, for
+/// An audience's resume.
+pub(crate) struct Resumed {
+    pub audience: Audience,
+    /// The position of its last write that stays.
+    pub cut: Position,
+    /// Whether it goes on from this device's rows.
+    pub is_source: bool,
+}
+
+/// Takes in the resumes that are new in the rosters. Returns those after which this device may have claims to make, for
 /// each of which [`super::reclaims::begin`] must follow.
 ///
 /// An upload does not move the log, so a device that has read none of the lost entries may still have a lost file.
@@ -29,10 +38,10 @@ pub(crate) fn note_resumes(
     database: &Database,
     rosters: &Rosters,
     me: DeviceId,
-) -> Result<Vec<Audience>> {
-    let mut resumed_from_here = Vec::new();
+) -> Result<Vec<Resumed>> {
+    let mut resumes = Vec::new();
     let Some(of_the_store) = rosters.latest_resume(Audience::Store) else {
-        return Ok(resumed_from_here);
+        return Ok(resumes);
     };
     let circles = rosters.circles().map(|(circle, _)| circle.into());
     for audience in [Audience::Store].into_iter().chain(circles) {
@@ -40,7 +49,8 @@ pub(crate) fn note_resumes(
             continue;
         };
         let is_source = latest.resume.source == Some(me);
-        if !is_source && audience != Audience::Store {
+        let may_have_claims = is_source || super::reclaims::knows_writers(database, audience)?;
+        if !may_have_claims && audience != Audience::Store {
             continue;
         }
         let name = format!("files follow the resume of {audience}");
@@ -52,7 +62,11 @@ pub(crate) fn note_resumes(
         if audience == Audience::Store {
             doubt_all(database)?;
         }
-        resumed_from_here.extend(is_source.then_some(audience));
+        resumes.extend(may_have_claims.then_some(Resumed {
+            audience,
+            cut: latest.resume.cut,
+            is_source,
+        }));
     }
-    Ok(resumed_from_here)
+    Ok(resumes)
 }

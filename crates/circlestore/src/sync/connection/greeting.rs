@@ -337,7 +337,7 @@ impl Greeting {
             }
             ConnectionPurpose::Enrol(message, _) => GreetingStep::Send(match (**message).clone() {
                 ToRelay::Enrol { submission, .. } if UploadedWrite::is_due_for(&submission) => {
-                    let (change, wraps) = UploadedWrite::split(submission);
+                    let (change, wraps) = UploadedWrite::split(submission, &[]);
                     self.upload = Some((change.upload, wraps));
                     ToRelay::EnrolUploaded { store, change }
                 }

@@ -10,8 +10,8 @@ mod uploading;
 mod window;
 
 use circlestore_protocol::{
-    Audience, DeviceId, Position, WriteKind,
-    file::{FileReply, FileRequest},
+    Audience, DeviceId, Entry, Position, Submission, UploadedWrite, WriteKind,
+    file::{ANNOUNCED_CLAIMS, Claim, FileReply, FileRequest},
     message::{Refusal, ToRelay},
 };
 
@@ -87,13 +87,13 @@ pub(in crate::sync) fn follow_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()
     if !batch.unsaved.has_resumes && batch.unsaved.purged.is_empty() {
         return Ok(());
     }
-    for audience in restores::note_resumes(
+    for resumed in restores::note_resumes(
         batch.database,
         &batch.sync_state.rosters,
         batch.identity.id(),
     )? {
         batch.take_writes_off()?;
-        file_store::reclaims::begin(batch.database, audience)?;
+        file_store::reclaims::begin(batch.database, resumed)?;
     }
     Ok(())
 }
@@ -155,16 +155,31 @@ fn announcement(database: &Database, message: &ToRelay) -> Result<Option<ToRelay
         ToRelay::SubmitUploaded { write, .. } => &write.submission.entry,
         _ => return Ok(None),
     };
-    let is_withdrawn = match entry.write().map(|it| &it.kind) {
-        Some(WriteKind::Changes) => false,
-        Some(WriteKind::Withdrawn) => true,
-        _ => return Ok(None),
-    };
-    let claims = mentions::to_announce(database, entry.stamp.id, is_withdrawn)?;
+    let mut claims = claims_of(database, entry)?;
+    claims.truncate(ANNOUNCED_CLAIMS);
     Ok(
         (!claims.is_empty())
             .then_some(ToRelay::File(FileRequest::Announce(entry.stamp.id, claims))),
     )
+}
+
+/// The claims that a write's announcement has no room for. A write with so many goes in pieces, and they go with it.
+pub(in crate::sync) fn claims_to_upload(device: &Device, submission: &Submission) -> Vec<Claim> {
+    if submission.entry.write().is_none() || !UploadedWrite::is_due_for(submission) {
+        return Vec::new();
+    }
+    // The announcement reads the same rows, and fails the sync if it cannot.
+    let all = device.lock().read(|it| claims_of(it, &submission.entry));
+    all.into_iter().flatten().skip(ANNOUNCED_CLAIMS).collect()
+}
+
+fn claims_of(database: &Database, entry: &Entry) -> Result<Vec<Claim>> {
+    let is_withdrawn = match entry.write().map(|it| &it.kind) {
+        Some(WriteKind::Changes) => false,
+        Some(WriteKind::Withdrawn) => true,
+        _ => return Ok(Vec::new()),
+    };
+    mentions::to_announce(database, entry.stamp.id, is_withdrawn)
 }
 
 impl FileTransfers {

@@ -278,6 +278,7 @@ impl Sender {
             attempt: pipeline.attempt(),
             queued: basis.queued,
             folded: Some(basis.folded),
+            claims: crate::sync::files::claims_to_upload(context.device, &submission),
             submission,
         });
         (self.uploads).release(basis.now_ms, pipeline.attempt(), context.outgoing);

@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use circlestore_protocol::{Position, Submission, UploadId, UploadedWrite, message::ToRelay};
+use circlestore_protocol::{
+    Position, Submission, UploadId, UploadedWrite, file::Claim, message::ToRelay,
+};
 
 use crate::sync::connection::outgoing::Outgoing;
 
@@ -24,6 +26,8 @@ pub(super) struct Submit {
     pub queued: bool,
     pub folded: Option<Position>,
     pub submission: Submission,
+    /// Those that go with its upload.
+    pub claims: Vec<Claim>,
 }
 
 struct Waiting {
@@ -73,9 +77,10 @@ impl Uploads {
             queued,
             folded,
             submission,
+            claims,
         } = submit;
         let (upload, message) = if UploadedWrite::is_due_for(&submission) {
-            let (write, bytes) = UploadedWrite::split(submission);
+            let (write, bytes) = UploadedWrite::split(submission, &claims);
             let upload = (write.upload, bytes, 0);
             let message = ToRelay::SubmitUploaded {
                 attempt,
