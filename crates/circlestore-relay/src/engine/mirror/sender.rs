@@ -42,6 +42,8 @@ const PUTS_IN_THE_TIME_OF_ONE: u32 = 8;
 const LONGEST_USUAL_PUT: Duration = Duration::from_secs(1);
 const BATCH_BYTES: usize = 4 << 20;
 const REQUESTS_AT_ONCE: usize = 64;
+/// Only a later batch shows that one is lost. So a relay that has been idle this long stores an empty one.
+const CONFIRM_AFTER: Duration = Duration::from_millis(200);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -109,6 +111,8 @@ pub(super) struct Sender {
     /// The stored batches that the next put looks for. A put may land just after a rollback that its own
     /// look missed, so each batch is looked for until the one after it has been stored too.
     landmarks: Vec<Landmark>,
+    /// The last batch with edits, and when it was closed, until a later batch says that it was stored.
+    unconfirmed: Option<(u64, Instant)>,
     put_time: Duration,
     stored: mpsc::Sender<Closed>,
 }
@@ -136,6 +140,7 @@ impl Sender {
             in_flight: VecDeque::new(),
             puts: FuturesOrdered::new(),
             landmarks: vec![claim],
+            unconfirmed: None,
             put_time: Duration::ZERO,
             stored,
         }
@@ -194,7 +199,9 @@ impl Sender {
         let wanted = match self.open.lagging_since {
             _ if self.in_flight.len() >= PUTS_AT_ONCE => return None,
             _ if !self.open.answers.is_empty() || self.open.bytes >= BATCH_BYTES => Instant::now(),
-            since => since? + (self.shared.settings.lag / 2).saturating_sub(self.put_time),
+            Some(since) => since + (self.shared.settings.lag / 2).saturating_sub(self.put_time),
+            None if !self.in_flight.is_empty() || self.promise == Promise::Released => return None,
+            None => self.unconfirmed?.1 + CONFIRM_AFTER,
         };
         let gap = self.put_time / PUTS_IN_THE_TIME_OF_ONE;
         let allowed = self.in_flight.back().map(|last| last.began + gap);
@@ -305,6 +312,9 @@ impl Sender {
 
     fn close_batch(&mut self) {
         let (open, link) = (take(&mut self.open), self.cursor.link);
+        if !open.edits.is_empty() {
+            self.unconfirmed = Some((link.number + 1, Instant::now()));
+        }
         let batch = MirrorBatch {
             number: link.number + 1,
             tenure: link.tenure,
@@ -315,6 +325,8 @@ impl Sender {
                 promise: self.promise,
             },
         };
+        self.unconfirmed
+            .take_if(|(number, _)| *number <= batch.confirmed);
         let (bytes, hash) = layout::pack_up(&batch);
         self.cursor.link = link.then(&batch, hash).expect("it was made to follow");
         let (name, began) = (batch.name(), Instant::now());

@@ -134,3 +134,28 @@ async fn any_object_that_is_spoiled_or_lost_is_noticed_unless_nothing_needs_it()
         }
     }
 }
+
+#[tokio::test]
+async fn the_loss_of_the_last_change_of_a_relay_that_had_gone_idle_is_noticed() {
+    let (history, folder, storage) = (History::of(1), tempdir().unwrap(), Faulty::in_memory());
+    let mirrored = open(folder.path(), &storage, UNCOMPACTED).await;
+    history.extend(&mirrored, history.records.len()).await;
+    let last_change = || async {
+        let mut batches = objects(&storage, &["batches"]).await;
+        let last = batches
+            .iter()
+            .rposition(|(_, bytes)| *bytes > 2 * CLAIM_BYTES)
+            .unwrap();
+        (batches.remove(last).0, last < batches.len())
+    };
+    eventually("an empty batch follows it", || async {
+        last_change().await.1
+    })
+    .await;
+    mirrored.stop().await;
+    storage.delete(vec![last_change().await.0]).await.unwrap();
+    assert_eq!(
+        refusal(tempdir().unwrap().path(), &storage).await,
+        "MirrorDamaged"
+    );
+}
