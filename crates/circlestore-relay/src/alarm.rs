@@ -24,6 +24,9 @@ pub enum Alarm {
     /// A newer relay has let the store be raised to a format that this one cannot judge.
     #[error("the store has format {0}, which is newer than this relay; upgrade the relay")]
     NewerFormat(StoreFormat),
+    /// Its operator has deleted it. This ends only the log that was open then, and is never raised for the store.
+    #[error("the store has been deleted")]
+    Deleted,
     /// The engine itself found damage.
     #[error(transparent)]
     Engine(EngineError),

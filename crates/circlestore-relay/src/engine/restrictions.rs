@@ -47,6 +47,27 @@ impl Restrictions {
         restriction
     }
 
+    /// Makes the change from `before` to `after`, but leaves alone whatever the operator has changed since.
+    pub fn redo(&mut self, before: &Self, after: &Self) {
+        fn redo<T: PartialEq>(now: &mut T, before: T, after: T) {
+            if *now == before {
+                *now = after;
+            }
+        }
+        for (store, _) in before.all().chain(after.all()) {
+            let (before, after) = (before.of(store), after.of(store));
+            self.change(store, |it| {
+                redo(
+                    &mut it.is_suspended,
+                    before.is_suspended,
+                    after.is_suspended,
+                );
+                redo(&mut it.quota_bytes, before.quota_bytes, after.quota_bytes);
+                redo(&mut it.is_deleted, before.is_deleted, after.is_deleted);
+            });
+        }
+    }
+
     /// Each store that has one.
     pub fn all(&self) -> impl Iterator<Item = (StoreId, Restriction)> {
         self.0.iter().map(|(store, it)| (*store, *it))

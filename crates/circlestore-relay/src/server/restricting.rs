@@ -9,7 +9,7 @@ use circlestore_protocol::StoreId;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Hub,
+    Alarm, Hub,
     engine::{Engine, EngineError},
     store::Store,
 };
@@ -19,8 +19,12 @@ const ERASE_AFTER: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// Checkpoints come and go, and the log is trimmed, without the log's growth showing it.
 const MEASURE_EVERY: Duration = Duration::from_secs(300);
+/// Writes wait for a full store's next measurement. It is made sooner, but takes at most one part in so many of the time.
+const REST_FACTOR: u32 = 200;
 
 struct Measurement {
+    /// How long it counts, unless the store grows.
+    lasts: Duration,
     bytes: u64,
     at: Instant,
     /// The count of [`StoreLog::grown_bytes`](crate::log::StoreLog::grown_bytes) just before.
@@ -52,6 +56,10 @@ async fn read_restrictions(hub: &Hub) {
             Err(_) => {}
         }
         for store in context.restricted().restrictions().deleted() {
+            // Others may hold its log until the store has been restored, and it must not judge the new one.
+            if let Some(opened) = hub.stores().opened(store) {
+                opened.log.note(Alarm::Deleted.into());
+            }
             hub.stores().close(store);
         }
         sleep(if was_failing { RETRY_AFTER } else { LOOK_EVERY }).await;
@@ -96,11 +104,15 @@ async fn measure_stores(hub: &Hub) {
             let Some(store) = hub.stores().opened(id).filter(is_due) else {
                 continue;
             };
-            let grown_bytes = store.log.grown_bytes();
+            let (grown_bytes, began) = (store.log.grown_bytes(), Instant::now());
             match context.engine().size(id).await {
                 Ok(size) => {
                     context.restricted().set_size(id, size.bytes());
                     let measurement = Measurement {
+                        lasts: match size.bytes() >= quota {
+                            true => MEASURE_EVERY.min(began.elapsed() * REST_FACTOR),
+                            false => MEASURE_EVERY,
+                        },
                         bytes: size.bytes(),
                         at: Instant::now(),
                         grown_bytes,
@@ -117,7 +129,7 @@ async fn measure_stores(hub: &Hub) {
 impl Measurement {
     fn is_stale(&self, store: &Arc<Store>, quota: u64) -> bool {
         let growth = store.log.grown_bytes().saturating_sub(self.grown_bytes);
-        let (was_full, is_old) = (self.bytes >= quota, self.at.elapsed() >= MEASURE_EVERY);
+        let (was_full, is_old) = (self.bytes >= quota, self.at.elapsed() >= self.lasts);
         self.opening.as_ptr() != Arc::as_ptr(store)
             || (!was_full && self.bytes + growth >= quota)
             || is_old

@@ -99,6 +99,17 @@ impl Embedded {
             .await
     }
 
+    /// See [`Restrictions::redo`].
+    pub(in crate::engine) async fn redo_restrictions(
+        &self,
+        before: Restrictions,
+        after: Restrictions,
+    ) -> Result<(), EngineError> {
+        let redo = move |all: &mut Restrictions| all.redo(&before, &after);
+        self.blocking(|shared| change_restrictions(&shared.folder.path, redo))
+            .await
+    }
+
     /// For a folder that has healed, and whose own restrictions are therefore old or gone.
     pub(in crate::engine) async fn adopt_mirrored_restrictions(&self) -> Result<(), EngineError> {
         let Some(mirrored) = self.mirrored_restrictions().await? else {

@@ -14,7 +14,7 @@ use super::{
     layout::{self, ObjectHash, Span},
 };
 use crate::{
-    engine::{Embedded, Engine},
+    engine::{Embedded, Engine, EngineError},
     record::{LogHash, Tip},
 };
 
@@ -117,11 +117,30 @@ impl<'a> CatchingUp<'a> {
             }
         }
         if cursor.link != self.cursor.link {
+            // First, since a batch is read again only until the cursor has passed it.
+            let followed = self.follow_restrictions(&edits).await;
+            followed.map_err(|error| self.local.unusable(error))?;
             let applied = apply(self.local, &edits, cursor, &|_| false).await;
             applied.map_err(|error| self.local.unusable(error))?;
             *self.cursor = cursor;
         }
         Ok(true)
+    }
+
+    /// Makes the operator's changes that are among the edits, which a folder that was rolled back has lost.
+    async fn follow_restrictions(&self, edits: &[(StoreId, Edit)]) -> Result<(), EngineError> {
+        let mut before = self
+            .local
+            .mirrored_restrictions()
+            .await?
+            .unwrap_or_default();
+        for (_, edit) in edits {
+            if let Edit::NoteRestrictions(after) = edit {
+                let before = std::mem::replace(&mut before, after.clone());
+                self.local.redo_restrictions(before, after.clone()).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether an edit adds records that the folder lacks. It fails if they belong to another log.
