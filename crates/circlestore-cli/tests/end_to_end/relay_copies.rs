@@ -4,7 +4,9 @@ use std::{fs, path::Path};
 
 use crate::{
     NOTES,
-    rig::{Device, Ran, Relay, Site, circlestore, copy_folder, eventually, metric},
+    rig::{
+        Device, Ran, Relay, Site, circlestore, copy_folder, eventually, metric, steps::at_each_step,
+    },
 };
 
 /// A relay with two stores, the first of which has a file.
@@ -212,6 +214,137 @@ fn a_relay_that_heals_keeps_its_suspensions_and_quotas() {
     host.relay.start();
     assert_eq!(host.admins[0].error(&["sync"]), "StoreSuspended");
     assert_eq!(host.list("relay"), before);
+}
+
+/// A hard link keeps its time of creation, as a file in a disk's snapshot does. So the folder is not taken for a copy.
+fn take_a_snapshot(folder: &Path, snapshot: &Path) {
+    copy_folder(folder, snapshot);
+    for name in fs::read_dir(folder)
+        .unwrap()
+        .map(|it| it.unwrap().file_name())
+    {
+        if name.to_string_lossy().starts_with("origin-") {
+            fs::remove_file(snapshot.join(&name)).unwrap();
+            fs::hard_link(folder.join(&name), snapshot.join(&name)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_relay_whose_disk_is_rolled_back_keeps_its_suspensions_and_quotas() {
+    let mut host = Host::new(true);
+    let (relay, snapshot) = (
+        host.relay.process.as_ref().unwrap(),
+        host.site.path("snapshot"),
+    );
+    relay.suspend();
+    take_a_snapshot(&host.relay.data, &snapshot);
+    relay.signal(rustix::process::Signal::CONT);
+    host.run(&["stores", "quota", &host.stores[0], "20GB", "--data=relay"])
+        .ok();
+    host.restrict_the_first();
+    eventually("a write is refused", || {
+        host.admins[0].write("INSERT INTO item (id) VALUES (random())");
+        host.admins[0].run(&["sync"]).json()["error"] == "StoreSuspended"
+    });
+    let before = host.list("relay");
+    host.lose_the_disk();
+    fs::rename(snapshot, &host.relay.data).unwrap();
+    host.relay.start();
+    assert_eq!(host.list("relay"), before);
+    assert_eq!(host.admins[0].error(&["sync"]), "StoreSuspended");
+}
+
+fn command_in(site: &Site, words: &[&str]) -> std::process::Command {
+    let mut command = circlestore(words);
+    command.arg("--json").current_dir(site.path(""));
+    command
+}
+
+/// What a new backup of a folder holds. Making it checks every record and chunk.
+fn checked_contents(site: &Site, folder: &str) -> serde_json::Value {
+    let _ = fs::remove_dir_all(site.path("check"));
+    Ran::of(&mut command_in(
+        site,
+        &["backup", "check", "--data", folder],
+    ))
+    .ok();
+    Ran::of(&mut command_in(site, &["stores", "list", "--data=check"])).ok()
+}
+
+#[test]
+fn a_backup_that_is_killed_at_any_step_passes_for_no_more_than_it_has_and_can_be_repeated() {
+    let mut host = Host::new(false);
+    let earlier = host.back_up().ok();
+    host.admins[0].ok(&["file", "put", &host.site.file("photo", [8; 50_000])]);
+    host.admins[0].write("INSERT INTO item (id) VALUES ('later')");
+    host.admins[0].sync();
+    host.restrict_the_first();
+    host.relay.stop();
+    let whole = checked_contents(&host.site, "relay");
+    let latest = host.run(&["backup", "latest", "--data=relay"]).ok();
+    for is_an_update in [false, true] {
+        let kills = at_each_step(|step| {
+            let (site, back_up) = (Site::new(), ["backup", "backup", "--data=relay"]);
+            let run = |words: &[&str]| Ran::of(&mut command_in(&site, words));
+            for folder in ["relay"]
+                .into_iter()
+                .chain(is_an_update.then_some("backup"))
+            {
+                copy_folder(&host.site.path(folder), &site.path(folder));
+            }
+            let was_killed = step
+                .spawn(&mut command_in(&site, &back_up))
+                .wait()
+                .was_killed();
+            let restored = run(&["restore", "backup", "--data=early"]);
+            if is_an_update {
+                assert!(
+                    [&earlier, &latest].contains(&&restored.ok()),
+                    "{}",
+                    step.number
+                );
+            } else if restored.status.success() {
+                assert_eq!(checked_contents(&site, "early"), whole, "{}", step.number);
+            }
+            run(&back_up).ok();
+            run(&["restore", "backup", "--data=restored"]).ok();
+            assert_eq!(
+                checked_contents(&site, "restored"),
+                whole,
+                "{}",
+                step.number
+            );
+            was_killed
+        });
+        assert!(kills > 10);
+    }
+}
+
+#[test]
+fn a_restore_that_is_killed_at_any_step_can_be_repeated_and_leaves_its_stores_stopped() {
+    let mut host = Host::new(false);
+    host.restrict_the_first();
+    host.back_up().ok();
+    host.relay.stop();
+    host.admins[1].write("INSERT INTO item (id) VALUES ('later')");
+    let whole = checked_contents(&host.site, "relay");
+    let kills = at_each_step(|step| {
+        let (site, restore) = (Site::new(), ["restore", "backup", "--data=relay"]);
+        copy_folder(&host.site.path("backup"), &site.path("backup"));
+        let was_killed = step
+            .spawn(&mut command_in(&site, &restore))
+            .wait()
+            .was_killed();
+        Ran::of(&mut command_in(&site, &restore)).ok();
+        assert_eq!(checked_contents(&site, "relay"), whole, "{}", step.number);
+        let (relay, admin) = (site.relay(), site.device("admin"));
+        take_a_snapshot(&host.admins[1].folder, &admin.folder);
+        admin.ok(&["relays", &relay.url]);
+        assert_eq!(admin.error(&["sync"]), "RelayRestored", "{}", step.number);
+        was_killed
+    });
+    assert!(kills > 10);
 }
 
 #[test]
