@@ -1,6 +1,6 @@
 //! `stores`: an operator's view of the stores on a relay or a cluster, and their quotas, suspension and deletion.
 
-use std::{cell::Cell, collections::BTreeMap, path::PathBuf};
+use std::{cell::Cell, collections::BTreeMap, path::PathBuf, time::Duration};
 
 use circlestore::Value;
 use circlestore_cluster::{ClusterStorage, Clustered};
@@ -11,6 +11,9 @@ use indicatif::DecimalBytes;
 use serde_json::json;
 
 use crate::{CommandFailure, Output, Result, table};
+
+/// A change holds without PostgreSQL. If that is down, relays copy the change there later.
+const COPY_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum StoresCommand {
@@ -122,7 +125,9 @@ async fn restrict(
     } else {
         let cluster = Clustered::connect_checked(&logs.storage).await?;
         let has_log = cluster.head(store).await? != Default::default();
-        cluster.restrict(store, |it| checked(has_log, it)).await?
+        let restriction = cluster.restrict(store, |it| checked(has_log, it)).await?;
+        let _ = tokio::time::timeout(COPY_WITHIN, cluster.copy_restrictions()).await;
+        restriction
     };
     refusal.take().map_or(Ok(restriction), Err)
 }

@@ -55,6 +55,6 @@ pub use hub::Hub;
 pub use limits::Limits;
 pub use server::{AllowCreate, BadRelayName, Config, Relay, RelayName, Renewable, StartError};
 pub use transfer::{
-    TransferError, check_checkpoints, is_partly_copied, is_within_a_copy, mark_as_restored,
-    read_back, restore, transfer,
+    TransferError, check_checkpoints, end_copying, fill_from_copy, is_partly_copied,
+    is_within_a_copy, mark_as_restored, read_back, restore, transfer,
 };

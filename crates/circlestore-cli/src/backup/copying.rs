@@ -9,7 +9,7 @@ use std::{
 use circlestore_cluster::Clustered;
 use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::{
-    TransferError,
+    TransferError, end_copying,
     engine::{Embedded, Engine, EngineError, OperatedFolder, Restriction},
     record::Tip,
     restore, transfer,
@@ -117,6 +117,12 @@ impl Destination {
         if only.is_none() && is_unfinished(folder)? {
             return Err(CommandFailure::UnfinishedBackup(taken.len()));
         }
+        // Not before, since after a failure the source's relay may go on. A stopped store grows by its resume.
+        for (store, _) in taken.iter().filter(|(store, _)| !is_gated(*store)) {
+            end_copying(*store, self.engine())
+                .await
+                .map_err(TransferError::Destination)?;
+        }
         Ok(taken)
     }
 
@@ -145,7 +151,7 @@ impl Destination {
     }
 
     /// It lifts no suspension and changes no quota. Returns what then holds.
-    async fn add_restriction(&self, store: StoreId, added: Restriction) -> Result<Restriction> {
+    pub async fn add_restriction(&self, store: StoreId, added: Restriction) -> Result<Restriction> {
         let add = |it: &mut Restriction| {
             it.is_suspended |= added.is_suspended;
             it.quota_bytes = it.quota_bytes.or(added.quota_bytes);

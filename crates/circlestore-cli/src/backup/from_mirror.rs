@@ -4,11 +4,13 @@ use std::path::Path;
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::{
+    TransferError,
     cluster_mirror::{ClusterMirror, MirrorCopyError, MirrorReader},
     engine::{
-        Embedded, Engine, is_a_url,
+        Embedded, Engine, Restriction, is_a_url,
         mirror::{MirrorError, Place},
     },
+    fill_from_copy, is_partly_copied,
     record::Tip,
 };
 use tempfile::TempDir;
@@ -35,6 +37,34 @@ pub async fn open(place: &str, only: Option<StoreId>) -> Result<MirrorReader> {
 pub(super) async fn restore(mirror: MirrorReader, to: &Destination) -> Result<Vec<(StoreId, Tip)>> {
     let restore = async |mirror: &mut MirrorReader, store| restore_one(mirror, store, to).await;
     each_store(mirror, &[to.engine()], restore).await
+}
+
+/// Gives a cluster that has lost data all that its mirror still has, and leaves the rest as it is.
+pub(super) async fn fill(mirror: MirrorReader, to: &Destination) -> Result<()> {
+    let (engine, failed) = (to.engine(), TransferError::Destination);
+    let restrictions = engine.restrictions().await.map_err(failed)?;
+    let fill = async |mirror: &mut MirrorReader, store| {
+        let head = engine.head(store).await.map_err(failed)?;
+        if restrictions.of(store).is_deleted {
+            return Ok(head);
+        }
+        if head == Tip::default() || is_partly_copied(store, engine).await? {
+            return restore_one(mirror, store, to).await;
+        }
+        if mirror
+            .has_more_than(store, engine)
+            .await
+            .map_err(failure_of)?
+        {
+            let fill = async |copy: &Embedded, restriction| {
+                to.add_restriction(store, restriction).await?;
+                Ok(fill_from_copy(store, copy, engine).await?)
+            };
+            with_unpacked(mirror, store, fill).await?;
+        }
+        Ok(head)
+    };
+    each_store(mirror, &[engine], fill).await.map(drop)
 }
 
 /// Restores each store and throws the result away, so it finds exactly what a restore would.
@@ -80,15 +110,30 @@ async fn each_store(
 }
 
 async fn restore_one(mirror: &mut MirrorReader, store: StoreId, to: &Destination) -> Result<Tip> {
+    let take = async |copy: &Embedded, restriction| to.take(store, copy, restriction, true).await;
+    with_unpacked(mirror, store, take).await
+}
+
+async fn with_unpacked<T>(
+    mirror: &mut MirrorReader,
+    store: StoreId,
+    work: impl AsyncFnOnce(&Embedded, Restriction) -> Result<T>,
+) -> Result<T> {
     let scratch = scratch()?;
     let unpacked = Embedded::open(scratch.path())?;
-    let restored = match mirror.unpack(store, &unpacked).await {
-        Ok(restriction) => to.take(store, &unpacked, restriction, true).await,
-        Err(MirrorCopyError::Mirror(error)) => Err(error.into()),
-        Err(MirrorCopyError::Store(error)) => Err(error.into()),
+    let outcome = match mirror.unpack(store, &unpacked).await {
+        Ok(restriction) => work(&unpacked, restriction).await,
+        Err(error) => Err(failure_of(error)),
     };
     unpacked.close().await;
-    restored
+    outcome
+}
+
+fn failure_of(error: MirrorCopyError) -> CommandFailure {
+    match error {
+        MirrorCopyError::Mirror(error) => error.into(),
+        MirrorCopyError::Store(error) => error.into(),
+    }
 }
 
 fn scratch() -> Result<TempDir> {

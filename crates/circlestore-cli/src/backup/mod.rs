@@ -4,6 +4,7 @@
 
 mod contents;
 mod copying;
+mod from_archive;
 mod from_mirror;
 mod making;
 
@@ -12,9 +13,8 @@ use std::path::{Path, PathBuf};
 use circlestore_cluster::{ClusterStorage, Clustered};
 use circlestore_protocol::StoreId;
 use circlestore_relay::{
-    TransferError, check_checkpoints,
+    TransferError,
     engine::{Embedded, Engine, is_a_url},
-    mark_as_restored,
     record::Tip,
 };
 use clap::{
@@ -23,7 +23,7 @@ use clap::{
 };
 use serde_json::json;
 
-use self::copying::{Destination, Outcomes};
+use self::copying::Destination;
 use crate::{CommandFailure, Output, Result, output::counted};
 
 /// Where relays keep their logs.
@@ -54,13 +54,13 @@ pub struct Restore {
     /// The backup's folder
     #[arg(required_unless_present_any = ["from_archive", "from_mirror"], value_parser = folder())]
     from: Option<PathBuf>,
-    /// After etcd or PostgreSQL has lost data, go on from what PostgreSQL holds; stop the relays
-    /// first
+    /// After etcd or PostgreSQL has lost data, go on from what they and the cluster's mirror still
+    /// hold; stop the relays first
     #[arg(long, conflicts_with_all = ["from", "data", "store"])]
     from_archive: bool,
     /// Restore from a cluster's mirror, in this folder or at s3://BUCKET/PREFIX; the folder for
     /// temporary files needs room for the largest store
-    #[arg(long, value_name = "PLACE", conflicts_with_all = ["from", "from_archive", "nothing_lost"])]
+    #[arg(long, value_name = "PLACE", conflicts_with_all = ["from", "nothing_lost"])]
     from_mirror: Option<String>,
     /// Nothing was saved after the backup, so take writes at once; otherwise they wait until an
     /// admin runs `restart`, or every device has connected
@@ -120,12 +120,15 @@ fn copy_back(arguments: Restore, output: Output) -> Result<()> {
     let (logs, is_gated) = (&arguments.logs, !arguments.nothing_lost);
     report(output, "Restored", async {
         match (&arguments.from_mirror, &arguments.from) {
+            (mirror, _) if arguments.from_archive => {
+                from_archive::restore(&logs.storage, mirror.clone(), is_gated).await
+            }
             (Some(place), _) => {
                 let mirror = from_mirror::open(place, logs.store).await?;
                 Destination::with(logs, async |to| from_mirror::restore(mirror, to).await).await
             }
             (None, Some(backup)) => restore_backup(backup, logs, is_gated).await,
-            (None, None) => restore_from_archive(&logs.storage, is_gated).await,
+            (None, None) => Err(CommandFailure::Usage("name a backup's folder".into())),
         }
     })
 }
@@ -141,40 +144,6 @@ async fn restore_backup(
             .await
     };
     Destination::with(logs, restore).await
-}
-
-async fn restore_from_archive(
-    storage: &ClusterStorage,
-    is_gated: bool,
-) -> Result<Vec<(StoreId, Tip)>> {
-    let cluster = Clustered::connect_as_destination(storage).await?;
-    let (mut outcomes, failed) = (Outcomes::default(), TransferError::Destination);
-    cluster.announce_loss().await.map_err(failed)?;
-    for (store, head) in cluster.resume_from_archive().await.map_err(failed)? {
-        if cluster
-            .restrictions()
-            .await
-            .map_err(failed)?
-            .of(store)
-            .is_deleted
-        {
-            continue;
-        }
-        let mut outcome = match is_gated {
-            true => mark_as_restored(store, &cluster).await,
-            false => Ok(()),
-        };
-        (cluster.settle_loss(store, outcome.is_ok()).await).map_err(failed)?;
-        if outcome.is_ok() {
-            outcome = check_checkpoints(store, &cluster).await;
-        }
-        let outcome = outcome.map(|()| head).map_err(Into::into);
-        outcomes
-            .add_unless_down(store, outcome, &[&cluster])
-            .await?;
-    }
-    cluster.end_loss().await.map_err(failed)?;
-    outcomes.finish()
 }
 
 pub fn verify_mirror(VerifyMirror { place, store }: VerifyMirror, output: Output) -> Result<()> {

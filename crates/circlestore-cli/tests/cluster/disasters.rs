@@ -21,7 +21,10 @@ struct Agency {
 
 impl Agency {
     fn new() -> Self {
-        let cluster = Cluster::start(&[]);
+        Self::in_cluster(Cluster::start(&[]))
+    }
+
+    fn in_cluster(cluster: Cluster) -> Self {
         let ada = cluster.site.store(&cluster.urls().join(","), SCHEMA);
         let bo = ada.invite("bo");
         bo.write("INSERT INTO item VALUES ('early', 1)");
@@ -78,7 +81,7 @@ impl Agency {
                     assert!(self.operate(&words[1..]), "{line}");
                 }
                 ["circlestore-node", ..] => eventually(line, || self.operate(&words[1..])),
-                ["circlestore", ref arguments @ .., "CLUSTER"] => self.copy_logs(arguments),
+                ["circlestore", ref arguments @ .., "CLUSTER"] => drop(self.copy_logs(arguments)),
                 [] if line.starts_with("# restart the three PostgreSQL nodes") => {
                     self.tell("stop", &self.names("postgres"));
                     self.tell("start", &self.names("postgres"));
@@ -99,10 +102,10 @@ impl Agency {
         Ran::of(command.args(arguments))
     }
 
-    fn copy_logs(&self, arguments: &[&str]) {
+    fn copy_logs(&self, arguments: &[&str]) -> serde_json::Value {
         let nodes = &self.cluster.nodes;
         let cluster = nodes.flags(&nodes.each("etcd", "url"));
-        Ran::of(circlestore(arguments).arg("--json").args(cluster)).ok();
+        Ran::of(circlestore(arguments).arg("--json").args(cluster)).ok()
     }
 
     fn restart_the_store(&mut self) {
@@ -165,4 +168,90 @@ fn a_device_brings_back_what_was_lost_with_all_of_etcds_disks() {
     agency.follow("All three etcd disks are lost");
     agency.restart_the_store();
     agency.goes_on_with(2);
+}
+
+#[test]
+fn the_mirror_brings_back_a_write_and_a_photo_that_were_lost_with_two_disks() {
+    crate::mirror::in_a_folder(|site, mirror| {
+        let mut agency = Agency::in_cluster(Cluster::start(&["--mirror", &mirror.place]));
+        let dee = agency.ada.invite("dee");
+        agency.tell("kill", &["etcd-1", "postgres-1"]);
+        let photo = dee.field(&["file", "put", &site.file("photo", [7; 50_000])], "file");
+        dee.write(&format!("INSERT INTO item VALUES ('{photo}', 1)"));
+        eventually("it is saved", || dee.run(&["sync"]).status.success());
+        eventually("the mirror has it", || {
+            let verified = Ran::of(&mut circlestore(&[
+                "verify-mirror",
+                "--json",
+                &mirror.place,
+            ]));
+            verified.json()["stores"][0]["position"].as_u64() >= dee.status()["position"].as_u64()
+        });
+        agency.cut_the_power();
+        for kind in ["etcd", "postgres"] {
+            agency.lose_disks(kind, &[2, 3]);
+            agency.tell("start", &agency.names(kind));
+        }
+        agency.follow("Two disks are lost");
+        agency.restart_the_store();
+        agency.goes_on_with(2);
+        agency.bo.ok(&[
+            "file",
+            "get",
+            &photo,
+            "--out",
+            site.path("out").to_str().unwrap(),
+        ]);
+    });
+}
+
+#[test]
+fn suspensions_and_quotas_outlast_all_of_etcds_disks() {
+    let mut agency = Agency::new();
+    let id = &agency.ada.field(&["status"], "store");
+    agency.copy_logs(&["stores", "suspend", id]);
+    agency.copy_logs(&["stores", "quota", id, "1GB"]);
+    let before = agency.copy_logs(&["stores", "list"]);
+    (agency.cluster.members.iter_mut()).for_each(|member| member.relay.stop());
+    agency.tell("kill", &agency.names("etcd"));
+    agency.lose_disks("etcd", &[1, 2, 3]);
+    agency.tell("start", &agency.names("etcd"));
+    agency.follow("All three etcd disks are lost");
+    assert_eq!(agency.copy_logs(&["stores", "list"]), before);
+}
+
+#[test]
+fn a_deletion_whose_end_was_lost_with_two_disks_erases_nothing() {
+    let mut agency = Agency::new();
+    let id = &agency.ada.field(&["status"], "store");
+    let export = &agency.cluster.site.path("export").display().to_string();
+    agency.copy_logs(&["stores", "suspend", id]);
+    agency.copy_logs(&["backup", export, "--store", id]);
+    agency.copy_logs(&["stores", "delete", id, "--yes"]);
+    eventually("it is erased", || {
+        !agency
+            .copy_logs(&["stores", "list"])
+            .to_string()
+            .contains(id)
+    });
+    agency.tell("kill", &["etcd-1"]);
+    agency.copy_logs(&["stores", "reinstate", id]);
+    agency.copy_logs(&["restore", export, "--nothing-lost"]);
+    let sizes = |node: &str| agency.cluster.nodes.sql(node, "TABLE editions");
+    eventually("the survivor has the archive", || {
+        sizes("postgres-1") == sizes(&agency.cluster.nodes.leader("postgres"))
+    });
+    agency.cut_the_power();
+    for kind in ["etcd", "postgres"] {
+        agency.lose_disks(kind, &[2, 3]);
+        agency.tell("start", &agency.names(kind));
+    }
+    agency.follow("Two disks are lost");
+    assert_eq!(
+        agency.copy_logs(&["stores", "list"])["stores"][0]["deleted"],
+        false
+    );
+    agency.copy_logs(&["stores", "reinstate", id]);
+    agency.restart_the_store();
+    agency.goes_on_with(1);
 }

@@ -278,3 +278,63 @@ fn a_deleted_store_leaves_the_archive_and_the_mirror() {
         });
     });
 }
+
+#[test]
+fn records_that_a_cluster_goes_on_without_are_set_aside_in_its_mirror() {
+    in_a_folder(|site, mirror| {
+        let mut cluster = start(mirror, &[]);
+        let ada = site.store(&cluster.urls().join(","), SCHEMA);
+        let ben = ada.invite("ben");
+        let each = |field| {
+            [
+                cluster.nodes.each("etcd", field),
+                cluster.nodes.each("postgres", field),
+            ]
+            .concat()
+        };
+        let (nodes, disks) = (each("name"), each("data"));
+        let cut_the_power = |cluster: &mut Cluster| {
+            (cluster.members.iter_mut()).for_each(|member| member.relay.kill());
+            cluster.nodes.tell("kill", &nodes);
+        };
+        cut_the_power(&mut cluster);
+        for disk in &disks {
+            let mut copy = std::process::Command::new("cp");
+            assert!(
+                Ran::of(copy.args(["-a", disk, &format!("{disk}.old")]))
+                    .status
+                    .success()
+            );
+        }
+        cluster.heal();
+        ben.write("INSERT INTO item VALUES ('lost', 1)");
+        eventually("it is saved", || ben.run(&["sync"]).status.success());
+        restore_when_level(mirror, &ben, &site.path("before"));
+        cut_the_power(&mut cluster);
+        for disk in &disks {
+            fs::remove_dir_all(disk).unwrap();
+            fs::rename(format!("{disk}.old"), disk).unwrap();
+        }
+        cluster.nodes.up();
+
+        fs::rename(&mirror.files, site.path("unmounted")).unwrap();
+        let logs = cluster.nodes.flags(&cluster.nodes.each("etcd", "url"));
+        let restored = Ran::of(circlestore(&["restore", "--json", "--from-archive"]).args(logs));
+        fs::rename(site.path("unmounted"), &mirror.files).unwrap();
+        cluster.heal();
+        ada.ok(&["restart"]);
+        ada.sync();
+        restore_when_level(mirror, &ada, &site.path("after"));
+
+        let lost = ben.status();
+        let aside = mirror.files.join(format!(
+            "lost/{}/{}",
+            lost["store"].as_str().unwrap(),
+            lost["position"]
+        ));
+        eventually("it is set aside", || aside.join("cluster").exists());
+        let verified = Ran::of(circlestore(&["verify-mirror", "--json"]).arg(aside)).ok();
+        assert_eq!(verified["stores"][0]["position"], lost["position"]);
+        assert_eq!(restored.error(), "BadMirror");
+    });
+}

@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::symlink};
 use crate::{
     SCHEMA,
     cluster::Cluster,
-    rig::{Device, Process, Ran, Site, circlestore, eventually},
+    rig::{Device, Process, Ran, Relay, Site, circlestore, eventually},
 };
 
 fn command(cluster: &Cluster, words: &[&str]) -> std::process::Command {
@@ -358,4 +358,80 @@ fn moving_a_backup_stops_its_stores_and_a_retired_folder_is_not_backed_up() {
         run(&cluster, &["backup", "later", "--data=backup"]).error(),
         "FolderRetired"
     );
+}
+
+#[test]
+fn a_moved_store_that_its_early_copy_has_filled_is_swept_and_takes_writes() {
+    let cluster = Cluster::start(&["--retention=1s", "--upload-grace=1s"]);
+    let mut old = cluster.site.relay();
+    let ada = cluster.site.store(&old.url, SCHEMA);
+    let blurred = ada.field(
+        &[
+            "file",
+            "put",
+            &cluster.site.file("blurred", vec![7; 900_000]),
+        ],
+        "file",
+    );
+    ada.sync();
+    ada.ok(&["file", "discard", &blurred]);
+    run(
+        &cluster,
+        &[
+            "stores",
+            "quota",
+            &ada.field(&["status"], "store"),
+            "500kB",
+            "--data=relay",
+        ],
+    )
+    .ok();
+    run(&cluster, &["backup", "early", "--data=relay"]).ok();
+    run(&cluster, &["restore", "early", "CLUSTER"]).ok();
+    old.stop();
+    old = Relay::new(old.data.clone())
+        .with(&["--retention=1s", "--upload-grace=1s"])
+        .started();
+    let has_room =
+        |logs| run(&cluster, &["stores", "list", logs]).ok()["stores"][0]["full"] == false;
+    eventually("the old relay has room", || has_room("--data=relay"));
+    old.stop();
+    run(&cluster, &["move", "relay", "CLUSTER"]).ok();
+    eventually("the cluster has room", || has_room("CLUSTER"));
+    ada.ok(&["relays", &cluster.urls()[0]]);
+    ada.write("INSERT INTO item VALUES ('in the cluster', 1)");
+    eventually("the write is saved", || ada.run(&["sync"]).status.success());
+}
+
+#[test]
+fn a_store_that_is_restored_at_once_after_its_deletion_is_served_by_every_relay() {
+    let cluster = Cluster::start(&[]);
+    let ada = cluster.site.store(&cluster.urls()[0], SCHEMA);
+    let id = &ada.field(&["status"], "store");
+    let write_through_each_relay = || {
+        for member in &cluster.members {
+            ada.ok(&["relays", &member.relay.url]);
+            ada.write("INSERT INTO item VALUES (random(), 1)");
+            eventually("it is saved", || {
+                assert_eq!(member.metric("stopped_stores"), 0);
+                ada.run(&["sync"]).status.success()
+            });
+        }
+    };
+    write_through_each_relay();
+    run(&cluster, &["backup", "backup", "CLUSTER"]).ok();
+    write_through_each_relay();
+    delete(&cluster, id, "CLUSTER");
+    run(&cluster, &["stores", "reinstate", id, "CLUSTER"]).ok();
+    run(&cluster, &["restore", "backup", "CLUSTER"]).ok();
+    eventually("each relay has let go of the deleted log", || {
+        cluster.members.iter().all(|member| {
+            ada.ok(&["relays", &member.relay.url]);
+            assert_eq!(member.metric("stopped_stores"), 0);
+            ada.run(&["sync"]).json()["error"] != "RelayUnreachable"
+                && member.metric("open_stores") <= 1
+        })
+    });
+    ada.ok(&["restart"]);
+    write_through_each_relay();
 }

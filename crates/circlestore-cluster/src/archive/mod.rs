@@ -10,6 +10,7 @@ mod edition;
 mod erasing;
 mod pieces;
 mod reading;
+mod restrictions;
 mod streams;
 mod trimming;
 mod writing;

@@ -8,6 +8,7 @@ mod follow;
 mod losses;
 mod merge;
 mod operating;
+mod restrictions_copy;
 
 use std::{
     collections::BTreeMap,

@@ -13,7 +13,7 @@ use crate::{
     fault::Fault,
 };
 
-const KEY: &str = "/circlestore/restrictions";
+pub(super) const KEY: &str = "/circlestore/restrictions";
 const OBJECTS_AT_ONCE: usize = 1000;
 
 impl Clustered {

@@ -4,12 +4,13 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use circlestore_relay::cluster_mirror::MirrorOwner;
+use circlestore_relay::{cluster_mirror::MirrorOwner, engine::EngineError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Interruption, Shift};
 use crate::{
+    Clustered,
     etcd::Etcd,
     fault::Fault,
     sequencing::{Address, LeaseHolder},
@@ -88,6 +89,14 @@ impl PlaceNames {
             it.names.insert(name.into());
         };
         etcd.change(Self::KEY, add).await
+    }
+}
+
+impl Clustered {
+    /// What relays were given as `--mirror`, for the place that is the cluster's mirror. etcd alone knows that.
+    pub async fn names_of_the_mirror(&self) -> Result<BTreeSet<String>, EngineError> {
+        let read = |it: &mut PlaceNames| it.names.clone();
+        Ok(self.logs.etcd.change(PlaceNames::KEY, read).await?)
     }
 }
 

@@ -85,6 +85,7 @@ impl ClusterMirror {
         let contents = Contents {
             end: log.tip().position,
             restriction,
+            halts: trim_points.halts.clone(),
             ..chunks
         };
         self.put(&layout::contents(store, copy), &contents).await?;

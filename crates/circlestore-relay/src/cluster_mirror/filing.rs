@@ -12,6 +12,7 @@ use super::{
     copying::{trimming_of, unix_seconds},
     is_mirrored,
     layout::{self, Contents, FullCopy, StoreObjects},
+    setting_aside::Losses,
 };
 use crate::{
     TransferError::{self, Diverged, Source},
@@ -70,6 +71,10 @@ impl ClusterMirror {
     ) -> Result<Position, MirrorCopyError> {
         self.put(&layout::deletion(store), &()).await?;
         self.0.delete(objects.all()).await?;
+        let set_aside = self.0.list(&layout::lost(store)).await?;
+        self.0
+            .delete(set_aside.into_iter().map(|it| it.0).collect())
+            .await?;
         Ok(Position(u64::MAX))
     }
 
@@ -81,7 +86,8 @@ impl ClusterMirror {
         keep_deleted: Duration,
     ) -> Result<Position, MirrorCopyError> {
         let Original { store, engine } = original;
-        let trimming = trimming_of(&original.trim_points().await?);
+        let trim_points = original.trim_points().await?;
+        let trimming = trimming_of(&trim_points);
         // The head comes first, so that the mirror gets every chunk that its records name.
         let head = engine.head(store).await.map_err(Source)?;
         // Whatever is left from before a deletion may be of a longer log than the one that was restored.
@@ -90,7 +96,7 @@ impl ClusterMirror {
         if head == Tip::default() && (was_deleted || objects.latest_number().is_none()) {
             return Ok(head.position);
         }
-        let (chunks, dropped_chunks) = self.add_chunks(original, &objects).await?;
+        let (chunks, mut dropped_chunks) = self.add_chunks(original, &objects).await?;
 
         let copy = match objects.latest_copy(self).await {
             _ if was_deleted => None,
@@ -105,6 +111,13 @@ impl ClusterMirror {
             Err(MirrorError::Damaged(..)) => None,
             copy => copy?,
         };
+        if self
+            .keep_what_was_lost(original, &objects, copy, head)
+            .await?
+            == Losses::NotYetKnown
+        {
+            dropped_chunks.clear();
+        }
         if let Some(copy) = copy
             && let Some(segments) = self.add_segments(original, &objects, &copy, head).await?
         {
@@ -115,6 +128,7 @@ impl ClusterMirror {
                 let contents = Contents {
                     end: head.position,
                     restriction,
+                    halts: trim_points.halts,
                     ..chunks
                 };
                 self.put(&layout::contents(store, &copy), &contents).await?;

@@ -11,6 +11,7 @@
 //! stores/STORE/contents-NUMBER-NONCE      what must be there beside that copy, as of the last filing
 //! stores/STORE/log-AFTER-LAST-LINK        a segment: the records between two positions
 //! stores/STORE/chunk-PUBLISHER-HASH       one chunk
+//! lost/STORE/POSITION/                    a mirror of its own: the store as it was, with records that the cluster lost
 //! ```
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ pub(super) use crate::engine::mirror::CLUSTER as OWNER;
 use crate::{
     engine::{Batch, FiledReceipt, Restriction, Upload, mirror::MirrorError},
     record::Tip,
+    state::Halts,
 };
 
 pub(super) const RECENT: &str = "recent";
@@ -71,6 +73,8 @@ pub(super) struct Contents {
     /// Chunks that were already damaged or missing in the engine.
     pub lost_chunks: Vec<Upload>,
     pub restriction: Restriction,
+    /// They may be newer than those in the copy's trim points.
+    pub halts: Halts,
 }
 
 pub(super) struct Segment {
@@ -94,9 +98,9 @@ impl StoreObjects {
     }
 
     /// With its entry in the index.
-    pub fn all(self) -> Vec<String> {
+    pub fn all(&self) -> Vec<String> {
         let index_entry = std::iter::once(index_entry(self.store));
-        index_entry.chain(self.sizes.into_keys()).collect()
+        index_entry.chain(self.sizes.keys().cloned()).collect()
     }
 
     /// Those that a filing stores again, or replaces by a new copy, if they are missing.
@@ -107,6 +111,12 @@ impl StoreObjects {
             .chain(segments)
             .chain(self.chunks().into_keys())
             .collect()
+    }
+
+    /// The furthest record of a full copy and the segments.
+    pub fn end(&self, copy: Option<FullCopy>) -> Tip {
+        let ends = (self.segments().into_iter().map(|it| it.end)).chain(copy.map(|it| it.end));
+        ends.max_by_key(|it| it.position).unwrap_or_default()
     }
 
     pub fn latest_number(&self) -> Option<u64> {
@@ -192,6 +202,10 @@ pub(super) fn index_entry(store: StoreId) -> String {
 
 pub(super) fn deletion(store: StoreId) -> String {
     format!("{DELETED}/{store}")
+}
+
+pub(super) fn lost(store: StoreId) -> String {
+    format!("lost/{store}")
 }
 
 pub(super) fn copy(store: StoreId, number: u64) -> String {

@@ -14,6 +14,7 @@
 mod copying;
 mod filing;
 mod layout;
+mod setting_aside;
 mod unpacking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,14 +57,14 @@ pub enum MirrorCopyError {
     Store(#[from] TransferError),
 }
 
-/// A cluster's mirror. It remembers nothing, so any relay may make any call at any time.
+/// A cluster's mirror. It remembers nothing that can change, so any relay may make any call at any time.
 #[derive(Clone)]
-pub struct ClusterMirror(Place);
+pub struct ClusterMirror(Place, setting_aside::RecentStores);
 
 impl ClusterMirror {
     /// It makes no request.
     pub fn new(place: Place) -> Self {
-        Self(place)
+        Self(place, Default::default())
     }
 
     /// Makes an empty place this cluster's. Fails if it is another's, or takes no writes.

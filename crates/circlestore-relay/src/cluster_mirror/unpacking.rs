@@ -18,6 +18,7 @@ use crate::{
     TransferError::Destination,
     engine::{Batch, Engine, EngineError, FiledReceipt, Restriction, Upload, mirror::MirrorError},
     record::{FullRecord, LogHash},
+    transfer::{Original, add_halts},
 };
 
 const READS_AT_ONCE: usize = 16;
@@ -136,6 +137,39 @@ impl MirrorReader {
         self.mirror.owner().await.map(drop)
     }
 
+    /// Whether the mirror has a later record of a store than an engine does, or a chunk, a halt or a restriction that
+    /// the engine lacks.
+    pub async fn has_more_than(
+        &self,
+        store: StoreId,
+        engine: &dyn Engine,
+    ) -> Result<bool, MirrorCopyError> {
+        let objects = StoreObjects::list(&self.mirror, store).await?;
+        let copy = objects.latest_copy(&self.mirror).await?;
+        if let Some(copy) = &copy {
+            let Ok(Some(contents)) = self
+                .mirror
+                .get::<Contents>(&layout::contents(store, copy))
+                .await
+            else {
+                return Ok(true);
+            };
+            let halts = Original { store, engine }.trim_points().await?.halts;
+            let restriction = engine.restrictions().await.map_err(Destination)?.of(store);
+            if !halts.includes(&contents.halts) || restriction != contents.restriction {
+                return Ok(true);
+            }
+        }
+        let filed = objects.end(copy).position;
+        let reached = self.reached.get(&store).map_or(filed, |it| filed.max(*it));
+        let mut chunks = objects.chunks();
+        for upload in engine.uploads(store, None).await.map_err(Destination)? {
+            chunks.remove(&layout::chunk(store, &upload));
+        }
+        let head = engine.head(store).await.map_err(Destination)?;
+        Ok(reached > head.position || !chunks.is_empty())
+    }
+
     /// Puts all that is sound of a store into an engine that does not have it, and returns its suspension and quota.
     /// Only [`restore`](crate::restore) checks the result, and [`Self::finish`] names what was left out.
     ///
@@ -160,6 +194,9 @@ impl MirrorReader {
         let recent = self.recent.entry(store).or_default();
         unpacking.later_records(&objects, recent, reached).await?;
         unpacking.chunks(&objects, &contents).await?;
+        add_halts(store, &contents.halts, into)
+            .await
+            .map_err(Destination)?;
 
         let is_replaced = |now: &StoreObjects| now.latest_number() != first_listing.latest_number();
         if is_replaced(&objects)

@@ -18,7 +18,7 @@ use crate::{
     engine::{Engine, EngineError, Upload},
     log::{replay, usable_state},
     record::Tip,
-    state::{CopyMark, LogState, TrimPoints},
+    state::{CopyMark, Halts, LogState, TrimPoints},
 };
 use TransferError::{Damaged, Destination, Diverged, LostChunk, Source};
 
@@ -71,7 +71,7 @@ pub enum TransferError {
 /// the source meanwhile is left for another call: stop the source's relays before the last one.
 ///
 /// The destination's relays may run. They do not open the store until a call has finished, and do not
-/// trim it until something has been appended there.
+/// trim it until something has been appended there, or [`end_copying`] is called.
 pub async fn transfer(
     store: StoreId,
     source: &dyn Engine,
@@ -102,7 +102,70 @@ pub async fn mark_as_restored(store: StoreId, engine: &dyn Engine) -> Result<(),
         .map_err(Destination)
 }
 
-async fn read_state(
+/// Says that nothing more will be copied from a store's original, so that its relays trim it though it has not grown.
+pub async fn end_copying(store: StoreId, engine: &dyn Engine) -> Result<(), EngineError> {
+    loop {
+        let present = TrimPoints::read(engine, store, 0)
+            .await?
+            .unwrap_or_default();
+        let Some(mark) = present.copy_mark() else {
+            return Ok(());
+        };
+        let ended = present.with_copy_mark(CopyMark {
+            through: Position::START,
+            ..mark
+        });
+        match engine
+            .raise_trim_points(store, ended.version, ended.encode(), None)
+            .await
+        {
+            Err(EngineError::Conflict) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Gives a store the chunks, later records and halts that it has lost, and that a copy of it has. It keeps its own trim
+/// points, which may be newer than the copy's. No relay may be running.
+pub async fn fill_from_copy(
+    store: StoreId,
+    copy: &dyn Engine,
+    engine: &dyn Engine,
+) -> Result<(), TransferError> {
+    let transfer = Transfer {
+        store,
+        source: copy,
+        destination: engine,
+    };
+    let end = copy.head(store).await.map_err(Source)?;
+    let tip = engine.head(store).await.map_err(Destination)?;
+    transfer.chunks().await?;
+    if end.position > tip.position {
+        transfer.original().check_continues(tip, end).await?;
+        transfer.log(tip, end, true).await?;
+    }
+    let halts = transfer.original().trim_points().await?.halts;
+    add_halts(store, &halts, engine).await.map_err(Destination)
+}
+
+pub(crate) async fn add_halts(
+    store: StoreId,
+    halts: &Halts,
+    engine: &dyn Engine,
+) -> Result<(), EngineError> {
+    let mut present = TrimPoints::read(engine, store, 0)
+        .await?
+        .unwrap_or_default();
+    if present.halts.includes(halts) {
+        return Ok(());
+    }
+    present.halts.merge(halts);
+    engine
+        .raise_trim_points(store, present.version, present.encode(), None)
+        .await
+}
+
+pub(crate) async fn read_state(
     store: StoreId,
     engine: &dyn Engine,
 ) -> Result<(TrimPoints, LogState), TransferError> {

@@ -147,3 +147,20 @@ fn a_filing_removes_the_mark_of_a_deletion_that_a_restored_store_has_kept() {
         assert_eq!(unpack(&storage).await.unwrap(), held_by(&story.1[2]).await);
     });
 }
+
+#[test]
+fn a_halt_reaches_the_mirror_with_the_next_filing() {
+    run(async |story| {
+        let ((storage, _), store, engine) = (story.mirror().await, story.0, &story.1[2]);
+        circlestore_relay::mark_as_restored(store, engine)
+            .await
+            .unwrap();
+        story.file(&storage, 2).await;
+        let (mirror, unpacked) = (ClusterMirror::new(storage.place()), Memory::default());
+        let mut reader = MirrorReader::open(mirror, None).await.unwrap();
+        reader.unpack(store, &unpacked).await.unwrap();
+        let trim_points =
+            async |engine: &dyn Engine| engine.trim_points(store, 0).await.unwrap().unwrap().1;
+        assert_eq!(trim_points(&unpacked).await, trim_points(engine).await);
+    });
+}

@@ -18,8 +18,8 @@ use crate::engine::Cause;
 
 const IDENTITY: &str = Place::IDENTITY;
 /// Where mirrors and files have their objects. Whatever else is in the folder may be somebody else's.
-const OWN_FOLDERS: [&str; 9] = [
-    "batches", "packs", "copies", "pieces", "recent", "index", "deleted", "stores", "files",
+const OWN_FOLDERS: [&str; 10] = [
+    "batches", "packs", "copies", "pieces", "recent", "index", "deleted", "stores", "files", "lost",
 ];
 const SWEEP_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// No put takes this long.
