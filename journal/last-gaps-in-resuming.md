@@ -78,3 +78,12 @@ It ran three times at da9a3df4, with all devices and the relay on 32 cores, and 
 | 3 | 360,000 writes were lost, and the store took writes after 73.5 s. Not every device had saved a new one by 97 s. |
 
 The runs kept about 19 cores busy on average, so the devices may have waited for each other. That was not traced.
+
+Two later runs reached the check of the rows, and passed it. Each ran once, with its folders in memory, on a machine that was busy with other work.
+
+| flags | build | writes lost | the store takes writes | every device that is there has saved one | rows checked |
+| --- | --- | --- | --- | --- | --- |
+| `--devices 1000 --circles 260 --writes 30` | release | 30,000 | 6.8 s | 23.1 s | 32,283 |
+| `--devices 36 --circles 6 --writes 60 --away 2 --retention 10s --wait 8` | debug | 2,304 | 0.1 s | 4.1 s | 2,346 |
+
+In the second, every audience had been trimmed past the backup, and two teams returned only afterwards. No such run has been made with 1,000 devices.
