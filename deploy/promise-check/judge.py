@@ -770,12 +770,6 @@ class Judge:
         if look["final"]:
             look["outbox"], look["members"] = [it[:4] for it in view.outbox], view.members
 
-    def met_a_clone(self, phone, item):
-        """Whether a copy of this device had a write of its own in the log, between the item's last look and its place there."""
-        clones = [name for name, it in self.phones.items() if it["parent"] == phone]
-        return any(it["phone"] == clone and self.floor(item) < at < self.positions[item["id"]][0]
-                   for clone in clones for it in self.made[clone] for at in self.positions.get(it["id"], []))
-
     def is_blind_retry(self, item: dict) -> bool:
         """Whether it retries a write that its device's folder was copied with, before a sync could tell the device of the copy."""
         is_inherited = "original" in item and self.items[item["original"]]["phone"] != item["phone"]
@@ -790,12 +784,9 @@ class Judge:
                     self.check(25, places[0] > last[0], lambda: f"{phone} made {last[1]} and then {item['id']}, which the log has at {last[0]} and {places[0]}")
                     last = places[0], item["id"]
                 if self.holders[item["id"]] == 1 and self.phones[phone]["parent"] and item["phone"] == phone:
-                    # With two copies in use, a write that is on its way as the other's arrives may end so. Here the original is gone.
                     if not places and item["id"] in self.positions and self.is_blind_retry(item):
                         self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, and retries a write that another copy has too")
-                    elif not places and item["id"] in self.positions and self.met_a_clone(phone, item):
-                        self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, while a clone of the device was writing")
-                    elif any(it["phone"] == self.phones[phone]["parent"] and it["t"] < item["began"] for it in self.of["retired"]):
+                    else:
                         self.check(14, bool(places) or item["id"] not in self.positions, lambda: f"{phone}'s {item['shape']} {item['id']}, made at {item['t']:.0f} s after its backup was restored, lost as DeviceCopied")
         for entry in [entry for it in self.of["roster"] for entry in it["entries"] if entry["changes"][0]["change"] == "add" and entry["id"] in self.items]:
             add, let_in = self.items[entry["id"]], {it["id"] for it in entry["changes"][0]["content"]["users"]}
@@ -971,7 +962,8 @@ class Judge:
                 self.counts[f"ended {state}" + f" {error}" * (state in ("rejected", "saved"))] += 1
                 is_write, item = kind in ("write", "migrate"), self.items.get(id, {})
                 is_out = is_revoked or any(not self.role(aud, user, inf) for position in self.positions.get(id, []) for aud in self.log[position]["parts"])
-                self.check(45 if is_write else 43, state in ("applied", "lost", "rejected") or state == "unknown" and self.has_copies(phone)
+                is_decided = any("DeviceCopied" not in self.log[position]["verdicts"].values() for position in self.positions.get(id, []))
+                self.check(45 if is_write else 43, state in ("applied", "lost", "rejected") or state == "unknown" and self.has_copies(phone) and (is_out or not is_decided)
                            or error == "NoVerdict" and (is_out or self.has_short_window or id not in self.positions),
                            lambda: f"{phone}'s {kind} {id} ({item.get('shape')}, made at {item.get('t', 0):.0f} s, logged at {self.positions.get(id)}) is still {state}, {error}")
                 if error == "NoVerdict":

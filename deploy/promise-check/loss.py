@@ -113,15 +113,6 @@ class Loss:
     def is_in_the_outbox(self, item: dict) -> bool:
         return any(it[0] == item["id"] and item["token"] in tokens_in(it[4]) for it in self.ends[item["phone"]].outbox)
 
-    def has_lost_its_number(self, item: dict) -> bool:
-        """Whether a write was never saved, and is kept as in doubt, while another copy with the same id has written to one of its audiences."""
-        device = self.current[item["phone"]]["device"]
-        twins = {phone for phone, it in self.current.items() if it["device"] == device} - {item["phone"]}
-        # A write uses none of this id's numbers if it was logged under a new id, or was lost unsent with its device.
-        may_use_a_number = lambda it: self.lost_log[it["id"]]["device"] == device if it["id"] in self.lost_log else it["phone"] in self.ends
-        written = {aud for it in self.writes.values() if it["phone"] in twins and may_use_a_number(it) for aud in it["parts"]} | {it["aud"] for it in self.judge.record.ending["tick"] if it["phone"] in twins}
-        return self.state(item) == ("unknown", "DeviceCopied") and item["id"] not in self.lost_log and bool(written & set(item["parts"])) and self.is_in_the_outbox(item)
-
     def state(self, item):
         """What its author's outbox says in the end, unless that device is lost."""
         end = self.ends.get(item["phone"])
@@ -191,8 +182,6 @@ class Loss:
             elif fate is None and state and state[0] == "unknown" and not (readers or is_whole):
                 # Its author was removed before she could send it, and cannot tell whether the lost log had it.
                 judge.counts["views without a last write that ended as unknown"] += 1
-            elif fate is None and self.has_lost_its_number(item):
-                judge.excused[14].append(f"{what()}. Only its outbox has it")
             elif fate is None and (readers or state):
                 is_held = is_whole or any(self.is_member(it, aud) for it in readers)
                 if is_held and token not in self.voided:
