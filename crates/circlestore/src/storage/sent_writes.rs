@@ -239,6 +239,13 @@ pub(crate) fn latest_places(
     Ok(places.collect())
 }
 
+pub(crate) fn is_in_question(database: &Database, id: WriteId) -> Result<bool> {
+    let sql = "SELECT 1 FROM circlestore__sent_writes WHERE in_question AND id = ?";
+    Ok(!database
+        .select(sql, [id.to_string()], |_| Ok(()))?
+        .is_empty())
+}
+
 /// The writes in question, in the order in which they were made.
 pub(crate) fn in_question(database: &Database) -> Result<Vec<SentWrite>> {
     let sql =

@@ -222,6 +222,7 @@ CREATE TABLE circlestore__sent_writes (
   draft          BLOB NOT NULL,
   content        TEXT -- a write has it only once it is in question
 );
+CREATE INDEX circlestore__sent_in_question ON circlestore__sent_writes (id) WHERE in_question;
 -- The roster changes that it has read, as relays stamped them. See stamped_changes.rs.
 CREATE TABLE circlestore__stamped_changes (
   position INTEGER PRIMARY KEY,

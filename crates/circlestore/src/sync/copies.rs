@@ -207,8 +207,34 @@ pub(in crate::sync) fn read_returned_proof(
 
 /// Starts to become a new device, if another copy has been noticed.
 pub(in crate::sync) fn notice_other_copy(batch: &mut ReceiveBatch<'_>) {
-    // A revoked id cannot enrol another.
-    if batch.session.own_signatures.has_shown_another_copy()
+    if batch.session.own_signatures.has_shown_another_copy() {
+        begin_change(batch);
+    }
+}
+
+/// The same after a lost log. A source's rows may then be all that shows another copy's use of a queued write's number.
+pub(in crate::sync) fn notice_taken_numbers(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let author = batch.sync_state.rosters.enrolment(batch.identity.id());
+    let mut is_copied = batch.session.own_signatures.has_shown_another_copy();
+    for item in batch.database.outbox().pending(Lane::Writes, 0) {
+        for audience in item.task.written() {
+            let reached = batch
+                .database
+                .rows()
+                .sequences()
+                .sequence_numbers(audience, author)?;
+            is_copied |= item.write_sequence <= Some(reached.write);
+        }
+    }
+    if is_copied {
+        begin_change(batch);
+    }
+    Ok(())
+}
+
+fn begin_change(batch: &mut ReceiveBatch<'_>) {
+    // The writes that a log has lost must first be back in the queue, to go along. A revoked id cannot enrol another.
+    if !batch.sync_state.recovery.has_questions()
         && batch.database.progress().identity.successor().is_none()
         && !batch.database.progress().revoked
         && !revocation::is_revoked_by(batch.sync_state, &batch.identity, Rosters::NOW)

@@ -147,3 +147,17 @@ fn a_backup_from_the_middle_of_a_change_of_id_gets_its_verdicts_however_often_it
         assert_eq!(shared.map(|id| outcome(&restored, id)), ["applied"; 2]);
     }
 }
+
+// Known issue K67.
+#[test]
+#[should_panic(expected = "it has no verdict")]
+fn a_backup_that_is_older_than_the_relays_receipts_gets_its_verdict() {
+    let (mut ward, ben) = Ward::new(false);
+    let shared = take(&ben, 1);
+    let restored = ward.copy("ben", "restored");
+    (0..3).for_each(|_| _ = take(&ben, 10));
+    ward.stage.sync(&[&ben]);
+    ward.forget_receipts();
+    assert_eq!(ward.taken(&[&restored]), 31);
+    assert_eq!(outcome(&restored, shared), "applied", "it has no verdict");
+}

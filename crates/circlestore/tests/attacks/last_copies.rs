@@ -581,6 +581,22 @@ fn a_purge_does_not_wait_for_a_verdict_whose_writes_the_relay_no_longer_gives() 
     }
 }
 
+// Known issue K67.
+#[test]
+#[should_panic(expected = "she has no verdict")]
+fn a_removed_author_gets_her_verdict_although_her_circle_has_been_trimmed() {
+    let (mut stage, ben) = with_a_removed_author();
+    stage.lie = Box::new(|message| {
+        crate::unreadable_circles::trim(message, circlestore::Position::HIGHEST)
+    });
+    stage.sync(&[&ben]);
+    assert_eq!(
+        column(&ben, LATEST),
+        ["applied".into()],
+        "she has no verdict"
+    );
+}
+
 #[test]
 fn a_removed_author_gets_her_verdict_and_purges_although_a_relay_has_stalled_and_she_is_killed() {
     let (mut stage, ben) = with_a_removed_author();

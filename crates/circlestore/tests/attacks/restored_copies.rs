@@ -77,17 +77,22 @@ fn a_backups_write_is_not_taken_for_one_of_its_originals_in_the_sources_rows() {
         }
         resume_all(&mut ward, &backup);
 
-        assert_eq!(ward.taken(&[&copy]), 1);
-        assert_eq!(column(&ada, TAKEN), [0, 1].map(Value::from));
-        assert_unknown_with_content(&copy, write);
+        // A clock that is behind leaves it unable to tell that the original's write is not its own.
+        let applied = if is_clock_behind { 0 } else { 10 };
+        assert_eq!(ward.taken(&[&copy]), 1 + applied);
+        assert_eq!(column(&ada, TAKEN), [applied, 1 + applied].map(Value::from));
+        match is_clock_behind {
+            true => assert_unknown_with_content(&copy, write),
+            false => assert_eq!(outcome(&copy, write), "applied"),
+        }
         let again = take_both(&copy, 10);
-        assert_eq!(ward.taken(&[&copy]), 11);
+        assert_eq!(ward.taken(&[&copy]), 11 + applied);
         assert_eq!(outcome(&copy, again), "applied");
     }
 }
 
 #[test]
-fn an_original_does_not_call_a_lost_write_applied_because_its_copy_has_used_that_number() {
+fn an_originals_lost_write_comes_back_although_its_copy_has_used_that_number() {
     for (is_spanning, copys_writes) in [(false, 1), (true, 1), (true, 3)] {
         let (mut ward, [ben, copy], backup) = with_backups();
         let write = if is_spanning {
@@ -100,9 +105,9 @@ fn an_original_does_not_call_a_lost_write_applied_because_its_copy_has_used_that
         (0..copys_writes).for_each(|_| _ = take(&copy, 10));
         ward.stage.sync(&[&copy]);
 
-        assert_eq!(ward.taken(&[&ben, &copy]), 10 * copys_writes);
-        assert_eq!(column(&ben, TAKEN)[0], Value::from(0));
-        assert_unknown_with_content(&ben, write);
+        assert_eq!(ward.taken(&[&ben, &copy]), 10 * copys_writes + 1);
+        assert_eq!(column(&ben, TAKEN)[0], Value::from(i64::from(is_spanning)));
+        assert_eq!(outcome(&ben, write), "applied");
     }
 }
 
@@ -120,7 +125,7 @@ fn an_originals_lost_write_comes_back_although_its_copy_has_used_that_number() {
 }
 
 #[test]
-fn nor_because_a_copied_back_relay_has_taken_the_copys_write() {
+fn so_it_does_if_a_copied_back_relay_has_taken_the_copys_write() {
     for is_clock_behind in [false, true] {
         let (mut ward, [ben, copy], backup) = with_backups();
         let ada = ward.stage.ada.clone();
@@ -136,8 +141,8 @@ fn nor_because_a_copied_back_relay_has_taken_the_copys_write() {
         ada.restart_store().unwrap();
         try_sync(&mut ward.stage, &[&ada]);
 
-        assert_eq!(ward.taken(&[&ben, &copy]), 110);
-        assert_unknown_with_content(&ben, lost[0]);
+        assert_eq!(ward.taken(&[&ben, &copy]), 111);
+        assert_eq!(outcome(&ben, lost[0]), "applied");
         assert_eq!(
             [outcome(&ben, lost[1]), outcome(&copy, taken)],
             ["applied"; 2]
@@ -194,6 +199,20 @@ fn a_lost_write_does_not_pass_for_a_copys_that_has_its_number_and_its_time() {
     take(&copy, 10);
     ward.stage.sync(&[&copy]);
 
-    assert_eq!(ward.taken(&[&ben, &copy]), 110);
-    assert_unknown_with_content(&ben, lost);
+    assert_eq!(ward.taken(&[&ben, &copy]), 111);
+    assert_eq!(outcome(&ben, lost), "applied");
+}
+
+// Known issue L16.
+#[test]
+#[should_panic(expected = "the write is given up")]
+fn a_backups_write_applies_although_the_sources_rows_have_a_later_one_of_its_originals() {
+    let (mut ward, [ben, copy], backup) = with_backups();
+    let ada = ward.stage.ada.clone();
+    let write = take(&copy, 10);
+    take(&ben, 1);
+    ward.stage.sync(&[&ben, &ada]);
+    resume_all(&mut ward, &backup);
+    ward.taken(&[&copy]);
+    assert_eq!(outcome(&copy, write), "applied", "the write is given up");
 }

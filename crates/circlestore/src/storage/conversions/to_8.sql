@@ -80,6 +80,7 @@ CREATE TABLE circlestore__recent_changes (
   hashes BLOB
 );
 INSERT INTO circlestore__recent_changes SELECT 0, '', coalesce(max(position), 0), NULL FROM circlestore__numbers;
+CREATE INDEX circlestore__sent_in_question ON circlestore__sent_writes (id) WHERE in_question;
 CREATE INDEX circlestore__finished_in_question ON circlestore__finished (seq) WHERE in_question;
 
 CREATE TABLE circlestore__kept_rowids (

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::hidden_circles;
 use crate::{
     Result,
-    storage::{Database, Sql},
+    storage::{Database, Sql, sent_writes},
     sync::receive::batch::ReceiveBatch,
 };
 
@@ -58,7 +58,7 @@ fn name_of_proven(audience: Audience) -> String {
     format!("{LISTED}{audience}, proven")
 }
 
-/// The writes that are queued, or wait for a circle to appear, by their audiences.
+/// The writes that are queued, wait for a circle to appear or are in question, by their audiences.
 fn undecided(batch: &ReceiveBatch<'_>) -> Result<BTreeMap<Audience, BTreeSet<WriteId>>> {
     let mut all = BTreeMap::<_, BTreeSet<_>>::new();
     for item in batch.database.outbox().items() {
@@ -68,6 +68,13 @@ fn undecided(batch: &ReceiveBatch<'_>) -> Result<BTreeMap<Audience, BTreeSet<Wri
     }
     for (circle, id) in batch.database.awaited().all()? {
         all.entry(circle.into()).or_default().insert(id);
+    }
+    if batch.sync_state.recovery.has_questions() {
+        for write in sent_writes::in_question(batch.database)? {
+            for audience in write.task.written() {
+                all.entry(audience).or_default().insert(write.id);
+            }
+        }
     }
     Ok(all)
 }

@@ -8,7 +8,7 @@ use circlestore_rows::{FoldInput, MadeAt, Verdicts};
 
 use crate::{
     Result, Tampering,
-    storage::{Database, identity, returned_sums},
+    storage::{Database, identity, returned_sums, sent_writes},
     sync::{body::PartBody, recovery, sync_state::SyncState},
 };
 
@@ -110,6 +110,18 @@ pub(in crate::sync) fn note_verdicts(
         }
     }
     Ok(())
+}
+
+/// Whether it is a write of this device's that is in question after a lost log, and so may go back into the outbox.
+pub(super) fn may_be_queued_again(
+    database: &Database,
+    sync_state: &SyncState,
+    entry: &VerifiedEntry,
+) -> Result<bool> {
+    let is_own_user = |it| Some(it) == database.progress().user;
+    Ok(sync_state.recovery.has_questions()
+        && sync_state.user_of(entry.actor()).is_none_or(is_own_user)
+        && sent_writes::is_in_question(database, entry.first_id())?)
 }
 
 /// When the latest write of each author was made, if this part ends a restating and tells that.

@@ -11,7 +11,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::MadeAt;
 
-use super::repeats::Repeatable;
+use super::repeats::{self, Repeatable};
 use crate::{
     Result, Tampering,
     storage::{Database, IdCipher, Sql},
@@ -27,7 +27,7 @@ pub(in crate::sync) fn count_write(
     position: Position,
     entry: &VerifiedEntry,
 ) -> Result<()> {
-    let made = made_at(database, sync_state, entry);
+    let made = made_at(database, sync_state, entry)?;
     let count = || {
         Ok(database.rows().sequences().count_write(
             part.audience,
@@ -53,22 +53,23 @@ pub(in crate::sync) fn count_write(
     Ok(())
 }
 
-fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -> MadeAt {
+fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -> Result<MadeAt> {
     let counts =
         |it: &Write| it.excludes_other_copies() || it.returned().is_some_and(|it| !it.withdrawn);
     if !entry.write().is_some_and(counts) {
-        return MadeAt::default();
+        return Ok(MadeAt::default());
     }
     let first_id = sync_state.rosters.store().first_id(entry.actor());
     let key = sync_state.keyring.get(Audience::Store, Epoch(0));
-    MadeAt {
+    Ok(MadeAt {
         time: key.map_or(u64::MAX, |key| {
             IdCipher::of(key, first_id).time(entry.first_id())
         }),
         // A staging copy's outbox lacks what the app has written since the copy was made.
         is_not_queued: sync_state.staged.is_none()
-            && database.outbox().index_of(entry.first_id()).is_none(),
-    }
+            && database.outbox().index_of(entry.first_id()).is_none()
+            && !repeats::may_be_queued_again(database, sync_state, entry)?,
+    })
 }
 
 /// Each author's last write that was in circles alone, for the authors of one block.

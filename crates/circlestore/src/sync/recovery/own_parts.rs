@@ -18,7 +18,10 @@ use super::reports::chain_in_view;
 use crate::{
     Result,
     storage::{Item, questioned::KeptParts, sent_writes, sent_writes::SentWrite},
-    sync::receive::{batch::ReceiveBatch, expected_writes, verdicts},
+    sync::{
+        copies::listed_writes,
+        receive::{batch::ReceiveBatch, expected_writes, verdicts},
+    },
 };
 
 /// How many of the guesses for one write lead to guesses for the next.
@@ -50,6 +53,14 @@ impl HashesAtLosses {
         let after = first.map_or(outbox.last_seq(), |it| it.seq - 1);
         let author = batch.sync_state.rosters.enrolment(batch.identity.id());
         let folded = (batch.database.rows().sequences()).sequence_numbers(audience, author)?;
+        // What has been folded so far was not compared with the writes that are now in question.
+        let sequences = batch.database.rows().sequences();
+        sequences.set_unchecked_time(
+            audience,
+            author,
+            sequences.latest_write_time(audience, author)?,
+        )?;
+        listed_writes::forget(batch.database, Some(audience))?;
         // A circle that is loading has no numbers.
         let expected = expected_writes::hash_so_far(batch, audience)?;
         for (after, hash) in [(after, folded.writes_hash), expected] {
@@ -187,7 +198,18 @@ impl OwnParts {
         let is_there = is_in_place
             || (rows.losses().loss_of(audience, author, id, anywhere)?).is_some()
             || self.is_in_chain(batch, (audience, author), id)?;
-        Ok(if is_there { Part::Present } else { Part::Taken })
+        let time = batch.database.time_of_write(id);
+        Ok(if is_there {
+            Part::Present
+        } else if rows
+            .sequences()
+            .may_have(audience, enrolment, number, time)?
+        {
+            Part::Taken
+        } else {
+            // Another copy has used its number for another write, so it will go under a new id.
+            Part::Missing
+        })
     }
 
     fn is_in_chain(

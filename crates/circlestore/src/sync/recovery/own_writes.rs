@@ -24,6 +24,7 @@ use crate::{
     },
     sync::{
         connection::phase::EndReason,
+        copies,
         receive::{batch::ReceiveBatch, own_writes::check_own_writes, verdicts},
     },
 };
@@ -286,6 +287,7 @@ pub(super) fn settle(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         true => (None, Some(questions)),
         false => (Some(questions), None),
     };
+    copies::notice_taken_numbers(batch)?;
     batch.sync_state.recovery.save(batch.database)
 }
 
