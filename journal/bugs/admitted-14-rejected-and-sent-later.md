@@ -19,7 +19,7 @@ The simulation requires a cause for each notice, and that the item never follows
 **Cost.** A new kind of write in format 6. Such a rejection takes a round trip, a small entry that every device reads, and an open epoch of the store. Members can see that a device had something rejected.
 A write that is made offline is rejected, with its content, if its circle is closed and reopened before it is sent. So is one whose author ceases to be a manager, since that goes by way of read-only.
 
-**Limits.** There is no notice in a store of format 5. There is none either if the relay refuses it for a budget, or again and again, since the removals behind the item must not wait for that. Nor is there one for an item that is rejected while entries are given back after a restart.
+**Limits,** most of which [K19](K19-a-backup-sends-a-rejected-item.md) has ended. There is no notice in a store of format 5. There is none either if the relay refuses it for a budget, or again and again, since the removals behind the item must not wait for that. Nor is there one for an item that is rejected while entries are given back after a restart.
 A dishonest relay can call a notice saved and drop it. In each of these cases a backup can still send the item.
 
 **Attacked.** The first part was attacked before the notice was built. That found the forgotten time as a read-only member.

@@ -21,7 +21,9 @@ A copy gets no receipts for another id's entries. So it also gives a change up i
 
 **Cost.** Such a change must be made again if the original never sent it.
 
-**Limits.** If the original has made no write, and the device's clock was ahead by half the retention when it made the change and has been put right since, the change can pass for a new one.
+**The limit (K20).** If the original has made no write, and the device's clock was ahead by half the retention when it made the change and has been put right since, the change could pass for a new one.
+Relays now [keep a change's receipt for good](../listed-writes.md#receipts-that-are-kept-for-good), so no clock decides that. `a_backup_of_any_age_gets_the_receipt_of_a_change_that_its_original_has_logged` has this.
+The rules above remain for the receipts that earlier relays have forgotten.
 
 **Attacked.** A first fix asked for evidence that the other copy had the change. It was staged with an original that made no write, and the change was logged twice.
 The present fix was read against each of its three conditions, and nothing beyond its limit was found. No new case was staged.

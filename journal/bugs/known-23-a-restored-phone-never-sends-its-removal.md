@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `a_backup_sends_an_old_removal_of_someone_who_has_been_in_all_along`, in the simulation's `regressions/returns.rs`.
 
-**Cost.** A backup can send a removal that its original showed as rejected, if the notice's receipt is forgotten.
+**Cost.** A backup can send a removal that its original showed as rejected, if the notice's receipt is forgotten. From format 8 on, relays forget none.

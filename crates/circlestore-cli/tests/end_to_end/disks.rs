@@ -218,6 +218,26 @@ fn a_truncated_device_is_named_and_takes_nothing_from_others() {
     assert_eq!(ada.count("item"), 500);
 }
 
+// Known issue K25.
+#[test]
+#[should_panic(expected = "the damage is shown as data")]
+fn a_changed_value_in_a_plain_folder_is_not_shown_as_data() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("dose 10"));
+    ada.sync();
+    let file = ada.folder.join("circlestore.db");
+    let mut bytes = std::fs::read(&file).unwrap();
+    while let Some(start) = bytes.windows(7).position(|it| it == b"dose 10") {
+        bytes[start + 5] = b'9';
+    }
+    std::fs::write(&file, bytes).unwrap();
+    let ran = ada.run(&["sql", ITEM_IDS]);
+    let is_shown = ran.status.success() && ran.ok().to_string().contains("dose 90");
+    assert!(!is_shown, "the damage is shown as data");
+}
+
 /// Where a page file has the parity of its last blocks.
 const TAIL_PARITY: usize = 8256;
 

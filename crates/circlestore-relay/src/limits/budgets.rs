@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, Cost, Denial, Entry, KeyChange, Necessity, PastTheBudget,
-    Rejection, Rosters, StoreChange, UserId,
+    Rejection, Rosters, StoreChange, UserId, WriteKind,
     message::{Budget, Refusal},
 };
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,11 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
     }
 }
 
+/// The notice of a rejection holds up the writes or the changes behind it, so either budget lets it in.
+fn is_a_notice(entry: &Entry) -> bool {
+    (entry.write()).is_some_and(|it| it.kind == WriteKind::RejectionNotice)
+}
+
 /// What one entry adds to its user's usage.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Charge(UserId, Usage);
@@ -100,6 +105,9 @@ impl Charge {
             let manifest = write.manifest().filter(|_| !write.in_store);
             usage.write_bytes =
                 bytes.saturating_add(manifest.map_or(0, |manifest| manifest.bytes()));
+            if is_a_notice(entry) {
+                usage.roster_bytes = bytes;
+            }
             return Some(Self(rosters.user_behind(entry)?, usage));
         }
         let Cost {
@@ -171,7 +179,8 @@ impl DailyUsage {
                 .then_some(Refusal::OverBudget(budget))
         };
         let Some(roster) = entry.roster() else {
-            return over(Budget::WriteBytes, 1);
+            let is_paid = is_a_notice(entry) && over(Budget::RosterBytes, 1).is_none();
+            return over(Budget::WriteBytes, 1).filter(|_| !is_paid);
         };
         // A stolen device can spend every budget of its user's, so none may hold up its revocation.
         if let Some(names @ (users, devices)) = roster.change.shuts_out() {

@@ -211,6 +211,20 @@ mod tests {
         assert!(lock_as_the_process(&theirs, libc::F_WRLCK));
     }
 
+    // Known issue K23. On such a system no database is isolated.
+    #[test]
+    #[should_panic(expected = "it could delete the log")]
+    fn another_sqlite_does_not_take_itself_for_the_last_user_where_only_processes_have_locks() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("app.db");
+        let _connection = connect(&path);
+        let theirs = File::options().write(true).open(&path).unwrap();
+        assert!(
+            !lock_as_the_process(&theirs, libc::F_WRLCK),
+            "it could delete the log"
+        );
+    }
+
     #[test]
     fn connections_leave_another_sqlites_locks_alone_and_do_not_pile_up_descriptors() {
         let (_folder, path, theirs) = database();

@@ -390,9 +390,7 @@ impl Session {
                     self.reporter.note_held_back();
                 }
                 match refusal {
-                    Refusal::OverBudget(_) if is_news => {
-                        step(InboundAction::OverBudget(id), vec![])
-                    }
+                    Refusal::OverBudget(_) if is_news => step(InboundAction::OverBudget, vec![]),
                     // Another copy of this device has made a roster change, and this one was sent a
                     // snapshot in its place. No more reading would tell it where its entries end.
                     Refusal::Denied(Denial::OutOfOrder)

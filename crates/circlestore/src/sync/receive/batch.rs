@@ -107,10 +107,13 @@ impl<'a> ReceiveBatch<'a> {
             _ if self.session.is_over() || self.database.progress().revoked => Ok(()),
             InboundAction::Rosters(extras) => rosters::read_rosters(self, entries, &extras),
             InboundAction::Snapshots(copies) => snapshots::read_snapshots(self, &copies),
-            InboundAction::Receipts(receipts) => receipts
-                .into_iter()
-                .try_for_each(|receipt| self.note_own(receipt)),
-            InboundAction::OverBudget(id) => own_writes::note_over_budget(self, id),
+            InboundAction::Receipts(receipts) => receipts.into_iter().try_for_each(|receipt| {
+                match send::is_early_notice(self, &receipt) {
+                    true => Ok(()),
+                    false => self.note_own(receipt),
+                }
+            }),
+            InboundAction::OverBudget => own_writes::note_over_budget(self),
             InboundAction::OwnProofs(proofs) => {
                 copies::read_own_proofs(self, proofs)?;
                 // In a greeting, the receipts and proofs that are yet to come may change what is in
@@ -342,17 +345,29 @@ impl<'a> ReceiveBatch<'a> {
     ) -> Result<()> {
         let mut rejected = BTreeSet::new();
         while let Some((id, rejection)) = next(self) {
-            // A circle is in view from the moment that the app creates it.
-            let item = self.database.outbox().item(id);
-            if item.is_some_and(|item| matches!(item.task, Task::Change(Intent::Create { .. }))) {
-                let history = &self.database.progress().identity;
-                let creator = history.first_id(self.identity.id());
-                circles::purge(self, CircleId::created_by(creator, id))?;
-            }
+            self.undo_creation(id)?;
             self.finish_unsent(id, rejection)?;
             rejected.insert(id);
         }
         self.withdraw_dependents(&rejected)
+    }
+
+    /// As [`Self::reject`], for an item that another copy of the device could still send.
+    pub fn give_up(&mut self, id: WriteId) -> Result<()> {
+        self.undo_creation(id)?;
+        self.finish_in_doubt(id)?;
+        self.withdraw_dependents(&[id].into())
+    }
+
+    /// A circle is in view from the moment that the app creates it.
+    fn undo_creation(&mut self, id: WriteId) -> Result<()> {
+        let item = self.database.outbox().item(id);
+        if item.is_some_and(|item| matches!(item.task, Task::Change(Intent::Create { .. }))) {
+            let history = &self.database.progress().identity;
+            let creator = history.first_id(self.identity.id());
+            circles::purge(self, CircleId::created_by(creator, id))?;
+        }
+        Ok(())
     }
 
     /// Withdraws the queued writes that build on any of these, whose failure readers would not find

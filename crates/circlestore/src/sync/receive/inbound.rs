@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{
     Change, ChangeStamp, CircleId, DeviceId, Entry, Hash, LogTerms, Offer, Position, PublicKeys,
-    Rosters, SequenceProof, SnapshotCopy, StoreChange, VerifiedEntry, Wrap, WriteId,
+    Rosters, SequenceProof, SnapshotCopy, StoreChange, VerifiedEntry, Wrap,
     map_batches_on_a_few_cores,
     message::{EntryReceipt, ListedWrite, Mark, PositionedEntry},
 };
@@ -23,8 +23,8 @@ pub(in crate::sync) enum InboundAction {
     Receipts(Vec<EntryReceipt>),
     OwnProofs(Vec<SequenceProof>),
     OwnWrites(DeviceId, Vec<ListedWrite>),
-    /// This entry was refused for a budget.
-    OverBudget(WriteId),
+    /// An entry was refused for a budget.
+    OverBudget,
     /// With the retention in seconds.
     Welcome(Mark, u32),
     Block {

@@ -10,16 +10,10 @@ use super::{batch::ReceiveBatch, expected_writes};
 use crate::{
     ItemState, OutboxItem, Result, Tampering,
     storage::{Item, OwnWrites, Sql, outbox},
-    sync::send,
 };
 
-/// Shows the app why its outbox waits, after the entry with this id was refused.
-pub(in crate::sync) fn note_over_budget(
-    batch: &mut ReceiveBatch<'_>,
-    refused: WriteId,
-) -> Result<()> {
-    // No budget may hold up the lane behind a rejected item, so that goes without its notice.
-    send::heed_notice(batch, refused)?;
+/// Shows the app why its outbox waits, after an entry was refused.
+pub(in crate::sync) fn note_over_budget(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let waiting = batch.session.sender.items_over_budget();
     for item in waiting.filter_map(|id| batch.database.outbox().item(id)) {
         (batch.events).extend(outbox::mark_over_budget(batch.database.connection(), item)?);

@@ -40,7 +40,7 @@ mod used_code;
 pub(super) use self::{
     outbound::send_entries,
     plan::is_migration_in_doubt,
-    rejections::{heed_notice, may_be_forgotten},
+    rejections::{heed_notice, is_early_notice, may_be_forgotten},
     resumes::{may_send_unasked, send_change, send_resume, with_nonce},
     sender::Sender,
 };

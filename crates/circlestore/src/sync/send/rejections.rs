@@ -9,7 +9,7 @@
 
 use circlestore_protocol::{
     Audience, Denial, Identity, Intent, Rejection, Role, SchemaStanding, StoreFormat, Unready,
-    WriteId, WriteKind,
+    WriteId, WriteKind, message::EntryReceipt,
 };
 
 use super::{
@@ -19,7 +19,7 @@ use super::{
 use crate::{
     ItemState, Result,
     api::destruction,
-    storage::{Database, Durability, Item, Sql, Task},
+    storage::{Database, Durability, Item, Lane, Sql, Task},
     sync::{Syncer, copies, receive::batch::ReceiveBatch, sync_state::SyncState},
 };
 
@@ -47,31 +47,36 @@ fn needs_notice(sync_state: &SyncState, item: &Item, rejection: Option<Rejection
         && rejection.map_or(!is_harmless, |it| may_be_forgotten(item, it))
 }
 
+fn is_notice_due(syncer: &Syncer, id: WriteId, rejection: Option<Rejection>) -> Result<bool> {
+    let (identity, sync_state) = (&*syncer.identity, &syncer.sync_state);
+    syncer.device.lock().read(|database| {
+        Ok(database.outbox().item(id).is_some_and(|item| {
+            needs_notice(sync_state, item, rejection)
+                && !rejection
+                    .is_some_and(|it| copies::is_in_doubt(database, sync_state, identity, item, it))
+        }))
+    })
+}
+
 /// Sends the notice that must come before an item's rejection, or what that needs. Returns false if the
-/// item can be rejected at once.
+/// item is to end at once.
 pub(super) fn send_notice(
     syncer: &mut Syncer,
     basis: Basis,
     id: WriteId,
     denial: Denial,
 ) -> Result<bool> {
-    let (identity, sync_state) = (&*syncer.identity, &syncer.sync_state);
-    // The rest of the item's lane must not wait for a notice that cannot be logged.
-    if syncer.session.sender.pipeline.is_stalled() {
+    let rejection = rejection_for(denial);
+    if gives_way_to_a_removal(syncer)? || !is_notice_due(syncer, id, rejection)? {
         return Ok(false);
     }
-    let rejection = rejection_for(denial);
-    let part = syncer.device.lock().read(|database| {
-        let is_needed = database.outbox().item(id).is_some_and(|item| {
-            needs_notice(sync_state, item, rejection)
-                && !rejection
-                    .is_some_and(|it| copies::is_in_doubt(database, sync_state, identity, item, it))
-        });
-        Ok(is_needed.then(|| plain_part((database, sync_state), Audience::Store, Vec::new())))
+    let part = (syncer.device.lock()).read(|it| {
+        Ok(plain_part(
+            (it, &syncer.sync_state),
+            Audience::Store,
+            Vec::new(),
+        ))
     })?;
-    let Some(part) = part else {
-        return Ok(false);
-    };
     let (sender, mut context) = sender_of(syncer);
     let notice = context.identity.notice_id(id, rejection);
     let stamp = sender.pipeline.next_stamp(basis.last, notice);
@@ -83,12 +88,22 @@ pub(super) fn send_notice(
     Ok(true)
 }
 
+/// No removal may wait for a notice that cannot be logged.
+fn gives_way_to_a_removal(syncer: &Syncer) -> Result<bool> {
+    let has_one = |it: &mut Database| Ok(it.outbox().pending(Lane::Urgent, 0).next().is_some());
+    Ok(syncer.session.sender.pipeline.is_stalled() && syncer.device.lock().read(has_one)?)
+}
+
 /// Ends an item at once.
 pub(super) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result<()> {
     syncer.session.sender.note_rejected(id);
     let Some(rejection) = rejection_for(denial) else {
         return syncer.transact_with(Durability::Durable, |batch| finish_unchanged(batch, id));
     };
+    // Without its notice a backup could still send it, so it is not shown as rejected.
+    if gives_way_to_a_removal(syncer)? && is_notice_due(syncer, id, Some(rejection))? {
+        return syncer.transact_with(Durability::Durable, |batch| batch.give_up(id));
+    }
     // No log can give a rejection again: undone by a power cut, the item would be tried anew,
     // and might apply.
     syncer.transact_with(Durability::Durable, |batch| {
@@ -128,6 +143,14 @@ fn rejection_for(denial: Denial) -> Option<Rejection> {
         Denial::Rejected(rejection) => Some(rejection),
         _ => Some(Rejection::NotPermitted),
     }
+}
+
+/// Whether a receipt is for a notice that the device is not to heed until its block comes. The rosters before it may
+/// show that a copy has taken the item along to another id.
+pub(in crate::sync) fn is_early_notice(batch: &ReceiveBatch<'_>, receipt: &EntryReceipt) -> bool {
+    batch.session.sender.receipts().has_ended_listing()
+        && receipt.position > batch.database.progress().roster.position.next()
+        && items_named_by(batch.database, &batch.identity, receipt.stamp.id).is_some()
 }
 
 /// Ends the items that the entry with this id is the notice for, if it is one.
