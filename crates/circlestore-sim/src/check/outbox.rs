@@ -11,7 +11,6 @@ use circlestore_protocol::{
 
 use super::{
     Checker, Restart, Watched,
-    checkpoints::PublishedCheckpoint,
     expected::{ExpectedVerdicts, Opened},
     goals::{self, Goal, careful_removal},
     lanes::Place,
@@ -578,24 +577,6 @@ impl Checker {
                 .any(|it| expected.losses.has_forgotten_after(it, item.made_at))
     }
 
-    /// Whether a copy may have loaded past its write, at `at`, to a state in which the same audience has another write of
-    /// its device's. It cannot then check that the state has this one.
-    fn may_be_hidden_by_a_copy(&self, phone: usize, id: WriteId, at: u64) -> bool {
-        let ids = &self.watched[phone].ids;
-        let is_rival = |(position, entry): (u64, &Entry)| {
-            let shares = |audience| entry.write().is_some_and(|it| it.part(audience).is_some());
-            position != at
-                && ids.contains(&entry.author)
-                && self.audiences_of(phone, id).any(shares)
-        };
-        let passes_it = |it: &PublishedCheckpoint| {
-            it.manifest.through.0 >= at && self.audiences_of(phone, id).any(|of| of == it.audience)
-        };
-        (ids.len() > 1 || self.is_on_another_phone(phone, id))
-            && self.offered_to(phone).any(passes_it)
-            && self.entries().any(is_rival)
-    }
-
     /// The audiences that a write in the log has parts for.
     fn audiences_of(&self, phone: usize, id: WriteId) -> impl Iterator<Item = Audience> {
         let write = self
@@ -640,9 +621,6 @@ impl Checker {
                 self.diary.count("item that ends in doubt, unsent");
                 self.note_rejected(phone, id);
                 return Ok(());
-            }
-            ("unknown", Some(at)) if self.may_be_hidden_by_a_copy(phone, id, at) => {
-                self.diary.count("write that a copy's writes hide");
             }
             ("lost", _) if self.positions_of(phone, id).any(has_applied) => {
                 return Err(violation!(
