@@ -177,3 +177,14 @@ fn a_write_that_meets_a_new_key_does_not_wait_for_the_backlog_before_that() {
     });
     assert_eq!(outcome(&ben, own.unwrap()), "saved");
 }
+
+// Known issue L34.
+#[test]
+#[should_panic(expected = "it waits for the catch-up")]
+fn a_spanning_write_that_deletes_in_the_store_is_sent_from_behind() {
+    let (mut stage, [_, ben, _]) = with_backlog();
+    let id = write(&ben, "DELETE FROM supply WHERE id = 1; DELETE FROM note");
+    stage.lie = Box::new(hold_blocks_back);
+    stage.follow(&ben, 40, |_, _| {});
+    assert_eq!(outcome(&ben, id), "saved", "it waits for the catch-up");
+}
