@@ -1,6 +1,6 @@
 # K6: what a device returns only after the restart has lost its place
 
-Status: open. It is also K7 to K11, L1, L2, L12 and L13.
+Status: open. It is also K7 to K10, L1, L2, L12 and L13. K11 [is fixed](L16-a-copys-write-loses-its-number.md).
 
 **Found by** reading the journal and the limits in the docs.
 
@@ -19,6 +19,6 @@ Status: open. It is also K7 to K11, L1, L2, L12 and L13.
 
 One part of K7 could be fixed, and has not been tried: a copy is given up for a lost column that it never used. That needs a search of its rows, conflicts, deleted rows and versions.
 
-**Test.** Expected failures in `attacks/resuming/gaps.rs`, and `an_originals_lost_write_comes_back_although_its_copy_has_used_that_number`.
+**Test.** Expected failures in `attacks/resuming/gaps.rs`.
 
 **Cost.** None.

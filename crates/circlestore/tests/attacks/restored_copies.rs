@@ -111,19 +111,6 @@ fn an_originals_lost_write_comes_back_although_its_copy_has_used_that_number() {
     }
 }
 
-/// K11.
-#[test]
-#[should_panic(expected = "it ends unknown")]
-fn an_originals_lost_write_comes_back_although_its_copy_has_used_that_number() {
-    let (mut ward, [ben, copy], backup) = with_backups();
-    take(&ben, 1);
-    ward.stage.sync(&[&ben]);
-    resume_all(&mut ward, &backup);
-    take(&copy, 10);
-    ward.stage.sync(&[&copy]);
-    assert_eq!(ward.taken(&[&ben, &copy]), 11, "it ends unknown");
-}
-
 #[test]
 fn so_it_does_if_a_copied_back_relay_has_taken_the_copys_write() {
     for is_clock_behind in [false, true] {
