@@ -426,3 +426,19 @@ fn a_moved_row_keeps_its_file_through_a_restore_if_a_member_of_both_audiences_sa
 fn a_moved_row_keeps_its_file_through_a_restore_although_nobody_knows_who_moved_it() {
     file_of_a_row_that_was_moved_before_a_restore(false).unwrap();
 }
+
+/// See `journal/bugs/K77-a-claim-never-ends.md`.
+#[test]
+#[should_panic(expected = "the circle still has the file")]
+fn a_circle_loses_a_file_whose_only_row_has_moved_away() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let (ben, file) = (ada.invite("ben"), put(&site, &ada, b"photo"));
+    let team = ada.circle("team", &["ben"]);
+    record(&ada, &team, &file);
+    move_wound(&ada, &team, &ada.circle("hospice", &[]));
+    ada.sync();
+    let fetched = get(&ben, &file, &[]);
+    assert!(fetched.is_err(), "the circle still has the file");
+}
