@@ -64,6 +64,23 @@ fn the_last_blocks_are_rebuilt_after_every_commit_even_if_another_follows_before
     }
 }
 
+// Known issue mended-9.
+#[test]
+#[should_panic(expected = "the commit is taken back")]
+fn damage_does_not_take_back_an_unsynced_commit_of_a_file_that_was_closed() {
+    let (disk, file, connection) = start(key());
+    (connection.execute_batch("PRAGMA synchronous = NORMAL")).unwrap();
+    let start = disk.current_bytes().len();
+    insert(&connection, "received");
+    drop((connection, file));
+    disk.damage(start..start + 1);
+    assert_eq!(
+        read(&disk).unwrap(),
+        ["received"],
+        "the commit is taken back"
+    );
+}
+
 #[test]
 fn a_block_that_the_disk_cannot_read_is_rebuilt() {
     let (bytes, rows) = used_file(300);
