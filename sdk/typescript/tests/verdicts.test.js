@@ -186,3 +186,22 @@ for (let part = 0; part < SCHEMAS; part++) {
     assert.equal(inNode.pending, 0);
   });
 }
+
+test("generated deletes and updates of keys file the same records, whether or not their rows fit in memory", async () => {
+  const columns = Array.from({ length: 15 }, (_, at) => `, c${at} INTEGER DEFAULT 0`).join("");
+  const schema = `CREATE TABLE supply (id INTEGER PRIMARY KEY${columns});
+    CREATE TABLE lamp (id INTEGER PRIMARY KEY, supply INTEGER REFERENCES supply ON DELETE SET NULL ON UPDATE CASCADE)`;
+  await shareStore(schema, [node, tab]);
+  const state = async ({ device }) => ({
+    digest: (await device.status()).audiences.store.digest,
+    filed: await device.query(
+      "SELECT position, change, count(*) AS count FROM circlestore_deletions GROUP BY 1, 2",
+    ),
+  });
+  for (const [at, sql] of new Generator(SEED).bulkWrites().entries()) {
+    await [node, tab][at % 2].run(({ device }, sql) => device.execute(sql), sql);
+    await syncBoth();
+    const [inNode, inBrowser] = await onBoth(state);
+    assert.deepEqual(inBrowser, inNode, sql);
+  }
+});

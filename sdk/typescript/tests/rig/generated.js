@@ -121,6 +121,23 @@ export class Generator {
     return `(${rule.replace(/\$(?!\.)/g, operand)})`;
   }
 
+  /** Each round fills `supply` and changes all of it. The fold holds 3,276 of its rows in memory, and no more. */
+  bulkWrites() {
+    const changes = [
+      "UPDATE supply SET id = -id",
+      "DELETE FROM supply WHERE id > 0",
+      "UPDATE supply SET id = -id; UPDATE supply SET id = 1 - id WHERE id < 0",
+    ];
+    const counts = [3276, 3277, 4000, this.#pick([10, 3000]), this.#pick([3500, 4500, 6000])];
+    return counts.flatMap((count, at) => [
+      `WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < ${count})
+       INSERT INTO supply (id, c0) SELECT i, ${this.#pick([0, 1])} FROM n;
+       INSERT INTO lamp VALUES (1, 0), (2, ${this.#pick([0, 1, 7])})`,
+      `UPDATE lamp SET supply = NULL WHERE id = 1; ${at < 3 ? changes[0] : this.#pick(changes.slice(1))}`,
+      "DELETE FROM lamp; DELETE FROM supply",
+    ]);
+  }
+
   /** A table for each rule that is `part` modulo `parts`. Its CHECK, column and index all depend on the result. */
   tables(part, parts) {
     return RULES.filter((_, at) => at % parts === part).map((rule, at) => {
