@@ -28,8 +28,8 @@ use crate::{
     schema::{
         Collation, ColumnId, Schema, Table, TableId, quote,
         search::{
-            Feed, OnTaken, SearchPlan, create_keys_sql, drop_sql, is_mentioned, is_named,
-            keys_table,
+            DIRECTORY, Feed, OnTaken, SearchPlan, create_keys_sql, drop_sql, is_mentioned,
+            is_named, keys_table,
         },
     },
     state::{
@@ -143,7 +143,15 @@ impl Searches {
     pub(crate) fn touches(&self, schema: &Schema) -> Touches {
         let with_copies = self.all.iter().filter(|it| it.content.is_none());
         let tables = with_copies.flat_map(SearchIndex::tables);
-        Touches::of(tables.map(|id| (schema[id].name.clone(), KeyShape::of(&schema[id]))))
+        let directory = DIRECTORY
+            .iter()
+            .filter(|_| self.all.iter().any(SearchIndex::reads_the_directory));
+        let directory = directory.map(|it| (it.to_string(), KeyShape::Columns(vec![0])));
+        Touches::of(
+            tables
+                .map(|id| (schema[id].name.clone(), KeyShape::of(&schema[id])))
+                .chain(directory),
+        )
     }
 
     pub(crate) fn committed_text(&self) -> CommittedText {
@@ -327,11 +335,17 @@ impl SearchIndex {
         feeds.flat_map(|feed| feed.table.iter().chain(&feed.also_reads).copied())
     }
 
+    fn reads_the_directory(&self) -> bool {
+        self.feeds.iter().any(|it| it.reads_the_directory())
+    }
+
     /// `None` if a change may have altered the entries of any row.
     fn touched_sources(&self, schema: &Schema, touched: &TouchedKeys) -> Option<Vec<FeedRow>> {
         let keys_in = |id: &TableId| touched.get(&schema[*id].name);
         let mut also_read = self.feeds.iter().flat_map(|feed| &feed.also_reads);
-        if also_read.any(|id| keys_in(id).is_some()) {
+        if also_read.any(|id| keys_in(id).is_some())
+            || DIRECTORY.iter().any(|it| touched.contains_key(*it)) && self.reads_the_directory()
+        {
             return None;
         }
         let mut sources = Vec::new();

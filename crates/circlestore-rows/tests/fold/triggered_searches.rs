@@ -12,7 +12,19 @@ const TABLES: &str =
 const ENTRIES: &str = "SELECT json_array(rowid, body) FROM found ORDER BY rowid";
 
 /// What follows `AFTER INSERT ON page`, and whether some rows make it fail. `$` stands for the index and its columns.
-const OF_PAGES: [(&str, bool); 11] = [
+const OF_PAGES: [(&str, bool); 14] = [
+    (
+        "BEGIN INSERT INTO $ VALUES (last_insert_rowid(), new.body)",
+        false,
+    ),
+    (
+        "BEGIN SELECT RAISE(IGNORE) WHERE new.parent = 1; INSERT INTO $ VALUES (new.id, new.body)",
+        false,
+    ),
+    (
+        "BEGIN SELECT CASE WHEN new.body = 'oat' THEN RAISE(IGNORE) END; INSERT INTO $ VALUES (new.id, new.body)",
+        false,
+    ),
     (
         "WHEN new.body = 'oat' BEGIN INSERT INTO $ VALUES (new.id, new.body)",
         false,
@@ -86,7 +98,7 @@ fn in_sqlite(schema: &str, device: &Device) -> Option<Vec<String>> {
 
 #[test]
 fn an_index_has_the_entries_that_sqlites_triggers_make_of_the_present_rows() {
-    for seed in 0..44 {
+    for seed in 0..56 {
         let (mut rng, (trigger, may_fail)) = (
             Rng::with_seed(seed),
             OF_PAGES[seed as usize % OF_PAGES.len()],
@@ -137,5 +149,36 @@ fn a_row_has_one_entry_however_its_key_has_been_spelled() {
             device.read("SELECT about FROM search__item('rice')"),
             ["rice"]
         );
+    }
+}
+
+#[test]
+fn an_update_trigger_indexes_only_the_rows_that_its_condition_asks_for() {
+    for condition in ["new.parent", "(new.parent AND NOT old.parent)"] {
+        let schema = format!(
+            "{TABLES} CREATE TRIGGER a AFTER UPDATE ON page WHEN {condition}
+             BEGIN INSERT INTO found (rowid, body) VALUES (new.id, new.body); END"
+        );
+        let mut device = Device::new(&schema, &[]);
+        device.write("INSERT INTO page VALUES (1, 0, 'oat'), (2, 0, 'oat'); UPDATE page SET parent = 1 WHERE id = 1");
+        device.commit();
+        assert_eq!(device.read("SELECT rowid FROM found('oat')"), ["1"]);
+    }
+}
+
+#[test]
+fn a_search_fails_by_name_if_its_triggers_do_what_a_device_cannot_repeat() {
+    for body in [
+        "INSERT INTO $ SELECT new.id, content FROM circlestore_conflicts",
+        "INSERT INTO memo (body) VALUES (new.body); INSERT INTO $ VALUES (last_insert_rowid(), new.body)",
+        "INSERT INTO $ VALUES (new.id, new.body); END;
+         CREATE TRIGGER b AFTER INSERT ON memo BEGIN UPDATE found SET body = new.body WHERE rowid = new.parent",
+    ] {
+        let schema = format!("{TABLES} CREATE TRIGGER a AFTER INSERT ON page BEGIN {body}; END");
+        let mut device = Device::new(&schema.replace('$', "found (rowid, body)"), &[]);
+        device.write("INSERT INTO page VALUES (1, 0, 'oat')");
+        device.commit();
+        let found = device.rows.query(ENTRIES, &[]);
+        assert_eq!(found.unwrap_err().name(), "CheckFailed", "{body}");
     }
 }

@@ -7,8 +7,11 @@
 use sqlite3_parser::lexer::sql::TokenType::*;
 
 use super::{
-    ContentColumns, Feed, GATHER, OnTaken, SearchPlan, TriggeredQuery, declaration::DeclaredSearch,
-    from_row, own_row::selects_own_row,
+    ContentColumns, DIRECTORY, Feed, GATHER, OnTaken, SearchPlan, TriggeredQuery,
+    declaration::DeclaredSearch,
+    from_row, is_mentioned,
+    own_row::selects_own_row,
+    surroundings::{Surroundings, calls},
 };
 use crate::schema::{
     ColumnId, ROWID, Rowid, Table, TableId,
@@ -33,6 +36,15 @@ pub(in crate::schema) fn plan(draft: &DeclaredSchema, search: &DeclaredSearch) -
             Some(content) => from_content(draft, search, content, search.content_rowid()),
             None => from_content(draft, search, &search.own_rows(), ROWID),
         });
+    }
+    if own_rows.is_none() && is_updated_from_elsewhere(draft, search, &feeds) {
+        for feed in &mut feeds {
+            let table = draft
+                .tables
+                .iter()
+                .find(|it| Some(it.table.id) == feed.table);
+            feed.as_triggered = table.map(|it| failing(&it.table));
+        }
     }
     let content = content_columns(draft, search, &feeds);
     SearchPlan {
@@ -177,11 +189,23 @@ fn best_and_further<'d>(
             name.is_some_and(|it| it.eq_ignore_ascii_case(&search.name))
         };
         let mut refreshes = false;
-        for statement in body.into_iter().filter(is_on_the_index) {
+        for (index, &statement) in body.iter().enumerate().filter(|it| is_on_the_index(it.1)) {
             let table = &draft.tables[table].table;
-            // An UPDATE trigger's condition is about the change, and not about the row.
-            let condition = condition.filter(|_| trigger.event == TK_INSERT);
-            match from_insert(draft, (search, table), statement, condition, refreshes) {
+            let surroundings = Surroundings {
+                is_after_insert: trigger.event == TK_INSERT
+                    && source.whole().find(TK_AFTER).is_some(),
+                condition,
+                earlier: &body[..index],
+            };
+            // The checker goes by an INSERT trigger's condition alone.
+            let checked = condition.filter(|_| trigger.event == TK_INSERT);
+            match from_insert(
+                draft,
+                (search, table),
+                statement,
+                (checked, surroundings),
+                refreshes,
+            ) {
                 Some(feed) => {
                     let is_about_its_row = qualified_by(statement, "new").any(|at| {
                         let name = statement.name(at + 2);
@@ -226,7 +250,7 @@ fn from_insert(
     draft: &DeclaredSchema,
     (search, table): (&DeclaredSearch, &Table),
     statement: Statement,
-    condition: Option<Statement>,
+    (condition, surroundings): (Option<Statement>, Surroundings),
     refreshes: bool,
 ) -> Option<Feed> {
     let insert = Insert::after(statement, statement.find(TK_INTO)?);
@@ -243,7 +267,24 @@ fn from_insert(
         && is_rowid_of(table, search.content_rowid())
         && copies_the_row((search, table), &columns, insert.rows)
     {
-        return Some(from_content(draft, search, content, search.content_rowid()));
+        let mut feed = from_content(draft, search, content, search.content_rowid());
+        let is_conditional =
+            !surroundings.requirements().is_empty() || !surroundings.exits().is_empty();
+        if is_conditional || !surroundings.can_be_repeated(insert.rows) {
+            let values = feed
+                .columns
+                .iter()
+                .map(|it| format!("new.{}", column_sql(it)));
+            let rows = format!("VALUES ({})", Vec::from_iter(values).join(", "));
+            follow_trigger(
+                draft,
+                (&mut feed, table),
+                SchemaSource::new(&rows).whole(),
+                surroundings,
+                OnTaken::Replace,
+            );
+        }
+        return Some(feed);
     }
     let over_the_row = |text: Statement| {
         with_new_replaced(text, |column| {
@@ -276,13 +317,86 @@ fn from_insert(
         (None, None) if !refreshes => OnTaken::Fail,
         _ => OnTaken::Replace,
     };
-    feed.as_triggered = Some(as_triggered(
-        (&feed, table),
+    follow_trigger(
+        draft,
+        (&mut feed, table),
         insert.rows,
-        condition,
+        surroundings,
         on_taken,
-    ));
+    );
     Some(feed)
+}
+
+/// Gives a feed the query that a device runs.
+fn follow_trigger(
+    draft: &DeclaredSchema,
+    (feed, table): (&mut Feed, &Table),
+    rows: Statement,
+    surroundings: Surroundings,
+    on_taken: OnTaken,
+) {
+    let conditions = [surroundings.requirements(), surroundings.exits()].concat();
+    let is_followed = |it: &Statement| {
+        tables_in(draft, *it)
+            .iter()
+            .all(|id| feed.also_reads.contains(id))
+    };
+    // A device follows no other system table, and none that only a view names.
+    let reads_the_system = |text: &Statement| {
+        let mut names = names_in(draft, *text)
+            .into_iter()
+            .map(|it| it.to_ascii_lowercase());
+        names.any(|it| {
+            it.starts_with("circlestore_")
+                && !(DIRECTORY.contains(&&*it) && is_mentioned(&it, text.text()))
+        })
+    };
+    let can_be_repeated = surroundings.can_be_repeated(rows)
+        && conditions.iter().all(is_followed)
+        && !conditions.iter().chain([&rows]).any(reads_the_system);
+    feed.as_triggered = Some(match can_be_repeated {
+        true => as_triggered((feed, table), rows, surroundings, on_taken),
+        false => failing(table),
+    });
+}
+
+/// A query that fails on every row, so that a search fails by name instead of giving another answer than SQLite's.
+fn failing(table: &Table) -> TriggeredQuery {
+    TriggeredQuery {
+        select: format!(
+            "SELECT json('the trigger cannot be repeated') {}",
+            from_row(table)
+        ),
+        on_taken: OnTaken::Fail,
+    }
+}
+
+/// Whether a trigger updates entries for the sake of a table that none of the feeds reads.
+fn is_updated_from_elsewhere(
+    draft: &DeclaredSchema,
+    search: &DeclaredSearch,
+    feeds: &[Feed],
+) -> bool {
+    draft.triggers.iter().any(|trigger| {
+        let Some(table) = draft
+            .position_of(&trigger.target)
+            .map(|it| draft.tables[it].table.id)
+        else {
+            return false;
+        };
+        let updates_it = |it: &Statement| {
+            it.is(0, TK_UPDATE)
+                && it
+                    .written_table()
+                    .is_some_and(|at| it.name(at).eq_ignore_ascii_case(&search.name))
+        };
+        let source = SchemaSource::new(&trigger.sql);
+        !feeds
+            .iter()
+            .any(|it| it.table == Some(table) || it.also_reads.contains(&table))
+            && trigger::condition_and_body(source.whole())
+                .is_some_and(|(_, body)| body.iter().any(updates_it))
+    })
 }
 
 /// In a trigger, `new.column` has its column's collation, and no affinity unless it is the rowid. A subquery has it the
@@ -290,7 +404,7 @@ fn from_insert(
 fn as_triggered(
     (feed, table): (&Feed, &Table),
     rows: Statement,
-    condition: Option<Statement>,
+    surroundings: Surroundings,
     on_taken: OnTaken,
 ) -> TriggeredQuery {
     let mut values = vec!["1".to_owned()];
@@ -303,8 +417,17 @@ fn as_triggered(
             format!("(+{name})")
         }
     };
-    let rows = with_new_replaced(rows, &mut stand_in);
-    let condition = condition.map_or("1".into(), |it| with_new_replaced(it, &mut stand_in));
+    let mut over_the_row = |text: Statement| {
+        let text = with_rows_number(text);
+        with_new_replaced(SchemaSource::new(&text).whole(), &mut stand_in)
+    };
+    let (rows, mut condition) = (over_the_row(rows), "1".to_owned());
+    for requirement in surroundings.requirements() {
+        condition += &format!(" AND ({})", over_the_row(requirement));
+    }
+    for exit in surroundings.exits() {
+        condition += &format!(" AND ({}) IS NOT TRUE", over_the_row(exit));
+    }
     let columns = Vec::from_iter((0..feed.columns.len()).map(|it| format!("c{it}"))).join(", ");
     let rowid = feed
         .rowid_place()
@@ -317,6 +440,19 @@ fn as_triggered(
         from_row(table),
     );
     TriggeredQuery { select, on_taken }
+}
+
+/// The text with `new.rowid` in the place of each `last_insert_rowid()`.
+fn with_rows_number(text: Statement) -> String {
+    let mut replacements = Replacements::default();
+    for index in calls(text, "last_insert_rowid") {
+        let span = text.slice(index..index + 3).span();
+        replacements.replace(
+            span.start - text.at()..span.end - text.at(),
+            "new.rowid".to_owned(),
+        );
+    }
+    replacements.apply(text.text()).into_owned()
 }
 
 /// The text with something else in the place of each `new.column`.
@@ -363,7 +499,7 @@ fn column_sql(name: &str) -> String {
 }
 
 /// The index of `row` in each `row.column`.
-fn qualified_by(text: Statement, row: &str) -> impl Iterator<Item = usize> {
+pub(super) fn qualified_by(text: Statement, row: &str) -> impl Iterator<Item = usize> {
     (0..text.tokens.len())
         .filter(move |&at| text.is(at + 1, TK_DOT) && text.name(at).eq_ignore_ascii_case(row))
 }
@@ -371,23 +507,29 @@ fn qualified_by(text: Statement, row: &str) -> impl Iterator<Item = usize> {
 /// A table for each mention of one, and the same for the views that the text mentions. It goes by
 /// names alone, and so may find too many.
 fn tables_in(draft: &DeclaredSchema, text: Statement) -> Vec<TableId> {
-    let names_in = |text: Statement| -> Vec<String> {
+    let names = names_in(draft, text).into_iter();
+    (names.filter_map(|name| Some(draft.tables[draft.position_of(&name)?].table.id))).collect()
+}
+
+/// Each word that may name a table, in the text and in the views that it mentions.
+fn names_in(draft: &DeclaredSchema, text: Statement) -> Vec<String> {
+    let words_of = |text: Statement| -> Vec<String> {
         (0..text.tokens.len())
             .filter(|&at| text.may_name_a_table(at))
             .map(|at| text.name(at))
             .collect()
     };
-    let (mut names, mut views, mut tables) = (names_in(text), draft.views.clone(), Vec::new());
-    while let Some(name) = names.pop() {
-        tables.extend(draft.position_of(&name).map(|it| draft.tables[it].table.id));
+    let (mut unread, mut views, mut names) = (words_of(text), draft.views.clone(), Vec::new());
+    while let Some(name) = unread.pop() {
         if let Some(view) = views
             .iter()
             .position(|it| it.name.eq_ignore_ascii_case(&name))
         {
-            names.extend(names_in(
+            unread.extend(words_of(
                 SchemaSource::new(&views.swap_remove(view).sql).whole(),
             ));
         }
+        names.push(name);
     }
-    tables
+    names
 }

@@ -7,12 +7,14 @@
 //! - `feeds` works out which queries over synced tables give an index its entries.
 //! - `own_row` tells whether a trigger's query reads no other row of the trigger's table.
 //! - `replacements` finds the table and the columns that an app's own index follows after a rebuild.
+//! - `surroundings` reads what else in a trigger decides its entry.
 //! - `writes` replaces the statements by which the app and its triggers would write to an index.
 
 pub(super) mod declaration;
 pub(super) mod feeds;
 mod own_row;
 mod replacements;
+mod surroundings;
 pub(super) mod writes;
 
 pub(crate) use declaration::DeclaredSearch;
@@ -80,6 +82,16 @@ pub(crate) enum OnTaken {
 /// values, whether a later entry replaces one with that rowid, and then the values.
 pub(crate) const GATHER: &str = "circlestore_entries";
 
+/// The system tables and views whose changes an index follows. The last is only behind the others.
+pub(crate) const DIRECTORY: [&str; 6] = [
+    "circlestore_audiences",
+    "circlestore_circles",
+    "circlestore_former_users",
+    "circlestore_members",
+    "circlestore_users",
+    "circlestore__members",
+];
+
 impl SearchPlan {
     pub(crate) fn has_column(&self, name: &str) -> bool {
         self.columns.iter().any(|it| it.eq_ignore_ascii_case(name))
@@ -106,6 +118,15 @@ impl Feed {
     /// The place of the rowid among its values, if it gives one.
     pub(crate) fn rowid_place(&self) -> Option<usize> {
         (self.columns.iter()).position(|it| it.eq_ignore_ascii_case("rowid"))
+    }
+
+    /// Whether it reads one of the [`DIRECTORY`].
+    pub(crate) fn reads_the_directory(&self) -> bool {
+        let select = self
+            .as_triggered
+            .as_ref()
+            .map_or(&self.select, |it| &it.select);
+        DIRECTORY.iter().any(|it| is_mentioned(it, select))
     }
 
     pub(crate) fn on_taken(&self) -> OnTaken {

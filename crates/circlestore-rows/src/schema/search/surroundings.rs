@@ -1,0 +1,104 @@
+//! What decides a trigger's entry in a search index, beside the statement that inserts it.
+//!
+//! A device runs that statement by itself, and later. So it must be told on which condition the trigger gets there, and must
+//! fail where the entry depends on something that it cannot follow.
+
+use sqlite3_parser::lexer::sql::TokenType::*;
+
+use super::feeds::qualified_by;
+use crate::schema::parse::statement::Statement;
+
+/// The part of a trigger that comes before one of its statements.
+#[derive(Clone, Copy)]
+pub(super) struct Surroundings<'a> {
+    pub(super) is_after_insert: bool,
+    pub(super) condition: Option<Statement<'a>>,
+    pub(super) earlier: &'a [Statement<'a>],
+}
+
+/// The conditions that an `AND` joins, or else the whole.
+fn terms_of(condition: Statement<'_>) -> Vec<Statement<'_>> {
+    if condition.is(0, TK_LP)
+        && condition.parenthesised().tokens.len() + 2 == condition.tokens.len()
+    {
+        return terms_of(condition.parenthesised());
+    }
+    let has = |kind| condition.outermost(kind).next().is_some();
+    if [TK_OR, TK_BETWEEN, TK_CASE].into_iter().any(has) {
+        return vec![condition];
+    }
+    let (mut start, ends) = (
+        0,
+        condition.outermost(TK_AND).chain([condition.tokens.len()]),
+    );
+    ends.map(|end| condition.slice(std::mem::replace(&mut start, end + 1)..end))
+        .collect()
+}
+
+fn ignores(text: Statement) -> bool {
+    (0..text.tokens.len()).any(|at| text.is(at, TK_RAISE) && text.is(at + 2, TK_IGNORE))
+}
+
+/// The `c` of `SELECT RAISE(IGNORE) WHERE c`, or of `SELECT CASE WHEN c THEN RAISE(IGNORE) END`.
+fn exit_of(text: Statement<'_>) -> Option<Statement<'_>> {
+    let then = text.tokens.len().checked_sub(6)?;
+    if text.is(1, TK_RAISE) && text.is(5, TK_WHERE) {
+        Some(text.after(5))
+    } else {
+        let is_a_case = text.is(1, TK_CASE) && text.is(2, TK_WHEN) && text.is(then + 1, TK_RAISE);
+        (is_a_case && text.outermost(TK_THEN).eq([then])).then(|| text.slice(3..then))
+    }
+}
+
+/// The place of each call of a function that has no arguments.
+pub(super) fn calls(text: Statement, function: &str) -> impl Iterator<Item = usize> {
+    (0..text.tokens.len()).filter(move |&at| {
+        text.is(at + 1, TK_LP)
+            && text.is(at + 2, TK_RP)
+            && text.name(at).eq_ignore_ascii_case(function)
+    })
+}
+
+impl<'a> Surroundings<'a> {
+    /// What the trigger's `WHEN` asks of the row. A term that reads `old` is about a change.
+    pub(super) fn requirements(&self) -> Vec<Statement<'a>> {
+        let terms = self.condition.into_iter().flat_map(terms_of);
+        terms
+            .filter(|it| qualified_by(*it, "old").next().is_none())
+            .collect()
+    }
+
+    /// The conditions on the row on which the trigger ends early.
+    pub(super) fn exits(&self) -> Vec<Statement<'a>> {
+        let exits = self
+            .earlier
+            .iter()
+            .filter(|it| ignores(**it))
+            .filter_map(|it| exit_of(*it));
+        exits
+            .filter(|it| qualified_by(*it, "old").next().is_none())
+            .collect()
+    }
+
+    /// Whether `last_insert_rowid()` is still that of the trigger's row.
+    pub(super) fn has_its_rows_number(&self) -> bool {
+        self.is_after_insert && self.earlier.iter().all(|it| it.find(TK_INTO).is_none())
+    }
+
+    /// Whether a statement that inserts these `rows` gives the same whenever it is run.
+    pub(super) fn can_be_repeated(&self, rows: Statement) -> bool {
+        let uses = |function| {
+            self.condition
+                .iter()
+                .chain([&rows])
+                .any(|it| calls(*it, function).next().is_some())
+        };
+        !uses("changes")
+            && !uses("total_changes")
+            && (self.has_its_rows_number() || !uses("last_insert_rowid"))
+            && self
+                .earlier
+                .iter()
+                .all(|it| !ignores(*it) || exit_of(*it).is_some())
+    }
+}
