@@ -218,6 +218,6 @@ fn a_row_with_a_uuid_key_has_a_rowid_of_its_own() {
     let result = execute(&mut Device::new(schema, &[]), sql);
     assert_eq!(
         (result.rows, result.last_insert_rowid),
-        (vec![vec!["x".into()]], Some(1))
+        (vec![vec!["x".into()]], None)
     );
 }

@@ -448,7 +448,8 @@ fn a_checkpoint_with_a_record_that_the_log_has_not_filed_or_used_is_refused() {
         let [mut forger, mut loader] = publisher_and_loader();
         let from = loader.position;
         forger.write("DELETE FROM chart WHERE id = 'out'");
-        assert_eq!(forger.rows.connection().execute(forge, []), Ok(1));
+        let forge = format!("{forge} WHERE change = 'delete'");
+        assert_eq!(forger.rows.connection().execute(&forge, []), Ok(1));
         let loaded = loader.load(&forger.publish(A, Some(from)), ImportMode::Advance(from));
         assert_eq!(loaded.unwrap_err().name(), "BadCheckpoint", "{forge}");
     }

@@ -89,6 +89,15 @@ pub fn random_entry(rng: &mut Rng, log: &[Entry]) -> Entry {
     }
 }
 
+/// One whose author has seen every key pass that has, and so means whichever rows have its keys.
+fn current_entry(rng: &mut Rng, log: &[Entry]) -> Entry {
+    let mut entry = random_entry(rng, log);
+    for part in entry.parts.iter_mut().flat_map(|it| &mut it.1) {
+        part.terms.additions.seen = log.iter().map(|it| it.id).collect();
+    }
+    entry
+}
+
 fn assert_rows(device: &Device, model: &Model) {
     for audience in device
         .circles
@@ -122,7 +131,7 @@ fn assert_rows(device: &Device, model: &Model) {
 fn try_tentative_writes(rng: &mut Rng, device: &mut Device, model: &Model, log: &[Entry]) {
     let (mut shown, mut undos) = (model.clone(), Vec::new());
     for _ in 0..3 {
-        let (entry, mut next) = (random_entry(rng, log), shown.clone());
+        let (entry, mut next) = (current_entry(rng, log), shown.clone());
         let holds = next.fold(&entry, false).values().all(Vec::is_empty);
         let (verdicts, undo) = device.show(&entry);
         assert_eq!(verdicts.applied(), holds, "{entry:?}");
@@ -163,7 +172,7 @@ fn run_history(seed: u64, seen: &mut BTreeSet<String>) {
         [&[A, B][..], &[], &[B]].map(|circles| Device::new(&schema(TABLES.len()), circles));
     let (mut log, mut verdicts) = (Vec::new(), Vec::new());
     for step in 0..400 {
-        let entry = random_entry(&mut rng, &log);
+        let entry = current_entry(&mut rng, &log);
         let (expected, reached) = (
             model.fold(&entry, entry.parts.len() > 1),
             insider.fold(&entry),

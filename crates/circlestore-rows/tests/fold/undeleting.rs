@@ -632,7 +632,11 @@ fn a_restore_brings_back_the_small_parent_of_a_large_parent_and_spares_one_that_
         let delete = device.write("DELETE FROM ward");
         device.migrate("ALTER TABLE bed RENAME COLUMN a TO first");
         if is_back {
-            device.write("INSERT INTO bed VALUES ('b', 'x', 'y', NULL)");
+            while device.read("SELECT id FROM bed").is_empty() {
+                let undo = crate::deleted_rows::first_write(&device, &delete, Audience::Store, BEN);
+                assert_eq!(device.loss(&undo), None);
+            }
+            device.write("UPDATE bed SET first = 'x', b = 'y', ward = NULL");
         }
         assert_eq!(restore(&mut device, &delete), Ok(()));
         let beds = device.read("SELECT length(first || b), ward NOT NULL FROM bed");

@@ -17,6 +17,7 @@ use super::{
     losses::Losses,
     numbering::{Numbering, Stranded},
     oracle::{Effect, Oracle},
+    passed_keys::{GONE, ModelKeys},
     permissions::ModelWriter,
     resolutions::KeptRow,
     rewrites::{ModelRewrite, ModelRewrites},
@@ -59,6 +60,15 @@ pub struct Opened {
     pub is_chained: bool,
 }
 
+impl Opened {
+    /// Whether a part has gone out empty, as one must that builds on a move which has not applied.
+    pub fn is_withheld(&self) -> bool {
+        let is_emptied =
+            |it: &OpenedPart| it.terms.purpose == WritePurpose::Move && it.withdrawn_for.is_some();
+        self.withdrawn && self.parts.values().flatten().any(is_emptied)
+    }
+}
+
 #[derive(Clone)]
 pub struct ExpectedState {
     pub catalog: Rc<ModelCatalog>,
@@ -98,6 +108,7 @@ pub struct Expected {
     /// The schema's head after each migration that has applied, by its position.
     pub(super) heads: BTreeMap<u64, Hash>,
     versions: ModelVersions,
+    pub(super) keys: ModelKeys,
     pub(super) rewrites: ModelRewrites,
     /// The paths that rewrites have led to, for the diary.
     pub events: Vec<&'static str>,
@@ -139,6 +150,7 @@ impl Expected {
             numberings: [(0, Numbering::new(&outsider.catalog))].into(),
             heads: BTreeMap::new(),
             versions: ModelVersions::default(),
+            keys: ModelKeys::default(),
             rewrites: ModelRewrites::default(),
             events: Vec::new(),
             outsider,
@@ -246,6 +258,7 @@ impl Expected {
                 let mut left = self.without_stale_parts(position, write, &translated);
                 left.parts
                     .extend(unconvertible.into_iter().map(|it| (it, None)));
+                self.misdirect(position, &mut left, &mut writer);
                 (self.outsider.writer, self.insider.writer) = (writer.clone(), writer.clone());
                 let decided = self.decide_parts(position, &left)?;
                 self.follow_undos(position, (&translated, &writer), &used, &decided.0);
@@ -270,6 +283,13 @@ impl Expected {
                 },
             );
         }
+        let mut applied = write.clone();
+        applied
+            .parts
+            .retain(|it, _| verdicts.get(it) == Some(&true));
+        let (before, after) = (self.at(position - 1).clone(), self.at(position).clone());
+        self.keys
+            .follow(&self.numbering, (position, &applied), &before, &after);
         self.follow_resolutions(position, write, &verdicts);
         let store_part_holds = verdicts.get(&Audience::Store) != Some(&false);
         let spared = overtaken
@@ -294,6 +314,21 @@ impl Expected {
             verdicts.insert(circle, true);
         }
         Ok(verdicts)
+    }
+
+    /// Turns the write away from the rows that have taken keys unseen by its author.
+    fn misdirect(&mut self, position: u64, write: &mut Opened, writer: &mut ModelWriter) {
+        let state = self.at(position).clone();
+        for (&audience, part) in &mut write.parts {
+            let Some(part) = part else { continue };
+            let (now, sent) = ((&self.numbering, &state), (audience, &part.clone()));
+            if self.keys.misdirect(now, sent, &mut part.changes) {
+                self.events
+                    .push("write to a key that has passed to another row");
+                self.keys
+                    .misdirect(now, sent, writer.returned.entry(audience).or_default());
+            }
+        }
     }
 
     /// The audiences in which a late insert meets a row, and would have to be merged with a value that a
@@ -574,7 +609,7 @@ fn texts_of(change: &RowChange) -> Vec<String> {
     values
         .into_iter()
         .filter_map(Value::as_text)
-        .map(str::to_owned)
+        .map(|it| it.trim_end_matches(GONE).to_owned())
         .collect()
 }
 

@@ -431,6 +431,9 @@ impl Checker {
             {
                 let forgets = write.parts().map(|it| (position, it.audience, through.0));
                 expected.records.forgets.extend(forgets);
+                write
+                    .parts()
+                    .for_each(|it| expected.keys.forget(it.audience, through.0));
             }
         }
         self.expected = Some(expected);
@@ -602,7 +605,10 @@ impl Checker {
             {
                 self.diary.count("restore that names rows");
             }
-            self.check_content(&opened, &verdicts)?;
+            match opened.is_withheld() {
+                true => self.diary.count("write that is withheld with a move"),
+                false => self.check_content(&opened, &verdicts)?,
+            }
         }
         Ok(())
     }

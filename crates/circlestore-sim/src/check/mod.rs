@@ -22,6 +22,7 @@ mod new_parents;
 mod numbering;
 mod oracle;
 mod outbox;
+mod passed_keys;
 pub mod permissions;
 mod readers;
 mod rejections;

@@ -146,6 +146,7 @@ impl Checker {
         self.diary.count("deleted rows forgotten");
         let forgets = self.expected.iter_mut().map(|it| &mut it.records.forgets);
         forgets.for_each(|it| it.push((position, audience, through)));
+        (self.expected.iter_mut()).for_each(|it| it.keys.forget(audience, through));
         Ok(())
     }
 }

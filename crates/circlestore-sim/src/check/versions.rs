@@ -122,7 +122,7 @@ impl ModelVersions {
     }
 }
 
-fn cells(table: &Numbered, row: &ModelRow) -> BTreeMap<usize, Json> {
+pub(super) fn cells(table: &Numbered, row: &ModelRow) -> BTreeMap<usize, Json> {
     let values: Vec<Json> = serde_json::from_str(&row.values).unwrap_or_default();
     table
         .kept_columns()

@@ -16,6 +16,9 @@ use crate::{
     violation::{Checked, ensure},
 };
 
+/// No client has this id.
+const NO_CLIENT: i64 = -1;
+
 /// A write or a migration that a device has queued.
 pub struct Item {
     pub id: WriteId,
@@ -38,6 +41,8 @@ struct Touch {
     player: usize,
     key: Key,
     action: Action,
+    /// The shape at its position.
+    shape: Shape,
 }
 
 impl Touch {
@@ -119,9 +124,65 @@ impl Judge {
             && (self.touches.iter().rfind(sets_it)).is_some_and(|it| it.is_unseen_by(item))
     }
 
+    /// Whether the row with this key came to it unseen by the item's author. One write that deletes and inserts a key updates it.
+    fn has_passed(&self, item: &Item, key: Key) -> bool {
+        let own = Vec::from_iter(self.touches.iter().filter(|it| it.key == key));
+        let mut writes = own.chunk_by(|one, other| one.position == other.position);
+        let arrival = writes.rfind(|it| matches!(it[0].action, Action::Insert(_)));
+        self.model.has(key) && arrival.is_some_and(|it| it[0].is_unseen_by(item))
+    }
+
+    /// Whether a client's last two rows were referenced just as it is now. Readers follow no value through a conversion.
+    fn is_spelled_alike(&self, client: i64) -> bool {
+        let own = Vec::from_iter(
+            self.touches
+                .iter()
+                .filter(|it| it.key == Key::Client(client)),
+        );
+        let writes = own.chunk_by(|one, other| one.position == other.position);
+        let left = writes
+            .clone()
+            .rfind(|it| matches!(it[it.len() - 1].action, Action::Delete));
+        let came = writes
+            .clone()
+            .rfind(|it| matches!(it[0].action, Action::Insert(_)));
+        left.zip(came).is_some_and(|(left, came)| {
+            let (left, came) = (left[0].shape, came[0].shape);
+            let mut later = self
+                .migrations
+                .iter()
+                .filter(|it| it.to.number > left.number);
+            later.all(|it| it.to.spelling_of_keys() == left.spelling_of_keys())
+                && [left, came]
+                    .iter()
+                    .all(|it| it.spelling_of_references() == self.shape.spelling_of_references())
+        })
+    }
+
     fn apply(&mut self, position: u64, item: &Item, changes: &[Change]) -> Checked {
+        let named = changes
+            .iter()
+            .flat_map(|it| it.parent().map(Key::Client).into_iter().chain([it.key]));
+        let passed = BTreeSet::from_iter(named.filter(|it| self.has_passed(item, *it)));
         for change in changes {
             let (key, id) = (change.key, item.id);
+            let first = changes.iter().find(|it| it.key == key).map(|it| it.action);
+            if passed.contains(&key) && !matches!(first, Some(Action::Insert(_))) {
+                self.diary
+                    .count("migrating: a change misses a row that has taken its key");
+                continue;
+            }
+            let is_orphaned = (change.parent()).is_some_and(|it| {
+                passed.contains(&Key::Client(it))
+                    && self.is_spelled_alike(it)
+                    && self.model.client_of(key) != Some(it)
+            });
+            let action = match change.action {
+                Action::Insert(_) if is_orphaned => Action::Insert(Some(NO_CLIENT)),
+                Action::SetClient(_) if is_orphaned => Action::SetClient(NO_CLIENT),
+                other => other,
+            };
+            let change = &Change { action, ..*change };
             let is_beaten = match change.action {
                 Action::Insert(_) => self.model.has(key),
                 _ => self.was_claimed_first(item, change),
@@ -137,6 +198,7 @@ impl Judge {
                 player: item.player,
                 key,
                 action: change.action,
+                shape: self.shape,
             }));
         }
         if item.shape != self.shape {

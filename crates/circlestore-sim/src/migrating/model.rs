@@ -113,6 +113,10 @@ impl Model {
         self.rows.contains_key(&key)
     }
 
+    pub fn client_of(&self, key: Key) -> Option<i64> {
+        self.rows.get(&key)?.client
+    }
+
     /// Makes a change that was written for `shape`. Returns the rows that it has changed.
     pub fn apply(&mut self, change: &Change, shape: &Shape) -> Vec<Key> {
         let Change {

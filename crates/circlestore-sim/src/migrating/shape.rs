@@ -178,6 +178,19 @@ pub struct Migration {
 }
 
 impl Shape {
+    /// How a client's key is spelled, whatever its type.
+    pub fn spelling_of_keys(&self) -> (bool, String) {
+        (self.has_wide_key, self.id.literal(1).replace('\'', ""))
+    }
+
+    /// The same for the value by which a visit references it.
+    pub fn spelling_of_references(&self) -> (bool, String) {
+        (
+            self.references_code,
+            self.reference().literal(1).replace('\'', ""),
+        )
+    }
+
     pub fn draw(rng: &mut Rng) -> Self {
         Self {
             number: 0,

@@ -1,0 +1,277 @@
+//! Which keys have passed to other rows, found by comparing the oracle's rows before and after every entry.
+//!
+//! A part whose author had not seen that means a row that is gone. The oracle is given it with a key that no row has.
+
+use std::collections::BTreeMap;
+
+use circlestore::{Audience, Value, WriteId};
+use circlestore_rows::{OpenedPart, RowChange, WritePurpose};
+use serde_json::Value as Json;
+
+use super::{
+    expected::{ExpectedState, Opened},
+    numbering::Numbering,
+    versions::cells,
+};
+use crate::catalog::{ModelRow, ModelTable};
+
+/// What a text key ends with once it is to name no row.
+pub const GONE: &str = " (gone)";
+
+/// A table's number, an audience, and a key as an SQL literal.
+type Place = (usize, Audience, String);
+type Cells = BTreeMap<usize, Json>;
+
+struct Departure {
+    position: u64,
+    /// What the row held, unless it has taken another key or a migration has removed it.
+    cells: Option<Cells>,
+    new_key: Option<Place>,
+}
+
+#[derive(Default)]
+struct KeyPast {
+    departures: Vec<Departure>,
+    /// Whether readers remember the key beyond the retention.
+    is_remembered: bool,
+    /// The write that last passed it to another row, and the one that last brought that row.
+    passed_by: Option<[WriteId; 2]>,
+}
+
+#[derive(Default)]
+pub struct ModelKeys(BTreeMap<Place, KeyPast>);
+
+fn literal(id: &Value) -> String {
+    (id.as_text()).map_or_else(|| id.to_json().to_string(), |it| format!("'{it}'"))
+}
+
+/// Each key that the write updates, by the key that it was.
+fn new_keys(numbering: &Numbering, write: &Opened) -> BTreeMap<Place, Place> {
+    let mut keys = BTreeMap::new();
+    for (&audience, part) in &write.parts {
+        let Some(part) = part else { continue };
+        let place_of = |index: u32| {
+            let change = part.changes.get(index as usize)?;
+            let number = usize::from(change.table().0);
+            let id = key_of(&numbering.numbered(number)?.table, change)?;
+            Some((number, audience, literal(id)))
+        };
+        let additions = &part.terms.additions;
+        let pairs = additions.rekeyed.iter();
+        keys.extend(pairs.filter_map(|&(from, to)| place_of(from).zip(place_of(to))));
+        for it in &additions.handovers.rows {
+            let place = |key: &[Value]| (usize::from(it.table.0), audience, literal(&key[0]));
+            keys.insert(place(&it.from), place(&it.to));
+        }
+    }
+    keys
+}
+
+fn key_of<'c>(table: &ModelTable, change: &'c RowChange) -> Option<&'c Value> {
+    match change {
+        RowChange::Insert { values, .. } => table.key_among(values),
+        RowChange::Update { key, .. } | RowChange::Delete { key, .. } => key.first(),
+    }
+}
+
+impl ModelKeys {
+    pub fn forget(&mut self, audience: Audience, through: u64) {
+        for (_, past) in self.0.iter_mut().filter(|it| it.0.1 == audience) {
+            past.departures.retain(|it| it.position > through);
+        }
+    }
+
+    /// `write` has only the parts that applied.
+    pub fn follow(
+        &mut self,
+        numbering: &Numbering,
+        (position, write): (u64, &Opened),
+        before: &ExpectedState,
+        after: &ExpectedState,
+    ) {
+        let by_place = |state: &ExpectedState| {
+            BTreeMap::from_iter(state.rows.iter().filter_map(|row| {
+                let (number, _) = numbering.named(&row.table)?;
+                Some(((number, row.audience, row.id.clone()), row.clone()))
+            }))
+        };
+        let cells_of = |row: &ModelRow| Some(cells(numbering.named(&row.table)?.1, row));
+        let (old, new, new_keys) = (
+            by_place(before),
+            by_place(after),
+            new_keys(numbering, write),
+        );
+        let former_key = |place: &Place| new_keys.iter().find(|it| it.1 == place).map(|it| it.0);
+        let is_handed_over = |it: &Place| new_keys.contains_key(it) || former_key(it).is_some();
+        for (place, row) in old
+            .iter()
+            .filter(|it| !new.contains_key(it.0) || is_handed_over(it.0))
+        {
+            let new_key = new_keys.get(place).cloned();
+            let cells = cells_of(row).filter(|_| new_key.is_none() && write.migration.is_none());
+            let past = self.0.entry(place.clone()).or_default();
+            past.departures.push(Departure {
+                position,
+                cells,
+                new_key,
+            });
+        }
+        let arrivals = new
+            .iter()
+            .filter(|it| !old.contains_key(it.0) || is_handed_over(it.0));
+        for (place, row) in arrivals {
+            let Some(Some(part)) = write
+                .parts
+                .get(&place.1)
+                .filter(|_| write.migration.is_none())
+            else {
+                continue;
+            };
+            let own = match former_key(place) {
+                Some(from) => self.departure_for(place, from, position),
+                None => self.departure_of(place, &part.terms.purpose, (position, cells_of(row))),
+            };
+            let past = self.0.entry(place.clone()).or_default();
+            let last = past.departures.last();
+            let is_another = last.map_or(past.is_remembered, |it| own != Some(it.position));
+            let merges = row.table.starts_with("upsert_") && former_key(place).is_none();
+            past.passed_by = match is_another && !merges {
+                true => Some([write.id; 2]),
+                false => past.passed_by.map(|[first, _]| [first, write.id]),
+            };
+            let is_back = own.is_some() || part.terms.purpose == WritePurpose::Restore(None);
+            past.is_remembered |= is_another || is_back && after.catalog.has_fixed_key(row);
+        }
+    }
+
+    /// Where a row left this key for the one that it comes `from`, and has stayed there since.
+    fn departure_for(&self, place: &Place, from: &Place, now: u64) -> Option<u64> {
+        let mut departures = self.0.get(place)?.departures.iter();
+        let left_at = departures
+            .rfind(|it| it.position < now && it.new_key.as_ref() == Some(from))?
+            .position;
+        let next = self
+            .0
+            .get(from)?
+            .departures
+            .iter()
+            .find(|it| it.position > left_at)?;
+        (next.position == now).then_some(left_at)
+    }
+
+    /// Where a row that is inserted had left this key.
+    fn departure_of(
+        &self,
+        place: &Place,
+        purpose: &WritePurpose,
+        (now, cells): (u64, Option<Cells>),
+    ) -> Option<u64> {
+        let (departures, cells) = (&self.0.get(place)?.departures, cells?);
+        let undone = match purpose {
+            WritePurpose::Undo(it) => Some(it.position.0),
+            WritePurpose::Restore(Some(it)) => Some(it.position.0),
+            _ => None,
+        };
+        // Only the columns that the table had both times can be compared.
+        let is_equal = |old: &Cells| {
+            old.iter()
+                .all(|(id, it)| cells.get(id).is_none_or(|new| new == it))
+        };
+        let equal = || {
+            departures
+                .iter()
+                .rfind(|it| it.position < now && it.cells.as_ref().is_some_and(is_equal))
+        };
+        let named = departures.iter().find(|it| Some(it.position) == undone);
+        Some(named.or_else(equal)?.position)
+    }
+
+    /// Has these changes, which are in the oracle's numbers, name no row where their `part` means one that is gone.
+    /// Returns whether it does anywhere.
+    pub fn misdirect(
+        &self,
+        (numbering, state): (&Numbering, &ExpectedState),
+        (audience, part): (Audience, &OpenedPart),
+        changes: &mut [RowChange],
+    ) -> bool {
+        let mut has_any = false;
+        let mut misdirect = |table: &str, home: Audience, id: &mut Value| {
+            let past = numbering
+                .named(table)
+                .and_then(|it| self.0.get(&(it.0, home, literal(id))));
+            let is_seen =
+                |it: &WriteId| part.after.contains(it) || part.terms.additions.seen.contains(it);
+            if past
+                .and_then(|it| it.passed_by)
+                .is_some_and(|it| !it.iter().any(is_seen))
+                && state
+                    .rows
+                    .iter()
+                    .any(|it| it.key() == (home, table, &literal(id)))
+            {
+                has_any = true;
+                *id = match &*id {
+                    Value::Integer(number) => Value::Integer(i64::MIN + number.abs()),
+                    other => format!("{}{GONE}", other.as_text().unwrap_or_default()).into(),
+                };
+            }
+        };
+        for change in changes {
+            let Some(table) = state.catalog.tables.get(usize::from(change.table().0)) else {
+                continue;
+            };
+            let id = key_of(table, change).map(literal).unwrap_or_default();
+            let mut stored = state
+                .rows
+                .iter()
+                .find(|it| it.key() == (audience, &table.name, &id));
+            let (key, mut written): (_, BTreeMap<_, _>) = match change {
+                RowChange::Insert { values, .. } => {
+                    stored.take_if(|_| !table.name.starts_with("upsert_"));
+                    (
+                        None,
+                        table
+                            .plain_columns()
+                            .map(|it| &it.name)
+                            .zip(values)
+                            .collect(),
+                    )
+                }
+                RowChange::Update { key, values, .. } => {
+                    let named = values
+                        .iter_mut()
+                        .filter_map(|it| Some((&table.columns.get(it.0)?.name, &mut it.1)));
+                    (key.first_mut(), named.collect())
+                }
+                RowChange::Delete { key, .. } => (key.first_mut(), BTreeMap::new()),
+            };
+            key.into_iter()
+                .for_each(|it| misdirect(&table.name, audience, it));
+            let stored: Vec<Json> = stored
+                .and_then(|it| serde_json::from_str(&it.values).ok())
+                .unwrap_or_default();
+            let stored = BTreeMap::from_iter(table.columns.iter().map(|it| &it.name).zip(stored));
+            for reference in &table.references {
+                let home = match &reference.audience {
+                    None => Some(Audience::Store),
+                    Some(column) if column == "audience" => Some(audience),
+                    Some(column) => written
+                        .get(column)
+                        .and_then(|it| it.as_text()?.parse().ok()),
+                };
+                let mut columns = reference.audience.iter().chain([&reference.column]);
+                let is_new = columns.any(|it| {
+                    written
+                        .get(it)
+                        .is_some_and(|new| stored.get(it) != Some(&new.to_json()))
+                });
+                if let (true, Some(home), Some(id)) =
+                    (is_new, home, written.get_mut(&reference.column))
+                {
+                    misdirect(&reference.parent, home, id);
+                }
+            }
+        }
+        has_any
+    }
+}
