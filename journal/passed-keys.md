@@ -7,7 +7,7 @@ Independent testing gave one patient's insulin to another in three ways: by a de
 
 | option | why not |
 | --- | --- |
-| A synced identity for every row | It changes every table, checkpoint and digest. It is the only one that would also protect another device's late edit. |
+| A synced identity for every row | It changes every table, checkpoint and digest. |
 | Send a delete and an insert for one key | The fold takes one change for a row, and everything that reads a part assumes that. |
 | Use `additions.rekeyed` | It indexes changes, and swapping two otherwise equal rows makes none. |
 | Treat `REPLACE` as a delete too | It would take other devices' new children, which survive today. |
@@ -17,9 +17,23 @@ Independent testing gave one patient's insulin to another in three ways: by a de
 
 A part lists the old and new keys of rows that touch a passed key, and the children that it leaves unchanged. The fold refuses any other child, and files a displaced row.
 
-That mends one write. But an undo went wrong just as well when the delete and the renumbering were two writes, or when only the child was deleted. So the fold files every updated key,
-and an undo traces each key back to the time of its delete, through the device's undecided writes too. A different row that was inserted under the old key is told by its values.
+That mends one write. An undo then traced each key back through records of updated keys, and told a new row by its values. Testing found more routes past that: restores, late writes,
+moves, unique values, undecided writes, rows that were edited since, and others. Values cannot say afterwards which row is which.
+
+## Holders
+
+So the fold decides once, when a row comes to a key, whether it is the row that left. If not, the key gets a **holder**: the write that passed it. A part names the holders that its author saw, and
+is otherwise folded as if its row were only deleted. Undos, restores and retries read the same state. [The protocol](../docs/reference/protocol-rows.md#keys-that-pass-to-other-rows) has the rule.
+
+| option | why not |
+| --- | --- |
+| The part names the position that its author had read. | Positions change when a relay loses its log, and every write would pay for it. Write ids last, and most writes name none. |
+| The part loses. | A circle's part of a spanning write may not lose for what happens in the store. A missing row has rules for that already. |
+| Holders are records, and end with the retention. | A circle that is replayed later must reach the same verdicts, and its conflicts outlast the retention. |
+| Every vacated key is kept for good. | State would grow with all rows ever deleted. |
+
+The simulation's two models had landed late writes on whichever row had the key, and so agreed with the bug. They now follow keys too. That found hidden keys, which an app can reuse, and keys whose type a migration changes.
 
 ## What remains
 
-Another device's late write names only a key, and lands on the row that has it. So does an undo that a renumbering overtakes on its way to the log.
+See [relook-4](bugs/relook-4-a-restore-picks-another-parent.md) and [verdicts-1](bugs/verdicts-1-an-undo-gives-a-child-to-a-replaced-parent.md).

@@ -154,6 +154,12 @@ rules! {
     only_deletes_cut_references: EIGHT,
     /// A part says which keys it passes to other rows. The fold checks their children, and files the rows that make way.
     key_updates_carry_identity: EIGHT,
+    /// The fold notes each key that passes to another row, and a part reaches that row only if its author had seen it.
+    keys_have_holders: EIGHT,
+    /// A row that is moved out of the store is not kept as the deleted parent of circles' rows.
+    moves_leave_no_parents: EIGHT,
+    /// A part that builds on a lost write is kept as `DependsOnLostWrite`, whatever else it has lost for.
+    conflicts_tell_of_lost_predecessors: EIGHT,
     /// A write supersedes a nulled reference by setting it, even to the value that it has.
     setting_supersedes: EIGHT,
     /// The rows that a write's deletes in the store reach in a circle do not count against its part there.

@@ -66,6 +66,25 @@ impl Key {
         row
     }
 
+    /// Its bytes, in a form that stays the same when a migration turns its integers into text, or back.
+    pub(crate) fn without_types(&self) -> Vec<u8> {
+        let Ok((table, mut rest)) = postcard::take_from_bytes::<TableId>(&self.0) else {
+            return self.0.clone();
+        };
+        let mut bytes = pack(Vec::with_capacity(self.0.len() + 16), &table);
+        while let Ok(((key, value), after)) = postcard::take_from_bytes::<(KeyColumn, Value)>(rest)
+        {
+            bytes = match value {
+                Value::Integer(number) => {
+                    pack(bytes, &(key.column, Value::from(number.to_string())))
+                }
+                other => pack(bytes, &(key.column, other)),
+            };
+            rest = after;
+        }
+        bytes
+    }
+
     /// It in no more memory than it needs, for a set that may have very many.
     pub(crate) fn compact(&self) -> Self {
         self.clone()

@@ -47,7 +47,7 @@ pub use capture::{
 pub use capture::{
     ConflictResolver, Dependencies, Draft, EarlierEdits, FirstRows, GuardRules, InsertedRows,
     LateWrites, LogDescriber, LoggedChange, MissedWrites, RestorePlanner, RestoreStep, ResultSet,
-    RowFilter, TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
+    RowFilter, ShownWrite, TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
 };
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;

@@ -98,13 +98,17 @@ pub struct Additions {
     /// For each row whose key it updates, the indexes of the changes to the old key and to the new one. That row has not
     /// been deleted, so no undo brings it back.
     pub rekeyed: Vec<(u32, u32)>,
-    /// From format 8. This and the next travel after the rest, and only if there are any.
+    /// From format 8. This and those that follow travel after the rest, and only if there are any.
     #[serde(skip)]
     pub handovers: Handovers,
     /// From format 8, for a restore: the ordinals, in ascending order, of the conflicts that it cannot restore. Readers file
     /// them again as its own.
     #[serde(skip)]
     pub carried_over: Vec<u32>,
+    /// From format 8, in ascending order: the writes that its author had seen pass a key to one of the rows that it edits or
+    /// references. Those in [`OpenedPart::after`] count too. It reaches no row that any other write has passed a key to.
+    #[serde(skip)]
+    pub seen: Vec<WriteId>,
 }
 
 /// The updates of keys that a part's net changes do not show, because a key names one row before it and another after it.
@@ -398,20 +402,37 @@ impl OpenedPart {
             let Additions {
                 handovers,
                 carried_over,
+                seen,
                 ..
             } = &self.terms.additions;
-            bytes = pack(bytes, &(handovers, carried_over));
+            bytes = pack(bytes, &(handovers, carried_over, seen));
         }
         bytes
     }
 
-    /// Whether it says that it gives some row another primary key.
-    pub fn updates_keys(&self) -> bool {
-        !self.terms.additions.rekeyed.is_empty() || self.has_handovers()
+    /// Stops naming the earlier writes that have applied, so that no loss window bears on it. It has still seen them.
+    pub fn strike_out(&mut self, has_applied: impl Fn(WriteId) -> bool) {
+        let applied = Vec::from_iter(self.after.extract_if(.., |it| has_applied(*it)));
+        self.note_seen(applied);
+    }
+
+    pub(crate) fn note_seen(&mut self, writes: impl IntoIterator<Item = WriteId>) {
+        let seen = &mut self.terms.additions.seen;
+        for write in writes {
+            if let Err(place) = seen.binary_search(&write) {
+                seen.insert(place, write);
+            }
+        }
+    }
+
+    /// All the writes that it says that its author had [seen](Additions::seen).
+    pub(crate) fn writes_seen(&self) -> BTreeSet<WriteId> {
+        (self.after.iter().chain(&self.terms.additions.seen).copied()).collect()
     }
 
     pub(crate) fn is_of_format_8(&self) -> bool {
-        self.has_handovers() || !self.terms.additions.carried_over.is_empty()
+        let additions = &self.terms.additions;
+        self.has_handovers() || !additions.carried_over.is_empty() || !additions.seen.is_empty()
     }
 
     /// How many conflicts a restore has readers handle without carrying them.
@@ -462,7 +483,7 @@ impl OpenedPart {
         }
         if !bytes.is_empty() {
             let additions = &mut part.terms.additions;
-            (additions.handovers, additions.carried_over) = take(&mut bytes)?;
+            (additions.handovers, additions.carried_over, additions.seen) = take(&mut bytes)?;
         }
         if bytes.is_empty() {
             Ok(part)
@@ -524,16 +545,24 @@ impl OpenedPart {
         match self.terms.purpose {
             WritePurpose::Move => Self {
                 withdrawn_for,
-                terms: PartConditions {
-                    purpose: WritePurpose::Move,
-                    ..PartConditions::default()
-                },
-                ..Self::default()
+                ..self.emptied()
             },
             _ => Self {
                 withdrawn_for,
                 ..self.clone()
             },
+        }
+    }
+
+    /// A part in its place that shows nothing, and leaves no conflicts.
+    pub fn emptied(&self) -> Self {
+        Self {
+            withdrawn_for: self.withdrawn_for,
+            terms: PartConditions {
+                purpose: WritePurpose::Move,
+                ..PartConditions::default()
+            },
+            ..Self::default()
         }
     }
 

@@ -117,6 +117,8 @@ struct RunningAction {
 struct RowHistory {
     last_changed_at: u64,
     changed_by_action: bool,
+    /// Whether one of those actions did not begin in the store and reach into a circle.
+    changed_within_its_audience: bool,
     deleted_by_app: bool,
 }
 
@@ -338,10 +340,12 @@ impl DeleteActions {
             .running
             .as_ref()
             .is_some_and(|it| it.child.as_ref() == Some(key));
+        let is_within = is_the_action && !self.is_reaching_into_a_circle();
         let history = self.histories.entry(key.clone()).or_default();
         self.clock += 1;
         history.last_changed_at = self.clock;
         history.changed_by_action |= is_the_action;
+        history.changed_within_its_audience |= is_within;
         history.deleted_by_app |= is_delete && !is_the_action;
     }
 
@@ -355,7 +359,7 @@ impl DeleteActions {
     /// The rows that cascades have taken may be very many. So each is only a key until its turn comes, and `read`
     /// then gives its edit. That is added to the others if the fold would not derive it.
     ///
-    /// Returns whether an action for a parent that stays deleted is left among the edits. The write must then be strict, or
+    /// Returns whether an action is left among the edits. The write must then be strict, or
     /// that action would reach a child which has been given another parent meanwhile.
     pub(super) fn leave_out(
         &self,
@@ -364,14 +368,19 @@ impl DeleteActions {
         (mut cascaded, read): (Vec<Key>, impl Fn(&Key) -> Result<RowEdit>),
         mut gone: BTreeSet<Key>,
     ) -> Result<bool> {
-        if cascaded.is_empty() && edits.iter().all(|edit| edit.new.is_some()) {
-            return Ok(false);
-        }
         let key = |edit: &RowEdit| {
             edit.row()
                 .map(|row| Key::primary(&catalog.schema()[edit.table], row))
         };
         let history = |edit: &RowEdit| key(edit).map(|key| self.history(&key)).unwrap_or_default();
+        let is_an_action = |it: &RowEdit| {
+            cuts_a_link(catalog, it)
+                && history(it).changed_within_its_audience
+                && !history(it).deleted_by_app
+        };
+        if cascaded.is_empty() && edits.iter().all(|edit| edit.new.is_some()) {
+            return Ok(edits.iter().any(is_an_action));
+        }
         let standing = edits
             .iter()
             .filter_map(|it| Some((it.table, it.new.as_ref()?)));
@@ -406,24 +415,21 @@ impl DeleteActions {
             edits.extend(sent);
             edits.sort_by_cached_key(key);
         }
-        Ok(edits
-            .iter()
-            .any(|it| cuts_a_link(catalog, it, &gone) && history(it).changed_by_action))
+        Ok(edits.iter().any(is_an_action))
     }
 }
 
-/// Whether an update changes a reference to one of the values that are `gone` from its own audience.
-fn cuts_a_link(catalog: &Catalog, edit: &RowEdit, gone: &BTreeSet<Key>) -> bool {
-    let (table, Some(old), Some(_)) = (&catalog.schema()[edit.table], &edit.old, &edit.new) else {
+/// Whether an edit takes its row from a parent in its own audience, by a reference that has a delete action.
+fn cuts_a_link(catalog: &Catalog, edit: &RowEdit) -> bool {
+    let (table, Some(old)) = (&catalog.schema()[edit.table], &edit.old) else {
         return false;
     };
     let audience = table.audience_of(old);
     table.references.iter().any(|it| {
         has_action(it)
-            && (it.sets_default || shares_a_column(table, it))
+            && it.values(old).is_some()
             && edit.changes_any(&it.columns)
             && audience.and_then(|own| it.parent_audience(old, own)) == audience
-            && (it.values(old)).is_some_and(|values| gone.contains(&Key::referenced(it, &values)))
     })
 }
 

@@ -52,8 +52,8 @@ struct Running {
 /// What one statement did.
 pub(super) struct Counted {
     pub changes: u64,
-    /// The rowid of the last row that it inserted itself.
-    pub inserted: Option<i64>,
+    /// If it inserted a row itself, the rowid of the last one, unless that number is only this device's.
+    pub inserted: Option<Option<i64>>,
 }
 
 impl Counters {
@@ -152,7 +152,8 @@ impl Counters {
         };
         Counted {
             changes,
-            inserted: self.running.take().and_then(|running| running.inserted),
+            inserted: (self.running.take().and_then(|running| running.inserted))
+                .map(|it| self.table_of_a_local_rowid.is_none().then_some(it)),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, Position, WriteId};
+use circlestore_protocol::{Audience, CircleId, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -53,6 +53,17 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// Stands for the audience of an [awaited](Self::awaited) write that is a move. A write that builds on one may hold what the
+    /// moved rows do, which their new audience must not read unless the move applies. No circle has this id.
+    pub const AWAITED_MOVE: Audience = Audience::Circle(CircleId([0; size_of::<CircleId>()]));
+
+    /// Whether it moves rows from one audience to another.
+    pub fn is_a_move(&self) -> bool {
+        self.parts
+            .values()
+            .any(|it| it.terms.purpose == crate::WritePurpose::Move)
+    }
+
     /// A draft of parts that no transaction made, for a load generator that keeps no rows. It
     /// depends on no other write. `minted` has the values that count as made by `uuid7()`.
     pub fn of_parts(
@@ -85,7 +96,7 @@ impl Draft {
         let bytes = pack(additions.clone().fold(bytes, pack), &self.passage);
         match self.parts.values().any(OpenedPart::is_of_format_8) {
             true => additions.fold(bytes, |bytes, it| {
-                pack(bytes, &(&it.handovers, &it.carried_over))
+                pack(bytes, &(&it.handovers, &it.carried_over, &it.seen))
             }),
             false => bytes,
         }
@@ -106,8 +117,10 @@ impl Draft {
         (draft.passage, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         if !rest.is_empty() {
             for additions in draft.parts.values_mut().map(|it| &mut it.terms.additions) {
-                ((additions.handovers, additions.carried_over), rest) =
-                    postcard::take_from_bytes(rest).map_err(damaged)?;
+                (
+                    (additions.handovers, additions.carried_over, additions.seen),
+                    rest,
+                ) = postcard::take_from_bytes(rest).map_err(damaged)?;
             }
         }
         Ok(draft)
@@ -229,6 +242,13 @@ impl Draft {
             self.used.insert((audience, fingerprint));
         } else {
             self.inserted.0.push(fingerprint);
+            // If the write that has freed its key loses, it would be merged into the row that still has it.
+            if table.merges_inserts {
+                self.used.insert((audience, fingerprint.freed()));
+            }
+        }
+        if edit.new.is_none() && table.merges_inserts {
+            self.inserted.0.push(fingerprint.freed());
         }
         // The new parent's delete could not tell that the row had been emptied under its former one.
         let is_exposed = edit.old.is_some()
@@ -253,6 +273,7 @@ impl Draft {
             read(tables, audience, &edit, strict)?,
         );
         part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
+        part.note_seen(passings_seen(tables, audience, &edit)?);
         part.terms.strict |= strict && edit.old.is_some();
         if !read.is_empty() {
             part.terms.reads.resize(part.changes.len(), Read::new());
@@ -334,6 +355,26 @@ fn existing_parents(
         }
     }
     Ok(parents)
+}
+
+/// The writes that have passed their keys to the edited row and to the parents that the edit gives it.
+fn passings_seen(tables: Tables<'_>, audience: Audience, edit: &RowEdit) -> Result<Vec<WriteId>> {
+    let (table, mut seen) = (&tables.catalog().schema()[edit.table], Vec::new());
+    if let Some(old) = &edit.old {
+        seen.extend(tables.passed_by(audience, &Key::primary(table, old))?);
+    }
+    for reference in table.references.iter().filter(|it| it.holds_at(LATEST)) {
+        if let Some(row) = edit
+            .new
+            .as_ref()
+            .filter(|_| edit.changes_any(&reference.columns))
+            && let Some(values) = reference.values(row)
+            && let Some(home) = reference.parent_audience(row, audience)
+        {
+            seen.extend(tables.passed_by(home, &Key::referenced(reference, &values))?);
+        }
+    }
+    Ok(seen)
 }
 
 /// Notes each row whose delete would have taken the edited row before the edit, by a

@@ -226,6 +226,14 @@ impl Converting<'_> {
             }
             let (table, row) = row_of(tables, audience, change);
             let key = Key::primary(table, &row);
+            if missed.may_have_moved_rows()
+                && !matches!(change, RowChange::Insert { .. })
+                && (table.past.dropped.is_some() || tables.row(table, &row)?.is_none())
+            {
+                return Err(
+                    Loss::SchemaChanged.because("a migration has moved its row to another table")
+                );
+            }
             let edit = self.seen.get(&key).copied();
             let seen = edit.and_then(|it| it.old.as_ref().zip(it.new.as_ref()));
             let seen = seen.map(|(without, with)| SeenRow {
@@ -259,13 +267,13 @@ impl Converting<'_> {
         for (change, read) in terms.additions.meant.iter_mut().filter(|_| is_restorable) {
             if let Some(missed) = all_missed.of(change.table())? {
                 let converted = missed.convert(change, (read, NOTHING), None)?.change;
-                *change = self.with_dropped_values(converted, change);
+                *change = with_dropped_values(tables, converted, change);
             }
         }
         for (index, mut original) in originals {
             let converted = &part.changes[index as usize];
             if is_restorable {
-                original = self.with_dropped_values(converted.clone(), &original);
+                original = with_dropped_values(tables, converted.clone(), &original);
             }
             if original != *converted && terms.additions.implied.binary_search(&index).is_err() {
                 let read = terms.reads.get(index as usize).cloned().unwrap_or_default();
@@ -280,35 +288,6 @@ impl Converting<'_> {
         builds_on.extend(part.after.iter().copied());
         part.after = builds_on.into_iter().collect();
         Ok(())
-    }
-
-    /// A converted change, with its author's values for the columns that have been dropped.
-    fn with_dropped_values(&self, mut converted: RowChange, original: &RowChange) -> RowChange {
-        let table = &self.tables.catalog().schema()[original.table()];
-        match (&mut converted, original) {
-            (
-                RowChange::Insert {
-                    table: into,
-                    values,
-                },
-                RowChange::Insert { values: own, .. },
-            ) if *into == table.id => {
-                for (id, (value, own)) in table.sent_columns(LATEST).zip(values.iter_mut().zip(own))
-                {
-                    if !table.keeps(id, LATEST) {
-                        value.clone_from(own);
-                    }
-                }
-            }
-            (RowChange::Update { values, .. }, RowChange::Update { values: own, .. }) => {
-                let dropped = own.iter().filter(|it| !table.keeps(it.0, LATEST)).cloned();
-                *values = BTreeMap::from_iter(values.drain(..).chain(dropped))
-                    .into_iter()
-                    .collect();
-            }
-            _ => {}
-        }
-        converted
     }
 
     /// What a strict write would have read after the migrations. It was shown, so it had read the row that it was shown on.
@@ -365,4 +344,36 @@ fn put(reads: &mut Vec<Read>, index: usize, read: Read) {
         reads.resize(reads.len().max(index + 1), Read::new());
         reads[index] = read;
     }
+}
+
+/// A converted change, with its author's values for the columns that have been dropped.
+pub(super) fn with_dropped_values(
+    tables: Tables<'_>,
+    mut converted: RowChange,
+    original: &RowChange,
+) -> RowChange {
+    let table = &tables.catalog().schema()[original.table()];
+    match (&mut converted, original) {
+        (
+            RowChange::Insert {
+                table: into,
+                values,
+            },
+            RowChange::Insert { values: own, .. },
+        ) if *into == table.id => {
+            for (id, (value, own)) in table.sent_columns(LATEST).zip(values.iter_mut().zip(own)) {
+                if !table.keeps(id, LATEST) {
+                    value.clone_from(own);
+                }
+            }
+        }
+        (RowChange::Update { values, .. }, RowChange::Update { values: own, .. }) => {
+            let dropped = own.iter().filter(|it| !table.keeps(it.0, LATEST)).cloned();
+            *values = BTreeMap::from_iter(values.drain(..).chain(dropped))
+                .into_iter()
+                .collect();
+        }
+        _ => {}
+    }
+    converted
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    Draft, cascades,
+    Draft, cascades, defaults,
     departures::Departure,
     dependencies::Fingerprint,
     key_updates::KeyUpdate,
@@ -84,6 +84,7 @@ impl Rekeyed {
                     && table.audience_of(&row) == Some(audience)
                 {
                     passed.insert(key);
+                    part.note_seen(tables.passed_by(audience, key)?);
                     draft.used.insert((audience, Fingerprint::of(table, &row)));
                     draft.inserted.0.push(Fingerprint::of(table, &row));
                     let children = cascades::children(tables, table, &row, audience)?;
@@ -178,6 +179,17 @@ impl Meaning {
                 new: Some(new),
             });
         }
+        let removed = by_key
+            .iter()
+            .filter(|(key, it)| !firsts.contains(key) && (it.new.is_none() || lasts.contains(key)));
+        let removed = removed.filter_map(|(_, it)| Some((it.table, it.old.as_ref()?)));
+        let gone = BTreeSet::from_iter(
+            removed.flat_map(|(table, row)| catalog.referenced_values(table, row)),
+        );
+        let without_actions = |table, old, new| {
+            let new = actions.take_back(old, new, table);
+            defaults::take_back(tables, &catalog.schema()[table], (old, new), &gone)
+        };
         for (key, &edit) in &by_key {
             let (has_left, has_come) = (firsts.contains(key), lasts.contains(key));
             let (old, new) = match (&edit.old, &edit.new) {
@@ -186,7 +198,7 @@ impl Meaning {
                     new.clone().filter(|_| !has_come),
                 ),
                 (Some(_), None) if !deleted.contains(key) => (None, None),
-                (Some(old), Some(new)) => match actions.take_back(old, new, edit.table) {
+                (Some(old), Some(new)) => match without_actions(edit.table, old, new)? {
                     own if own == *new => continue,
                     own => (Some(old.clone()), Some(own)),
                 },

@@ -5,6 +5,7 @@ pub(crate) mod authorizer;
 mod cascades;
 
 mod counters;
+mod defaults;
 mod deferring;
 mod departures;
 pub(crate) mod dependencies;
@@ -23,6 +24,7 @@ mod missed_writes;
 pub(crate) mod moving;
 pub(crate) mod new_keys;
 mod parents;
+mod passed_keys;
 pub(crate) mod plain_copy;
 pub(crate) mod reads;
 pub(crate) mod recorder;
@@ -61,4 +63,5 @@ pub(crate) use sandbox::Sandbox;
 pub use splitting::FirstRows;
 pub use sql::ResultSet;
 
+pub use passed_keys::ShownWrite;
 pub use undeleting::Undeleting;

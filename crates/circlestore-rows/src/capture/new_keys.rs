@@ -3,7 +3,7 @@
 //! A key is a tick in its upper 37 bits and the device's number in its lower 16. No two devices
 //! have one number, so their keys differ whatever their clocks say and however many rows they
 //! insert. A tick is the time in 64ths of a second. It is raised above the tick of every key that
-//! the table has or that this device has made for it, so a new row sorts after all that the device
+//! the table has or has had, or that this device has made for it, so a new row sorts after all that the device
 //! has seen.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,9 +13,11 @@ use rusqlite::Connection;
 use crate::{
     Entropy, OpenedPart, Read, Result, RowChange, Value,
     schema::{
-        LATEST, Schema, TableId,
+        LATEST, Schema, Table, TableId,
         new_keys::{DEVICE_BITS, HIGHEST_FOLLOWED_TICK},
     },
+    state::tables::Tables,
+    value::Row,
 };
 
 const TICKS_A_SECOND: u64 = 64;
@@ -49,6 +51,17 @@ impl NewKeys {
         *last = floor.min(HIGHEST_FOLLOWED_TICK).max(*last + 1);
         self.unsaved.insert(table);
         *last << DEVICE_BITS | i64::from(device)
+    }
+
+    /// The app is changing a row, whose key may then no longer be in its table.
+    pub(super) fn note_seen(&mut self, table: &Table, row: &Row) {
+        if let Some(&Value::Integer(key)) = table.rowid_column().map(|id| &row[id])
+            && let Some(tick) = followed_tick(key)
+            && tick > self.last_ticks.get(&table.id).copied().unwrap_or(0)
+        {
+            self.last_ticks.insert(table.id, tick);
+            self.unsaved.insert(table.id);
+        }
     }
 
     /// Takes up the ticks that [`read_last_ticks`] found, where they are later than its own.
@@ -91,10 +104,23 @@ pub(super) fn mark_inserts(
     }
 }
 
-pub(crate) fn read_last_ticks(connection: &Connection) -> Result<Vec<(TableId, i64)>> {
-    let mut select = connection.prepare_cached("SELECT * FROM circlestore__last_ticks")?;
-    let ticks = select.query_map([], |row| Ok((TableId(row.get(0)?), row.get(1)?)))?;
-    Ok(ticks.collect::<Result<_, _>>()?)
+fn followed_tick(key: i64) -> Option<i64> {
+    Some(key >> DEVICE_BITS).filter(|it| *it < HIGHEST_FOLLOWED_TICK)
+}
+
+/// Those that this device has saved, and those of the keys that any device has [retired](crate::state::retired_keys).
+pub(crate) fn read_last_ticks(tables: Tables<'_>) -> Result<Vec<(TableId, i64)>> {
+    let mut select = tables
+        .connection()
+        .prepare_cached("SELECT * FROM circlestore__last_ticks")?;
+    let saved = select.query_map([], |row| Ok((TableId(row.get(0)?), row.get(1)?)))?;
+    let mut ticks: Vec<_> = saved.collect::<Result<_, _>>()?;
+    for table in (tables.catalog().schema().tables.iter()).filter(|it| it.rowid_column().is_some())
+    {
+        let retired = tables.retired_key(table)?.and_then(followed_tick);
+        ticks.extend(retired.map(|it| (table.id, it)));
+    }
+    Ok(ticks)
 }
 
 pub(super) fn save_last_ticks(connection: &Connection, ticks: Vec<(TableId, i64)>) -> Result<()> {

@@ -16,6 +16,7 @@ use super::{
     Draft,
     deferring::Deferred,
     dependencies::Assumptions,
+    passed_keys::ShownWrite,
     restore::{self, Restoration},
     splitting::{fits_in_one_write, in_order, in_writes},
     undeleting::Recorded,
@@ -74,11 +75,20 @@ enum Step {
 /// Plans and drafts the steps of a restore that is too large for one write.
 pub struct RestorePlanner<'a> {
     tables: Tables<'a>,
+    undecided: &'a [ShownWrite],
 }
 
 impl<'a> RestorePlanner<'a> {
     pub(crate) fn new(tables: Tables<'a>) -> Self {
-        Self { tables }
+        Self {
+            tables,
+            undecided: &[],
+        }
+    }
+
+    /// For a device that shows these undecided writes, in order.
+    pub fn over(self, undecided: &'a [ShownWrite]) -> Self {
+        Self { undecided, ..self }
     }
 
     /// The parents that must be queued, in this order, before the restore of `write` is drafted.
@@ -93,7 +103,8 @@ impl<'a> RestorePlanner<'a> {
         let tables = self.tables;
         // The values to leave out are chosen as if no parent were there, so that they are the same
         // on every try. An earlier one may have inserted a row and got no further.
-        let mut restoration = Restoration::of_kept_parents(tables);
+        let passed = restore::passed_keys(tables, position, &audiences, self.undecided)?;
+        let mut restoration = Restoration::of_kept_parents(tables, passed);
         restoration.bring_back_parents(position, &audiences)?;
         let (kept, assumptions) = restoration.finish()?;
         let recorded = Recorded::rows_at(tables, Audience::Store, position)?;

@@ -79,7 +79,13 @@ pub(super) struct Captured {
 }
 
 impl Recording {
-    pub(super) fn note(&mut self, table: &str, case: &PreUpdateCase, counters: &mut Counters) {
+    pub(super) fn note(
+        &mut self,
+        table: &str,
+        case: &PreUpdateCase,
+        counters: &mut Counters,
+        new_keys: &mut new_keys::NewKeys,
+    ) {
         self.local.note(table, case);
         if let PreUpdateCase::Insert(new) = case
             && self.local.has_rowids(table)
@@ -98,6 +104,7 @@ impl Recording {
                 old.get_old_column_value(at)
             })
         });
+        (was.iter()).for_each(|(_, row)| new_keys.note_seen(table, row));
         let is = new.and_then(|new| {
             self.read_key(table, new.get_new_row_id(), |at| {
                 new.get_new_column_value(at)
@@ -255,7 +262,7 @@ pub(crate) fn start_capture(
     }
     abandon_capture(connection, sandbox)?;
     // Another process may have made keys since this one last did.
-    let ticks = new_keys::read_last_ticks(connection)?;
+    let ticks = new_keys::read_last_ticks(Tables::new(connection, catalog))?;
     sandbox.state().new_keys.resume(ticks);
     state::run(connection, "SAVEPOINT circlestore_capture")?;
     sandbox.state().recording = Some(Recording {
@@ -307,14 +314,19 @@ pub(crate) fn finish_capture(
         succeeded,
     } = take_edits(tables, sandbox, local_tables)?;
     let mut draft = Draft::of_statements(tables, edits, &minted, strict.then_some(&rekeyed))?;
+    let handed_over = rekeyed.keys();
     for key in succeeded {
-        let table = key.table(tables.catalog().schema());
+        let (table, former) = tables.row_with(&key)?;
         let row = key.like(table);
         if table
             .audience_of(&row)
             .is_some_and(|it| draft.parts.contains_key(&it))
         {
-            draft.inserted.0.push(Fingerprint::of(table, &row));
+            let fingerprint = Fingerprint::of(table, &row);
+            draft.inserted.0.push(fingerprint);
+            if former.is_some() && !handed_over.contains(&key) {
+                draft.inserted.0.push(fingerprint.replaced());
+            }
         }
     }
     for part in draft.parts.values_mut() {

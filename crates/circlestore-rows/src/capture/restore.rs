@@ -18,7 +18,13 @@ use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
 use super::{
-    Draft, dependencies::Assumptions, meaning::Rekeyed, retried_keys, stranded::take_stranded,
+    Draft, defaults,
+    dependencies::Assumptions,
+    late_writes::with_dropped_values,
+    meaning::Rekeyed,
+    passed_keys::{PassedKeys, ShownWrite},
+    retried_keys,
+    stranded::take_stranded,
     undeleting::Recorded,
 };
 use crate::{
@@ -27,7 +33,6 @@ use crate::{
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
-        deletions::rekeyed::PassedKeys,
         edit::RowEdit,
         kept::{Content, Kept, Redo, Redoing, Unreadable},
         orphans::Parent,
@@ -52,6 +57,9 @@ const MAY_HAVE_APPLIED: Error = Error::CannotRestore(
 const PARENT_LOST: Error = Error::CannotRestore(
     "a migration has changed its deleted parent in a way that a restore cannot follow; insert the parent again, and \
      then restore",
+);
+const KEY_HAS_PASSED: Error = Error::CannotRestore(
+    "the key of a row that it changes or references belongs to another row now",
 );
 const ALL: Range<u32> = 0..u32::MAX;
 /// The most bytes that a restore spells out. The rest of a write's limit is for the names and the
@@ -85,16 +93,37 @@ pub(super) struct Restoration<'a> {
     ignores_present_rows: bool,
     /// Whether a deleted parent could not be converted. That matters only if no row has taken its place.
     lacks_a_parent: bool,
+    /// The keys that no longer name the rows that its changes mean.
+    passed: PassedKeys,
+    /// Whether it carries a delete action, and so must be strict.
+    sends_an_action: bool,
+}
+
+/// Which of a write's conflicts come back.
+#[derive(Clone, Copy)]
+pub(super) enum Returning<'a> {
+    All,
+    /// For an undo, which knows the keys that have passed: only the rows that were set aside.
+    SetAside(&'a PassedKeys),
 }
 
 /// Drafts the writes that dismiss or restore conflicts.
 pub struct ConflictResolver<'a> {
     tables: Tables<'a>,
+    undecided: &'a [ShownWrite],
 }
 
 impl<'a> ConflictResolver<'a> {
     pub(crate) fn new(tables: Tables<'a>) -> Self {
-        Self { tables }
+        Self {
+            tables,
+            undecided: &[],
+        }
+    }
+
+    /// For a device that shows these undecided writes, in order.
+    pub fn over(self, undecided: &'a [ShownWrite]) -> Self {
+        Self { undecided, ..self }
     }
 
     /// A write that takes away the conflicts of `write`, in one audience or in all that are shown.
@@ -114,15 +143,14 @@ impl<'a> ConflictResolver<'a> {
     /// were set aside, with the store rows that they need. If those may be too many, see
     /// [`RestorePlanner::plan_parents`](crate::RestorePlanner::plan_parents).
     pub fn draft_restoration(&self, write: WriteId, audience: Option<Audience>) -> Result<Draft> {
-        self.draft_return(write, audience, None)
+        self.draft_return(write, audience, Returning::All)
     }
 
-    /// The same. For an undo, which says what keys have `passed`, only the rows that were set aside come back.
     pub(super) fn draft_return(
         &self,
         write: WriteId,
         audience: Option<Audience>,
-        passed: Option<&PassedKeys>,
+        returning: Returning<'_>,
     ) -> Result<Draft> {
         let (position, audiences) = find_conflicts(self.tables.connection(), write, audience)?;
         let in_doubt =
@@ -147,26 +175,41 @@ impl<'a> ConflictResolver<'a> {
         let count = kept.len();
         tables.leave_out_deleted_since(&mut kept)?;
         let has_left_out = kept.len() < count;
-        let mut carried_over =
-            Vec::from_iter(kept.extract_if(.., |it| passed.is_some() && !it.is_set_aside()));
-        carried_over.extend(take_stranded(
-            tables,
-            &mut kept,
-            passed.unwrap_or(&PassedKeys::default()),
-        )?);
+        let (mut carried_over, passed) = match returning {
+            Returning::SetAside(passed) => (
+                Vec::from_iter(kept.extract_if(.., |it| !it.is_set_aside())),
+                passed.clone(),
+            ),
+            // It means the rows of the writes that it builds on, which its device has restored by now.
+            Returning::All if kept.iter().any(Kept::builds_on_a_lost_write) => Default::default(),
+            Returning::All => (
+                Vec::new(),
+                passed_keys(tables, position, &audiences, self.undecided)?,
+            ),
+        };
+        carried_over.extend(take_stranded(tables, &mut kept, &passed)?);
         if kept.is_empty() && !carried_over.is_empty() {
             return Err(Loss::ParentMissing
-                .because("each row to be restored references one that does not exist"));
+                .because("each row to be restored references one that is gone, or whose key another row has now"));
         }
 
-        let mut restoration = Restoration::new(tables);
+        let mut restoration = Restoration::new(tables, passed);
         // A lost change may be to a row that the same write set aside.
         kept.sort_by_key(|conflict| !conflict.is_set_aside());
+        let mut dropped = Vec::new();
+        for conflict in &kept {
+            dropped.extend(
+                conflict
+                    .with_what_is_dropped(tables)?
+                    .map(|it| (conflict.audience, it)),
+            );
+        }
         let rekeyed = restoration.redo_all(kept)?;
-        let updates_keys = !rekeyed.0.is_empty();
-        if updates_keys {
+        let is_strict = !rekeyed.0.is_empty() || restoration.sends_an_action;
+        if is_strict {
             restoration.nameable.clear();
-        } else if !tables.rules_at(position)?.parts_have_additions {
+        }
+        if rekeyed.0.is_empty() && !tables.rules_at(position)?.parts_have_additions {
             retried_keys::refuse_stale_pairs(tables, &restoration.edits)?;
         }
         if restoration.edits.is_empty() && !has_left_out {
@@ -176,16 +219,19 @@ impl<'a> ConflictResolver<'a> {
         }
         restoration.bring_back_parents(position, &audiences)?;
 
-        let nameable = std::mem::take(&mut restoration.nameable);
+        let mut nameable = std::mem::take(&mut restoration.nameable);
         let lacks_a_parent = restoration.lacks_a_parent;
         let (edits, assumptions) = restoration.finish()?;
-        let mut draft = match Draft::new(tables, edits, &BTreeSet::new(), updates_keys) {
+        let mut draft = match Draft::new(tables, edits, &BTreeSet::new(), is_strict) {
             Err(Error::Rule(it)) if it.loss == Loss::ParentMissing && lacks_a_parent => {
                 return Err(PARENT_LOST);
             }
             draft => draft?,
         };
         draft.assumptions = assumptions;
+        for key in send_dropped_values(tables, &mut draft, dropped) {
+            nameable.remove(&key);
+        }
         for audience in audiences {
             let restored = Restored {
                 position,
@@ -324,6 +370,39 @@ pub(super) fn find_conflicts(
     ))
 }
 
+/// Adds what lost changes had set in dropped columns, so that readers keep it as `ColumnDropped`. Returns those rows' keys.
+fn send_dropped_values(
+    tables: Tables<'_>,
+    draft: &mut Draft,
+    originals: Vec<(Audience, RowChange)>,
+) -> Vec<Key> {
+    let keyed = |(audience, change)| (key_of(tables, audience, &change), (audience, change));
+    let mut originals = BTreeMap::from_iter(originals.into_iter().map(keyed));
+    let keys = Vec::from_iter(originals.keys().cloned());
+    for (&audience, part) in draft.parts.iter_mut().filter(|_| !keys.is_empty()) {
+        for change in &mut part.changes {
+            if let Some((_, original)) = originals.remove(&key_of(tables, audience, change)) {
+                *change = with_dropped_values(tables, change.clone(), &original);
+            }
+        }
+    }
+    // These have nothing else left to change.
+    for (audience, original) in originals.into_values() {
+        let part = draft.parts.entry(audience).or_default();
+        if let (RowChange::Update { table, key, .. }, false) = (original.clone(), part.terms.strict)
+        {
+            let nothing = RowChange::Update {
+                table,
+                key,
+                values: Vec::new(),
+            };
+            part.changes
+                .push(with_dropped_values(tables, nothing, &original));
+        }
+    }
+    keys
+}
+
 /// The part, with the chosen conflicts named in the place of their changes.
 fn naming(
     tables: Tables<'_>,
@@ -346,6 +425,7 @@ fn naming(
         ..crate::PartConditions::default()
     };
     (terms.additions.carried_over).clone_from(&part.terms.additions.carried_over);
+    (terms.additions.seen).clone_from(&part.terms.additions.seen);
     if let WritePurpose::Restore(Some(Restored { named, .. })) = &mut terms.purpose {
         let mut own: Vec<_> = chosen
             .values()
@@ -410,7 +490,7 @@ pub(super) fn row_of<'a>(
 }
 
 impl<'a> Restoration<'a> {
-    pub(super) fn new(tables: Tables<'a>) -> Self {
+    pub(super) fn new(tables: Tables<'a>, passed: PassedKeys) -> Self {
         Self {
             tables,
             edits: BTreeMap::new(),
@@ -418,14 +498,16 @@ impl<'a> Restoration<'a> {
             assumptions: Assumptions::default(),
             ignores_present_rows: false,
             lacks_a_parent: false,
+            sends_an_action: false,
+            passed,
         }
     }
 
     /// One that inserts each parent as the conflicts keep it, even if it is there again.
-    pub(super) fn of_kept_parents(tables: Tables<'a>) -> Self {
+    pub(super) fn of_kept_parents(tables: Tables<'a>, passed: PassedKeys) -> Self {
         Self {
             ignores_present_rows: true,
-            ..Self::new(tables)
+            ..Self::new(tables, passed)
         }
     }
 
@@ -434,6 +516,7 @@ impl<'a> Restoration<'a> {
         // An insert may take a key that an update gives up.
         let (inserts, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(Kept::is_an_insert);
         others.iter().try_for_each(|it| self.redo(it))?;
+        self.sends_an_action = defaults::run(self.tables, &mut self.edits)?;
         let rekeyed = retried_keys::follow_new_keys(self.tables, &mut self.edits)?;
         inserts.iter().try_for_each(|it| self.redo(it))?;
         Ok(rekeyed)
@@ -451,6 +534,12 @@ impl<'a> Restoration<'a> {
         };
         let (table, row) = row_of(tables, conflict.audience, &change);
         let key = Key::primary(table, &row);
+        if !matches!(change, RowChange::Insert { .. })
+            && self.passed.contains(&key)
+            && tables.row(table, &row)?.is_some()
+        {
+            return Err(KEY_HAS_PASSED);
+        }
         let mut is_nameable = is_read_alike && !self.edits.contains_key(&key);
         let (edit, mut read) = (self.edit_of(table, &row)?, Read::new());
         let mut relies_on_row = false;
@@ -530,22 +619,15 @@ impl<'a> Restoration<'a> {
         position: Position,
         audiences: &[Audience],
     ) -> Result<()> {
-        let mut select = self.tables.connection().prepare_cached(
-            "SELECT parents FROM circlestore_conflicts WHERE audience = ? AND position = ? AND parents NOT NULL",
-        )?;
         for &audience in audiences {
-            let mut listed = Vec::new();
-            for list in select.query_map((audience.to_string(), sql(position)), |row| {
-                row.get::<_, String>(0)
-            })? {
-                for parent in serde_json::from_str::<Vec<Parent>>(&list?).map_err(|_| UNREADABLE)? {
-                    let converted = self.row_of_parent(&parent, position)?;
-                    self.lacks_a_parent |= converted.is_err();
-                    if let Ok(Some((table, row))) = converted {
-                        listed.push((table, row.clone()));
-                        self.bring_back(table, row, audience, position)?;
-                    }
-                }
+            // Conflicts that were carried over keep their parents only to tell them from other rows.
+            if self.tables.basis_of(audience, position)?.first_filed_at != position {
+                continue;
+            }
+            let (listed, is_whole) = listed_parents(self.tables, audience, position)?;
+            self.lacks_a_parent |= !is_whole;
+            for (table, row) in &listed {
+                self.bring_back(table, row.clone(), audience, position)?;
             }
             self.bring_back_large_parents(audience, position, &listed)?;
         }
@@ -609,23 +691,6 @@ impl<'a> Restoration<'a> {
         Ok(())
     }
 
-    /// The row as the schema would have it now. `None` if its table has been dropped.
-    fn row_of_parent(
-        &self,
-        parent: &Parent,
-        position: Position,
-    ) -> Result<Result<Option<(&'a Table, Row)>, Unreadable>> {
-        let content = Content {
-            audience: Audience::Store,
-            position,
-            table: &parent.table,
-            columns: &parent.content,
-            is_a_whole_row: true,
-        };
-        let redo = content.redo("insert", self.tables, Redoing::Drafting)?;
-        Ok(redo.map(|it| it.map(|it| row_of(self.tables, Audience::Store, &it.change))))
-    }
-
     /// Another circle may have brought the parent back already, and it may have been edited since.
     fn bring_back(
         &mut self,
@@ -635,6 +700,13 @@ impl<'a> Restoration<'a> {
         position: Position,
     ) -> Result<()> {
         let key = Key::primary(table, &row);
+        let catalog = self.tables.catalog();
+        if catalog
+            .referenced_values(table.id, &row)
+            .any(|it| self.passed.is_barred(&it))
+        {
+            return Ok(());
+        }
         self.nameable.remove(&key);
         // A migration keeps some of the rows that it deletes as they were before its conversion.
         let mut rewrites = self.tables.catalog().schema().rewrites_at(position);
@@ -666,15 +738,108 @@ impl<'a> Restoration<'a> {
 
     pub(super) fn finish(mut self) -> Result<(Vec<RowEdit>, Assumptions)> {
         let mut edits: Vec<RowEdit> = self.edits.into_values().collect();
-        null_missing_parents(
-            self.tables,
-            &PassedKeys::default(),
-            &mut edits,
-            &mut self.assumptions,
-        )?;
+        null_missing_parents(self.tables, &self.passed, &mut edits, &mut self.assumptions)?;
+        for edit in &edits {
+            if leads_to_another_row(self.tables, &self.passed, edit)? {
+                return Err(KEY_HAS_PASSED);
+            }
+        }
         edits.retain(|edit| edit.old != edit.new);
         Ok((edits, self.assumptions))
     }
+}
+
+/// The deleted store rows that a circle's conflicts list, as the schema would have them now, and whether all could be converted.
+fn listed_parents<'a>(
+    tables: Tables<'a>,
+    audience: Audience,
+    position: Position,
+) -> Result<(Vec<(&'a Table, Row)>, bool)> {
+    let (mut listed, mut is_whole) = (Vec::new(), true);
+    let deleted_at = tables.basis_of(audience, position)?.first_filed_at;
+    for list in tables.parent_lists(audience, position)? {
+        for parent in serde_json::from_str::<Vec<Parent>>(&list).map_err(|_| UNREADABLE)? {
+            let content = Content {
+                audience: Audience::Store,
+                position: deleted_at,
+                table: &parent.table,
+                columns: &parent.content,
+                is_a_whole_row: true,
+            };
+            match content.redo("insert", tables, Redoing::Drafting)? {
+                Ok(redo) => {
+                    listed.extend(redo.map(|it| row_of(tables, Audience::Store, &it.change)))
+                }
+                Err(Unreadable) => is_whole = false,
+            }
+        }
+    }
+    Ok((listed, is_whole))
+}
+
+/// The keys that no longer name the rows which these audiences' conflicts and deleted rows at a position mean.
+pub(super) fn passed_keys(
+    tables: Tables<'_>,
+    position: Position,
+    audiences: &[Audience],
+    undecided: &[ShownWrite],
+) -> Result<PassedKeys> {
+    let (mut since, mut parents) = (position, Vec::new());
+    let mut compared = [audiences, &[Audience::Store]].concat();
+    for &audience in audiences {
+        since = since.min(tables.basis_of(audience, position)?.keys_before);
+        let (listed, is_whole) = listed_parents(tables, audience, position)?;
+        parents.extend(listed);
+        // A parent that no migration can convert comes back only by hand, with values that nothing can check.
+        compared.retain(|it| is_whole || *it != Audience::Store);
+    }
+    let mut passed = PassedKeys::knowing(tables, (since, &compared), undecided, &parents)?;
+    // A parent that cannot come back keeps out the deleted rows beneath it.
+    loop {
+        let (count, mut free) = (parents.len(), Vec::new());
+        for (table, row) in parents {
+            let mut is_taken = false;
+            for key in tables.catalog().referenced_keys(table.id) {
+                if let Some(values) = key.values(&row)
+                    && passed.contains(&Key::of(table.id, &key.columns, &row))
+                {
+                    is_taken |= tables.has_parent(key.references[0], &values)?;
+                }
+            }
+            let old = tables.row(table, &row)?;
+            is_taken |= old.is_some() && passed.contains(&Key::primary(table, &row));
+            let values = Vec::from_iter(tables.catalog().referenced_values(table.id, &row));
+            let insert = RowEdit {
+                table: table.id,
+                old: None,
+                new: Some(row),
+            };
+            if is_taken || old.is_none() && leads_to_another_row(tables, &passed, &insert)? {
+                values.iter().for_each(|it| passed.bar(it));
+            } else {
+                free.extend(insert.new.map(|row| (table, row)));
+            }
+        }
+        parents = free;
+        if parents.len() == count {
+            return Ok(passed);
+        }
+    }
+}
+
+/// Whether an edit gives its row a parent that it cannot do without, and whose key has passed.
+fn leads_to_another_row(tables: Tables<'_>, passed: &PassedKeys, edit: &RowEdit) -> Result<bool> {
+    for (id, reference) in tables.catalog().schema()[edit.table].references_with_ids() {
+        if reference.holds_at(LATEST)
+            && reference.on_delete != OnDelete::SetNull
+            && edit.changes_any(&reference.columns)
+            && let Some(values) = edit.new.as_ref().and_then(|it| reference.values(it))
+            && passed.misleads(tables, id, &values)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Each value that the row references, and whether a row has it now.
@@ -702,7 +867,7 @@ pub(super) fn null_missing_parents(
     let present: BTreeSet<Key> = rows
         .flat_map(|(table, row)| tables.catalog().referenced_values(table, row))
         .collect();
-    for RowEdit { table, new, .. } in edits {
+    for RowEdit { table, old, new } in edits {
         let table = &tables.catalog().schema()[*table];
         for (id, reference) in table.references_with_ids() {
             if let Some(row) = new
@@ -711,6 +876,9 @@ pub(super) fn null_missing_parents(
                 && let Some(values) = reference.values(row)
                 && let parent = Key::referenced(reference, &values)
                 && !present.contains(&parent)
+                && old
+                    .as_ref()
+                    .is_none_or(|it| reference.values(it).as_ref() != Some(&values))
                 && (passed.contains(&parent) || !tables.has_parent(id, &values)?)
             {
                 if let Some(audience) = table.audience_of(row) {

@@ -137,7 +137,7 @@ fn run_delete_actions(
     Ok(())
 }
 
-fn edit_of<'e>(
+pub(super) fn edit_of<'e>(
     tables: Tables<'_>,
     edits: &'e mut Edits,
     table: &Table,

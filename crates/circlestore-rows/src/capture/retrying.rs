@@ -12,6 +12,7 @@ use super::{
     Draft,
     draft::{Listing, describe},
     meaning::Rekeyed,
+    passed_keys::{PassedKeys, ShownWrite},
     restore::{Restoration, row_of},
 };
 use crate::{
@@ -179,8 +180,14 @@ impl Retrier<'_> {
         audiences.collect::<Result<_, _>>().or(Err(UNREADABLE))
     }
 
-    /// A write that makes the changes in `content` again, and no others.
-    pub fn draft(&self, content: &str, terms: &RetryTerms) -> Result<Draft> {
+    /// A write that makes the changes in `content` again, and no others. With `made_on`, it reaches no row that
+    /// has taken a key after that position, or by one of those undecided writes.
+    pub fn draft(
+        &self,
+        content: &str,
+        terms: &RetryTerms,
+        made_on: Option<(Position, &[ShownWrite])>,
+    ) -> Result<Draft> {
         if terms.is_derived() {
             return Err(Error::CannotRetry(
                 "a migration has since computed other columns from one that it sets; make the change again",
@@ -197,10 +204,16 @@ impl Retrier<'_> {
             let change = (it.table, it.change, it.content.to_string());
             changes.push(Kept::of_rejected(audience, terms.position, change));
         }
-        let draft = self.redo(changes, terms).map_err(|error| match error {
-            Error::CannotRestore(why) => Error::CannotRetry(why),
-            other => other,
-        })?;
+        let audiences = Self::audiences_of(content)?;
+        let passed =
+            made_on.map(|(at, shown)| PassedKeys::since(self.0, at.next(), &audiences, shown));
+        let passed = passed.transpose()?.unwrap_or_default();
+        let draft = self
+            .redo(changes, terms, passed)
+            .map_err(|error| match error {
+                Error::CannotRestore(why) => Error::CannotRetry(why),
+                other => other,
+            })?;
         let now = self.terms_of(&draft, terms.position);
         if (now.read, &now.claims) != (terms.read, &terms.claims) {
             let why = "a row that it insists on has changed since it was first made";
@@ -227,8 +240,8 @@ impl Retrier<'_> {
             })
     }
 
-    fn redo(&self, changes: Vec<Kept>, terms: &RetryTerms) -> Result<Draft> {
-        let mut restoration = Restoration::new(self.0);
+    fn redo(&self, changes: Vec<Kept>, terms: &RetryTerms, passed: PassedKeys) -> Result<Draft> {
+        let mut restoration = Restoration::new(self.0, passed);
         let rekeyed = restoration.redo_all(changes)?;
         let (edits, assumptions) = restoration.finish()?;
         let mut draft = match &terms.meaning {

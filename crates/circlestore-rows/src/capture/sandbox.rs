@@ -184,12 +184,13 @@ impl Sandbox {
                 caller,
                 recording: Some(recording),
                 counters,
+                new_keys,
                 ..
             } = &mut *state
                 && (*caller == StatementOrigin::AppWrite
                     || recording.actions.running_fires_triggers().is_some())
             {
-                recording.note(table, case, counters);
+                recording.note(table, case, counters, new_keys);
             }
         };
         // Whatever happened while there was no hook went unnoted.

@@ -51,7 +51,7 @@ pub struct ResultSet {
     /// work.
     pub changes: u64,
     /// The rowid of the last row that the statements inserted, not counting their triggers' work.
-    /// Unlike `last_insert_rowid()`, it is never that of an earlier call.
+    /// Unlike `last_insert_rowid()`, it is never that of an earlier call, nor a number that names another row on other devices.
     pub last_insert_rowid: Option<i64>,
 }
 
@@ -278,7 +278,7 @@ fn run_statements(
                 result.omit_hidden_columns();
             }
             result.changes += changes;
-            result.last_insert_rowid = inserted.or(result.last_insert_rowid);
+            result.last_insert_rowid = inserted.unwrap_or(result.last_insert_rowid);
             Ok(())
         },
     )?;

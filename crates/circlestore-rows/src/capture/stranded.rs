@@ -4,13 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::restore::row_of;
+use super::{passed_keys::PassedKeys, restore::row_of};
 use crate::{
     Result,
     key::Key,
     schema::{LATEST, OnDelete},
     state::{
-        deletions::rekeyed::PassedKeys,
         kept::{Kept, Redoing},
         tables::Tables,
     },
@@ -53,12 +52,11 @@ pub(super) fn take_stranded(
             // A parent in the store comes back with the restore, or its conflicts would lose their copy of it.
             let is_in_the_circle =
                 reference.parent_audience(&row, conflict.audience) == Some(conflict.audience);
-            if passed.contains(&parent) {
+            if reference.on_delete == OnDelete::SetNull {
+                continue;
+            } else if passed.misleads(tables, id, &named)? {
                 due.push(index);
-            } else if is_in_the_circle
-                && reference.on_delete != OnDelete::SetNull
-                && !tables.has_parent(id, &named)?
-            {
+            } else if is_in_the_circle && !tables.has_parent(id, &named)? {
                 waiting.entry(parent).or_default().push(index);
             }
         }

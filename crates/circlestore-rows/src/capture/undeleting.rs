@@ -19,15 +19,16 @@ use super::{
     deferring::{Deferred, is_too_large, make_fit},
     dependencies::Assumptions,
     parents::{RestoreStep, steps_to_edit, steps_to_insert},
-    restore::{ConflictResolver, null_missing_parents, row_of},
+    passed_keys::{PassedKeys, ShownWrite},
+    restore::{ConflictResolver, Returning, null_missing_parents, passed_keys, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Access, Error, OpenedPart, Restored, Result, RowChange, Undo, Undone, Value, WritePurpose,
+    Access, Error, Restored, Result, RowChange, Undo, Undone, Value, WritePurpose,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
-        deletions::{self, Kind, Record, rekeyed::PassedKeys},
+        deletions::{self, Kind, Record},
         edit::RowEdit,
         sql,
         tables::Tables,
@@ -257,14 +258,13 @@ impl<'a> UndoPlanner<'a> {
         Self { tables }
     }
 
-    /// Finds what `write` deleted, in one audience or in all that this device reads. The `undecided` parts are those
-    /// of this device's that [update keys](OpenedPart::updates_keys) and are shown, in order.
+    /// Finds what `write` deleted, in one audience or in all that this device reads. The `undecided` writes are in order.
     pub fn start_undeleting(
         &self,
         write: WriteId,
         only: Option<Audience>,
         (user, is_admin): (UserId, bool),
-        undecided: &[(Audience, OpenedPart)],
+        undecided: &[ShownWrite],
     ) -> Result<Undeleting> {
         let unknown = Error::NothingToUndo {
             write,
@@ -273,12 +273,12 @@ impl<'a> UndoPlanner<'a> {
         let (position, mut audiences) =
             deletions::find(self.tables.connection(), write)?.ok_or(unknown)?;
         audiences.retain(|it| only.is_none_or(|only| only == *it));
-        let with_the_store = &audiences | &[Audience::Store].into();
+        let audiences = Vec::from_iter(audiences);
         Ok(Undeleting {
-            passed: PassedKeys::since(self.tables, position, &with_the_store, undecided)?,
+            passed: passed_keys(self.tables, position, &audiences, undecided)?,
             write,
             position,
-            audiences: audiences.into_iter().collect(),
+            audiences,
             user,
             is_admin,
         })
@@ -383,7 +383,7 @@ impl<'a> UndoPlanner<'a> {
         match ConflictResolver::new(self.tables).draft_return(
             undo.write,
             Some(audience),
-            Some(&undo.passed),
+            Returning::SetAside(&undo.passed),
         ) {
             Ok(draft) => Ok(Some(draft).filter(|it| !it.parts.contains_key(&Audience::Store))),
             Err(Error::Rule(_) | Error::CannotRestore(_)) => Ok(None),

@@ -357,7 +357,7 @@ impl RunWriter {
                     versions::write_changed(
                         rows,
                         self.audience,
-                        &self.changed,
+                        (from, &self.changed),
                         &mut self.last_version,
                         room,
                     )

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Bound};
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position};
 
 use super::{export::Room, load::MISSHAPEN, section::SectionRecord};
 use crate::{
@@ -11,6 +11,7 @@ use crate::{
     schema::TableId,
     state::{
         changes::ChangedColumns,
+        holders::{self, Holder},
         retired_keys,
         versions::{Revision, Version, Versioned, Versions},
     },
@@ -31,11 +32,15 @@ pub(super) fn write_all(
 }
 
 /// The same, for these rows only. A version changes only together with its row, and a table's retired key only
-/// together with one of its rows or when it is created, dropped or given a dropped table's name.
+/// together with one of its rows or when it is created, dropped or given a dropped table's name. The holders
+/// of keys that rows have come to after `from` follow.
 pub(super) fn write_changed(
     rows: &Rows,
     audience: Audience,
-    changed: &BTreeMap<TableId, BTreeMap<SortKey, ChangedColumns>>,
+    (from, changed): (
+        Position,
+        &BTreeMap<TableId, BTreeMap<SortKey, ChangedColumns>>,
+    ),
     last: &mut Option<Versioned>,
     room: &mut Room,
 ) -> Result<()> {
@@ -74,7 +79,14 @@ pub(super) fn write_changed(
             }
         }
     }
-    Ok(())
+    let after = after.filter(|it| it.table == holders::TABLE);
+    let after = after.unwrap_or(holders::start(audience));
+    Versions(rows.connection()).scan(audience, Some(&after), |row, version| {
+        if Holder::of(&version).arrived_at > from {
+            push(room, last.insert(row), Some(&version));
+        }
+        !room.is_full()
+    })
 }
 
 fn push(room: &mut Room, row: &Versioned, version: Option<&Version>) {

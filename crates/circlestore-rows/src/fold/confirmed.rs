@@ -7,14 +7,14 @@ use super::{
     permission::Writer, undo::Effect, verdict,
 };
 use crate::{
-    Entropy, Error, LossDetail, OpenedPart, Result, Verdicts,
+    Entropy, Error, Loss, LossDetail, OpenedPart, Result, Verdicts,
     key::Key,
     schema::Table,
     state::{
         changes::Changes,
         conflicts::{self, Conflict, NewConflicts, Origin},
         deleted_parents::DeletedParents,
-        deletions::{Filing, superseding::cleared_by},
+        deletions::{Filing, superseding::cleared_by, vacated::KeyHistory},
         digest::Digests,
         edit::RowEdit,
         feed::FeedRecorder,
@@ -89,6 +89,7 @@ impl Folding<'_> {
             // What it files then depends on conflicts, which it or a later write may be hiding.
             let tables = confirmed.fold.tables;
             if !part.terms.purpose.restored().is_empty() && tables.has_missed_deletes(audience)?
+                || !part.terms.additions.carried_over.is_empty()
                 || audience != Audience::Store
                     && undo.may_have_missed(&confirmed.fold, audience, part)
             {
@@ -115,6 +116,15 @@ impl Folding<'_> {
                 )?
                 .is_empty()
             {
+                return Ok(None);
+            }
+        }
+        // A key that it passes to another row, or frees from such a row, changes what the later writes do.
+        for (&audience, &part) in &parts {
+            let tables = confirmed.fold.tables;
+            let mut history = KeyHistory::new(tables, audience);
+            history.follow(confirmed.origin, &undo.key_moves(tables, audience, part)?)?;
+            if history.concerns_a_passed_key()? {
                 return Ok(None);
             }
         }
@@ -226,7 +236,14 @@ impl Confirmed<'_> {
             Err(failure) => {
                 let kept = part.map(|part| self.fold.as_kept(audience, part, failure.loss));
                 let (kept, kept_as) = kept.transpose()?.unzip();
-                let (part, kept_as) = (kept.as_deref(), kept_as.unwrap_or(failure.loss));
+                let (part, mut kept_as) = (kept.as_deref(), kept_as.unwrap_or(failure.loss));
+                // The name is all that keeps others from restoring it onto the winner's row. These two bar any restore.
+                if !matches!(kept_as, Loss::SchemaChanged | Loss::DeviceCopied)
+                    && let Some(part) = part
+                    && self.fold.lacks_an_earlier_write(write, audience, part)?
+                {
+                    kept_as = Loss::DependsOnLostWrite;
+                }
 
                 let spared = part.filter(|_| is_admitted);
                 if let Some(kept) = spared.and_then(|it| self.fold.spare(audience, it, kept_as)) {
@@ -259,6 +276,9 @@ impl Confirmed<'_> {
                     kept_as,
                     if has_lost_whole { write.part_count } else { 1 },
                 );
+                if let Some(part) = part.filter(|_| !lost.is_empty()) {
+                    self.file_basis(audience, part)?;
+                }
                 self.follow(audience, store_deaths, lost)?;
                 Ok(Err(failure))
             }
@@ -403,7 +423,9 @@ impl Confirmed<'_> {
         }
         let connection = self.fold.tables.connection();
         let catalog = self.fold.tables.catalog();
-        let parents = self.deleted_parents(audience, std::mem::take(&mut merged.wanted_parents))?;
+        let mut parents =
+            self.deleted_parents(audience, std::mem::take(&mut merged.wanted_parents))?;
+        parents.append(&mut merged.carried_parents);
         // The conflicts of a circle that is catching up are not news, and may be very many.
         if self.fold.later.is_none() && !merged.conflicts.is_empty() {
             let Origin {
@@ -425,8 +447,10 @@ impl Confirmed<'_> {
             conflicts,
             self.digests.of(audience),
         )?;
-        let is_a_lost_parent =
-            |edit: &&RowEdit| edit.new.is_none() && !catalog.referenced_keys(edit.table).is_empty();
+        let leaves_parents = self.leaves_parents(&merged)?;
+        let is_a_lost_parent = |edit: &&RowEdit| {
+            leaves_parents && edit.new.is_none() && !catalog.referenced_keys(edit.table).is_empty()
+        };
         let remains = merged
             .edits
             .iter()
@@ -438,8 +462,16 @@ impl Confirmed<'_> {
             &merged.deaths,
             remains,
         )?;
-        self.record_removed(audience, &merged)?;
+        self.record_removed(audience, &mut merged)?;
         self.file_deletions(audience, &merged)?;
+        let mut moves = std::mem::take(&mut merged.moves);
+        moves.add(
+            self.fold.tables,
+            self.origin.position,
+            &merged.edits,
+            &merged.new_keys,
+        )?;
+        self.follow_keys(audience, moves)?;
         Ok(merged)
     }
 }

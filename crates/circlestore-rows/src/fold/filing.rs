@@ -19,6 +19,7 @@ use crate::{
         deletions::{
             Deleted, Kind,
             superseding::{Reasserted, cleared_by},
+            vacated::KeyMoves,
         },
         edit::RowEdit,
         reference_history::{HistoryPage, ReferenceHistory},
@@ -170,23 +171,46 @@ impl Confirmed<'_> {
         let cut = merged
             .cut_references(schema, at, deletes_on_disk)
             .map(|(_, it)| (Kind::Update, it));
-        self.file(audience, deleted.chain(displaced).chain(cut))?;
-        if !merged.new_keys.is_empty() && self.fold.rules()?.key_updates_carry_identity {
-            let record = |keys| (Kind::Rekeyed, Deleted::rekeyed(schema, at, keys));
-            self.file(audience, merged.new_keys.iter().map(record))?;
+        self.file(audience, deleted.chain(displaced).chain(cut))
+    }
+
+    /// Files the keys that rows have left, and gives holders to those that pass.
+    pub(super) fn follow_keys(&mut self, audience: Audience, moves: KeyMoves) -> Result<()> {
+        let (origin, unix_ms) = (self.origin, self.clock.unix_ms());
+        self.filing(audience).follow_keys(origin, unix_ms, moves)
+    }
+
+    /// Files the position to which the keys in a part's conflicts belong, if that is not their own.
+    pub(super) fn file_basis(&mut self, audience: Audience, part: &OpenedPart) -> Result<()> {
+        let (origin, unix_ms) = (self.origin, self.clock.unix_ms());
+        let mut basis = match (
+            part.terms.purpose.restored(),
+            &part.terms.additions.carried_over[..],
+        ) {
+            ([from], [_, ..]) => self.fold.tables.basis_of(audience, *from)?,
+            _ => origin.position.into(),
+        };
+        if let Some(missed) = self.fold.first_passed_unseen(audience, part)? {
+            basis.keys_before = basis.keys_before.min(missed);
         }
-        Ok(())
+        match basis == origin.position.into() {
+            true => Ok(()),
+            false => self.filing(audience).file_basis(origin, unix_ms, basis),
+        }
     }
 
     /// Does for the rows of a large delete all that is done for those in edits. The write's other pages of the
     /// reference history must be there.
-    pub(super) fn record_removed(&mut self, audience: Audience, merged: &Merged) -> Result<()> {
+    pub(super) fn record_removed(&mut self, audience: Audience, merged: &mut Merged) -> Result<()> {
         let Some(mut removed) = merged.removed else {
             return Ok(());
         };
         let (tables, at) = (self.fold.tables, self.origin.position);
         while let Some((edits, revisions)) = tables.take_slice(&mut removed)? {
             self.account_for(audience, &edits)?;
+            merged
+                .moves
+                .add_removed(tables, at, &edits, &merged.new_keys)?;
             let filing = self.filing(audience);
             (revisions.iter()).for_each(|it| filing.digest.follow_version(it));
             let rows = || {
@@ -194,7 +218,7 @@ impl Confirmed<'_> {
                     .iter()
                     .filter_map(|it| Some((it.table, it.deleted()?)))
             };
-            if !merged.deaths.is_empty() {
+            if !merged.deaths.is_empty() && self.leaves_parents(merged)? {
                 let parents =
                     rows().filter(|it| !tables.catalog().referenced_keys(it.0).is_empty());
                 let pages = parents.map(|(table, row)| HistoryPage::Remains(table, row.clone()));
@@ -206,6 +230,11 @@ impl Confirmed<'_> {
             self.file(audience, gone.map(record))?;
         }
         Ok(())
+    }
+
+    /// Whether circles may keep the rows that these edits take from the store. A moved one lives on in its circle.
+    pub(super) fn leaves_parents(&self, merged: &Merged) -> Result<bool> {
+        Ok(!merged.is_a_move || !self.fold.rules()?.moves_leave_no_parents)
     }
 
     /// Files the store rows that a circle's conflicts need, and are too large for.
@@ -230,6 +259,14 @@ impl Confirmed<'_> {
         merged.is_an_edit = *purpose == WritePurpose::Edit;
         let tables = self.fold.tables;
         (merged.new_keys).extend(tables.keys_left_by(audience, self.origin.position, part));
+        merged.moves = KeyMoves::for_purpose(purpose);
+        if !merged.conflicts.is_empty() {
+            self.file_basis(audience, part)?;
+        }
+        if let ([from], [_, ..]) = (purpose.restored(), &part.terms.additions.carried_over[..]) {
+            merged.carried_parents = tables.parent_lists(audience, *from)?;
+            (merged.carried_parents).truncate(merged.conflicts.len());
+        }
         if self.fold.tables.legacy_delete_undone_by(part)?.is_some() {
             self.file_spelled_out(audience, &merged.edits)?;
         }

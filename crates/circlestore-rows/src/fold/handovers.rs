@@ -43,6 +43,12 @@ impl RowMerge<'_> {
                 self.removed.contains(key) || self.rows.get(key).is_some_and(|it| it.new.is_none());
             let (table, stored) = self.fold.tables.row_with(key)?;
             self.permit_delete(table, stored.as_ref())?;
+            if stored.is_some()
+                && (self.fold.passed_unseen(&self.seen, self.audience, key)?).is_some()
+            {
+                let why = format!("a key of {} has passed to another row", table.name);
+                return Err(Loss::ChangedSinceRead.because(why));
+            }
             if let Some(row) = stored.filter(|_| !is_freed) {
                 self.refuse_unseen_children(table, &row, &seen)?;
                 self.handed_over.insert(key.clone());

@@ -16,13 +16,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fold, permission::Source, reach::Reach, shape::malformed};
 use crate::{
-    Loss, PartConditions, Read, Result, RowChange, Value, WritePurpose,
+    Loss, OpenedPart, Read, Result, RowChange, Value, WritePurpose,
     key::Key,
     schema::{ColumnId, ReferenceId, Table, TableId},
     state::{
         catalog::{Catalog, can_cross},
         conflicts::Conflict,
-        deletions::superseding::Reasserted,
+        deletions::{superseding::Reasserted, vacated::KeyMoves},
         edit::RowEdit,
         reference_history::Gone,
         removed::Removed,
@@ -63,6 +63,8 @@ pub(super) struct RowMerge<'a> {
     pub(super) restated_by: BTreeSet<WriteId>,
     /// For a circle's part that is given back: the store values that it must take as missing.
     pub(super) replaced_parents: Option<BTreeSet<Key>>,
+    /// The writes that its author had [seen](crate::Additions::seen).
+    pub(super) seen: BTreeSet<WriteId>,
     needs_rows: bool,
     pub(super) reach: &'a Reach,
     /// Every row looked at so far, by primary key.
@@ -124,6 +126,12 @@ pub(super) struct Merged {
     /// The keys that rows have left, each with the one that its row has taken. It is complete only by then.
     #[serde(skip)]
     pub(super) new_keys: BTreeMap<Key, Key>,
+    /// What its rows do to keys, once the log has confirmed it.
+    #[serde(skip)]
+    pub(super) moves: KeyMoves,
+    /// The deleted parents of the conflicts that it carries over, likewise.
+    #[serde(skip)]
+    pub(super) carried_parents: Vec<String>,
     /// The keys that name one row before it and another after it.
     #[serde(skip)]
     pub(super) handed_over: BTreeSet<Key>,
@@ -145,9 +153,10 @@ impl<'a> RowMerge<'a> {
     pub(super) fn new(
         fold: Fold<'a>,
         audience: Audience,
-        terms: &PartConditions,
+        part: &OpenedPart,
         reach: &'a Reach,
     ) -> Result<Self> {
+        let terms = &part.terms;
         Ok(Self {
             fold,
             catalog: fold.tables.catalog(),
@@ -159,6 +168,7 @@ impl<'a> RowMerge<'a> {
                 .is_some_and(|it| it != crate::Undisputed::Nothing),
             restated_by: terms.restated_by.iter().copied().collect(),
             replaced_parents: terms.given_back.as_ref().map(|it| it.keys()),
+            seen: part.writes_seen(),
             needs_rows: terms.needs_rows,
             reach,
             rows: BTreeMap::new(),
@@ -208,7 +218,11 @@ impl<'a> RowMerge<'a> {
             return Err(malformed(table, "is the second for its row"));
         }
         self.fold.note_row(&key);
-        let old = self.fold.tables.row(table, &row)?;
+        let mut old = self.fold.tables.row(table, &row)?;
+        let is_anothers = old.is_some()
+            && !matches!(change, RowChange::Insert { .. })
+            && (self.fold.passed_unseen(&self.seen, self.audience, &key)?).is_some();
+        old.take_if(|_| is_anothers);
         self.permit_change(table, (change, source), &row, old.as_ref())?;
         self.check_read(table, change, read, old.as_ref())?;
         let new = match (change, &old) {
@@ -265,6 +279,10 @@ impl<'a> RowMerge<'a> {
                 None
             }
         };
+        // The row that has the key stays a stored one, which a delete action can still reach.
+        if is_anothers {
+            return Ok(());
+        }
         self.rows.insert(
             key,
             RowEdit {
@@ -320,6 +338,11 @@ impl<'a> RowMerge<'a> {
             0 => self.fold.tables.has_parent(*id, values),
             gained => Ok(gained > 0),
         }
+    }
+
+    /// Whether the part inserts a row with a referenced value that no row had.
+    pub(super) fn gives_birth_to(&self, value: &Key) -> bool {
+        self.lives.get(value).is_some_and(|life| life.gained > 0)
     }
 
     /// The merged rows that have this link.

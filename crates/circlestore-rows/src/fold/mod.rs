@@ -28,6 +28,7 @@ mod lagging;
 mod late;
 mod legacy;
 mod merge;
+mod passed_keys;
 mod permission;
 mod reach;
 mod reads;
@@ -218,6 +219,19 @@ impl<'a> Fold<'a> {
         Ok(())
     }
 
+    /// Whether a part that has lost, for whatever reason, builds on a write that has not applied. A withdrawn one names no other.
+    fn lacks_an_earlier_write(
+        &self,
+        write: &FoldInput<'_>,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Result<bool> {
+        Ok(!part.after.is_empty()
+            && self.rules()?.conflicts_tell_of_lost_predecessors
+            && (write.withdrawn
+                || verdict(self.check_all_dependencies(write, audience, part))?.is_err()))
+    }
+
     /// The part, unless readers of the store's format could not parse it.
     fn if_parsed<'p>(&self, part: Option<&'p OpenedPart>) -> Result<Option<&'p OpenedPart>> {
         let is_a_refill = part.is_some_and(|it| it.terms.purpose == crate::WritePurpose::Refill);
@@ -227,7 +241,9 @@ impl<'a> Fold<'a> {
             || part.is_some_and(OpenedPart::has_handovers)
                 && !self.rules()?.key_updates_carry_identity
             || part.is_some_and(|it| !it.terms.additions.carried_over.is_empty())
-                && !self.rules()?.restores_carry_conflicts_over;
+                && !self.rules()?.restores_carry_conflicts_over
+            || part.is_some_and(|it| !it.terms.additions.seen.is_empty())
+                && !self.rules()?.keys_have_holders;
         let is_of_format_7 = part.is_some_and(|it| {
             matches!(
                 it.terms.purpose,
@@ -332,7 +348,7 @@ impl<'a> Fold<'a> {
         let part = &*self.whole_changes(audience, part)?;
         let named = self.named_changes(audience, part)?;
         let undone = self.undone_changes(audience, part)?;
-        let mut merge = RowMerge::new(*self, audience, &part.terms, reach)?;
+        let mut merge = RowMerge::new(*self, audience, part, reach)?;
         let changes = part
             .changes
             .iter()

@@ -172,7 +172,10 @@ impl RowMerge<'_> {
             if is_replaced {
                 self.links_to_replaced.insert(link.clone());
             } else if self.finds_parent(link, linked, &mut foreseen)? {
-                continue;
+                if !self.leads_to_another_row(link, linked)? {
+                    continue;
+                }
+                self.links_to_replaced.insert(link.clone());
             }
             match self.catalog.reference(link.0).on_delete {
                 OnDelete::SetNull => {}
@@ -186,6 +189,18 @@ impl RowMerge<'_> {
         }
         self.foreseen = foreseen;
         Ok(missing)
+    }
+
+    /// Whether the part gives some row a parent whose key has [passed](super::passed_keys) to another.
+    fn leads_to_another_row(&self, link: &ParentKey, linked: &Linked) -> Result<bool> {
+        let columns = &self.catalog.reference(link.0).columns;
+        let is_new = (linked.rows.iter()).any(|key| self.rows[key].changes_any(columns));
+        Ok(is_new
+            && !self.gives_birth_to(&link.1)
+            && (self
+                .fold
+                .passed_unseen(&self.seen, linked.parent_audience, &link.1)?)
+            .is_some())
     }
 
     fn finds_parent(

@@ -27,6 +27,7 @@ use crate::{
     state::{
         catalog::{Catalog, can_cross},
         conflicts::{Conflict, Origin},
+        deletions::vacated::KeyMoves,
         earlier_rows::EarlierRows,
         edit::RowEdit,
         reference_history::{Gone, ReferenceHistory},
@@ -217,6 +218,10 @@ struct Rewriting<'a> {
     taken: BTreeSet<Key>,
     deaths: Vec<Gone>,
     remains: BTreeMap<Key, (TableId, Row)>,
+    /// The keys of the rows that it deletes and inserts.
+    moves: KeyMoves,
+    /// Those under which it does both.
+    replaced: KeyMoves,
 }
 
 impl<'a> Rewriting<'a> {
@@ -235,6 +240,8 @@ impl<'a> Rewriting<'a> {
             taken: BTreeSet::new(),
             deaths: Vec::new(),
             remains: BTreeMap::new(),
+            moves: KeyMoves::default(),
+            replaced: KeyMoves::default(),
         })
     }
 
@@ -278,11 +285,13 @@ impl<'a> Rewriting<'a> {
             Some(bound) => bound.check(table, position, &edit).map(|()| edit),
             None => Ok(edit),
         };
-        let mut effects = tables.catalog().schema().side_effects().iter();
-        let may_change_keys = effects.any(|it| {
-            (it.position, it.table) == (self.position, table.id)
-                && it.kind == SideEffectKind::KeyAssigned
-        });
+        let has = |kind: SideEffectKind| {
+            let mut effects = tables.catalog().schema().side_effects().iter();
+            effects.any(|it| (it.position, it.table, &it.kind) == (position, table.id, &kind))
+        };
+        let may_change_keys = has(SideEffectKind::KeyAssigned);
+        let may_replace_rows = has(SideEffectKind::Refilled)
+            || has(SideEffectKind::Seeded) && has(SideEffectKind::Emptied);
         // Which row has become which cannot be told, since two may have swapped their keys. Late changes lose
         // for that, but children could not follow.
         let is_free =
@@ -301,6 +310,13 @@ impl<'a> Rewriting<'a> {
                 (self.confirmed)
                     .revise(self.audience, &[edit(Some(old.clone()), Some(new.clone()))])?;
             }
+            if let Some(new) = new.as_ref().filter(|_| may_replace_rows)
+                && self.is_another_row(table, &old, new)?
+            {
+                let replacement = [edit(Some(old.clone()), None), edit(None, Some(new.clone()))];
+                self.replaced
+                    .add(tables, position, &replacement, &BTreeMap::new())?;
+            }
             self.note(bounded(edit(Some(old), new))?)
         })?;
         earlier.scan_newcomers(tables, |new| match table.audience_of(&new) {
@@ -318,8 +334,26 @@ impl<'a> Rewriting<'a> {
                 && table.columns[id].merge.insists_on_version()
                 && table.keeps(id, self.position)
         };
-        let mut claimed: Vec<_> = (0..new.len()).filter(is_claimed).collect();
-        if !self.is_careful || claimed.is_empty() {
+        let claimed = (0..new.len()).filter(is_claimed).collect();
+        Ok(self.is_careful && self.is_beyond_conversion(table, (old, new), claimed)?)
+    }
+
+    /// Whether a row that a migration has put under a key differs from the one that it has deleted there.
+    fn is_another_row(&self, table: &Table, old: &Row, new: &Row) -> Result<bool> {
+        let columns = table.changeable_columns(self.position);
+        let changed =
+            columns.filter(|&id| table.columns[id].since < self.position && old[id] != new[id]);
+        self.is_beyond_conversion(table, (old, new), changed.collect())
+    }
+
+    /// Whether one of these changed columns has another value than the migration's conversion gives it.
+    fn is_beyond_conversion(
+        &self,
+        table: &Table,
+        (old, new): (&Row, &Row),
+        mut claimed: Vec<usize>,
+    ) -> Result<bool> {
+        if claimed.is_empty() {
             return Ok(false);
         }
         let catalog = self.tables.catalog();
@@ -477,6 +511,9 @@ impl<'a> Rewriting<'a> {
         }
         let (table, edits) = (self.table(edit.table), std::slice::from_ref(&edit));
         self.confirmed.account_for(self.audience, edits)?;
+        if table.since < self.position {
+            (self.moves).add(self.tables, self.position, edits, &BTreeMap::new())?;
+        }
         // A conversion is no change that a write could have minded, since late writes are converted too.
         if edit.new.is_none() {
             self.confirmed.revise(self.audience, edits)?;
@@ -748,6 +785,8 @@ impl<'a> Rewriting<'a> {
             &born,
             &self.deaths,
             self.remains.into_values(),
-        )
+        )?;
+        self.confirmed
+            .follow_keys(self.audience, self.moves.of_migration(self.replaced))
     }
 }

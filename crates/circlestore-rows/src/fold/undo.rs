@@ -10,9 +10,13 @@ use super::{Fold, FoldInput, merge::Merged};
 use crate::{
     Error, OpenedPart, PartConditions, Result, RowChange, Value, WritePurpose,
     key::Key,
+    schema::LATEST,
     state::{
         conflicts::{self, Conflict},
-        deletions::superseding::{self, Cleared, Reasserted},
+        deletions::{
+            superseding::{self, Cleared, Reasserted},
+            vacated::KeyMoves,
+        },
         edit::RowEdit,
         removed::Removed,
         tables::Tables,
@@ -141,6 +145,46 @@ impl Undo {
     /// What it has done to each row. An inserted row may have only its key here.
     pub(crate) fn edits(&self) -> impl Iterator<Item = &RowEdit> {
         self.effects.iter().flat_map(|it| &it.merged.edits)
+    }
+
+    /// What it has done to keys in one audience, where it has this part.
+    pub(crate) fn key_moves(
+        &self,
+        tables: Tables<'_>,
+        audience: Audience,
+        part: Option<&OpenedPart>,
+    ) -> Result<KeyMoves> {
+        let mut moves = part.map_or_else(KeyMoves::default, |it| {
+            KeyMoves::for_purpose(&it.terms.purpose)
+        });
+        let new_keys = part
+            .map(|it| tables.keys_updated_by(audience, it))
+            .unwrap_or_default();
+        let mut edits = Vec::new();
+        for effect in self.effects.iter().filter(|it| it.audience == audience) {
+            let is_whole = |it: &&RowEdit| it.old.is_some() || !effect.omits_inserts;
+            edits.extend(effect.merged.edits.iter().filter(is_whole).cloned());
+            if !effect.merged.edits.iter().all(|it| is_whole(&it)) {
+                let inserts = part.into_iter().flat_map(inserts);
+                let rows = inserts.filter_map(|it| tables.row_changed_by(audience, LATEST, it));
+                edits.extend(rows.map(|(table, row)| RowEdit {
+                    table: table.id,
+                    old: None,
+                    new: Some(row),
+                }));
+            }
+        }
+        moves.add(tables, LATEST, &edits, &new_keys)?;
+        let schema = tables.catalog().schema();
+        for mut removed in self.removed.iter().copied() {
+            while let Some((mut edits, _)) = tables.read_slice(&mut removed)? {
+                edits.retain(|it| {
+                    it.row().and_then(|row| schema[it.table].audience_of(row)) == Some(audience)
+                });
+                moves.add_removed(tables, LATEST, &edits, &new_keys)?;
+            }
+        }
+        Ok(moves)
     }
 
     pub(super) fn take_off(&self, tables: Tables<'_>) -> Result<()> {

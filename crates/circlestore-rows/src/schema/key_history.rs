@@ -144,7 +144,7 @@ fn summarise_circle(
 
 /// A restore can delete rows that it does not name. Claims are listed in the tables that rows `can_move_to`.
 fn summarise_store(
-    part: &OpenedPart,
+    (schema, part): (&Schema, &OpenedPart),
     can_move_to: impl Fn(TableId) -> bool,
 ) -> Option<Summary<Subject>> {
     let deletes = part.changes.iter().filter_map(|change| match change {
@@ -158,11 +158,14 @@ fn summarise_store(
     let tags = Vec::from_iter(
         (tables.into_iter().map(Subject::Table)).chain(claims.into_iter().map(Subject::Claims)),
     );
-    // An undo inserts rows that it does not name either, and its guard is not told of those.
-    (part.terms.purpose.restored().is_empty() && tags.len() <= limits::TAGS).then_some(Summary {
-        keys_since: Position::START,
-        tags,
-    })
+    // An undo does not say into which tables it inserts.
+    let hides_claims =
+        part.terms.purpose.undone_rows() > 0 && schema.tables.iter().any(|it| can_move_to(it.id));
+    (part.terms.purpose.restored().is_empty() && !hides_claims && tags.len() <= limits::TAGS)
+        .then_some(Summary {
+            keys_since: Position::START,
+            tags,
+        })
 }
 
 /// What a reader finds when it summarises a part for itself.
@@ -181,7 +184,7 @@ impl Schema {
     /// The summary that a part is sent with, if it can have one.
     pub fn summarise(&self, audience: Audience, part: &OpenedPart) -> Option<Summary<Subject>> {
         match audience {
-            Audience::Store => summarise_store(part, |it| self.can_move_to(it, LATEST)),
+            Audience::Store => summarise_store((self, part), |it| self.can_move_to(it, LATEST)),
             Audience::Circle(_) => summarise_circle(&self.key_history.changes, part, |_| false),
         }
     }
@@ -212,7 +215,7 @@ impl Schema {
         let changes = &self.key_history.changes;
         let named = changes.binary_search_by_key(&keys_since, |change| change.position);
         let summary = match (audience, named) {
-            (Audience::Store, _) => summarise_store(part, |it| {
+            (Audience::Store, _) => summarise_store((self, part), |it| {
                 rules.summaries_list_claims && self.can_move_to(it, position)
             }),
             (Audience::Circle(_), Ok(last)) if keys_since < position => {

@@ -141,6 +141,10 @@ impl Kept {
         self.error == "ParentDeleted"
     }
 
+    pub(crate) fn builds_on_a_lost_write(&self) -> bool {
+        self.error == Loss::DependsOnLostWrite.name()
+    }
+
     /// Whether it is a row that a delete or a migration has taken out of its table. Any other holds
     /// only what some writer claimed.
     pub(crate) fn is_a_former_row(&self) -> bool {
@@ -214,6 +218,53 @@ impl Kept {
         content.redo(kind, tables, by)
     }
 
+    /// A lost change as its author made it, if it has a value for a column that has since been dropped and lives on in no other.
+    pub(crate) fn with_what_is_dropped(&self, tables: Tables<'_>) -> Result<Option<RowChange>> {
+        let schema = tables.catalog().schema();
+        let (Some(kind), Some(name), Ok(columns)) = (
+            &self.change,
+            &self.table,
+            serde_json::from_str::<Map<_, _>>(&self.content),
+        ) else {
+            return Ok(None);
+        };
+        let table = schema.table_named_at(name, self.position);
+        let is_a_lost_change = !self.is_a_former_row() && self.error != "ColumnDropped";
+        let Some(table) = table.filter(|it| is_a_lost_change && it.past.dropped.is_none()) else {
+            return Ok(None);
+        };
+        let content = Content {
+            audience: self.audience,
+            position: self.position,
+            table: name,
+            columns: &columns,
+            is_a_whole_row: false,
+        };
+        let missed = content.since(tables, Redoing::Drafting).missed(table)?;
+        let is_dropped = |(name, value): (&String, &Json)| {
+            let id = table
+                .column_named_at(name, self.position)
+                .filter(|_| !value.is_null());
+            id.is_some_and(|id| {
+                table.keeps(id, self.position)
+                    && !table.keeps(id, LATEST)
+                    && !missed.has_drawn_on(id)
+            })
+        };
+        let original = || {
+            content
+                .change(kind, tables, table, (self.position, LATEST))
+                .ok()
+                .flatten()
+        };
+        Ok(columns
+            .iter()
+            .any(is_dropped)
+            .then(original)
+            .flatten()
+            .map(|it| it.change))
+    }
+
     /// Whether its values are those of an older schema than its position had. A migration keeps a row as
     /// it was if the conversion fails on it, and then that fails again.
     fn is_unconverted(&self, tables: Tables<'_>, content: &Content<'_>) -> Result<bool> {
@@ -269,15 +320,7 @@ impl Content<'_> {
         let Some(table) = schema.table_named_at(self.table, self.position) else {
             return Ok(Err(Unreadable));
         };
-        let since = Since {
-            tables,
-            audience: self.audience,
-            seen: schema.rewrites_through(self.position),
-            first_seen: None,
-            now,
-            is_a_verdict: matches!(by, Redoing::Folding(..)),
-        };
-        let missed = since.missed(table)?;
+        let missed = self.since(tables, by).missed(table)?;
         // A dropped column's value may live on in another.
         let kept_at = if missed.is_nothing() {
             now
@@ -306,6 +349,17 @@ impl Content<'_> {
         };
         let change = without_dropped(&schema[change.table()], change, now);
         Ok(Ok(change.map(|change| Redo { change, amounts })))
+    }
+
+    fn since<'t>(&self, tables: Tables<'t>, by: Redoing) -> Since<'t> {
+        Since {
+            tables,
+            audience: self.audience,
+            seen: tables.catalog().schema().rewrites_through(self.position),
+            first_seen: None,
+            now: by.position_and_format().0,
+            is_a_verdict: matches!(by, Redoing::Folding(..)),
+        }
     }
 
     /// It as a change to the columns that its table has at `last`, with the values of those that

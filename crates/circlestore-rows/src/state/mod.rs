@@ -14,6 +14,7 @@ pub(crate) mod edit;
 pub(crate) mod feed;
 pub(crate) mod formats;
 
+pub(crate) mod holders;
 pub(crate) mod imposters;
 pub(crate) mod index_edits;
 pub(crate) mod kept;

@@ -1,11 +1,30 @@
 //! The parents that a set-aside row keeps.
 
+use circlestore_protocol::{Audience, Position};
 use serde::Deserialize;
 use serde_json::{Map, Value as Json};
+
+use super::{sql, tables::Tables};
+use crate::Result;
 
 /// One of the store rows in a conflict's `parents`.
 #[derive(Deserialize)]
 pub(crate) struct Parent {
     pub(crate) table: String,
     pub(crate) content: Map<String, Json>,
+}
+
+impl Tables<'_> {
+    /// The JSON lists of them that an audience's conflicts at one position have.
+    pub(crate) fn parent_lists(
+        &self,
+        audience: Audience,
+        position: Position,
+    ) -> Result<Vec<String>> {
+        let mut select = self.connection().prepare_cached(
+            "SELECT parents FROM circlestore_conflicts WHERE audience = ? AND position = ? AND parents NOT NULL ORDER BY ordinal",
+        )?;
+        let lists = select.query_map((audience.to_string(), sql(position)), |row| row.get(0))?;
+        Ok(lists.collect::<Result<_, _>>()?)
+    }
 }

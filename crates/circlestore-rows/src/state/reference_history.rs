@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     catalog::{Catalog, can_cross},
     conflicts::Origin,
+    holders::{Holder, ShortHash},
     lost::Losses,
     position_at, sql,
     tables::Tables,
@@ -48,6 +49,8 @@ pub(crate) enum HistoryPage {
     /// What an admin has told of a lost log's deletes. No verdict depends on it. It is here so
     /// that a checkpoint takes no member past it.
     Told(Vec<u8>),
+    /// The holders that these values had before the write.
+    Succeeded(Vec<(ShortHash, Holder)>),
 }
 
 impl HistoryPage {
@@ -72,6 +75,7 @@ impl HistoryPage {
                     gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses)
                 }
                 Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
+                Self::Succeeded(former) => former.len() <= EVENTS_IN_A_PAGE,
                 Self::Told(_) => true,
             })
     }
@@ -86,7 +90,7 @@ impl HistoryPage {
         match self {
             Self::Born(keys) => keys,
             Self::Died { gone, .. } => gone.iter().map(key).collect(),
-            Self::Remains(..) | Self::Told(_) => Vec::new(),
+            Self::Remains(..) | Self::Told(_) | Self::Succeeded(_) => Vec::new(),
         }
     }
 }

@@ -90,8 +90,19 @@ impl Tables<'_> {
 
     /// Takes the next of them off the disk, in the order of their keys.
     pub(crate) fn take_slice(&self, removed: &mut Removed) -> Result<Option<Slice>> {
-        let take = format!("DELETE FROM {REMOVED} WHERE id = ? RETURNING body");
-        let mut take = self.connection().prepare_cached(&take)?;
+        self.next_slice(
+            removed,
+            &format!("DELETE FROM {REMOVED} WHERE id = ? RETURNING body"),
+        )
+    }
+
+    /// Reads them, and leaves them there.
+    pub(crate) fn read_slice(&self, removed: &mut Removed) -> Result<Option<Slice>> {
+        self.next_slice(removed, &format!("SELECT body FROM {REMOVED} WHERE id = ?"))
+    }
+
+    fn next_slice(&self, removed: &mut Removed, take: &str) -> Result<Option<Slice>> {
+        let mut take = self.connection().prepare_cached(take)?;
         let ((mut edits, mut revisions), mut bytes) = (Slice::default(), 0);
         while removed.count > 0 && bytes < BYTES_IN_A_SLICE {
             let body: Vec<u8> = take.query_one([removed.first], |row| row.get(0))?;

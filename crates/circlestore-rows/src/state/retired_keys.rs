@@ -100,7 +100,7 @@ impl Tables<'_> {
         Ok(stored.max(self.retired_key(table)?))
     }
 
-    fn retired_key(&self, table: &Table) -> Result<Option<i64>> {
+    pub(crate) fn retired_key(&self, table: &Table) -> Result<Option<i64>> {
         let Some(record) = record_of(table) else {
             return Ok(None);
         };

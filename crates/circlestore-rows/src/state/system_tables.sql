@@ -70,6 +70,10 @@ CREATE INDEX IF NOT EXISTS circlestore__store_deletions_by_row
   ON circlestore__store_deletions (audience, content) WHERE change = 'update';
 CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_by_row
   ON circlestore__circle_deletions (audience, content) WHERE change = 'update';
+CREATE INDEX IF NOT EXISTS circlestore__store_deletions_by_key
+  ON circlestore__store_deletions (audience, content) WHERE change = 'vacated';
+CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_by_key
+  ON circlestore__circle_deletions (audience, content) WHERE change = 'vacated';
 CREATE INDEX IF NOT EXISTS circlestore__missed_deletions
   ON circlestore__circle_deletions (audience, position, ordinal) WHERE change = 'missed';
 CREATE INDEX IF NOT EXISTS circlestore__set_aside
@@ -131,7 +135,7 @@ CREATE TABLE IF NOT EXISTS circlestore__numbers (
 ) WITHOUT ROWID;
 
 -- The version of each row of the tables that keep them, under its key in sorting order. Under the empty
--- key, a table without an audience column has its retired key.
+-- key, a table without an audience column has its retired key. See also holders.rs.
 CREATE TABLE IF NOT EXISTS circlestore__versions (
   audience TEXT NOT NULL,
   table_id INTEGER NOT NULL,

@@ -55,6 +55,18 @@ impl Version {
         self.inserted_by
     }
 
+    /// The form in which a key's [holder](super::holders) is kept.
+    pub(super) fn of_numbers<const N: usize>(numbers: [i64; N]) -> Self {
+        Self {
+            columns: numbers.into_iter().enumerate().collect(),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn as_numbers<const N: usize>(&self) -> [i64; N] {
+        std::array::from_fn(|index| self.columns.get(index).map_or(0, |it| it.1))
+    }
+
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let fits_everywhere =
             |it: &Self| it.columns.iter().all(|(id, _)| u32::try_from(*id).is_ok());

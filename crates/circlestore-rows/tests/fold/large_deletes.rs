@@ -167,3 +167,20 @@ fn a_large_undo_is_planned_in_slices_whatever_the_order_of_parents_and_children(
         }
     }
 }
+
+// Known issue K39.
+#[test]
+#[should_panic(expected = "they are all in memory")]
+fn the_rows_that_a_delete_sets_aside_wait_on_disk_as_deleted_ones_do() {
+    let scans = "CREATE TABLE scan (circle TEXT REFERENCES circlestore_circles, id,
+        album TEXT REFERENCES album ON DELETE CASCADE, pixels, PRIMARY KEY (circle, id))";
+    let mut member = Device::new(&format!("{SCHEMA}{scans}"), &[A]);
+    member.write("INSERT INTO album VALUES ('a', 'all')");
+    for id in 0..6 {
+        member.write(&format!(
+            "INSERT INTO scan VALUES ($A, {id}, 'a', zeroblob(1 << 20))"
+        ));
+    }
+    let held = circlestore_protocol::codec::encode(&member.make(DELETES[0]).shown);
+    assert!(held.len() < 3 << 20, "they are all in memory");
+}

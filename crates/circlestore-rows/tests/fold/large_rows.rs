@@ -502,3 +502,29 @@ fn a_piece_of_a_long_value_is_appended_only_to_the_pieces_before_it() {
     assert_eq!(device.loss(&append), Some(Loss::ChangedSinceRead));
     assert!(bring_back_parents(&mut device, &delete, usize::MAX).is_empty());
 }
+
+// Known issue K72.
+#[test]
+#[should_panic(expected = "the parent cannot come back")]
+fn after_the_retention_a_long_value_comes_back_although_a_check_takes_it_only_whole() {
+    let mut device = Device::new(
+        &SCHEMA.replace("KEY);", "KEY, a CHECK (a ISNULL OR json_valid(a)));"),
+        &[A],
+    );
+    device.write("INSERT INTO patient VALUES (1, json_quote(hex(zeroblob(800000)))); INSERT INTO form (circle, id, patient) VALUES ($A, 1, 1)");
+    migrate_unbounded(
+        &mut device,
+        "UPDATE patient SET a = '[' || a || ',' || a || ']'",
+    );
+    let delete = device.write("DELETE FROM patient");
+    device.forget_all();
+    let steps = device.rows.restore_planner().plan_parents(delete.id, None);
+    for step in steps.expect("the parent cannot come back") {
+        let draft = device.rows.restore_planner().draft_step(step).unwrap();
+        assert_eq!(
+            device.loss(&Entry::new(draft.parts)),
+            None,
+            "the parent cannot come back"
+        );
+    }
+}

@@ -212,3 +212,88 @@ fn a_key_is_respelled_in_two_writes_as_its_note_says() {
     device.write("UPDATE supply SET name = '-'");
     device.write("UPDATE supply SET name = 'Gauze'");
 }
+
+const CHARTS: &str = "CREATE TABLE chart (circle TEXT REFERENCES circlestore_circles, id,
+    bed INTEGER REFERENCES bed ON DELETE CASCADE, near INTEGER REFERENCES bed ON DELETE SET NULL, PRIMARY KEY (circle, id))";
+
+#[test]
+fn a_restore_tells_its_parent_from_another_row_after_the_retention_too() {
+    for (is_undone, is_late) in [(true, false), (false, false), (false, true)] {
+        let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
+        device
+            .write("INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO chart VALUES ($A, 1, 1, NULL)");
+        let delete = device.write(DISCHARGE);
+        if is_late {
+            device.forget_all();
+        }
+        if is_undone {
+            let undo = crate::deleted_rows::first_write(&device, &delete, Audience::Store, BEN);
+            device.fold(&undo);
+        } else {
+            device.write("INSERT INTO bed VALUES (1, 'Zed')");
+        }
+        device.write("UPDATE bed SET patient = upper(patient)");
+        device.forget_all();
+        let restore = device.rows.resolver().draft_restoration(delete.id, None);
+        assert_eq!(restore.is_ok(), is_undone, "{restore:?}");
+    }
+}
+
+#[test]
+fn a_device_that_loads_a_delta_knows_which_keys_have_passed_after_the_retention_too() {
+    let (mut device, mut loader) = (ward(), Device::blank(&[]));
+    let (late, from) = (
+        device.make("UPDATE bed SET patient = 'Rose' WHERE number = 1"),
+        device.position,
+    );
+    loader
+        .load(&device.publish(Audience::Store, None), ImportMode::Install)
+        .unwrap();
+    device.write(SWAP);
+    device.forget_all();
+    loader
+        .load(
+            &device.publish(Audience::Store, Some(from)),
+            ImportMode::Advance(from),
+        )
+        .unwrap();
+    loader.position = device.position;
+    loader.fold(&late);
+    assert_eq!(
+        loader.read("SELECT patient FROM bed ORDER BY number"),
+        ["Omar", "Rosa"]
+    );
+}
+
+// Known issue relook-4.
+#[test]
+#[should_panic(expected = "it lands on the new row")]
+fn a_late_edit_misses_a_row_that_has_taken_its_key_after_the_retention() {
+    let mut device = ward();
+    let late = device.make("UPDATE bed SET patient = 'Rose' WHERE number = 1");
+    device.write(DISCHARGE);
+    device.forget_all();
+    device.write("INSERT INTO bed VALUES (1, 'Zed')");
+    device.fold(&late);
+    assert_eq!(
+        device.read("SELECT patient FROM bed WHERE number = 1"),
+        ["Zed"],
+        "it lands on the new row"
+    );
+}
+
+// Known issue K28.
+#[test]
+#[should_panic(expected = "the store's rows are not counted")]
+fn an_undo_counts_the_rows_of_an_audience_that_has_forgotten_the_whole_delete() {
+    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
+    device.write("INSERT INTO bed VALUES (1, 'Rosa'), (2, 'Omar'); INSERT INTO chart VALUES ($A, 1, NULL, 1)");
+    let delete = device.write("DELETE FROM bed");
+    device.forget_all();
+    device.write("INSERT INTO bed VALUES (1, 'Rosa')");
+    assert_eq!(
+        device.undo(&delete, BEN).1,
+        1,
+        "the store's rows are not counted"
+    );
+}

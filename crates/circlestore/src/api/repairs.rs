@@ -4,14 +4,12 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Rejection, WriteId};
-use circlestore_rows::{
-    Draft, Loss, OpenedPart, RestoreStep, ResultSet, Rows, Undeleting, UndoStage, Value,
-};
+use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, UndoStage, Value};
 
 use super::{retrying, transaction};
 use crate::{
     Device, Error, Result,
-    storage::{Database, outbox, retries},
+    storage::{Database, outbox, rebase::shown_writes, retries},
 };
 
 /// What [`Device::undo_delete`] or [`Device::restore_voided_rows`] has done.
@@ -45,11 +43,9 @@ impl Device {
         self.enqueue(|database, _| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             retrying::require_what_it_builds_on(database, write)?;
-            for parents in database
-                .rows()
-                .restore_planner()
-                .plan_parents(write, audience)?
-            {
+            let shown = shown_writes(database)?;
+            let planner = database.rows().restore_planner().over(&shown);
+            for parents in planner.plan_parents(write, audience)? {
                 let draft = database.rows().restore_planner().draft_step(parents)?;
                 let id = self.next_id(database);
                 transaction::queue_draft(database, self.id(), id, draft)?;
@@ -57,6 +53,7 @@ impl Device {
             let draft = database
                 .rows()
                 .resolver()
+                .over(&shown_writes(database)?)
                 .draft_restoration(write, audience)?;
             let id = self.next_id(database);
             transaction::queue_draft(database, self.id(), id, draft)?;
@@ -74,7 +71,7 @@ impl Device {
         self.enqueue(|database, id| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             let user = (database.user()?, database.directory().is_admin(database.user()?)?);
-            let undo = database.rows().undo_planner().start_undeleting(write, audience, user, &undecided_key_updates(database)?)?;
+            let undo = database.rows().undo_planner().start_undeleting(write, audience, user, &shown_writes(database)?)?;
             let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new(), left_out: 0 };
             let mut left = 0;
             for &audience in undo.audiences() {
@@ -131,15 +128,6 @@ impl Device {
             transaction::queue_draft(database, self.id(), id, draft).map(|()| id)
         })
     }
-}
-
-fn undecided_key_updates(database: &Database) -> Result<Vec<(Audience, OpenedPart)>> {
-    let mut parts = Vec::new();
-    for item in (database.outbox().items().iter()).filter(|it| it.showing.is_shown()) {
-        let draft = outbox::draft_of(database, item)?;
-        parts.extend(draft.parts.into_iter().filter(|it| it.1.updates_keys()));
-    }
-    Ok(parts)
 }
 
 /// The writes of one undo. Each is shown before the next is planned.

@@ -10,7 +10,7 @@ use super::{status::outbox_item_in, transaction};
 use crate::{
     Device, Error, ItemState, OutboxItem, Result,
     storage::{
-        Database, Sql,
+        Database, Sql, rebase,
         retries::{self, RejectedWrite},
     },
 };
@@ -46,7 +46,14 @@ impl Device {
             }
 
             terms.follow_retries(|id| retries::latest_retry(database, id))?;
-            let draft = database.rows().retrier().draft(&item.content, &terms)?;
+            // One that builds on others means their rows, which have come to their keys since it was made.
+            let means_older_rows = record.builds_on.is_empty() && record.made_at > Position::START;
+            let shown = rebase::shown_writes(database)?;
+            let made_on = means_older_rows.then_some((record.made_at, &shown[..]));
+            let draft = database
+                .rows()
+                .retrier()
+                .draft(&item.content, &terms, made_on)?;
             transaction::queue_draft(database, self.id(), id, draft)?;
             retries::replace(database, rejected, id).map(|()| id)
         })

@@ -120,6 +120,11 @@ impl Task {
         matches!(self, Self::Write(write) if write.copies_rows)
     }
 
+    /// Whether it is a write that builds on the move `id`.
+    pub fn awaits_the_move(&self, id: WriteId) -> bool {
+        matches!(self, Self::Write(write) if write.named.contains(&(Draft::AWAITED_MOVE, id)))
+    }
+
     /// Whether its author can have asked for it by a user's or a circle's name. Plain SQL has only ids.
     pub fn may_use_names(&self) -> bool {
         self.is_roster_change() || self.copies_rows()

@@ -314,7 +314,7 @@ pub(crate) fn draft_of(database: &Database, item: &Item) -> Result<Draft> {
     let mut select = database.rows.connection().prepare_cached(sql)?;
     let mut draft = Draft::decode(&select.query_row([item.seq], |row| row.get::<_, Vec<u8>>(0))?)?;
     for part in draft.parts.values_mut() {
-        part.after.retain(|id| !database.outbox.has_applied(*id));
+        part.strike_out(|id| database.outbox.has_applied(id));
     }
     Ok(draft)
 }
@@ -337,6 +337,7 @@ pub(crate) fn name_dependencies(database: &mut Database, draft: &mut Draft) -> R
     }
     if let Some(dependencies) = &database.outbox.dependencies {
         dependencies.fill(draft);
+        dependencies.fill_seen(draft, |id| database.outbox.seqs.contains_key(&id));
         let movers = dependencies.movers_in_circles(draft).into_iter();
         let circle_of = |id| {
             database
@@ -370,6 +371,15 @@ pub(crate) fn name_dependencies(database: &mut Database, draft: &mut Draft) -> R
     for part in draft.parts.values_mut() {
         part.after
             .retain(|id| database.outbox.seqs.contains_key(id));
+    }
+    let named = Vec::from_iter(draft.parts.values().flat_map(|it| it.after.clone()));
+    for item in named.into_iter().filter_map(|id| database.outbox.item(id)) {
+        if item.task.copies_rows()
+            && item.task.written().len() > 1
+            && draft_of(database, item)?.is_a_move()
+        {
+            draft.awaited.push((Draft::AWAITED_MOVE, item.id));
+        }
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, CircleId, DeviceId, Position, WriteId};
 use circlestore_rows::{
-    Access, Draft, FoldInput, LaterWrites, Loss, Rows, Tentative, Undo, Verdicts,
+    Access, Draft, FoldInput, LaterWrites, Loss, Rows, ShownWrite, Tentative, Undo, Verdicts,
 };
 
 use super::{Database, Item, Task, directory::ShownRosters, late_writes, outbox, stored_undo};
@@ -85,6 +85,22 @@ fn confirm_in_place(
         }
     }
     Ok(verdicts)
+}
+
+/// The undecided writes that are in the tables, in order.
+pub(crate) fn shown_writes(database: &Database) -> Result<Vec<ShownWrite>> {
+    let items = database.outbox.items().iter();
+    let shown = |item: &Item| {
+        Ok(ShownWrite {
+            id: item.id,
+            draft: outbox::draft_of(database, item)?,
+            undo: stored_undo::load(database.rows.connection(), item.seq)?,
+        })
+    };
+    items
+        .filter(|it| it.task.is_write() && it.showing.is_shown())
+        .map(shown)
+        .collect()
 }
 
 /// Leaves only the confirmed rows. [`put_writes_back`] must follow in the same

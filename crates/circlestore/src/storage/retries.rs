@@ -38,6 +38,11 @@ pub(super) fn note_rejected(database: &Database, item: &Item) -> Result<()> {
     let Task::Write(write) = &item.task else {
         return Ok(());
     };
+    keep(database, item, write, keep_own_content(database, item)?)
+}
+
+/// Leaves in an item's content only what its author did. Returns what a retry needs beside that, if there can be one.
+fn keep_own_content(database: &Database, item: &Item) -> Result<Option<RetryTerms>> {
     let mut terms = None;
     if !item.task.copies_rows() {
         let draft = outbox::draft_of(database, item)?;
@@ -51,7 +56,7 @@ pub(super) fn note_rejected(database: &Database, item: &Item) -> Result<()> {
             database.run(sql, (content, item.seq))?;
         }
     }
-    keep(database, item, write, terms)
+    Ok(terms)
 }
 
 fn keep(
@@ -72,7 +77,17 @@ fn keep(
 /// Comes before an item that has lost leaves the queue. Its conflicts do not say what it builds on.
 pub(super) fn note_lost(database: &Database, item: &Item) -> Result<()> {
     match &item.task {
-        Task::Write(write) if !write.named().is_empty() => keep(database, item, write, None),
+        Task::Write(write) if !write.named().is_empty() => {
+            // The rows of a move that has not applied must not outlast a purge of their circle.
+            if write
+                .named()
+                .iter()
+                .any(|it| item.task.awaits_the_move(it.1))
+            {
+                keep_own_content(database, item)?;
+            }
+            keep(database, item, write, None)
+        }
         _ => Ok(()),
     }
 }

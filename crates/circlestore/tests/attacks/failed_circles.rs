@@ -329,3 +329,56 @@ fn a_reset_of_the_store_does_not_drop_a_row_whose_audience_cannot_be_read() {
     assert_eq!(column(&ben, "SELECT id FROM memo"), []);
     assert_eq!(column(&ben, listed), ["only".into()]);
 }
+
+// Known issue K38.
+#[test]
+#[should_panic(expected = "the device stops")]
+fn a_damaged_text_in_a_store_row_stops_no_sync() {
+    let (mut stage, ben, folder, _) = plot();
+    let ada = stage.ada.clone();
+    ada.migrate("ALTER TABLE patient ADD name TEXT").unwrap();
+    stage.sync(&[&ada, &ben]);
+    damage(&folder, "UPDATE patient SET name = CAST(x'ff' AS TEXT)");
+    run(&ada, "DELETE FROM patient");
+    stage.sync(&[&ada]);
+    assert!(stage.sync_with(&ben, |_, _| {}).is_ok(), "the device stops");
+}
+
+// Known issue K26.
+#[test]
+#[should_panic(expected = "the row is dropped")]
+fn a_reset_during_a_reload_does_not_drop_a_row_whose_audience_cannot_be_read() {
+    let (mut stage, ben, folder, _) = plot();
+    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    let table =
+        "CREATE TABLE memo (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, seen,
+        PRIMARY KEY (audience, id))";
+    ada.migrate(table).unwrap();
+    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &ben]);
+    mallory.make(&mut stage, &crate::rereading::open(&[]));
+    run(&ben, "INSERT INTO memo VALUES ('store', 'only', NULL)");
+    stage.sync(&[&ben]);
+    damage(
+        &folder,
+        "UPDATE memo SET audience = CAST(x'ff' AS TEXT), seen = 1",
+    );
+
+    ben.reload().unwrap();
+    let mut reset = Some(crate::rereading::open(&[Epoch(1)]));
+    let mut hellos = 0;
+    _ = stage.sync_with(&ben, |stage, messages| {
+        // It connects again to read the log from its start.
+        hellos += messages
+            .iter()
+            .filter(|it| matches!(it, circlestore_protocol::message::ToRelay::Hello { .. }))
+            .count();
+        if let Some(reset) = reset.take_if(|_| hellos > 1) {
+            mallory.make(stage, &reset);
+        }
+    });
+    assert!(reset.is_none());
+    let listed = "SELECT content ->> 'id' FROM circlestore_voided_rows WHERE table_name = 'memo'";
+    let copies = [column(&ben, "SELECT id FROM memo"), column(&ben, listed)];
+    assert_eq!(copies.concat(), ["only".into()], "the row is dropped");
+}

@@ -212,3 +212,176 @@ fn earlier_costly_losses_do_not_make_a_spanning_write_apply_by_half() {
         "0 1"
     );
 }
+
+const WARDS: &str = "INSERT INTO ward VALUES ('pool', ''), ('east', ''), ('west', ''); INSERT INTO bed VALUES ('Rosa', 'east')";
+
+fn wards(action: &str) -> Pair {
+    let schema = format!(
+        "CREATE TABLE ward (id TEXT PRIMARY KEY, name);
+         CREATE TABLE bed (patient PRIMARY KEY, ward TEXT DEFAULT 'pool' REFERENCES ward ON DELETE {action})"
+    );
+    Pair::new(&schema, WARDS)
+}
+
+#[test]
+fn replacing_a_parent_reaches_no_child_that_has_another_by_then() {
+    for action in ["CASCADE", "SET NULL", "SET DEFAULT"] {
+        let mut it = wards(action);
+        let replace = write(&it.ben, "REPLACE INTO ward VALUES ('east', 'East wing')");
+        write(&it.ada, "UPDATE bed SET ward = 'west'");
+        it.sync();
+        assert_eq!(it.read("SELECT * FROM bed"), "Rosa west", "{action}");
+        assert_eq!(outcome(&it.ben, replace), "lost ChangedSinceRead");
+    }
+}
+
+#[test]
+fn a_restored_delete_sets_the_defaults_of_the_children_that_its_row_has_by_then() {
+    let mut it = wards("SET DEFAULT");
+    let delete = write(&it.ben, "DELETE FROM ward WHERE id = 'east'");
+    write(
+        &it.ada,
+        "UPDATE bed SET ward = 'west'; INSERT INTO bed VALUES ('Omar', 'east')",
+    );
+    it.sync();
+    it.ben.restore_conflicts(delete, None).unwrap();
+    it.sync();
+    assert_eq!(
+        it.read("SELECT * FROM bed ORDER BY 1"),
+        "Omar pool Rosa west"
+    );
+}
+
+#[test]
+fn a_write_that_builds_on_a_lost_one_is_not_restored_whatever_else_it_lost_for() {
+    let schema = format!("{STOPS}; CREATE TABLE drug ({CIRCLE} PRIMARY KEY, name, dose)");
+    let mut it = Pair::new(&schema, TWO_STOPS);
+    let drug = |name| format!("INSERT INTO drug VALUES ('{}', '{name}', NULL)", it.team);
+    write(&it.ben, &drug("warfarin"));
+    let dose = write(&it.ben, &format!("{CLAIM} UPDATE drug SET dose = 5"));
+    write(&it.ada, &format!("{CLAIM} {}", drug("aspirin")));
+    it.sync();
+    write(&it.ada, "DELETE FROM form");
+    assert_eq!(
+        it.ada.restore_conflicts(dose, None).unwrap_err().name(),
+        "CannotRestore"
+    );
+}
+
+#[test]
+fn an_edit_of_a_moved_row_is_shown_to_its_new_audience_only_if_the_move_applies() {
+    for is_contested in [false, true] {
+        let schema = "CREATE TABLE note (audience TEXT NOT NULL REFERENCES circlestore_audiences, id, body, seen, PRIMARY KEY (audience, id))";
+        let mut it = Pair::new(schema, "INSERT INTO note VALUES ($, 1, 'secret', 0)");
+        it.ben
+            .move_row(
+                "note",
+                &[1.into()],
+                it.team.into(),
+                circlestore::Audience::Store,
+            )
+            .unwrap();
+        let edit = write(&it.ben, "UPDATE note SET body = body || '!'");
+        if is_contested {
+            write(&it.ada, "UPDATE note SET seen = 1");
+        }
+        it.sync();
+        let expected = if is_contested {
+            "lost DependsOnLostWrite"
+        } else {
+            "applied"
+        };
+        assert_eq!(outcome(&it.ben, edit), expected);
+        assert_eq!(it.read("SELECT content FROM circlestore_conflicts"), "");
+        let kept = column(
+            &it.ben,
+            "SELECT 1 FROM circlestore_outbox WHERE state = 'lost' AND content LIKE '%secret!%'",
+        );
+        assert_eq!(kept.len(), usize::from(is_contested));
+    }
+}
+
+#[test]
+fn a_late_change_is_kept_if_a_migration_has_overwritten_replaced_or_archived_its_row() {
+    const CORRECTION: &str = "UPDATE stop SET note = 'fasting' WHERE place = 1";
+    const ARCHIVE: &str = "CREATE TABLE archive (place INTEGER PRIMARY KEY, patient, note);
+        INSERT INTO archive SELECT * FROM stop WHERE place = 1; DELETE FROM stop WHERE place = 1";
+    for (late, migration, error) in [
+        (
+            CORRECTION,
+            "UPDATE stop SET note = 'see chart' WHERE place = 1",
+            "SchemaChanged",
+        ),
+        (
+            CORRECTION,
+            "REPLACE INTO stop VALUES (1, 'Ivy', NULL)",
+            "RowDeleted",
+        ),
+        (
+            CORRECTION,
+            "DELETE FROM stop; INSERT INTO stop VALUES (1, 'Ivy', NULL), (2, 'Omar', NULL)",
+            "RowDeleted",
+        ),
+        (CORRECTION, ARCHIVE, "SchemaChanged"),
+        ("DELETE FROM stop WHERE place = 1", ARCHIVE, "SchemaChanged"),
+    ] {
+        let mut it = Pair::new(STOPS, TWO_STOPS);
+        write(&it.ben, late);
+        write(&it.ben, "UPDATE stop SET note = 'fasting' WHERE place = 2");
+        assert_eq!(it.migrate(migration), "applied");
+        it.sync();
+        assert_eq!(
+            it.read("SELECT error FROM circlestore_conflicts"),
+            error,
+            "{migration}"
+        );
+        assert_eq!(
+            it.read("SELECT patient FROM stop WHERE note = 'fasting'"),
+            "Omar",
+            "{migration}"
+        );
+    }
+}
+
+#[test]
+fn a_new_key_is_above_those_of_deleted_rows_whoever_deleted_them() {
+    for (by_ada, by_ben) in [("DELETE FROM stop", ""), (CLAIM, "DELETE FROM stop;")] {
+        let mut it = Pair::new(STOPS, "INSERT INTO stop (place) VALUES (1 << 52)");
+        write(&it.ada, by_ada);
+        it.sync();
+        write(
+            &it.ben,
+            &format!("{by_ben} INSERT INTO stop DEFAULT VALUES"),
+        );
+        assert_eq!(
+            column(&it.ben, "SELECT place > 1 << 52 FROM stop"),
+            [1.into()]
+        );
+    }
+}
+
+#[test]
+fn an_insert_reports_no_rowid_that_only_its_device_has() {
+    let it = Pair::new(STOPS, TWO_STOPS);
+    let rowid = |sql| it.ada.execute(sql, &[]).unwrap().value.last_insert_rowid;
+    assert_eq!(rowid("INSERT INTO stop (place) VALUES (500)"), Some(500));
+    assert_eq!(
+        rowid("INSERT INTO stop (place) VALUES (501); INSERT INTO form VALUES (7)"),
+        None
+    );
+}
+
+#[test]
+fn a_search_follows_the_name_of_a_circle_that_its_trigger_reads() {
+    let schema = format!(
+        "CREATE TABLE note ({CIRCLE} PRIMARY KEY); CREATE VIRTUAL TABLE found USING fts5(name);
+         CREATE TRIGGER a AFTER INSERT ON note BEGIN INSERT INTO found SELECT name FROM circlestore_circles WHERE id = new.circle; END"
+    );
+    let mut it = Pair::new(&schema, "INSERT INTO note VALUES ($)");
+    it.ada.rename_circle(it.team, "hospice").unwrap();
+    it.sync();
+    assert_eq!(
+        column(&it.ben, "SELECT name FROM found('hospice')"),
+        ["hospice".into()]
+    );
+}

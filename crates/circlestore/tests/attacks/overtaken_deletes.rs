@@ -163,8 +163,23 @@ fn a_row_that_cannot_come_back_keeps_no_other_out_and_stays_listed() {
 
 #[test]
 fn a_move_that_another_write_overtakes_in_the_store_goes_out_without_its_rows() {
+    overtake_a_move(|ada, _| _ = write(ada, "INSERT INTO task VALUES ('store', 1, 'gloves')"));
+}
+
+#[test]
+fn so_does_a_move_that_an_undo_overtakes() {
+    overtake_a_move(|ada, delete| drop(ada.undo_delete(delete, None).unwrap()));
+}
+
+/// `take_its_key` is given the write that has deleted the store's row with that key.
+fn overtake_a_move(take_its_key: impl Fn(&circlestore::Device, circlestore::WriteId)) {
     let schema = "CREATE TABLE task (audience TEXT NOT NULL REFERENCES circlestore_audiences, id, title, PRIMARY KEY (audience, id))";
-    let mut it = Pair::new(schema, "INSERT INTO task VALUES ($, 1, 'private')");
+    let mut it = Pair::new(
+        schema,
+        "INSERT INTO task VALUES ($, 1, 'private'), ('store', 1, 'masks')",
+    );
+    let delete = write(&it.ada, "DELETE FROM task WHERE audience = 'store'");
+    it.sync();
     let moved = it
         .ben
         .move_row(
@@ -181,7 +196,7 @@ fn a_move_that_another_write_overtakes_in_the_store_goes_out_without_its_rows() 
             .filter(|it| matches!(it, ToRelay::Submit { .. }))
             .count();
         if let Some(ada) = rival.take_if(|_| submissions > 0) {
-            write(&ada, "INSERT INTO task VALUES ('store', 1, 'gloves')");
+            take_its_key(&ada, delete);
             stage.sync(&[&ada]);
         }
     };
@@ -223,4 +238,50 @@ fn no_child_returns_to_a_row_that_has_taken_a_deleted_parents_key() {
         it.ada.undo_delete(of_parent, None).unwrap_err().name(),
         "NothingToUndo"
     );
+}
+
+#[test]
+fn a_delete_is_undone_after_a_migration_has_read_a_generated_column_or_has_deleted_and_converted() {
+    for (migration, dose) in [
+        (
+            "CREATE TABLE total (id INTEGER PRIMARY KEY, mg); INSERT INTO total SELECT 1, sum(mg) FROM dose",
+            "5",
+        ),
+        (
+            "DELETE FROM dose WHERE grams = 7; UPDATE dose SET grams = grams * 2",
+            "10",
+        ),
+    ] {
+        let schema =
+            "CREATE TABLE dose (id INTEGER PRIMARY KEY, grams INTEGER, mg AS (grams * 1000))";
+        let mut it = Pair::new(schema, "INSERT INTO dose VALUES (1, 5), (2, 7)");
+        let delete = write(&it.ada, "DELETE FROM dose WHERE id = 1");
+        assert_eq!(it.migrate(migration), "applied");
+        assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 0);
+        it.sync();
+        assert_eq!(it.read("SELECT grams FROM dose WHERE id = 1"), dose);
+    }
+}
+
+#[test]
+fn a_restore_keeps_a_lost_value_whose_column_has_been_dropped() {
+    for lost in [
+        "INSERT INTO patient VALUES ('Rosa', 2, 'penicillin')",
+        "UPDATE patient SET allergy = 'penicillin'",
+    ] {
+        let schema = "CREATE TABLE patient (id PRIMARY KEY, bed, allergy); CREATE TABLE form (id PRIMARY KEY)";
+        let mut it = Pair::new(schema, "INSERT INTO patient VALUES ('Omar', 1, NULL)");
+        let lost = write(&it.ben, &format!("{lost}; INSERT INTO form VALUES (1)"));
+        write(&it.ada, "INSERT INTO form VALUES (1)");
+        it.sync();
+        write(&it.ada, "DELETE FROM form");
+        it.migrate("ALTER TABLE patient DROP allergy");
+        it.ada.restore_conflicts(lost, None).unwrap();
+        it.sync();
+        let kept = "SELECT error FROM circlestore_conflicts WHERE content LIKE '%penicillin%'";
+        assert_eq!(
+            (it.read(kept), it.read("SELECT * FROM form")),
+            ("ColumnDropped".into(), "1".into())
+        );
+    }
 }

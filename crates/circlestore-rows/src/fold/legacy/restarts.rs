@@ -87,7 +87,7 @@ impl Fold<'_> {
     ) -> Result<Merged> {
         let (schema, position) = (self.tables.catalog().schema(), self.position);
         let (reach, mut merged) = (Reach::of(part), Merged::default());
-        let mut rules = RowMerge::new(*self, audience, &part.terms, &reach)?;
+        let mut rules = RowMerge::new(*self, audience, part, &reach)?;
         for (change, read) in changes {
             let (table, row) = self.check_shape(audience, change)?;
             merged.conflicts.push(match change {

@@ -84,6 +84,8 @@ pub(crate) enum SideEffectKind {
         columns: BTreeSet<ColumnId>,
         into: BTreeSet<TableId>,
     },
+    /// In a migration that is read closely, it has been given rows by `VALUES`.
+    Seeded,
 }
 
 /// What is known of an assignment to a column.
@@ -116,6 +118,7 @@ impl SideEffectKind {
             | Self::Accompanied
             | Self::DrawnOn(_)
             | Self::Steered(_)
+            | Self::Seeded
             | Self::Carried { .. } => true,
         }
     }
@@ -285,6 +288,8 @@ impl StatementReader {
         let has_a_query = parts.with.find(TK_FROM).or(parts.rest.find(TK_FROM));
         if is_an_insert && has_a_query.is_some() {
             self.note_side_effect(&lineage, SideEffectKind::Filled);
+        } else if is_an_insert && self.reads_closely {
+            self.note_side_effect(&lineage, SideEffectKind::Seeded);
         }
         // An upsert that leaves the key alone keeps each row in its place, as an UPDATE does.
         let replaces = parts.on_conflict == "REPLACE" || is_an_insert && assigns_a_key;

@@ -79,6 +79,8 @@ struct OtherStatements {
     /// The columns whose NULLs they have filled.
     filled: Touched,
     has_deleted: bool,
+    /// Whether they have copied its values to another table, which is still there.
+    has_copied_out: bool,
     /// Whether a key may now find another row, or only the original of a copy that apps use in its place.
     has_replaced_rows: bool,
 }
@@ -155,6 +157,11 @@ impl Missed<'_> {
             && !others.has_replaced_rows
     }
 
+    /// Whether migrations have both copied rows to another table and deleted some, as when they archive them.
+    pub(crate) fn may_have_moved_rows(&self) -> bool {
+        self.others.has_copied_out && self.others.has_deleted
+    }
+
     /// Whether a migration has made other values out of this column's.
     pub(crate) fn has_drawn_on(&self, id: ColumnId) -> bool {
         let mut copy = self.copy.iter().map(|(_, step)| step.conversion);
@@ -224,7 +231,14 @@ impl Missed<'_> {
                 SideEffectKind::Steered(columns) => {
                     others.steering.extend(columns.iter().map(touched))
                 }
-                SideEffectKind::Copied { .. } | SideEffectKind::Carried { .. } => {}
+                SideEffectKind::Carried { into, .. } => {
+                    let remains = |&it: &TableId| {
+                        it != self.table.id
+                            && !self.catalog.schema()[it].past.is_dropped_at(self.until)
+                    };
+                    others.has_copied_out |= into.iter().any(remains);
+                }
+                SideEffectKind::Copied { .. } | SideEffectKind::Seeded => {}
             }
         }
         // A statement that has only read a value does no harm, unless the original has since given way to what it made.

@@ -11,7 +11,7 @@ use circlestore_protocol::Position;
 
 use super::{ConvertedChange, Missed, Step, Trail};
 use crate::{
-    Read, Result, RowChange, Value,
+    Error, Read, Result, RowChange, Value,
     part::{brief, value_read},
     schema::{ColumnId, Output},
     value::Row,
@@ -135,6 +135,7 @@ impl Update<'_> {
             return Err(missed.refusal(id));
         }
         self.refuse_masked_inputs(step, &with)?;
+        self.refuse_overwritten_values(step, &with, without.as_ref())?;
         self.set.extend(derived);
         (self.with, self.without) = (with, without);
         Ok(())
@@ -158,6 +159,43 @@ impl Update<'_> {
                 if outputs().all(|it| unwritten[it.column] == converted[it.column]) {
                     return Err(missed.refusal(id));
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a value that the step replaces in this row whatever it is, as `SET note = 'see chart' WHERE id = 7` does. That is
+    /// taken to be so if the row's former value and an unrelated one would both end the same.
+    fn refuse_overwritten_values(
+        &self,
+        step: &Step<'_>,
+        with: &Row,
+        without: Option<&Row>,
+    ) -> Result<()> {
+        let missed = self.missed;
+        let is_replaced = |&&id: &&ColumnId| {
+            !missed.since.is_a_verdict
+                && missed.keeps(id)
+                && with[id] != self.with[id]
+                && without.is_none_or(|it| it[id] == with[id])
+        };
+        for &id in self.set.iter().filter(is_replaced) {
+            let mut other = self.with.clone();
+            other[id] = match &other[id] {
+                Value::Null => continue,
+                Value::Integer(it) => Value::Integer(it.wrapping_add(1_000_003)),
+                Value::Real(it) => Value::Real(it + 1_000_003.0),
+                Value::Text(it) => format!("x{it}x").into(),
+                Value::Blob(it) => [b"x", &it[..], b"x"].concat().into(),
+            };
+            let ends_the_same = |row: Row| {
+                step.lasting_outputs(missed.table)
+                    .all(|it| row[it.column] == with[it.column])
+            };
+            match missed.run(step, &other).map(ends_the_same) {
+                Ok(true) => return Err(missed.refusal(id)),
+                Ok(false) | Err(Error::Rule(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok(())

@@ -46,12 +46,14 @@ pub(crate) enum Kind {
     Returned,
     /// The key of a row that an undo has [spelled out](super::spelled_out).
     Undone,
-    /// The old and the new key of a row whose [key was updated](super::rekeyed).
-    Rekeyed,
+    /// A key that a row has [left](super::vacated).
+    Vacated,
+    /// The [position](super::basis) to which the keys of its write's conflicts belong.
+    Basis,
 }
 
 impl Kind {
-    const NAMES: [(Self, &str); 12] = [
+    const NAMES: [(Self, &str); 13] = [
         (Self::Delete, "delete"),
         (Self::Update, "update"),
         (Self::Missed, "missed"),
@@ -63,7 +65,8 @@ impl Kind {
         (Self::Forgotten, "forgotten"),
         (Self::Returned, "returned"),
         (Self::Undone, "undone"),
-        (Self::Rekeyed, "rekeyed"),
+        (Self::Vacated, "vacated"),
+        (Self::Basis, "basis"),
     ];
 
     pub(crate) fn name(self) -> &'static str {
@@ -86,7 +89,7 @@ pub(crate) struct Deleted {
     /// A column that has been dropped is left out.
     pub(crate) values: Vec<(ColumnId, Value)>,
     /// For an update: the defaults that the delete left. It left NULL in the other columns. For what an undo has
-    /// spelled out: the columns that it has set, unless it has inserted the row. For an updated key: the new one.
+    /// spelled out: the columns that it has set, unless it has inserted the row.
     pub(crate) defaults: Vec<(ColumnId, Value)>,
     /// For a missed delete: whether its author was an admin, and a manager. `None` if no reader can check that.
     pub(crate) roles: Option<(bool, bool)>,
@@ -220,6 +223,7 @@ impl Record {
     /// `None` if it holds nothing that fits the schema.
     pub(crate) fn deleted(&self, schema: &Schema) -> Option<Deleted> {
         match &self.content {
+            _ if matches!(self.kind, Kind::Vacated | Kind::Basis) => None,
             Value::Blob(bytes) => Deleted::decode(schema, bytes),
             Value::Text(json) => super::legacy::from_json(schema, self, json),
             Value::Null | Value::Integer(_) | Value::Real(_) => None,

@@ -8,6 +8,8 @@
 //! - a reference to the store that was nulled, while it stays NULL. The deleter may not have seen it;
 //! - a [missed](super::missed) delete, while a conflict has its row, or a restore would bring that back;
 //! - a large parent, while there are conflicts that need it.
+//!
+//! So is the [basis](super::basis) of conflicts, in any audience.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +33,9 @@ const MARK: (Position, u32) = (Position::START, 1);
 pub struct Expired {
     /// What a `Forget` of them names.
     pub through: Position,
+    /// The same for those that are at least half as far past it as the oldest. A relay counts only the time for which it has
+    /// run, and so may refuse the others.
+    pub older_through: Position,
     /// By how much the oldest is past the retention.
     pub for_ms: u64,
 }
@@ -98,12 +103,12 @@ impl Filing<'_> {
         let (mut missed, mut has_changed_state) = (None, false);
         for position in tables.writes_kept_from(audience, through)? {
             let mut lasting = BTreeSet::new();
-            let may_last = "audience <> 'store' AND change IN ('update', 'missed', 'parent')";
+            let may_last = "(change = 'basis' OR audience <> 'store' AND change IN ('update', 'missed', 'parent'))";
             for record in tables.unused_records(audience, position, may_last) {
                 let record = record?;
                 let lasts = match record.kind {
                     Kind::Update => tables.is_still_nulled(&record, now)?,
-                    Kind::Parent => tables.has_conflicts_at(audience, position)?,
+                    Kind::Parent | Kind::Basis => tables.has_conflicts_at(audience, position)?,
                     _ => match &mut missed {
                         Some(known) => known,
                         None => missed.insert(tables.missed_that_matter(audience, now)?),
@@ -185,11 +190,23 @@ pub(crate) fn expired(
         let mut rows = select.query((now - retention_ms, now + retention_ms))?;
         while let Some(row) = rows.next()? {
             let found = Option::<i64>::zip(row.get(1)?, row.get::<_, Option<i64>>(2)?);
-            let expired = found.map(|(through, for_ms)| Expired {
-                through: Position(through.cast_unsigned()),
-                for_ms: for_ms.cast_unsigned(),
-            });
-            all.insert(audience_at(row, 0)?, expired);
+            let audience = audience_at(row, 0)?;
+            let expired = |(through, for_ms): (i64, i64)| -> Result<Expired> {
+                let mut older = connection.prepare_cached(&format!(
+                    "SELECT coalesce(max(kept_from), ?) FROM {table} WHERE ordinal = 0 AND audience = ? AND noted_at < ?"
+                ))?;
+                let bound = (
+                    through,
+                    audience.to_string(),
+                    now - retention_ms - for_ms / 2,
+                );
+                Ok(Expired {
+                    through: Position(through.cast_unsigned()),
+                    older_through: older.query_one(bound, |it| position_at(it, 0))?,
+                    for_ms: for_ms.cast_unsigned(),
+                })
+            };
+            all.insert(audience, found.map(expired).transpose()?);
         }
     }
     Ok(all)

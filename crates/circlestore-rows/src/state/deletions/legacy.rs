@@ -44,7 +44,7 @@ pub(super) fn from_json(schema: &Schema, record: &Record, json: &str) -> Option<
 
 /// The row's columns that `SET DEFAULT` may have changed and that have their defaults. JSON does not say what a
 /// delete left there.
-pub(super) fn defaults_in(
+pub(crate) fn defaults_in(
     tables: Tables<'_>,
     table: &Table,
     row: &Row,

@@ -10,7 +10,9 @@
 //! | --- | --- |
 //! | `content` | what a record holds, and the change that reverses it |
 //! | `missed` | deletes of rows that were already set aside |
-//! | `rekeyed` | keys that have passed to other rows since a delete |
+//! | `vacated` | the keys that rows have left, and whether a row that takes one is the same |
+//! | `rekeyed` | which rows a part gives other keys |
+//! | `basis` | conflicts whose keys are older than their position |
 //! | `superseding` | nulled references that a later write has cleared |
 //! | `erasing` | what a migration's drops do to records |
 //! | `forgetting` | the end of the retention |
@@ -18,15 +20,17 @@
 //! | `legacy` | deletes from before format 7, whose records are no state |
 //! | `spelled_out` | what keeps those from being undone twice |
 
+pub(crate) mod basis;
 pub(crate) mod carrying;
 pub(crate) mod content;
 mod erasing;
 pub(crate) mod forgetting;
 pub(crate) mod legacy;
 pub(crate) mod missed;
-pub(crate) mod rekeyed;
+mod rekeyed;
 pub(crate) mod spelled_out;
 pub(crate) mod superseding;
+pub(crate) mod vacated;
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -158,8 +162,12 @@ impl Filing<'_> {
         unix_ms: u64,
         deleted: impl IntoIterator<Item = (Kind, Deleted)>,
     ) -> Result<()> {
+        self.file_beside(&self.blank_record(origin, unix_ms)?, deleted)
+    }
+
+    fn blank_record(&self, origin: Origin, unix_ms: u64) -> Result<Record> {
         let rules = self.tables.rules_at(origin.position)?;
-        let like = Record {
+        Ok(Record {
             audience: self.audience,
             origin,
             ordinal: 0,
@@ -169,8 +177,7 @@ impl Filing<'_> {
             noted_at: unix_ms.cast_signed(),
             table_name: String::new(),
             content: Value::Null,
-        };
-        self.file_beside(&like, deleted)
+        })
     }
 
     /// Files more under the write that has this record.
@@ -256,6 +263,12 @@ pub(crate) struct Records<'a> {
 }
 
 impl Records<'_> {
+    /// Passes over those from before this position.
+    pub(crate) fn since(mut self, position: Position) -> Self {
+        self.next.0 = sql(position);
+        self
+    }
+
     /// Passes over those of the first position that come before this ordinal.
     pub(crate) fn starting_at(mut self, ordinal: u32) -> Self {
         self.next.1 = ordinal.into();
@@ -305,8 +318,7 @@ impl<'a> Tables<'a> {
         position: Position,
         ordinals: &Range<u32>,
     ) -> Records<'a> {
-        let free =
-            "is_state AND NOT is_undoing AND change NOT IN ('spent', 'expired', 'forgotten')";
+        let free = "is_state AND NOT is_undoing AND change NOT IN ('spent', 'expired', 'forgotten', 'vacated', 'basis')";
         Records {
             select: self.records_where(audience, free).select,
             ..self.records(audience, position, ordinals)

@@ -316,6 +316,7 @@ impl<'a> Translator<'a> {
             | SideEffectKind::Accompanied
             | SideEffectKind::DrawnOn(_)
             | SideEffectKind::Steered(_)
+            | SideEffectKind::Seeded
             | SideEffectKind::Carried { .. }
             | SideEffectKind::Refilled => None,
         });
@@ -391,6 +392,7 @@ impl<'a> Translator<'a> {
                 | SideEffectKind::Displaced
                 | SideEffectKind::DrawnOn(_)
                 | SideEffectKind::Steered(_)
+                | SideEffectKind::Seeded
                 | SideEffectKind::Carried { .. }
                 | SideEffectKind::Accompanied => false,
             };

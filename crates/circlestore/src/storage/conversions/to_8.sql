@@ -89,3 +89,9 @@ CREATE TABLE circlestore__kept_rowids (
   table_id INTEGER NOT NULL,
   PRIMARY KEY (local_table, local_column)
 ) WITHOUT ROWID;
+
+-- The keys that rows have left.
+CREATE INDEX circlestore__store_deletions_by_key
+  ON circlestore__store_deletions (audience, content) WHERE change = 'vacated';
+CREATE INDEX circlestore__circle_deletions_by_key
+  ON circlestore__circle_deletions (audience, content) WHERE change = 'vacated';

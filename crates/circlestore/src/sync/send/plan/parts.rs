@@ -70,7 +70,15 @@ impl Planner<'_> {
                 .find(|(lost, _)| lost == audience)
                 .map(|(_, loss)| *loss)
                 .or(part.withdrawn_for);
-            (*audience, part.withdrawn(withdrawn_for))
+            let is_a_move = |id: &_| item.task.awaits_the_move(*id);
+            match part.after.iter().any(is_a_move) {
+                true => (
+                    *audience,
+                    part.emptied()
+                        .withdrawn(withdrawn_for.or(Some(Loss::DependsOnLostWrite))),
+                ),
+                false => (*audience, part.withdrawn(withdrawn_for)),
+            }
         };
         let parts = Vec::from_iter(draft.parts.iter().map(part));
         // A write that is shown as lost must not apply under another id, before or after.

@@ -1,0 +1,88 @@
+//! Parts that name a key which has passed to another row since their authors looked.
+//!
+//! The row that such an author meant is no longer there. So the part is folded just as if nothing had the key: its update
+//! is kept as `RowDeleted`, its delete does nothing, and its reference finds no parent.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, Position, WriteId};
+
+use super::{Fold, verdict};
+use crate::{
+    OpenedPart, Result, RowChange,
+    key::Key,
+    schema::LATEST,
+    state::{deletions::vacated::KeyHistory, holders::Holder},
+};
+
+impl Fold<'_> {
+    /// Where a key of the audience `home` passed to a row by a write that is not among those `seen`, if it has.
+    pub(super) fn passed_unseen(
+        &self,
+        seen: &BTreeSet<WriteId>,
+        home: Audience,
+        key: &Key,
+    ) -> Result<Option<Position>> {
+        let holder = match home {
+            Audience::Store => self.tables.holder_in_store(key.into(), self.position)?,
+            Audience::Circle(_) => self.tables.holder(home, key.into())?,
+        };
+        let is_unseen = |it: &Holder| {
+            it.has_passed()
+                && it.arrived_at != self.position
+                && !seen.contains(&it.passed_by)
+                && !seen.contains(&it.arrived_by)
+        };
+        let Some(holder) = holder.filter(is_unseen) else {
+            return Ok(None);
+        };
+        // If that row has left, any that is shown under the key is an undecided write's.
+        let is_own = self.position == LATEST
+            && KeyHistory::new(self.tables, home).has_left(key.into(), &holder)?;
+        Ok((!is_own).then_some(holder.passed_at))
+    }
+
+    /// The earliest such position, among all the rows and parents that a part names.
+    pub(super) fn first_passed_unseen(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Result<Option<Position>> {
+        let (seen, mut positions) = (part.writes_seen(), Vec::new());
+        for change in &part.changes {
+            let Ok((table, mut row)) = verdict(self.check_shape(audience, change))? else {
+                continue;
+            };
+            if !matches!(change, RowChange::Insert { .. }) {
+                positions.extend(self.passed_unseen(
+                    &seen,
+                    audience,
+                    &Key::primary(table, &row),
+                )?);
+            }
+            if let RowChange::Update { values, .. } = change {
+                (values.iter()).for_each(|(id, value)| row[*id] = value.clone());
+            }
+            for reference in table
+                .references
+                .iter()
+                .filter(|it| it.holds_at(self.position))
+            {
+                let is_written = match change {
+                    RowChange::Insert { .. } => true,
+                    RowChange::Update { values, .. } => {
+                        values.iter().any(|it| reference.columns.contains(&it.0))
+                    }
+                    RowChange::Delete { .. } => false,
+                };
+                if let Some(values) = reference.values(&row).filter(|_| is_written)
+                    && let Some(home) = reference.parent_audience(&row, audience)
+                {
+                    let parent = Key::referenced(reference, &values);
+                    positions.extend(self.passed_unseen(&seen, home, &parent)?);
+                }
+            }
+        }
+        Ok(positions.into_iter().min())
+    }
+}

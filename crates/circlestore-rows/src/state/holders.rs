@@ -1,0 +1,152 @@
+//! Which row has a key, for the keys that more than one row has had.
+//!
+//! A write names rows by their primary keys, and parents by their referenced values. Both are called keys here. Once a key has
+//! passed to another row, it has a [`Holder`], and a part reaches the new row only if it [names](crate::Additions::seen)
+//! the write that put it there. [`vacated`](super::deletions::vacated) decides when a key has passed.
+//!
+//! Holders are kept as the [versions](super::versions) of a table that does not exist, under hashes of their keys. That
+//! makes them state: they are in the digest, and in checkpoints. They outlast the retention.
+
+use circlestore_protocol::{Audience, Position, WriteId};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    reference_history::{HistoryPage, ReferenceHistory},
+    tables::Tables,
+    versions::{Revision, Version, Versioned, Versions},
+};
+use crate::{Result, key::Key, order::SortKey, schema::TableId};
+
+/// The table under which holders are kept. It sorts after every real one.
+pub(crate) const TABLE: TableId = TableId(u16::MAX);
+
+/// A short hash of a key, or of a row's values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ShortHash(pub(crate) [u8; 8]);
+
+impl ShortHash {
+    pub(crate) fn of(bytes: &[u8]) -> Self {
+        let hash = blake3::hash(bytes);
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
+    fn record(self, audience: Audience) -> Versioned {
+        Versioned {
+            key: SortKey::from_bytes(self.0.to_vec()),
+            ..start(audience)
+        }
+    }
+}
+
+impl From<&Key> for ShortHash {
+    fn from(key: &Key) -> Self {
+        Self::of(&key.without_types())
+    }
+}
+
+/// The place among an audience's versions that all its holders follow.
+pub(crate) fn start(audience: Audience) -> Versioned {
+    Versioned {
+        audience,
+        table: TABLE,
+        key: SortKey::default(),
+    }
+}
+
+/// The last row to have come to a key.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    /// Where the key last passed from one row to another, and by which write. It is the log's start if it never has.
+    pub(crate) passed_at: Position,
+    pub(crate) passed_by: WriteId,
+    /// Where the row last came to the key, and by which write. That is later if it has left and come back.
+    pub(crate) arrived_at: Position,
+    pub(crate) arrived_by: WriteId,
+    /// Where it first came to the key, which tells it from the key's other rows. It is the log's start for the first of them.
+    pub(crate) since: Position,
+    /// The values with which it last came.
+    pub(crate) arrived_as: ShortHash,
+}
+
+impl Holder {
+    pub(crate) fn of(version: &Version) -> Self {
+        let [passed_at, passed_by, arrived_at, arrived_by, since, values] = version.as_numbers();
+        let position = |it: i64| Position(it.cast_unsigned());
+        Self {
+            passed_at: position(passed_at),
+            passed_by: WriteId(passed_by.to_le_bytes()),
+            arrived_at: position(arrived_at),
+            arrived_by: WriteId(arrived_by.to_le_bytes()),
+            since: position(since),
+            arrived_as: ShortHash(values.to_le_bytes()),
+        }
+    }
+
+    fn as_version(&self) -> Version {
+        Version::of_numbers([
+            self.passed_at.0.cast_signed(),
+            i64::from_le_bytes(self.passed_by.0),
+            self.arrived_at.0.cast_signed(),
+            i64::from_le_bytes(self.arrived_by.0),
+            self.since.0.cast_signed(),
+            i64::from_le_bytes(self.arrived_as.0),
+        ])
+    }
+
+    /// Whether another row has had the key.
+    pub(crate) fn has_passed(&self) -> bool {
+        self.passed_at > Position::START
+    }
+}
+
+impl Tables<'_> {
+    pub(crate) fn holder(&self, audience: Audience, key: ShortHash) -> Result<Option<Holder>> {
+        let version = Versions(self.connection()).get(&key.record(audience))?;
+        Ok(version.as_ref().map(Holder::of))
+    }
+
+    /// The write that a part must name to reach the confirmed row with this key, if it must name any.
+    pub(crate) fn passed_by(&self, audience: Audience, key: &Key) -> Result<Option<WriteId>> {
+        let holder = self.holder(audience, key.into())?;
+        Ok(holder.filter(Holder::has_passed).map(|it| it.passed_by))
+    }
+
+    /// The holder of a store value that circles may reference, as it was at a position that the store may have passed.
+    pub(crate) fn holder_in_store(&self, key: ShortHash, at: Position) -> Result<Option<Holder>> {
+        let mut holder = self.holder(Audience::Store, key)?;
+        while let Some(later) = holder.take_if(|it| it.arrived_at > at) {
+            ReferenceHistory(self.connection()).scan_at(later.arrived_at, |page| {
+                if let HistoryPage::Succeeded(former) = page
+                    && let Some(&(_, found)) = former.iter().find(|it| it.0 == key)
+                {
+                    holder = Some(found).filter(|it| it.arrived_at < later.arrived_at);
+                }
+            })?;
+        }
+        Ok(holder)
+    }
+
+    /// Visits the audience's holders, while `visit` says to go on.
+    pub(crate) fn scan_holders(
+        &self,
+        audience: Audience,
+        mut visit: impl FnMut(ShortHash, Holder) -> bool,
+    ) -> Result<()> {
+        Versions(self.connection()).scan(audience, Some(&start(audience)), |row, version| {
+            let key = row.key.as_bytes().try_into();
+            (key.ok()).is_none_or(|key| visit(ShortHash(key), Holder::of(&version)))
+        })
+    }
+
+    pub(crate) fn set_holder(
+        &self,
+        audience: Audience,
+        key: ShortHash,
+        holder: &Holder,
+    ) -> Result<Revision> {
+        let (row, versions) = (key.record(audience), Versions(self.connection()));
+        let (old, new) = (versions.get(&row)?, Some(holder.as_version()));
+        versions.set(&row, new.as_ref())?;
+        Ok(Revision { row, old, new })
+    }
+}

@@ -1,0 +1,123 @@
+//! The known issues of rows, each as a test that is expected to fail. `journal/bugs/` says what has been tried.
+
+use crate::{
+    backups::outcome,
+    lost_predecessors::{CIRCLE, Pair, write},
+    stage::column,
+};
+
+fn ward() -> Pair {
+    let schema = format!(
+        "CREATE TABLE bed (number INTEGER PRIMARY KEY, patient TEXT);
+         CREATE TABLE drip (drug TEXT PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE CASCADE);
+         CREATE TABLE chart ({CIRCLE}, id TEXT, bed INTEGER REFERENCES bed ON DELETE CASCADE, PRIMARY KEY (circle, id))"
+    );
+    let rows = "INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO drip VALUES ('insulin', 1);
+        INSERT INTO chart VALUES ($, 'day', 1), ($, 'night', 1)";
+    Pair::new(&schema, rows)
+}
+
+// Known issue verdicts-1.
+#[test]
+#[should_panic(expected = "the replacement gets the children")]
+fn an_undo_gives_no_child_to_a_row_that_the_same_write_has_put_under_its_parents_key() {
+    let mut it = ward();
+    let replace = write(&it.ada, "REPLACE INTO bed VALUES (1, 'Omar')");
+    it.sync();
+    _ = it.ada.undo_delete(replace, None);
+    assert_eq!(
+        it.read("SELECT drug FROM drip"),
+        "",
+        "the replacement gets the children"
+    );
+}
+
+// Known issue K14.
+#[test]
+#[should_panic(expected = "the copy lacks it")]
+fn a_late_write_reaches_a_migrations_copy_of_its_table_or_loses() {
+    let mut it = ward();
+    let late = write(&it.ben, "UPDATE bed SET patient = 'Rose'");
+    it.migrate("CREATE TABLE copy (number INTEGER PRIMARY KEY, patient); INSERT INTO copy SELECT * FROM bed");
+    it.sync();
+    let has_lost = outcome(&it.ben, late) != "applied";
+    assert!(
+        has_lost || it.read("SELECT patient FROM copy") == "Rose",
+        "the copy lacks it"
+    );
+}
+
+// Known issue K18.
+#[test]
+#[should_panic(expected = "it names another row")]
+fn a_rowid_that_an_app_reads_and_binds_names_the_same_row_everywhere() {
+    let mut it = ward();
+    write(&it.ada, "INSERT INTO drip VALUES ('saline', 1)");
+    write(&it.ben, "INSERT INTO drip VALUES ('warfarin', 1)");
+    let rowid = column(&it.ben, "SELECT rowid FROM drip WHERE drug = 'warfarin'");
+    it.ben
+        .execute("INSERT INTO bed VALUES (?, 'starred')", &rowid)
+        .unwrap();
+    it.sync();
+    let stored = it.read("SELECT number FROM bed WHERE patient = 'starred'");
+    let found = it.read(&format!("SELECT drug FROM drip WHERE rowid = {stored}"));
+    assert_eq!(found, "warfarin", "it names another row");
+}
+
+// Known issue L19.
+#[test]
+#[should_panic(expected = "a row is set aside")]
+fn a_new_unique_index_takes_no_row_out_of_a_circles_table_unless_it_may_destroy() {
+    let mut it = ward();
+    _ = it
+        .ada
+        .migrate("CREATE UNIQUE INDEX one_chart ON chart (circle, bed)");
+    it.sync();
+    assert_eq!(
+        it.read("SELECT count(*) FROM chart"),
+        "2",
+        "a row is set aside"
+    );
+}
+
+// Known issue L20.
+#[test]
+#[should_panic(expected = "they wait for a member")]
+fn an_outsiders_undo_brings_back_the_circles_rows_that_her_delete_has_set_aside() {
+    let mut it = ward();
+    let cleo = it.stage.hire("Cleo");
+    let delete = write(&cleo, "DELETE FROM bed");
+    it.stage.sync(&[&cleo]);
+    cleo.undo_delete(delete, None).unwrap();
+    it.stage.sync(&[&cleo]);
+    it.sync();
+    assert_eq!(
+        it.read("SELECT count(*) FROM chart"),
+        "2",
+        "they wait for a member"
+    );
+}
+
+// Known issue K70.
+#[test]
+#[should_panic(expected = "CannotRetry")]
+fn a_rejected_write_can_be_retried_after_a_conversion_has_combined_its_columns() {
+    let schema = format!(
+        "CREATE TABLE dose (id PRIMARY KEY, amount INTEGER, unit TEXT); CREATE TABLE tick ({CIRCLE} PRIMARY KEY)"
+    );
+    let mut it = Pair::new(&schema, "INSERT INTO dose VALUES (1, 5, 'g')");
+    let late = write(
+        &it.ben,
+        &format!(
+            "UPDATE dose SET amount = 6; INSERT INTO tick VALUES ('{}')",
+            it.team
+        ),
+    );
+    it.migrate("UPDATE dose SET amount = amount * 1000, unit = 'mg' WHERE unit = 'g'");
+    let ben = [it.ben.user().unwrap()];
+    it.ada.remove_members(it.team, &ben).unwrap();
+    it.sync();
+    it.ada.add_members(it.team, &ben, false).unwrap();
+    it.sync();
+    it.ben.retry(late).unwrap();
+}
