@@ -108,6 +108,15 @@ impl OpenStores {
     }
 
     pub(crate) async fn open(&self, id: StoreId) -> Result<Arc<Store>, Unserved> {
+        self.open_for(id, true).await
+    }
+
+    /// The same for the relay's own rounds, which keep no store from being idle.
+    pub(crate) async fn visit(&self, id: StoreId) -> Result<Arc<Store>, Unserved> {
+        self.open_for(id, false).await
+    }
+
+    async fn open_for(&self, id: StoreId, is_a_use: bool) -> Result<Arc<Store>, Unserved> {
         if self.context.restricted().is_deleted(id) {
             return Err(Unserved::Closed);
         }
@@ -115,6 +124,7 @@ impl OpenStores {
             return Err(alarm.into());
         }
         let slot = self.slot(id)?;
+        slot.was_idle.fetch_and(!is_a_use, Ordering::Relaxed);
         let opened = slot
             .store
             .get_or_try_init(|| Store::open(self.context.clone(), id))
@@ -136,9 +146,7 @@ impl OpenStores {
         if is_full(&slots) || self.context.is_draining() {
             return Err(Unserved::Closed);
         }
-        let slot = slots.entry(id).or_default();
-        slot.was_idle.store(false, Ordering::Relaxed);
-        Ok(slot.clone())
+        Ok(slots.entry(id).or_default().clone())
     }
 }
 

@@ -7,16 +7,12 @@ use crate::{
     sequencer::Holding,
 };
 
-/// Whether everything up to `through` was saved at least a retention ago.
+/// Whether everything up to `through` was saved at least a retention ago. It goes by the store's calendar, as trimming does,
+/// so no wrong date makes anything look old.
 pub(super) async fn check_age(log: &StoreLog, through: Position) -> Holding {
-    let context = log.context();
-    let now_s = context.host().unix_ms() / 1000;
-    let oldest = now_s.saturating_sub(context.limits().retention_s().into());
-    let found = context
-        .host()
-        .within(Holding::WITHIN, saved_by(log, through));
+    let found = (log.context().host()).within(Holding::WITHIN, log.refresh_trim_points());
     match found.await {
-        Some(Ok(Some(saved_at))) if saved_at <= oldest => Holding::Held,
+        Some(Ok(trim_points)) if through <= trim_points.calendar.old => Holding::Held,
         Some(Ok(_)) => Holding::Missing,
         Some(Err(_)) | None => Holding::Unknown,
     }

@@ -122,10 +122,6 @@ impl Catalogue {
             .map(|(audience, audience_checkpoints)| (*audience, audience_checkpoints))
     }
 
-    pub fn latest(&self) -> Position {
-        self.latest
-    }
-
     /// The positions of the pin and the manifest of the checkpoint that holds the rows with which the
     /// store started.
     pub fn first_rows(&self, audience: Audience) -> Option<(Position, Position)> {

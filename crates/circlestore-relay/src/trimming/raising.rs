@@ -32,7 +32,7 @@ pub(super) async fn raise(
         next.wraps_swept = next.trimmed(Audience::Store);
     }
     next.release_holds(log.view().state.rosters());
-    let latest = log.view().state.catalogue().latest();
+    let latest = log.view().state.tip().position;
     next.calendar
         .advance(elapsed, latest, log.context().limits().retention);
     // The store comes last, since its full checkpoint must suit the circles' trim points.

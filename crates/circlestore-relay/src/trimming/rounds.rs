@@ -102,7 +102,7 @@ async fn visit(
 }
 
 async fn trim(stores: &OpenStores, id: StoreId, seen: &mut Seen) -> Result<(), Unserved> {
-    let (context, store) = (&stores.context(), stores.open(id).await?);
+    let (context, store) = (&stores.context(), stores.visit(id).await?);
     let log = &store.log;
     let known = log.refresh_trim_points().await?;
     if known.version != seen.version {

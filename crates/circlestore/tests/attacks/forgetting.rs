@@ -64,6 +64,14 @@ impl Mistake {
 
     /// For Ann and for the relay.
     fn pass(&mut self, ms: u64) {
+        let more = ms - self.anns_clock.0.load(Relaxed);
+        self.stage
+            .relay
+            .advance(std::time::Duration::from_millis(more));
+        self.set_dates_ahead(ms);
+    }
+
+    fn set_dates_ahead(&mut self, ms: u64) {
         self.anns_clock.0.store(ms, Relaxed);
         self.stage.relay.set_unix_ms(self.anns_clock.unix_ms());
     }
@@ -117,6 +125,31 @@ fn a_device_whose_clock_is_ahead_makes_nobody_forget_and_still_syncs() {
     assert_eq!(it.count_forgets(), 0);
     assert_eq!(column(&it.ben, "SELECT id FROM notice"), ["n".into()]);
     assert_eq!(it.ann.undo_delete(it.delete, None).unwrap().left, 0);
+}
+
+#[test]
+fn the_same_wrong_date_on_a_device_and_its_relay_makes_nobody_forget() {
+    let mut it = Mistake::new();
+    it.set_dates_ahead(2 * WEEK_MS);
+    it.stage.sync(&[&it.ann, &it.ben]);
+    assert_eq!(it.count_forgets(), 0);
+    assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, 0);
+}
+
+#[test]
+fn a_relay_that_has_been_down_still_has_the_older_deletes_forgotten() {
+    let mut it = Mistake::new();
+    it.pass(WEEK_MS / 2);
+    run(
+        &it.ann,
+        "INSERT INTO note (audience, body) VALUES ('store', 'c')",
+    );
+    run(&it.ann, "DELETE FROM note");
+    it.stage.sync(&[&it.ann]);
+    it.pass(WEEK_MS + 12 * HOUR_MS);
+    it.set_dates_ahead(WEEK_MS * 7 / 4);
+    it.stage.sync(&[&it.ann, &it.ben]);
+    assert_eq!(listed(&it.ben), ["c".into()]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! One entry is enough, so a device looks only now and then, and waits until the oldest is well past the retention.
 //! One that is about to publish a checkpoint does not wait, since those who join later would find the rows there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, Rosters};
 
@@ -22,7 +22,7 @@ const LONGEST_WAIT_MS: u64 = 2000;
 pub(in crate::sync) struct Forgetting {
     look_at: u64,
     /// The entries to send, each with the position that it names.
-    due: BTreeMap<Audience, Position>,
+    due: BTreeSet<(Audience, Position)>,
     /// When each audience's entry was last found to be due. None is tried twice between two looks.
     tried_at: BTreeMap<Audience, u64>,
 }
@@ -37,12 +37,12 @@ impl Forgetting {
         if now_ms >= self.look_at {
             self.look(context, now_ms, None)?;
         }
-        Ok(self.due.first_key_value().map(|(it, at)| (*it, *at)))
+        Ok(self.due.first().copied())
     }
 
     /// Notes that what [`Self::next`] gave has been sent, or never can be.
     pub(super) fn note_sent(&mut self, audience: Audience) {
-        self.due.remove(&audience);
+        self.due.extract_if(.., |it| it.0 == audience).next();
     }
 
     /// Whether a checkpoint of the audience should wait for an entry that forgets.
@@ -82,7 +82,8 @@ impl Forgetting {
             if let Some(expired) = expired.filter(|it| is_due(it.for_ms)) {
                 is_urgent |= urgent == Some(audience);
                 self.tried_at.entry(audience).or_insert_with(|| {
-                    self.due.insert(audience, expired.through);
+                    self.due
+                        .extend([expired.older_through, expired.through].map(|it| (audience, it)));
                     now_ms
                 });
             }
@@ -113,7 +114,7 @@ pub(super) fn read(
     audience: Audience,
     (position, through): (Position, Position),
 ) -> Result<()> {
-    batch.session.forgetting.due.remove(&audience);
+    (batch.session.forgetting.due).retain(|it| it.0 != audience || it.1 > through);
     if batch
         .database
         .rows()
