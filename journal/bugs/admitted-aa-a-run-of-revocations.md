@@ -1,19 +1,6 @@
 # A member can hold up the store's writes by revoking her own devices one by one
 
-Status: fixed. It is also known as K60 and L23.
-
-**Found by.** Reading the limits that the docs and the journal state.
-
-**Cause.** No budget may hold up a device's revocation, and she could save up 99 devices. Her suspensions were not even counted.
-
-**Fix.** Past her hourly budget, a relay takes a revocation or a suspension only if it leaves her at most six devices and codes in use. Her device then first suspends the surplus, in one change, and sends the revocation behind it.
-The attempt below lacked that step. A device that is suspended is shut out already, so its own revocation can wait for the budget.
-
-**Test.** `a_member_cannot_close_the_stores_epoch_once_for_each_of_her_devices`, and the three before it in `attacks/budgets.rs`. With 30 paper keys and a budget of one, she closed the epoch 30 times, and now 7.
-
-**Cost.** An honest user with more than seven devices and codes, who has spent that budget, needs an admin to reinstate the surplus. With 30,000 devices that takes three revocations in an hour. The revocation takes two more round trips.
-
-## Before that
+Status: partly fixed.
 
 **How it shows.** Each of up to 99 revocations closes the store's epoch, and writes to the store wait while the next key is wrapped for every device. A manager or a keeper could also hold up another user's outbox by false reports.
 
@@ -26,6 +13,9 @@ It loses nothing, her daily budget keeps her from repeating it that day, and rev
 But a thief could then spend the budget, and the revocation of the stolen device by a user with more devices stayed pending for the rest of the hour. That trades secrecy for availability, so it was left out.
 Any rule that delays a revocation fails in this way, since each step of the run is what some victim would send. What remains is to have a revocation and its opening admitted together, which a thief could keep stale by changing the list of devices.
 
-**Tests.** `a_thief_cannot_spend_the_budget_to_put_off_the_revocation_by_a_user_with_many_devices` guards against such a rule. `a_member_cannot_close_the_stores_epoch_once_for_each_of_her_devices`, in `attacks/budgets.rs`, was expected to fail.
+**Tests.** `a_thief_cannot_spend_the_budget_to_put_off_the_revocation_by_a_user_with_many_devices` guards against such a rule. `a_member_cannot_close_the_stores_epoch_once_for_each_of_her_devices`, in `attacks/budgets.rs`, is expected to fail.
 
 **Attacked.** The daily bound held in a staged case. With her budget spent, a member got no further link or paper key to revoke (`a_member_who_has_spent_her_budget_gets_nothing_more_to_revoke`).
+
+**A second attempt, undone.** This is K60 and L23. Past her hourly budget, a revocation first suspended all but six of her devices and codes, in one change. With 30 paper keys she closed the epoch 7 times, not 30.
+Revoking a suspended one then waited for the budget. That caused [mended-8](mended-8-a-budget-held-up-a-stolen-phones-revocation.md), a leak, which is worse than this stall.

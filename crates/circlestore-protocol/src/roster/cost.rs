@@ -231,7 +231,7 @@ impl Rosters {
             Change::Store(_) if super::snapshot::closes_circles(roster) => {
                 self.circles_listing(user).map(Audience::Circle).collect()
             }
-            Change::Store(StoreChange::Revoke { .. } | StoreChange::Propose(_)) => self
+            Change::Store(StoreChange::Revoke { .. }) => self
                 .circles_of(user, Self::NOW)
                 .map(Audience::Circle)
                 .chain([Audience::Store])
@@ -272,6 +272,7 @@ impl Rosters {
                 StoreChange::Keeper { .. }
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
+                | StoreChange::Propose(_)
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)

@@ -55,7 +55,7 @@ pub use self::{
     resumes::{Confirmation, Resumption},
     rows::{RosterLoader, RowKey},
     snapshot::{Adopted, SnapshotArchive},
-    store::{MigrationLink, PastTheBudget, SchemaStanding, StoreRoster},
+    store::{MigrationLink, SchemaStanding, StoreRoster},
     user::User,
     visibility::VisibleRoster,
     wraps::RequiredWrap,

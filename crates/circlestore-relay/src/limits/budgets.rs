@@ -7,9 +7,8 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, Cost, Denial, Entry, KeyChange, Necessity, PastTheBudget,
-    Rejection, Rosters, StoreChange, UserId, WriteKind,
-    message::{Budget, Refusal},
+    Audience, Change, CircleChange, Cost, Entry, KeyChange, Necessity, Rosters, StoreChange,
+    UserId, WriteKind, message::Budget,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,14 +48,14 @@ struct Usage {
 /// Whether a user who is no admin makes someone wrap the store's next key for every device, while
 /// all writes to the store wait.
 ///
-/// A revocation or a suspension closes the epoch. While it is closed, any change to the list of devices makes the
+/// A revocation closes the epoch. While it is closed, any change to the list of devices makes the
 /// wrapping start again. The daily budgets alone would let her keep that up for many minutes.
 fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
     let Some(roster) = entry.roster().filter(|_| !rosters.store().is_admin(user)) else {
         return false;
     };
     match roster.change {
-        Change::Store(StoreChange::Revoke { .. } | StoreChange::Propose(_)) => true,
+        Change::Store(StoreChange::Revoke { .. }) => true,
         Change::Store(
             StoreChange::Invite { .. } | StoreChange::Join { .. } | StoreChange::Copy { .. },
         ) => rosters.open_epoch(Audience::Store, Rosters::NOW).is_none(),
@@ -78,6 +77,7 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
             StoreChange::Keeper { .. }
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
+            | StoreChange::Propose(_)
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
@@ -165,45 +165,38 @@ impl DailyUsage {
         usage.write_bytes = usage.write_bytes.saturating_add(added.write_bytes);
     }
 
-    /// The refusal of an entry that a budget keeps out at a time in Unix seconds.
+    /// The budget that keeps an entry out at a time in Unix seconds, if one does.
     pub fn refuses(
         &self,
         entry: &Entry,
         rosters: &Rosters,
         limits: &Limits,
         now: u64,
-    ) -> Option<Refusal> {
+    ) -> Option<Budget> {
         let user = rosters.user_behind(entry)?;
         let over = |budget, slack| {
             self.is_over(user, budget, slack, rosters, limits, now)
-                .then_some(Refusal::OverBudget(budget))
+                .then_some(budget)
         };
         let Some(roster) = entry.roster() else {
             let is_paid = is_a_notice(entry) && over(Budget::RosterBytes, 1).is_none();
             return over(Budget::WriteBytes, 1).filter(|_| !is_paid);
         };
         // A stolen device can spend every budget of its user's, so none may hold up its revocation.
-        if let Some(names @ (users, devices)) = roster.change.shuts_out() {
-            let store = rosters.store();
-            let was_paid_for = roster.returned.is_some() && store.ends_a_device(users, devices);
-            let spent = over(Budget::ClosingWraps, 1)
-                .filter(|_| holds_up_the_store(entry, user, rosters) && !was_paid_for)?;
-            return match store.past_the_budget(user, names) {
-                PastTheBudget::Passes => None,
-                PastTheBudget::FollowsTheSurplus => {
-                    Some(Denial::from(Rejection::TooManyDevices).into())
-                }
-                PastTheBudget::Waits => Some(spent),
-            };
+        // That is still charged, and she has only so many devices to revoke.
+        if let Change::Store(StoreChange::Revoke { users, devices }) = &roster.change
+            && rosters.store().ends_a_device(users, devices)
+        {
+            return None;
         }
         // Nor may one hold up the raise that comes before it. A format only rises.
         if roster.change.new_format().is_some() {
             return None;
         }
         if holds_up_the_store(entry, user, rosters)
-            && let Some(refusal) = over(Budget::ClosingWraps, 1)
+            && let Some(budget) = over(Budget::ClosingWraps, 1)
         {
-            return Some(refusal);
+            return Some(budget);
         }
         let slack = match rosters.necessity(roster) {
             Necessity::Essential | Necessity::Answer => return None,

@@ -306,12 +306,12 @@ impl Admission {
                 retry_ms: millis(wait),
             });
         }
-        if let Some(refusal) =
+        if let Some(budget) =
             self.state
                 .usage()
                 .refuses(&entry, self.rosters(), &self.limits, moment.unix_ms / 1000)
         {
-            return Err(refusal);
+            return Err(Refusal::OverBudget(budget));
         }
         let rated = RowRates::applied_to(&entry, self.rosters(), &self.limits);
         if rated.is_some_and(|(user, _)| self.row_rates.holds_back(user, moment.now)) {

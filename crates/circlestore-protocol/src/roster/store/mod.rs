@@ -9,7 +9,6 @@ mod lineage;
 mod migrations;
 mod replacement_codes;
 mod revocation;
-mod serial_revocations;
 mod suspension;
 
 use std::collections::BTreeSet;
@@ -17,10 +16,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::suspension::Suspensions;
-pub use self::{
-    migrations::{MigrationLink, SchemaStanding},
-    serial_revocations::PastTheBudget,
-};
+pub use self::migrations::{MigrationLink, SchemaStanding};
 use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };

@@ -71,7 +71,7 @@ pub(super) struct Pipeline {
     reservation: Reservation,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     refused_reset: Option<(WriteId, Position)>,
-    /// The changes that the relay has refused for what only it can tell, and why.
+    /// The changes that the relay has refused for a circle's sake, and why.
     objections: BTreeMap<WriteId, Rejection>,
     /// The migration for which a write was last refused.
     unread_migration: Position,
@@ -242,8 +242,7 @@ impl Pipeline {
         )
     }
 
-    /// Whether the relay has said that a change needs a second admin's consent, would erase a circle, or must follow
-    /// the suspension of its user's surplus.
+    /// Whether the relay has said that a change needs a second admin's consent, or would erase a circle.
     pub fn objection_to(&self, change: WriteId) -> Option<Rejection> {
         self.objections.get(&change).copied()
     }
@@ -317,9 +316,7 @@ impl Pipeline {
                 self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
             }
             Refusal::Denied(Denial::Rejected(
-                why @ (Rejection::NeedsConsent
-                | Rejection::WouldDestroy
-                | Rejection::TooManyDevices),
+                why @ (Rejection::NeedsConsent | Rejection::WouldDestroy),
             )) => {
                 self.objections.insert(id, why);
             }

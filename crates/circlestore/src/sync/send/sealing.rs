@@ -143,18 +143,12 @@ impl Sender {
             .change(stamp, intent, &mut context.random())?;
         submission.wraps.extend(list);
         submission.check_size()?;
-        if self.pipeline.objection_to(id) == Some(Rejection::TooManyDevices)
-            && let Some(first) = shutting_out_the_surplus(context, &submission)
-        {
-            return self.send_change(context, basis, context.new_id(), &first);
-        }
         // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
         let motion = submission.entry.roster().and_then(|it| it.change.motion());
         let is_proposal = (submission.entry.roster())
             .is_some_and(|it| matches!(it.change, Change::Store(StoreChange::Propose(_))));
         let stands = |why: &Rejection| match why {
             Rejection::NeedsConsent => !is_seconded(context, motion.as_ref()),
-            Rejection::TooManyDevices => false,
             _ => matches!(
                 intent,
                 Intent::RevokeLineage { .. } | Intent::Remove { destroy: false, .. }
@@ -282,18 +276,6 @@ impl Sender {
             submission,
         });
         (self.uploads).release(basis.now_ms, pipeline.attempt(), context.outgoing);
-    }
-}
-
-/// The change that lets a revocation [pass a spent budget](circlestore_protocol::PastTheBudget), if it still needs one.
-fn shutting_out_the_surplus(context: &SendContext<'_>, revocation: &Submission) -> Option<Intent> {
-    let (store, me) = (context.sync_state.rosters.store(), context.identity.id());
-    let names = revocation.entry.roster()?.change.shuts_out()?;
-    let (users, devices) = (Vec::new(), store.surplus(me, names));
-    match store.ends_a_device(&users, &devices) {
-        true => Some(Intent::Propose(Motion::Revoke { users, devices })),
-        // Links alone cannot be suspended, and are cancelled.
-        false => (!devices.is_empty()).then_some(Intent::Revoke { users, devices }),
     }
 }
 
